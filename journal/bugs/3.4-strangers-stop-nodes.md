@@ -8,8 +8,8 @@
 The log took `EMFILE` for a failed disk.
 
 **Fix.** All three ports admit through `PendingConnections`: a cap that follows memory and descriptors, 15 s for each, and the oldest gives way to a newcomer after a short grace.
-An HTTP head may be 32 KiB. Sessions and the store's files leave descriptors free, and the log waits if there is none.
+An HTTP head may be 32 KiB, and a TLS handshake 20 KiB. Sessions and the store's files leave descriptors free, and the log waits if there is none.
 
 **Test.** `crates/weir/tests/security.rs`: `strangers_hold_few_connections_of_any_port_and_others_are_served_meanwhile`, `a_voter_that_has_no_descriptor_left_waits_for_one`; and those in `crates/net/src/pending.rs`.
 
-**Cost.** A client has 15 s to log in, where it had 60. An idle HTTP connection with no credentials is closed. Under a low limit on open files a worker serves fewer sessions than `--max-connections`.
+**Cost.** A client has 15 s to log in, where it had 60. In a crowd that fills the port, one that is silent for some seconds is turned away. An idle HTTP connection with no credentials is closed. Under a low limit on open files a worker serves fewer sessions than `--max-connections`.

@@ -17,7 +17,7 @@ use crate::{Address, Tls, names::Names, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
-const MAX_PENDING: usize = 2048;
+const MAX_PENDING: usize = 4096;
 
 /// A peer that has been silent this long is probed, at this interval. One whose machine has died is thus
 /// noticed within about two minutes, and loses its transaction and whatever else it held.
@@ -118,7 +118,8 @@ impl Host {
         self.0.max_pending.set(connections.min(MAX_PENDING)).expect("it is set once");
     }
 
-    /// How many connections each port may have that have yet to prove who they are.
+    /// How many connections the SQL port may have that have yet to prove who they are. Clients come in
+    /// crowds, and the other ports take a fraction of this.
     pub fn max_pending(&self) -> usize {
         self.0.max_pending.get().copied().unwrap_or(MAX_PENDING)
     }

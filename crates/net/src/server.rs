@@ -133,7 +133,7 @@ impl Server {
 
     pub async fn listen(self: Arc<Self>, listener: Box<dyn Listener>, host: Host) {
         let _handlers = DropHandlers(self.clone());
-        let unproven = PendingConnections::new(host.max_pending());
+        let unproven = PendingConnections::new(host.max_pending().div_ceil(4));
         loop {
             match listener.accept().await {
                 Ok(socket) => {

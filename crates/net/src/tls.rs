@@ -4,13 +4,17 @@
 //! and the one that answers must be named in its own. A client may show one, and need not.
 
 use std::path::Path;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{
+    AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf,
+};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -22,6 +26,8 @@ const HANDSHAKE: u8 = 0x16;
 /// Tells a caller that its certificate was accepted, which TLS 1.3 leaves it to find out later.
 const WELCOME: u8 = b'W';
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a caller may send before its handshake is complete. That is room for a long chain of certificates.
+const MAX_HANDSHAKE_BYTES: usize = 20 << 10;
 /// A peer that is refused keeps trying, and must not fill the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -88,8 +94,10 @@ impl Tls {
 
     /// Answers a handshake. A certificate of another authority fails it.
     pub async fn accept(&self, socket: Box<dyn Socket>) -> io::Result<(Box<dyn Socket>, Trust)> {
+        let socket = Metered { socket, allowance: Some(MAX_HANDSHAKE_BYTES) };
         let accepted = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await?;
-        let socket = accepted.map_err(|error| self.explain(error, "a caller"))?;
+        let mut socket = accepted.map_err(|error| self.explain(error, "a caller"))?;
+        socket.get_mut().0.allowance = None;
         let certified = socket.get_ref().1.peer_certificates().is_some();
         Ok((Box::new(socket), if certified { Trust::Certified } else { Trust::Encrypted }))
     }
@@ -170,6 +178,59 @@ impl Tls {
             tracing::warn!("a connection was refused: {reason}");
         }
         io::Error::new(io::ErrorKind::PermissionDenied, reason)
+    }
+}
+
+/// A socket from which only so much may be read, until its allowance is lifted.
+struct Metered {
+    socket: Box<dyn Socket>,
+    allowance: Option<usize>,
+}
+
+impl AsyncRead for Metered {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.allowance == Some(0) {
+            return Poll::Ready(Err(frame::damaged("the handshake is too long")));
+        }
+        let before = buffer.filled().len();
+        let polled = Pin::new(&mut self.socket).poll_read(context, buffer);
+        let read = buffer.filled().len() - before;
+        self.allowance = self.allowance.map(|bytes| bytes.saturating_sub(read));
+        polled
+    }
+}
+
+impl AsyncWrite for Metered {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }
 

@@ -37,7 +37,7 @@ const PASSWORD_PATIENCE: Duration = Duration::from_secs(5);
 pub async fn serve(mut port: TcpListener, routes: Router, host: Host, role: Arc<OnceLock<Role>>) {
     let (routes, tls) = (TowerToHyperService::new(routes), host.tls().cloned());
     let gate = Arc::new(Gate { routes, tls, role, hashing: Semaphore::new(1) });
-    let unproven = PendingConnections::new(host.max_pending().min(MAX_PENDING));
+    let unproven = PendingConnections::new(host.max_pending().div_ceil(4).min(MAX_PENDING));
     loop {
         // This waits out a failure, such as a lack of descriptors.
         let (socket, _) = Listener::accept(&mut port).await;

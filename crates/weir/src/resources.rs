@@ -23,8 +23,8 @@ const BURST_BYTES: u64 = 24 * MIB;
 /// Caches stop growing an eighth of the memory before the target, or this much. It is for the engine's memtables
 /// and compactions, which come and go.
 const MAX_SLACK_BYTES: u64 = 320 * MIB;
-/// A port has one unproven connection for this much memory. Each holds up to 80 KiB, and there are three ports.
-const MEMORY_PER_PENDING: u64 = MIB;
+/// The SQL port has one unproven connection for this much memory. Each holds 20 to 50 KiB.
+const MEMORY_PER_PENDING: u64 = 128 << 10;
 /// The descriptors that sessions cannot take, unless that is over half of them.
 const RESERVED_FILES: u64 = 3072;
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
@@ -90,7 +90,7 @@ impl Limits {
 /// How many connections a node takes, such that it has descriptors left for its files and its peers.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Connections {
-    /// On each port, those that have yet to prove who they are.
+    /// On the SQL port, those that have yet to prove who they are.
     pub pending: usize,
     /// Those of SQL clients that have logged in.
     pub sessions: usize,
@@ -99,7 +99,7 @@ pub struct Connections {
 impl Connections {
     /// For a node that may open `files` files.
     pub fn within(files: u64, memory: &Memory) -> Connections {
-        let pending = (files / 16).min(memory.total / MEMORY_PER_PENDING).max(1);
+        let pending = (files / 8).min(memory.total / MEMORY_PER_PENDING).max(1);
         let sessions = files - (files / 2).min(RESERVED_FILES);
         Connections {
             pending: pending as usize,

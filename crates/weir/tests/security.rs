@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -521,15 +521,17 @@ async fn a_missing_privilege_is_reported_before_what_postgres_checks_later() {
 async fn strangers_hold_few_connections_of_any_port_and_others_are_served_meanwhile() {
     let certs = Certs::new();
     let (folder, memory) = (Some(certs.path("127.0.0.1")), "128MiB".to_owned());
+    let usual = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: usual.maximum, ..usual }).unwrap();
     let cluster = Cluster::start(Options { certs: folder, memory, workers: 1, ..small() }).unwrap();
     let worker = &cluster.workers[0];
     let descriptors =
         || std::fs::read_dir(format!("/proc/{}/fd", worker.pid().unwrap())).unwrap().count();
     let (before, mut held) = (descriptors(), Vec::new());
-    for (port, opening) in
-        [(worker.http(), b"G"), (worker.sql(), b"\0"), (worker.listen(), b"\x16")]
+    for (port, opening, count) in
+        [(worker.http(), b"G", 400), (worker.sql(), b"\0", 1200), (worker.listen(), b"\x16", 400)]
     {
-        for _ in 0..250 {
+        for _ in 0..count {
             let mut socket = TcpStream::connect(port).await.unwrap();
             socket.write_all(opening).await.unwrap();
             held.push(socket);
@@ -539,7 +541,7 @@ async fn strangers_hold_few_connections_of_any_port_and_others_are_served_meanwh
     assert_eq!(http(TcpStream::connect(worker.http()).await.unwrap(), "/ready", "").await, "200");
     assert_eq!(printed(&mut certs.psql(worker.sql(), &certs.operator(), "SELECT 1")), "1\n");
     let taken = descriptors().saturating_sub(before);
-    assert!(taken < 3 * 128 + 50, "{taken}");
+    assert!(taken < 1024 + 2 * 256 + 50, "{taken}");
 
     let mut socket = TcpStream::connect(worker.http()).await.unwrap();
     let endless = format!("GET /ready HTTP/1.1\r\nX: {}\r\n\r\n", "a".repeat(200_000));
