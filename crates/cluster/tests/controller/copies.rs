@@ -32,6 +32,8 @@ fn a_drain_with_nowhere_to_go_is_refused() {
 fn a_drain_waits_if_the_worker_that_was_to_take_over_is_gone() {
     let mut rig = impatient(3);
     rig.start("a");
+    // It joins, but never catches up, and so is given no shard.
+    rig.worker(3).stuck = true;
     rig.run_ms(100);
     rig.worker(3).silent = true;
     rig.commit(&Command::Drain(address(0)));

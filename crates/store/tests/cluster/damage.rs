@@ -56,6 +56,7 @@ fn replicas_that_are_all_damaged_mend_each_other() {
 #[test]
 fn a_lost_disk_is_rebuilt_from_two_damaged_ones() {
     let mut world = World::new(3, 21);
+    world.until_truncated(world.position());
     damage(&mut world, &[0, 1]);
     world.restart_with(2, MemoryEngine::default());
     world.until_healthy();
