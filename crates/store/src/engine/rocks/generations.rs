@@ -379,7 +379,7 @@ fn open_newest(
     };
     if !unfinished.is_empty() {
         let reason = "it was being replaced when the node stopped".into();
-        *generation.faults.damage.lock() = Some(EngineError::Corrupt(reason));
+        generation.note_damage(EngineError::Corrupt(reason));
     }
     Ok((generation, unused + 1))
 }
@@ -433,6 +433,10 @@ impl Generation {
         *paused_at = pause.then(Instant::now);
         // It takes effect even if the disk refuses RocksDB's record of its options.
         let _ = self.db.set_options(&[("disable_auto_compactions", &pause.to_string())]);
+    }
+
+    pub fn note_damage(&self, damage: EngineError) {
+        *self.faults.damage.lock() = Some(damage);
     }
 
     pub fn take_damage(&self) -> Option<EngineError> {

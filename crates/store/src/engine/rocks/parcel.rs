@@ -18,6 +18,11 @@ pub const PARCELS: &str = "parcels";
 /// level 0, where too many would slow writes.
 const FILE_BYTES: u64 = 256 * MIB;
 
+/// How many levels RocksDB's tree has.
+const LEVELS: usize = 7;
+/// A key that is above all those that are used.
+const UNUSED_KEY: &[u8] = &[u8::MAX; 4];
+
 self_cell::self_cell!(
     struct OpenFile {
         owner: Options,
@@ -66,16 +71,37 @@ impl RocksParcel {
         parcel.seal().map(|()| parcel)
     }
 
-    /// Adds the files and `batch` to a database. The files are linked, so they can be added to another too.
+    /// Adds the files and `batch` to a database, even a damaged one, which has to go on following the log.
+    ///
+    /// To find a file's level RocksDB reads the blocks where it would start. But it puts a file above an
+    /// earlier one of the same call that it overlaps, and reads nothing once that has led to level 0.
     fn ingest(&self, batch: &Batch, generation: &Generation) -> Result<(), EngineError> {
+        match self.ingest_after(&[], batch, generation) {
+            Err(damage @ EngineError::Corrupt(_)) => generation.note_damage(damage),
+            outcome => return outcome,
+        }
+        let mut ladder = Self::new(self.generations.clone(), self.options.clone());
+        for _ in 0..=LEVELS {
+            ladder.delete(UNUSED_KEY).and_then(|()| ladder.seal())?;
+        }
+        self.ingest_after(&ladder.files, batch, generation)
+    }
+
+    /// One attempt, which begins with the files `first`. This parcel's own are linked, so they can be
+    /// added to another database too.
+    fn ingest_after(
+        &self,
+        first: &[PathBuf],
+        batch: &Batch,
+        generation: &Generation,
+    ) -> Result<(), EngineError> {
         let mut rest = self.enclosure(batch)?;
         let enclosed = rest.files.len();
         for file in &self.files {
             let link = rest.next_path()?;
             fs::hard_link(file, link)?;
         }
-        let mut files = rest.files.clone();
-        files.rotate_left(enclosed);
+        let files = [first, &rest.files[enclosed..], &rest.files[..enclosed]].concat();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         // The files are durable at once, and a crash must leave a prefix of the batches.
