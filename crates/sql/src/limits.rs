@@ -28,8 +28,6 @@ pub(crate) const MAX_TEXT_BYTES: usize = 8 << 20;
 pub(crate) const RESTORE_CALL_BYTES: usize = 64 << 10;
 /// How many times larger than the schema the catalog may be, with what Weir has made for views.
 pub(crate) const MAX_CATALOG_GROWTH: usize = 2;
-/// What the defaults of added columns may add to the text of a table's older rows.
-pub(crate) const MAX_MISSING_BYTES: usize = 32 << 20;
 
 /// How much more a statement may copy.
 pub(crate) struct Budget {

@@ -218,8 +218,8 @@ impl<'a> Writer<'a> {
                 return Err(violation::check(table, check, row));
             }
         }
-        weir_types::printed_row_size(row.iter().zip(table.columns.iter().map(|it| &it.ty)))
-            .map(drop)
+        let values = row.iter().zip(&table.columns);
+        weir_types::check_stored_row(values.map(|(value, it)| (value, &it.missing, &it.ty)))
     }
 
     /// The row that now has `key` in an exclusive index. Unless it has a NULL, it must have been fetched.

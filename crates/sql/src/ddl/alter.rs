@@ -7,7 +7,7 @@ use pg_query::protobuf::{
 };
 use weir_expr::Context;
 use weir_plan::{Catalog, Column, Edit, Index, Object, ObjectId, Sequence, Table, View};
-use weir_types::{Error, Result, SqlState, TableId};
+use weir_types::{Error, MAX_MISSING_BYTES, Result, SqlState, TableId};
 
 use super::constraint::Declared;
 use super::dependents::views_on_column;
@@ -16,7 +16,6 @@ use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
 use super::table::check_width;
 use crate::ast::{self, cast, refuse};
 use crate::bind::{self, Text};
-use crate::limits::MAX_MISSING_BYTES;
 
 /// As in PostgreSQL, the parts of one statement run in this order, and as written only within a pass.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -14,18 +14,37 @@ const NAME_BYTES: usize = 63;
 
 /// About what an element of an array or a document takes to print, if it is not a string or a long number.
 pub(crate) const ELEMENT_BYTES: usize = 16;
-/// The most that a row may take to print.
-const MAX_PRINTED_ROW_BYTES: usize = 128 << 20;
+/// The most that a table's row may take to print, apart from the defaults of added columns.
+const MAX_STORED_ROW_BYTES: usize = 128 << 20;
+/// What those defaults may add to the text of a table's older rows.
+pub const MAX_MISSING_BYTES: usize = 32 << 20;
 
-/// The [printed size](Value::printed_size) of a row, unless it is too large to be sent. A table refuses
-/// such a row too, or it could not be backed up.
+/// The [printed size](Value::printed_size) of a row, unless it is too large to be sent. No row of a table
+/// is, or it could not be backed up.
 pub fn printed_row_size<'a>(row: impl Iterator<Item = (&'a Value, &'a Type)>) -> Result<usize> {
     let bytes = row.map(|(value, ty)| value.printed_size(ty)).sum();
-    if bytes > MAX_PRINTED_ROW_BYTES {
-        let message = format!("a row may be at most {} MiB", MAX_PRINTED_ROW_BYTES >> 20);
-        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    check_row_size(bytes, MAX_STORED_ROW_BYTES + MAX_MISSING_BYTES).map(|()| bytes)
+}
+
+/// Fails if a row is too large for a table. Each value comes with the one that its column has in older
+/// rows, and counts only for what it exceeds that by. So a row that has grown by an added column can
+/// still be updated and restored.
+pub fn check_stored_row<'a>(
+    row: impl Iterator<Item = (&'a Value, &'a Value, &'a Type)>,
+) -> Result<()> {
+    let excess = |(value, missing, ty): (&Value, &Value, &Type)| match value.printed_size(ty) {
+        0 => 0,
+        bytes => bytes.saturating_sub(missing.printed_size(ty)),
+    };
+    check_row_size(row.map(excess).sum(), MAX_STORED_ROW_BYTES)
+}
+
+fn check_row_size(bytes: usize, limit: usize) -> Result<()> {
+    if bytes <= limit {
+        return Ok(());
     }
-    Ok(bytes)
+    let message = format!("a row may be at most {} MiB", limit >> 20);
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
 impl Value {
