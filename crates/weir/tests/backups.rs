@@ -1,7 +1,7 @@
 //! A restored backup equals its source at the backup's position, and nothing else is restored.
 
 use std::collections::BTreeMap;
-use std::io::{Read, Write};
+use std::io::{BufRead, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
@@ -530,6 +530,52 @@ fn a_row_is_refused_or_can_be_backed_up_and_restored() -> Result<()> {
     let columns = Vec::from_iter((0..13).map(|n| format!("ADD c{n} char(10485760) DEFAULT ''")));
     assert_eq!(code(client, &format!("ALTER TABLE events {}", columns.join(", "))), "54000");
     Ok(())
+}
+
+#[test]
+fn a_row_that_an_added_column_has_taken_past_the_limit_is_restored() -> Result<()> {
+    let roomy = Options { voters: 1, workers: 1, memory: "4GiB".into(), ..Options::new(WEIR) };
+    let (source, dir) = (Cluster::start(roomy.clone())?, tempfile::tempdir()?);
+    run_all(
+        &mut source.workers[0].connect()?,
+        &[
+            "CREATE TABLE t (id int PRIMARY KEY, wide char(10485760)[])",
+            &format!("INSERT INTO t VALUES (1, '{{{}}}')", ["a"; 12].join(",")),
+            "ALTER TABLE t ADD more char(10485760) DEFAULT 'b'",
+            "UPDATE t SET id = 2",
+        ],
+    );
+    succeeds(weir("backup", dir.path(), &addresses(&source)).output());
+    let target = Cluster::start(roomy)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let found = "SELECT id || more::text || cardinality(wide) FROM t";
+    assert_eq!(value(&mut target.workers[0].connect()?, found), "2b12");
+    Ok(())
+}
+
+#[test]
+fn a_restore_waits_for_the_load_of_an_interrupted_run_to_be_undone() -> Result<()> {
+    let (dir, expected) = backup_of(&BANK[..2])?;
+    let target = cluster(1)?;
+    let (client, to) = (&mut target.workers[0].connect()?, addresses(&target));
+    let (mut interrupted, _never) = held_at("weir_finish_restore", dir.path(), to[0])?;
+    interrupted.kill()?;
+    interrupted.wait()?;
+    // As if the worker had yet to read to the end of what that run had sent.
+    let mut late = target.workers[0].connect()?;
+    late.batch_execute("SET weir.copy = 'staged'; BEGIN")?;
+    let mut copy = late.copy_in("COPY accounts FROM STDIN")?;
+    writeln!(copy, "100\t0")?;
+    copy.finish()?;
+    assert_eq!(value(client, "SELECT count(*) FROM weir_migrations"), "1");
+
+    let mut restore = weir("restore", dir.path(), &to).spawn()?;
+    let mut said = io::BufReader::new(restore.stdout.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("Waiting")), "it gave up at once");
+    drop(late);
+    said.for_each(drop);
+    succeeds(restore.wait_with_output());
+    assert_holds(client, &expected)
 }
 
 #[test]

@@ -9,11 +9,13 @@
 use std::cell::RefCell;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::SinkExt;
 use futures::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar};
+use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use weir_net::Host;
@@ -33,6 +35,9 @@ const TABLES_PER_TRUNCATE: usize = 1000;
 const MAX_ATTEMPTS: usize = 100;
 /// A part of this size goes straight to its shards, even if it might fit in a worker's memory.
 const STAGED_BYTES: u64 = 256 << 10;
+/// Long enough for the load of a worker that has gone to be undone.
+const BUSY_PATIENCE: Duration = Duration::from_secs(30);
+const BUSY_POLL: Duration = Duration::from_millis(100);
 const BAR: &str = "{prefix:.bold} {bar:30} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
 const UNFINISHED: &str = "the restore did not finish. Keep clients away, and once weir_migrations \
                           is empty run this again";
@@ -67,9 +72,7 @@ impl Restore {
             clients.push(Gateway::new(url, self.certs.as_deref())?.connect().await?);
         }
         let watcher = Gateway::new(&self.url[0], self.certs.as_deref())?.connect().await?;
-        // The last statement of an earlier run outlives its client, and may be about to succeed.
-        let running = watcher.query("SELECT id FROM pg_catalog.weir_migrations", &[]).await;
-        ensure!(running.map_err(explain)?.is_empty(), "the cluster is busy: see weir_migrations");
+        wait_until_idle(&watcher).await?;
         let run = take_over(&clients[0], &manifest).await.context("nothing was restored")?;
         let work = async {
             for (client, nth) in clients.iter().zip(1..) {
@@ -85,6 +88,25 @@ impl Restore {
         out!("Restored {}", summary(&manifest))?;
         Ok(())
     }
+}
+
+/// Waits a while for migrations to end. The last statement of an earlier run outlives its client: a load
+/// until its worker has read to the end of its rows, and the finish until it succeeds.
+async fn wait_until_idle(watcher: &Client) -> Result<()> {
+    let is_busy = async || {
+        let running = watcher.query("SELECT id FROM pg_catalog.weir_migrations", &[]).await;
+        anyhow::Ok(!running.map_err(explain)?.is_empty())
+    };
+    if !is_busy().await? {
+        return Ok(());
+    }
+    out!("Waiting for what is in weir_migrations to end")?;
+    let deadline = Instant::now() + BUSY_PATIENCE;
+    while is_busy().await? {
+        ensure!(Instant::now() < deadline, "the cluster is busy: see weir_migrations");
+        sleep(BUSY_POLL).await;
+    }
+    Ok(())
 }
 
 /// The statement that makes `run` the current run, if `previous` still is. Zero stands for none.
