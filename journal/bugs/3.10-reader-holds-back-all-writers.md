@@ -17,4 +17,4 @@ withdrawn for one of them.
 `crates/log/src/conflict/tests.rs`: `a_withdrawal_is_a_verdict_unless_it_comes_too_late`.
 
 **Cost.** A write of over 2 s that reads a busy table which its role may not write, and a batch that sleeps for long, are run again until they meet no
-rival or time out. An envelope has one more field.
+rival. After eight runs that have outlasted their precedence they get `57P03`, with no effect (the scene `hopeless-write`). An envelope has one more field.

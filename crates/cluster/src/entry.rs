@@ -74,8 +74,8 @@ pub struct Uncopied {
     pub since: u64,
 }
 
-/// A request that those who would change a transaction's reads wait while it is run again.
-/// On a submission that reads and changes nothing, it renews an earlier one.
+/// A request that those who would defeat a transaction wait while it is run again.
+/// On an [interim](Submission::is_interim) submission, it renews an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Precedence {
     /// The same for each run of the transaction.
@@ -87,6 +87,12 @@ pub struct Precedence {
 impl Precedence {
     /// The longest that it lasts without being renewed, so that no one waits long for the dead.
     pub const MAX_TERM: std::time::Duration = std::time::Duration::from_secs(6);
+
+    /// Whether it also keeps the rows that changes to stored tables were derived from. Anyone at all may be writing
+    /// those, so they are kept only for a run that needs no renewal.
+    pub fn covers_facts(&self) -> bool {
+        !self.duration.is_zero() && self.duration <= Self::MAX_TERM
+    }
 }
 
 impl Submission {
@@ -104,6 +110,27 @@ impl Submission {
             derived: Derived::default(),
             precedence: None,
         }
+    }
+
+    /// The version of the catalog that it must find, if it declares a change to that.
+    pub fn base(&self) -> Option<u64> {
+        self.commands.iter().find_map(|command| match command {
+            Command::Declare { base, .. } => Some(*base),
+            _ => None,
+        })
+    }
+
+    /// Whether it is only a step towards its transaction's commit: it has no rows, and at the most declares a
+    /// migration that the commit will publish.
+    pub fn is_interim(&self) -> bool {
+        let is_held = |command: &Command| match command {
+            Command::Declare { migration: Some(migration), .. } => migration.holder.is_some(),
+            _ => false,
+        };
+        self.reads.is_empty()
+            && self.changes.is_empty()
+            && self.derived.corrections.is_none()
+            && self.commands.iter().all(is_held)
     }
 
     /// Whether it writes rows, and does not take away more than it adds.

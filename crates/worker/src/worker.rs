@@ -16,7 +16,7 @@ use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
 use crate::metrics::Metrics;
-use crate::migration::{Migrations, Relief, Traffic, suspend_if_outrun};
+use crate::migration::{Migrations, Relief, Traffic};
 use crate::pins::Pins;
 use crate::sequences::Sequences;
 use crate::session::Recalled;
@@ -356,12 +356,11 @@ impl Worker {
     /// is fit for running it again. `guard` can stop it while it waits for a rival that has precedence.
     pub(crate) async fn contend(
         &self,
-        mut submission: Submission,
+        submission: Submission,
         (run, retry): (Duration, Retry),
         losses: &mut Losses,
         guard: &Guard,
     ) -> Result<Position, Refusal> {
-        suspend_if_outrun(&mut submission, (losses, run), &self.stream().head().state.catalog);
         let submit = |submission| self.submit_until(submission, guard.stopped());
         losses.contend(submission, (run, retry), self.stream(), submit).await
     }

@@ -52,12 +52,14 @@ const MAX_PAUSE: Duration = Duration::from_millis(50);
 const MAX_STORE_LAG_MICROS: i64 = 30_000;
 
 /// Which snapshot to run on.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) enum Recency {
     /// The stream's head, which the stores may take some milliseconds yet to reach.
     Newest,
     /// Where this worker's store is, unless that is before this position.
     Stored(Position),
+    /// The step whose catalog the statement has just been bound to, and how long that took.
+    Bound(Arc<Step>, Duration),
 }
 
 /// A write statement, with all that it takes to run it again.
@@ -185,9 +187,16 @@ impl Attempt {
 
 impl Worker {
     /// Runs a job to its end. The future must not be dropped, since others may wait in its line.
-    pub(crate) async fn write(&self, mut job: Job, mut recency: Recency) -> Verdict {
-        let mut losses = Losses::default();
+    pub(crate) async fn write(
+        &self,
+        mut job: Job,
+        mut recency: Recency,
+        losses: &mut Losses,
+    ) -> Verdict {
         loop {
+            if let Err(error) = losses.check_hope() {
+                return Verdict::failed(error);
+            }
             let started = Instant::now();
             let attempt =
                 match self.attempt(&[&job], std::mem::replace(&mut recency, Recency::Newest)).await
@@ -206,7 +215,7 @@ impl Worker {
                 };
             }
             let verdict =
-                self.settle(attempt, &mut losses).await.and_then(|mut verdicts| verdicts.pop());
+                self.settle(attempt, losses).await.and_then(|mut verdicts| verdicts.pop());
             if !rows.is_empty() {
                 return match verdict {
                     Some(verdict) => {
@@ -290,6 +299,9 @@ impl Worker {
                 Ok(attempt) => self.settle(attempt, &mut losses).await,
                 Err(error) => Some(jobs.iter().map(|_| Verdict::failed(error.clone())).collect()),
             };
+            // The first job is in every attempt, and a slow one is alone there.
+            let hopeless = losses.check_hope().inspect_err(|_| losses.release(self.stream())).err();
+            let verdicts = verdicts.or(hopeless.map(|error| vec![Verdict::failed(error)]));
             let losses = losses.count();
             contended |= losses > 0 || line.len() > 1;
             for verdict in verdicts.into_iter().flatten() {
@@ -308,21 +320,31 @@ impl Worker {
     }
 
     /// Runs the first job, and as many more as there is time for.
-    async fn attempt(&self, jobs: &[&Job], recency: Recency) -> Result<Attempt> {
+    async fn attempt(&self, jobs: &[&Job], mut recency: Recency) -> Result<Attempt> {
         let started = Instant::now();
         loop {
-            match self.try_attempt(jobs, self.step_to_write_on(recency)).await {
+            match self.try_attempt(jobs, self.step_to_write_on(&recency)).await {
                 Err(_) if started.elapsed() < SHARD_PATIENCE && self.is_fresh() => {
                     sleep(self.jitter(SHARD_PAUSE)).await;
+                    if let Recency::Bound(..) = recency {
+                        recency = Recency::Newest;
+                    }
+                }
+                Ok(attempt) if let Recency::Bound(_, binding) = recency => {
+                    return Ok(Attempt { run: attempt.run + binding, ..attempt });
                 }
                 result => return result,
             }
         }
     }
 
-    fn step_to_write_on(&self, recency: Recency) -> Arc<Step> {
+    fn step_to_write_on(&self, recency: &Recency) -> Arc<Step> {
         let head = self.stream().head();
-        let Recency::Stored(floor) = recency else { return head };
+        let floor = match recency {
+            Recency::Newest => return head,
+            Recency::Bound(step, _) => return step.clone(),
+            Recency::Stored(floor) => *floor,
+        };
         let earlier = || {
             let position = self.shards().applied().max(floor);
             let step = self.stream().at(position).filter(|_| position < head.position)?;

@@ -51,6 +51,14 @@ pub enum Scene {
     GreedyPrecedence,
     /// A write that is held back for another heeds its timeout, and then has no effect.
     TimeoutWhileHeldBack,
+    /// A write that is too slow for the precedence that its role may have fails, and is not run again for ever.
+    HopelessWrite,
+    /// Everyday migrations commit on a table that keeps being written.
+    MigrationsBesideWrites,
+    /// A slow migration and a slow write commit, though the catalog keeps changing.
+    BesideChangesOfTheCatalog,
+    /// A slow write commits, though a row that its stored tables go by keeps changing.
+    WriteBesideBusyPartner,
     /// A schema change does not wait for a worker that is down.
     ChangeWhileDown,
     /// Nor does that worker serve the old schema when it returns, before it knows that it was down.
@@ -114,6 +122,10 @@ impl Scene {
             Scene::CheckWhileAnIndexGoes => commits::check_while_an_index_goes(world),
             Scene::GreedyPrecedence => precedence::greedy(world),
             Scene::TimeoutWhileHeldBack => precedence::timeout_while_held_back(world),
+            Scene::HopelessWrite => precedence::hopeless_write(world),
+            Scene::MigrationsBesideWrites => precedence::migrations_beside_writes(world),
+            Scene::BesideChangesOfTheCatalog => precedence::beside_changes_of_the_catalog(world),
+            Scene::WriteBesideBusyPartner => precedence::write_beside_busy_partner(world),
             Scene::ChangeWhileDown => change_while_down(world),
             Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::ChangeWhileCutOff => change_while_cut_off(world),

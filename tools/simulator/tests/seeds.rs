@@ -78,6 +78,18 @@ fn precedence_stops_no_other_client() {
 }
 
 #[test]
+fn whatever_keeps_losing_comes_to_an_end() {
+    for scene in [
+        "hopeless-write",
+        "migrations-beside-writes",
+        "beside-changes-of-the-catalog",
+        "write-beside-busy-partner",
+    ] {
+        simulate(&["0..2", "--scene", scene]);
+    }
+}
+
+#[test]
 fn every_scene_of_clocks_passes() {
     for scene in [
         "time-floor",

@@ -5,7 +5,8 @@
 //! are written in the log beside the entry: they are then backed by a majority, and a delayed copy
 //! of a refused submission is refused again by any later leader.
 
-use std::{collections::VecDeque, fmt, sync::Arc};
+use std::collections::{BTreeSet, VecDeque};
+use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Entry, Roster, Submission, SubmissionId};
@@ -19,7 +20,7 @@ use super::latest::LatestRows;
 use super::reservations::Reservations;
 use super::scans::Scans;
 use super::span::{Span, Token};
-use super::stored::{Builds, Coalesced, Known};
+use super::stored::{Builds, Coalesced, Known, with_all_above};
 use super::windows::Recent;
 use crate::encoded::Encoded;
 use crate::protocol::{Envelope, Refusal, Verdict};
@@ -183,12 +184,20 @@ impl Batch<'_> {
             reservations.reserve(&submission, &state.catalog, *position, self.wall_clock_micros);
             return Err(conflict.map_or(Refusal::Deferred, |at| Refusal::Conflict { at }));
         }
-        reservations.settle(&submission, self.wall_clock_micros);
-        let mut state = self.checker.state.clone();
+        let (before, mut state) = (&state.catalog, state.clone());
         for command in &submission.commands {
-            state.check(command).map_err(Refusal::Rejected)?;
+            if let Err(error) = state.check(command) {
+                match submission.base() {
+                    Some(_) => {
+                        reservations.reserve(&submission, before, *position, self.wall_clock_micros)
+                    }
+                    None => reservations.settle(&submission, self.wall_clock_micros),
+                }
+                return Err(Refusal::Rejected(error));
+            }
             Arc::make_mut(&mut state).apply_command(command);
         }
+        reservations.settle(&submission, self.wall_clock_micros);
         self.checker.scans.record(&submission, &state.catalog);
         self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
@@ -228,8 +237,8 @@ impl Batch<'_> {
             submission.derived.changes.clear();
             return Ok(());
         }
-        let is_outdated = snapshot < self.history.writes_known_after()
-            || self.after(snapshot).any(|span| span.catalog > snapshot);
+        let is_outdated =
+            snapshot < self.history.writes_known_after() || self.is_kept_otherwise(submission);
         let now = Position(self.span.last.0 - 1);
         if let Some(corrections) = corrections
             && (catalog.stale().get(&corrections.table)
@@ -251,6 +260,25 @@ impl Batch<'_> {
         };
         let known = Known { catalog, latest, written: &written, is_amended };
         known.redo(submission, is_amended || is_outdated || has_crossed).ok_or(now)
+    }
+
+    /// Whether the catalog has changed since the snapshot in a way that bears on the submission's changes to stored tables.
+    fn is_kept_otherwise(&self, submission: &Submission) -> bool {
+        let (Submission { snapshot, changes, derived, .. }, catalog) =
+            (submission, &self.checker.state.catalog);
+        if self.after(*snapshot).all(|span| span.catalog <= *snapshot) {
+            return false;
+        }
+        let mut inputs =
+            BTreeSet::from_iter(changes.iter().chain(&derived.changes).map(|c| c.table));
+        inputs.extend(derived.corrections.as_ref().map(|corrections| corrections.table));
+        inputs.extend(catalog.windows().map(|(id, ..)| id).filter(|_| derived.time.is_move()));
+        // A table that is gone is missing here, but the sources that it had are not.
+        let above = with_all_above(catalog, Vec::from_iter(inputs));
+        BTreeSet::from_iter(above.into_iter().flat_map(|id| catalog.beneath(id))).iter().any(|id| {
+            catalog.table(*id).is_none()
+                || self.after(*snapshot).any(|span| span.upkeep.get(id) > Some(snapshot))
+        })
     }
 
     /// The last write after the snapshot to anything that the submission depends on. That includes

@@ -1,4 +1,6 @@
-//! The reads that are kept from changing for a moment, so that a transaction that keeps losing can win.
+//! What is kept from changing for a moment, so that a transaction that keeps losing can win: the rows that it read,
+//! those that its changes to stored tables were derived from, and the definitions of its tables. If it has lost
+//! the race for the catalog, so is the whole of that.
 //!
 //! A reservation only ever delays a writer. No verdict rests on one, so they are not in the log and
 //! a new leader starts with none. Each yields to those made before it, so no two wait for each other,
@@ -6,8 +8,8 @@
 
 use std::{ops::Range, time::Duration};
 
-use weir_cluster::{Precedence, Submission, SubmissionId};
-use weir_plan::{Catalog, Read};
+use weir_cluster::{Command, Precedence, Submission, SubmissionId};
+use weir_plan::{Catalog, Edit, Object, ObjectId, Question, Read};
 use weir_types::{HashSet, Position, TableId};
 
 use super::history::WINDOW_MICROS;
@@ -26,26 +28,24 @@ struct Reservation {
     since: Position,
     /// Times on the wall clock. If that jumps either way, the reservation only ends early.
     valid: Range<i64>,
+    rows: Rows,
+    /// Whether no other change of the catalog may be declared.
+    has_catalog: bool,
+}
+
+#[derive(Default)]
+struct Rows {
     tables: HashSet<TableId>,
     keys: Vec<(TableId, Token)>,
+    /// The tables of all those, and the ones that the holder writes.
+    schemas: HashSet<TableId>,
 }
 
-fn term(now: i64, duration: Duration) -> Range<i64> {
-    now..now + duration.min(Precedence::MAX_TERM).as_micros() as i64
-}
-
-impl Reservations {
-    pub fn expire(&mut self, now: i64) {
-        self.0.retain(|reservation| reservation.valid.contains(&now));
-    }
-
-    /// Reserves the reads of a submission that was not accepted at `position`, if it asks for that.
-    /// A holder that comes again keeps its place.
-    pub fn reserve(&mut self, asker: &Submission, catalog: &Catalog, position: Position, now: i64) {
-        let Some(Precedence { holder, duration }) = asker.precedence else { return };
+impl Rows {
+    fn of(asker: &Submission, precedence: Precedence, catalog: &Catalog) -> Rows {
         let (mut tables, mut keys) = (HashSet::default(), Vec::new());
         // Writes that long ago are remembered only by their tables.
-        let is_long = duration.as_micros() >= WINDOW_MICROS as u128;
+        let is_long = precedence.duration.as_micros() >= WINDOW_MICROS as u128;
         for read in &asker.reads {
             match read {
                 Read::Schema(_) => {}
@@ -59,22 +59,72 @@ impl Reservations {
                 },
             }
         }
-        let valid = term(now, duration);
-        let mut new = Reservation { holder, since: position, valid, tables, keys };
+        let facts = if precedence.covers_facts() { &asker.derived.facts[..] } else { &[] };
+        for (question, _) in facts {
+            // What the other kinds rest on is among the reads.
+            let Question::Row(table, key) = question else { continue };
+            match catalog.table(*table) {
+                Some(table) if facts.len() > MAX_KEYS => drop(tables.insert(table.id)),
+                Some(table) => keys.push((table.id, Token::new(table.primary, key.as_bytes()))),
+                None => {}
+            }
+        }
+        let written = asker.changes.iter().map(|change| change.table);
+        let read = tables.iter().chain(keys.iter().map(|(table, _)| table)).copied();
+        Rows { schemas: written.chain(read).collect(), tables, keys }
+    }
+}
+
+/// The tables that `commands` define anew, or whose rows they replace, or to which they begin to add a constraint.
+fn redefined(commands: &[Command]) -> Vec<TableId> {
+    let mut tables = Vec::new();
+    for command in commands {
+        let Command::Declare { edits, migration, .. } = command else { continue };
+        tables.extend(edits.iter().filter_map(|edit| match edit {
+            Edit::Put(Object::Table(table)) => Some(table.id),
+            Edit::Remove(ObjectId::Table(id)) => Some(*id),
+            _ => None,
+        }));
+        tables.extend(migration.iter().flat_map(|it| &it.constraints).map(|it| it.table()));
+    }
+    tables
+}
+
+fn term(now: i64, duration: Duration) -> Range<i64> {
+    now..now + duration.min(Precedence::MAX_TERM).as_micros() as i64
+}
+
+impl Reservations {
+    pub fn expire(&mut self, now: i64) {
+        self.0.retain(|reservation| reservation.valid.contains(&now));
+    }
+
+    /// Reserves what a submission went by, if it was not accepted at `position` and asks for that.
+    /// A holder that comes again keeps its place.
+    pub fn reserve(&mut self, asker: &Submission, catalog: &Catalog, position: Position, now: i64) {
+        let Some(precedence @ Precedence { holder, duration }) = asker.precedence else { return };
+        let (valid, rows) = (term(now, duration), Rows::of(asker, precedence, catalog));
+        let has_catalog = asker.base().is_some_and(|base| base != catalog.version());
+        let mut new = Reservation { holder, since: position, valid, rows, has_catalog };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
             new.since = old.since;
+            if asker.is_interim() {
+                new.rows = std::mem::take(&mut old.rows);
+            }
             *old = new;
         } else if self.0.len() < MAX_RESERVATIONS {
             self.0.push(new);
         }
     }
 
-    /// Ends the reservation of a submission that has been accepted, unless it only asks for more time.
+    /// Ends the reservation of a submission that has been accepted, unless its commit is yet to come.
     pub fn settle(&mut self, accepted: &Submission, now: i64) {
         let Some(Precedence { holder, duration }) = accepted.precedence else { return };
         let Some(at) = self.0.iter().position(|other| other.holder == holder) else { return };
-        if accepted.reads.is_empty() && accepted.changes.is_empty() {
+        if accepted.is_interim() {
             self.0[at].valid = term(now, duration);
+            // Other changes need not wait for the backfill of a migration that has been declared.
+            self.0[at].has_catalog &= accepted.commands.is_empty();
         } else {
             self.0.remove(at);
         }
@@ -91,16 +141,20 @@ impl Reservations {
         let holder = submission.precedence.map(|precedence| precedence.holder);
         let is_ahead = |other: &&Reservation| other.since <= born && Some(other.holder) != holder;
         let mut ahead = self.0.iter().take_while(is_ahead).peekable();
-        // Commands may create the tables that come with them, and are too rare to starve anyone.
-        if ahead.peek().is_none() || !submission.commands.is_empty() {
+        // All windows share the time, so nothing may hold up a move of it.
+        if ahead.peek().is_none() || submission.derived.time.is_move() {
             return false;
         }
+        let (declares, redefined) = (submission.base().is_some(), redefined(&submission.commands));
         let mut span = Span::new(born);
         let mut known = [&submission.changes[..], &submission.derived.changes].concat();
+        // Commands may create the tables that come with them.
         known.retain(|change| catalog.table(change.table).is_some());
         span.write(&known, (catalog, &[]), max_tokens);
-        ahead.any(|Reservation { tables, keys, .. }| {
-            span.tables.keys().any(|table| tables.contains(table))
+        ahead.any(|Reservation { rows: Rows { tables, keys, schemas }, has_catalog, .. }| {
+            (declares && *has_catalog)
+                || redefined.iter().any(|table| schemas.contains(table))
+                || span.tables.keys().any(|table| tables.contains(table))
                 || keys.iter().any(|&(table, token)| span.written(table, token).is_some())
         })
     }

@@ -82,6 +82,9 @@ pub struct Span {
     pub catalog: Position,
     pub schemas: HashMap<TableId, Position>,
     pub tables: HashMap<TableId, Position>,
+    /// The tables that changed in a way that deriving goes by: in their definitions, their indexes, whether they are
+    /// stale, or which stored tables read them.
+    pub upkeep: HashMap<TableId, Position>,
     /// The indexes that were dropped here, from tables that kept their rows or with stored tables.
     pub dropped: Vec<Arc<Dropped>>,
     /// `None` once they have been shed.
@@ -153,6 +156,16 @@ impl Span {
             return;
         }
         self.catalog = self.last;
+        for new in after.tables().chain(after.stored_tables()) {
+            let id = new.id;
+            if before.table(id) != Some(new)
+                || before.indexes_of(id) != after.indexes_of(id)
+                || before.stale().get(&id) != after.stale().get(&id)
+                || before.derived_from(id) != after.derived_from(id)
+            {
+                self.upkeep.insert(id, self.last);
+            }
+        }
         for old in before.tables() {
             let new = after.table(old.id);
             if new != Some(old) {
@@ -220,7 +233,11 @@ impl Span {
     pub fn absorb(&mut self, next: Self, catalog: &Catalog) {
         self.last = next.last;
         self.catalog = self.catalog.max(next.catalog);
-        for (ours, theirs) in [(&mut self.schemas, next.schemas), (&mut self.tables, next.tables)] {
+        for (ours, theirs) in [
+            (&mut self.schemas, next.schemas),
+            (&mut self.tables, next.tables),
+            (&mut self.upkeep, next.upkeep),
+        ] {
             ours.extend(theirs);
             ours.retain(|&table, _| catalog.table(table).is_some());
         }

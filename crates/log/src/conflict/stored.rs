@@ -32,17 +32,6 @@ impl Known<'_> {
         Some((token, (self.written)(*table, token).is_none()))
     }
 
-    /// Some tables, and the stored tables that are derived from them at any remove.
-    fn with_all_above(&self, mut unvisited: Vec<TableId>) -> BTreeSet<TableId> {
-        let mut all = BTreeSet::new();
-        while let Some(table) = unvisited.pop() {
-            if all.insert(table) {
-                unvisited.extend(self.catalog.derived_from(table));
-            }
-        }
-        all
-    }
-
     /// Derives the submission's changes to stored tables again, if it `must` or a row that they were
     /// derived from has changed. Gives `None` if that takes a row which is not known.
     pub fn redo(&self, submission: &mut Submission, must: bool) -> Option<()> {
@@ -54,7 +43,7 @@ impl Known<'_> {
             Question::Row(table, _) if !self.row(question)?.1 => Some(*table),
             _ => None,
         });
-        let affected = self.with_all_above(outdated.collect());
+        let affected = with_all_above(self.catalog, outdated.collect());
         if !must && affected.is_empty() {
             return Some(());
         }
@@ -100,6 +89,17 @@ impl Known<'_> {
         };
         searched.iter().all(is_as_sent).then(|| derived.changes = redone)
     }
+}
+
+/// Some tables, and the stored tables that are derived from them at any remove.
+pub fn with_all_above(catalog: &Catalog, mut unvisited: Vec<TableId>) -> BTreeSet<TableId> {
+    let mut all = BTreeSet::new();
+    while let Some(table) = unvisited.pop() {
+        if all.insert(table) {
+            unvisited.extend(catalog.derived_from(table));
+        }
+    }
+    all
 }
 
 /// The stored tables that a submission with these `commands` suspends.

@@ -447,6 +447,43 @@ fn only_those_who_would_defeat_a_transaction_with_precedence_wait_for_it() {
 }
 
 #[test]
+fn a_change_that_has_lost_the_race_for_the_catalog_goes_next() {
+    let mut log = Log::new(1 << 20);
+    let change = |log: &mut Log, precedence| {
+        let base = log.state.catalog.version();
+        let commands = vec![Command::Declare { base, edits: vec![], migration: None }];
+        Submission { commands, precedence, ..log.begin(vec![], vec![]) }
+    };
+    let holder = log.begin(vec![], vec![]).id;
+    let precedence = Some(Precedence { holder, duration: Duration::from_secs(1) });
+    let loser = change(&mut log, precedence);
+    log.declare(vec![index(NEW_INDEX, OTHER, &[1], false)]);
+    assert!(matches!(log.submit(&loser), Err(Refusal::Rejected(_))));
+
+    let [rival, again] = [None, precedence].map(|precedence| change(&mut log, precedence));
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+    log.write(vec![insert(VOTES, [1, 7, 0])]);
+    assert!(log.submit(&again).is_ok());
+    log.declare(vec![]);
+}
+
+#[test]
+fn a_table_that_is_reserved_is_not_redefined_or_written_along_with_a_change() {
+    let mut log = Log::new(1 << 20);
+    lose(&mut log, vec![Read::Table(VOTES)]);
+    let renamed = Table { name: "ballots".into(), ..table(VOTES, PRIMARY) };
+    for (edits, changes) in
+        [(vec![renamed.into()], vec![]), (vec![], vec![insert(VOTES, [1, 7, 0])])]
+    {
+        let base = log.state.catalog.version();
+        let commands = vec![Command::Declare { base, edits, migration: None }];
+        let rival = Submission { commands, ..log.begin(vec![], changes) };
+        assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+    }
+    log.declare(vec![index(NEW_INDEX, OTHER, &[1], false)]);
+}
+
+#[test]
 fn a_withdrawal_is_a_verdict_unless_it_comes_too_late() {
     let mut log = Log::new(1 << 20);
     let withdraw = |log: &mut Log, it: &Submission| {

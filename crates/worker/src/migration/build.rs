@@ -16,7 +16,9 @@ use weir_log::{Refusal, Step};
 use weir_plan::{Corrections, Staleness, Upkeep};
 use weir_types::{Position, Result, ShardId, SqlState, TableId};
 
+use super::carry::MAX_WITH_UPKEEP;
 use super::check::{Background, Task, passes};
+use super::windows::Foreground;
 use super::{Migrations, cut_off};
 use crate::grant::MemoryGrant;
 use crate::losses::{Losses, NARROW_LOSSES, Retry};
@@ -32,6 +34,8 @@ const CORRECTION_COST: Duration = Duration::from_micros(20);
 /// How often it is tried before its rows are measured again. The `min` or `max` of a busy group can be
 /// corrected only once the log holds its writers back.
 const MAX_TRIES: u32 = 2 * NARROW_LOSSES;
+/// A correction that has lost is halved if it takes longer than this, so that writers wait only for a short one.
+const MAX_HOLD: Duration = Duration::from_millis(250);
 /// A table that has been suspended is built again after a pause, which doubles for as long as it keeps
 /// being suspended.
 const PAUSES: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(600);
@@ -163,25 +167,58 @@ impl Migrations {
         corrections: Corrections,
         grant: &MemoryGrant,
     ) -> Result<Position> {
-        let (stream, mut losses) = (&self.0.stream, Losses::default());
-        for _ in 0..MAX_TRIES {
-            let (step, started) = (stream.head(), Instant::now());
-            let (transaction, backfilled) =
-                (self.background(task, &step, grant)?, step.state.backfilled());
-            let mut submission = self.empty_submission(step.position);
-            let _lease = attach(
-                &mut submission,
-                transaction.consequences(&[], Some(corrections.clone()), &backfilled).await?,
-            );
-            if submission.derived.changes.is_empty() && submission.commands.is_empty() {
-                return Ok(step.position);
+        let (mut parts, mut done) = (vec![corrections], Position::default());
+        while let Some(mut part) = parts.pop() {
+            match self.correct_at_once(task, &part, grant).await? {
+                Some(position) => done = done.max(position),
+                None => {
+                    let rows = part.rows.split_off(part.rows.len() / 2);
+                    parts.extend([Corrections { rows, ..part.clone() }, part]);
+                }
             }
-            let run = (started.elapsed(), Retry::Ours);
-            match losses
-                .contend(submission, run, stream, |submission| stream.submit(submission))
-                .await
-            {
-                Ok(position) => return Ok(position),
+        }
+        Ok(done)
+    }
+
+    /// The same by one submission, or `None` if the rows are too many for that. One row never is.
+    async fn correct_at_once(
+        &self,
+        task: Task,
+        corrections: &Corrections,
+        grant: &MemoryGrant,
+    ) -> Result<Option<Position>> {
+        let (stream, mut losses) = (&self.0.stream, Losses::default());
+        let can_halve = corrections.rows.len() > 1;
+        for _ in 0..MAX_TRIES {
+            let (step, started, has_lost) = (stream.head(), Instant::now(), losses.count() > 0);
+            let mut transaction = self.background(task, &step, grant)?;
+            // Writers may come to wait for it, and must not then wait for all that it would give way to.
+            if has_lost {
+                let snapshot = Foreground { migrations: self.clone(), step: step.clone() };
+                let (catalog, budget) = (step.state.catalog.clone(), grant.budget().clone());
+                transaction = Transaction::new(Arc::new(snapshot), catalog, budget);
+            }
+            let backfilled = step.state.backfilled();
+            let derived =
+                transaction.consequences(&[], Some(corrections.clone()), &backfilled).await;
+            let run = if has_lost { started.elapsed() } else { Duration::ZERO };
+            let is_too_much = match &derived {
+                Ok(all) => run > MAX_HOLD || !all.unfit.is_empty() || all.bytes() > MAX_WITH_UPKEEP,
+                Err(error) => error.code == SqlState::OUT_OF_MEMORY,
+            };
+            if is_too_much && can_halve {
+                losses.release(stream);
+                return Ok(None);
+            }
+            let mut submission = self.empty_submission(step.position);
+            let _lease = attach(&mut submission, derived?);
+            if submission.derived.changes.is_empty() && submission.commands.is_empty() {
+                losses.release(stream);
+                return Ok(Some(step.position));
+            }
+            let submit = |submission| stream.submit(submission);
+            match losses.contend(submission, (run, Retry::Ours), stream, submit).await {
+                Ok(position) => return Ok(Some(position)),
                 Err(Refusal::Conflict { .. }) => {}
                 Err(Refusal::Rejected(error)) if !passes(&error) => return Err(error),
                 Err(_) => break,

@@ -40,7 +40,7 @@ use crate::workspace::Workspace;
 /// only for the last minute.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The most that a transaction may take in the log with what follows from it. The rest is for its amendments and commands.
-const MAX_WITH_UPKEEP: usize = weir_log::MAX_SUBMISSION_BYTES / 16 * 15;
+pub(super) const MAX_WITH_UPKEEP: usize = weir_log::MAX_SUBMISSION_BYTES / 16 * 15;
 
 /// A transaction that has run its last statement.
 pub(crate) struct Committing {
@@ -144,6 +144,15 @@ impl Committing {
             let head = worker.stream().head();
             Box::pin(self.move_to(&head, head.state.catalog.clone())).await?;
         }
+    }
+
+    /// After a failure, asks for the precedence that is due if the rows that it read have changed.
+    pub async fn reserve_reads(&self, run: Duration, losses: &mut Losses, guard: &Guard) {
+        let (worker, validation) = (self.workspace.worker(), self.workspace.validation());
+        if validation.reads.is_empty() {
+            return losses.release(worker.stream());
+        }
+        let _ = worker.contend(validation, (run, self.retry), losses, guard).await;
     }
 
     /// Whether a conflict may be the doing of a migration or a stored table, and not of a row that its statements read.

@@ -10,7 +10,8 @@
 
 use std::sync::Arc;
 
-use tokio::time::sleep;
+use tokio::sync::MutexGuard;
+use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, MigrationId, Submission};
 use weir_log::{Refusal, Step};
 use weir_sql::ddl::check_size;
@@ -22,6 +23,7 @@ use super::footprint::Footprint;
 use super::phases::Phases;
 use super::{Draft, Migrations, concurrent_change, cut_off, in_doubt};
 use crate::interrupt::Guard;
+use crate::losses::{Losses, Retry};
 
 /// How often a change may lose the race for the catalog before it gives up.
 pub(super) const MAX_ATTEMPTS: usize = 1000;
@@ -40,26 +42,75 @@ enum Attempt {
     Overtaken,
 }
 
+/// One try in the race for the catalog, by a change that takes precedence if it keeps losing.
+pub(super) struct Race<'a> {
+    began: Instant,
+    losses: &'a mut Losses,
+    guard: &'a Guard,
+}
+
+impl<'a> Race<'a> {
+    pub fn new(losses: &'a mut Losses, guard: &'a Guard) -> Self {
+        Race { began: Instant::now(), losses, guard }
+    }
+
+    /// Submits `command` ahead of all else in `submission`. Gives the position where they took effect,
+    /// or `None` if they lost and had none.
+    pub async fn run(
+        &mut self,
+        migrations: &Migrations,
+        command: Command,
+        mut submission: Submission,
+    ) -> Result<Option<Position>> {
+        submission.commands.insert(0, command);
+        let (stream, run) = (&migrations.0.stream, (self.began.elapsed(), Retry::Ours));
+        let submit = |submission| stream.submit_until(submission, self.guard.stopped());
+        match self.losses.contend(submission, run, stream, submit).await {
+            Ok(position) => Ok(Some(position)),
+            Err(Refusal::Conflict { .. }) => Ok(None),
+            Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
+                Ok(None)
+            }
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+}
+
 impl Migrations {
+    /// Waits for this worker's other changes, unless those may be waiting for the one that has had `losses`.
+    pub(super) async fn take_turn(
+        &self,
+        losses: &Losses,
+        guard: &Guard,
+    ) -> Result<Option<MutexGuard<'_, ()>>> {
+        match losses.has_asked() {
+            true => guard.check().map(|()| None),
+            false => guard.run(async { Ok(Some(self.0.turn.lock().await)) }).await,
+        }
+    }
+
     /// Runs a lone statement. Returns once every connection sees the change.
     pub(super) async fn run_alone(
         &self,
         stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
+        let losses = &mut Losses::default();
         for _ in 0..MAX_ATTEMPTS {
-            let turn = self.0.turn.lock().await;
+            let turn = self.take_turn(losses, guard).await?;
+            let race = Race::new(losses, guard);
             let step = self.latest().await?;
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
             let notices = aside::run(|| stage(&mut draft, &step)).await?;
-            let attempt = self.attempt(&draft, None).await?;
+            let attempt = self.attempt(&draft, None, race).await?;
             drop(turn);
             let position = match attempt {
                 Attempt::Done(position) => position,
                 Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
                 Attempt::Held(..) => unreachable!("only a transaction holds its migration"),
                 Attempt::Blocked(id) => {
+                    losses.release(&self.0.stream);
                     guard.run(self.outlast(id)).await?;
                     continue;
                 }
@@ -75,23 +126,28 @@ impl Migrations {
     pub(super) async fn run_transaction(
         &self,
         staged: &Draft,
-        mut transaction: Committing,
+        transaction: &mut Committing,
+        losses: &mut Losses,
         guard: &Guard,
     ) -> Result<Position> {
         transaction.will_publish(staged);
         let mut attempts = 0..MAX_ATTEMPTS;
         while !attempts.is_empty() {
-            let turn = self.0.turn.lock().await;
+            let turn = self.take_turn(losses, guard).await?;
+            let race = Race::new(losses, guard);
             let step = self.latest().await?;
             let draft = staged.merged_into(&step)?;
             transaction.move_to(&step, draft.catalog().clone()).await?;
-            let attempt = self.attempt(&draft, Some(&mut transaction)).await?;
+            let attempt = self.attempt(&draft, Some(transaction), race).await?;
             drop(turn);
             let position = match attempt {
                 Attempt::Done(position) => position,
                 Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
-                Attempt::Held(at, hold) => self.publish(transaction, at, hold, guard).await?,
+                Attempt::Held(at, hold) => {
+                    self.publish(transaction, at, hold, losses, guard).await?
+                }
                 Attempt::Blocked(id) => {
+                    losses.release(&self.0.stream);
                     guard.run(transaction.wait_for(id)).await?;
                     continue;
                 }
@@ -111,6 +167,7 @@ impl Migrations {
         &self,
         draft: &Draft,
         transaction: Option<&mut Committing>,
+        mut race: Race<'_>,
     ) -> Result<Attempt> {
         let running = draft.origin().state.migrations.values();
         let pending = running.flat_map(|running| &running.migration.publish);
@@ -135,12 +192,13 @@ impl Migrations {
             Some(migration) if has_effects || has_premises || !submission.reads.is_empty() => {
                 migration.holder = Some(self.0.endpoint.address().clone());
                 let hold = Hold::new(self, draft.migration_id());
-                let declared = self.race(phases.declaration(draft), self.empty_submission(origin));
+                let declared =
+                    race.run(self, phases.declaration(draft), self.empty_submission(origin));
                 declared.await.map_err(harmless)?.map(|position| Attempt::Held(position, hold))
             }
             migration => {
                 let ending = if migration.is_some() { Attempt::Declared } else { Attempt::Done };
-                self.race(phases.declaration(draft), submission).await?.map(ending)
+                race.run(self, phases.declaration(draft), submission).await?.map(ending)
             }
         };
         Ok(attempt.unwrap_or(Attempt::Overtaken))
@@ -149,9 +207,10 @@ impl Migrations {
     /// Does the work of a migration that was `declared`, and commits `transaction` with its publication.
     async fn publish(
         &self,
-        mut transaction: Committing,
+        transaction: &mut Committing,
         declared: Position,
         hold: Hold,
+        losses: &mut Losses,
         guard: &Guard,
     ) -> Result<Position> {
         self.reach(declared).await.map_err(harmless)?;
@@ -165,7 +224,7 @@ impl Migrations {
         let keep_up = async {
             loop {
                 sleep(REFRESH_INTERVAL).await;
-                match hold.carry(&mut transaction, &self.0.stream.head()).await {
+                match hold.carry(transaction, &self.0.stream.head()).await {
                     Err(error) if error.code != SqlState::CANNOT_CONNECT_NOW => return error,
                     _ => {}
                 }
@@ -184,11 +243,13 @@ impl Migrations {
             return Err(error);
         }
         for _ in 0..MAX_ATTEMPTS {
+            guard.check()?;
+            let mut race = Race::new(losses, guard);
             let step = self.latest().await?;
-            hold.carry(&mut transaction, &step).await?;
+            hold.carry(transaction, &step).await?;
             // Waiting for another migration while holding one could deadlock.
             let Readiness::Ready(mut submission) =
-                submission_of(&mut transaction, Some(hold.id)).await?
+                submission_of(transaction, Some(hold.id)).await?
             else {
                 break;
             };
@@ -196,29 +257,20 @@ impl Migrations {
             let base = step.state.catalog.version();
             submission.commands.insert(0, Command::Publish(hold.id));
             let unchanged = Command::Declare { base, edits: Vec::new(), migration: None };
-            if let Some(position) = self.race(unchanged, submission).await? {
+            if let Some(position) = race.run(self, unchanged, submission).await? {
                 return Ok(position);
             }
         }
         Err(concurrent_change())
     }
 
-    /// Submits `command` ahead of all else in `submission`. Gives the position where they took effect,
-    /// or `None` if they lost a race and had none.
+    /// A single try in a [`Race`].
     pub(super) async fn race(
         &self,
         command: Command,
-        mut submission: Submission,
+        submission: Submission,
     ) -> Result<Option<Position>> {
-        submission.commands.insert(0, command);
-        match self.0.stream.submit(submission).await {
-            Ok(position) => Ok(Some(position)),
-            Err(Refusal::Conflict { .. }) => Ok(None),
-            Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
-                Ok(None)
-            }
-            Err(refusal) => Err(refusal.into()),
-        }
+        Race::new(&mut Losses::default(), &Guard::default()).run(self, command, submission).await
     }
 
     pub(super) fn empty_submission(&self, snapshot: Position) -> Submission {

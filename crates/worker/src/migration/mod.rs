@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use weir_cluster::{Command, MigrationId, Submission, abridged};
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
@@ -53,6 +53,7 @@ pub(crate) use self::staging::Provisional;
 pub(crate) use self::windows::suspend_if_outrun;
 use crate::grant::MemoryGrants;
 use crate::interrupt::{Guard, canceled};
+use crate::losses::Losses;
 use crate::memory::Shares;
 use crate::outcome::after_effect;
 use crate::pins::Pins;
@@ -144,15 +145,32 @@ impl Migrations {
         .await
     }
 
-    /// Commits a transaction that has changed the schema. All of it appears at one position.
+    /// Commits a transaction that has changed the schema, and took `run` to make. All of it appears at one position.
     pub async fn commit(
         &self,
         draft: Draft,
-        transaction: Committing,
+        mut transaction: Committing,
+        (run, losses): (Duration, &mut Losses),
         guard: Guard,
     ) -> Result<Position> {
-        let this = self.clone();
-        self.detached(async move { this.run_transaction(&draft, transaction, &guard).await }).await
+        let (this, mut own) = (self.clone(), std::mem::take(losses));
+        let commit = async move {
+            let (began, stream) = (Instant::now(), &this.0.stream);
+            let outcome = this.run_transaction(&draft, &mut transaction, &mut own, &guard).await;
+            match &outcome {
+                // It is too rare to be a burden, and its client may not try often.
+                Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {
+                    own.hurry();
+                    own.worked += began.elapsed();
+                    transaction.reserve_reads(run + began.elapsed(), &mut own, &guard).await;
+                }
+                _ => own.release(stream),
+            }
+            Ok((outcome, own))
+        };
+        let outcome;
+        (outcome, *losses) = self.detached(commit).await?;
+        outcome
     }
 
     /// A `DROP` of something that a migration is still making cancels that migration, rather than

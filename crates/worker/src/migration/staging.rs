@@ -8,8 +8,10 @@ use weir_exec::Transaction;
 use weir_plan::{Constraint, Edit, Ids};
 use weir_types::{Notice, Result, SqlState, TableId, aside};
 
-use super::commit::{MAX_ATTEMPTS, harmless};
+use super::commit::{MAX_ATTEMPTS, Race, harmless};
 use super::{Draft, Migrations, Request, concurrent_change};
+use crate::interrupt::Guard;
+use crate::losses::Losses;
 
 /// How many ids a transaction reserves beyond those that it needs, for its next statements.
 const SPARE_IDS: u32 = 64;
@@ -73,7 +75,12 @@ impl Migrations {
         draft.remember(request, &before);
         transaction.set_catalog(draft.catalog().clone());
         for constraint in Constraint::added(&before, draft.catalog()) {
-            if !constraint.holds_by_default(&before, draft.catalog()) {
+            // A column that an earlier statement added is still NULL in every row, unless the transaction has written.
+            let is_vacuous = matches!(constraint, Constraint::ForeignKey(..))
+                && !transaction.has_written(constraint.table())
+                && draft.base().table(constraint.table()).is_some()
+                && constraint.holds_by_default(draft.base(), draft.catalog());
+            if !is_vacuous && !constraint.holds_by_default(&before, draft.catalog()) {
                 impose(constraint, draft, transaction, provisional, now).await?;
             }
         }
@@ -82,8 +89,10 @@ impl Migrations {
 
     /// Takes `count` ids that nobody else will use, and gives their source.
     async fn reserve_ids(&self, count: u32) -> Result<Ids> {
-        let _turn = self.0.turn.lock().await;
+        let (mut losses, guard) = (Losses::default(), Guard::default());
         for _ in 0..MAX_ATTEMPTS {
+            let _turn = self.take_turn(&losses, &guard).await?;
+            let mut race = Race::new(&mut losses, &guard);
             let step = self.latest().await?;
             let (base, ids) = (step.state.catalog.version(), step.state.catalog.ids());
             let take = Command::Declare {
@@ -91,7 +100,7 @@ impl Migrations {
                 edits: vec![Edit::Take(ids.skip(count))],
                 migration: None,
             };
-            let taken = self.race(take, self.empty_submission(step.position)).await;
+            let taken = race.run(self, take, self.empty_submission(step.position)).await;
             if taken.map_err(harmless)?.is_some() {
                 return Ok(ids);
             }

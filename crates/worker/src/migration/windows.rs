@@ -23,7 +23,7 @@ use weir_types::{Budget, Result, TableId};
 
 use super::Migrations;
 use super::build::attach;
-use crate::losses::{Losses, NARROW_LOSSES, Retry};
+use crate::losses::{LONG_RUN, Losses, NARROW_LOSSES, Retry};
 use crate::writes::is_transient;
 
 /// Windows move four times within the cluster's staleness bound, but no more or less often than this.
@@ -37,8 +37,6 @@ const MAX_REFUSALS: u32 = 8;
 /// Or if so many in a row take this long to derive.
 const MAX_SLOW_MOVES: u32 = 3;
 const SLOW_MOVE: Duration = Duration::from_secs(1);
-/// A write that takes this long can be outrun by a move each time that it is tried.
-const LONG_RUN: Duration = Duration::from_millis(50);
 
 /// How the mover has fared since it last caught up with the log's time.
 struct Pursuit {
@@ -233,9 +231,9 @@ pub(crate) fn suspend_if_outrun(
 }
 
 /// The store at one position, read as promptly as for a client's write.
-struct Foreground {
-    migrations: Migrations,
-    step: Arc<Step>,
+pub(super) struct Foreground {
+    pub migrations: Migrations,
+    pub step: Arc<Step>,
 }
 
 #[async_trait]
@@ -318,8 +316,7 @@ mod tests {
         }
         catalog.assume_built();
         let commands = |table: &str, count: u32, run: Duration| {
-            let (table, mut losses) = (catalog.table_named(table).unwrap().id, Losses::default());
-            (0..count).for_each(|_| losses.note(&Err(Refusal::Conflict { at: Position(1) })));
+            let (table, losses) = (catalog.table_named(table).unwrap().id, Losses::after(count));
             let mut submission =
                 Submission::new(SubmissionId { origin: 1, sequence: 1 }, Position(0));
             submission.changes.push(Change { table, before: None, after: None });

@@ -126,6 +126,8 @@ pub struct Session {
     batching: write::Batching,
     /// Those of its latest transactions, which are taken for runs of one.
     losses: Losses,
+    /// When the statement of a batch that was the first to lose would have timed out.
+    first_deadline: Option<Instant>,
     last_values: LastValues,
     guard: Guard,
     grant: MemoryGrant,
@@ -160,6 +162,7 @@ impl Session {
             sampler: Sampler::default(),
             batching: write::Batching::default(),
             losses: Losses::default(),
+            first_deadline: None,
             last_values: LastValues::default(),
             guard: Guard::default(),
             parsing: None,
@@ -344,7 +347,7 @@ impl Session {
         }
         // A batch is not run again after this, so its rivals need wait no longer.
         if !was_in_block {
-            self.losses = Losses::default();
+            self.losses.release(self.worker.stream());
         }
         error
     }

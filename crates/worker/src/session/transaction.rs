@@ -178,6 +178,14 @@ impl Session {
     pub async fn give_way(&mut self, conflicts: u32, values: &SavedValues) -> Result<()> {
         self.roll_back();
         self.last_values.restore(values);
+        self.losses.check_hope()?;
+        // Each run starts the clock anew, so a batch that does not get on is held to the deadline of its first.
+        if conflicts == 1 {
+            self.first_deadline = self.guard.deadline;
+        } else if self.losses.is_overdue() || conflicts > MAX_PAUSES {
+            self.guard.deadline = self.first_deadline;
+            self.guard.check()?;
+        }
         if !self.losses.has_asked() {
             tokio::time::sleep(self.worker.jitter(PAUSE * conflicts.min(MAX_PAUSES))).await;
         }
@@ -389,6 +397,7 @@ impl Session {
         self.ensure_snapshot().await?;
         let binding = self.binding_of_write(statement, input).await?;
         let (guard, now) = (self.guard.clone(), self.now());
+        let _at_work = self.losses.at_work();
         let (mut turn, began) = (self.grant.turn_to_write(), Instant::now());
         let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
         let data = self.data();
@@ -462,7 +471,7 @@ impl Session {
     pub(super) async fn stage(&mut self, request: Request) -> Result<()> {
         self.ensure_snapshot().await?;
         let (guard, now) = (self.guard.clone(), self.now());
-        let migrations = self.worker.migrations().clone();
+        let (migrations, _at_work) = (self.worker.migrations().clone(), self.losses.at_work());
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
@@ -485,6 +494,7 @@ impl Session {
     }
 
     pub(super) async fn commit(&mut self) -> Result<()> {
+        let _at_work = self.losses.at_work();
         super::pace(self.fuel_to_end()).await;
         if self
             .transaction
@@ -543,9 +553,15 @@ impl Session {
         } else {
             let run = data.run(retry);
             self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
+            self.losses.worked = data.worked;
             let transaction = Committing::new(data.workspace, self.now(), retry);
             let committed = match data.draft {
-                Some(draft) => self.worker.migrations().commit(draft, transaction, guard).await,
+                Some(draft) => {
+                    self.worker
+                        .migrations()
+                        .commit(draft, transaction, (run, &mut self.losses), guard)
+                        .await
+                }
                 None => transaction.commit(run, &mut self.losses, &guard).await,
             };
             committed.map_err(expired)?

@@ -5,11 +5,14 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use weir_exec::SavedValues;
+use weir_log::Step;
 use weir_sql::Statement;
 use weir_types::{Position, Result, SqlState};
 
 use super::{Input, Session};
+use crate::losses::Losses;
 use crate::outcome::{Outcome, Secured};
 use crate::statement::{Binding, Prepared};
 use crate::writes::{Job, Recency, Verdict};
@@ -71,13 +74,28 @@ impl Session {
         input: &Input,
         saved: &SavedValues,
     ) -> Result<Outcome> {
+        let (mut losses, mut is_first) = (Losses::default(), true);
         loop {
+            self.guard.check()?;
+            // The catalog may change faster than a large statement can be bound. So after the first time, it
+            // runs on the snapshot that it was bound for, and the log decides whether the changes matter.
+            let pin =
+                |step: Arc<Step>| (self.worker.pins().pin(step.position), step, Instant::now());
+            let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
             let binding = self.binding_of_write(statement, input).await?;
+            let recency = match &bound {
+                Some((_, step, began)) if Arc::ptr_eq(&step.state.catalog, &binding.catalog) => {
+                    Recency::Bound(step.clone(), began.elapsed())
+                }
+                _ => Recency::Stored(self.floor),
+            };
             let job = self.job(binding, input.clone(), saved);
-            let verdict = self.worker.write(job, Recency::Stored(self.floor)).await;
+            let verdict = self.worker.write(job, recency, &mut losses).await;
             if let Verdict::Awaits(id) = verdict {
+                losses.release(self.worker.stream());
                 self.guard.run(self.worker.migrations().outlast(id)).await?;
             } else if let Some(result) = self.conclude(verdict) {
+                losses.release(self.worker.stream());
                 return result;
             }
         }

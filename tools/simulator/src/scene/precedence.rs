@@ -1,9 +1,12 @@
 //! A transaction that keeps losing has its rivals held back, but cannot stop them at will.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use tokio::time::{Instant, sleep};
+use anyhow::{Context, Result, ensure};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use super::execute;
@@ -74,4 +77,123 @@ pub fn timeout_while_held_back(world: &mut World) -> Result<String> {
     let is_exact = format!("SELECT 1 / (n = {})::int FROM busy WHERE id = 1", seen.committed);
     execute(world, 1, &format!("SET weir.consistency = 'strict'; {is_exact}"))?;
     Ok(format!("{seen:?}"))
+}
+
+/// Has `role` do `work` through a worker that is congested by `delay`, while another client repeats `rival` until
+/// that is done. Gives how long it took.
+fn against(
+    world: &mut World,
+    (role, delay): (&'static str, u64),
+    (rival, pause): (&'static str, Duration),
+    work: impl AsyncFnOnce(Client) -> Result<()> + 'static,
+) -> Result<Duration> {
+    world.network.congest(Name::Worker(0), delay);
+    let (network, done) = (world.network.clone(), Rc::new(Cell::new(false)));
+    let rival = world.outside.spawn({
+        let (network, done) = (network.clone(), done.clone());
+        async move {
+            let client = sql::connect(&network, Name::Worker(1)).await?;
+            while !done.get() {
+                client.batch_execute(rival).await?;
+                sleep(pause).await;
+            }
+            anyhow::Ok(())
+        }
+    });
+    let is_done = done.clone();
+    let work = world.outside.spawn(async move {
+        let began = Instant::now();
+        let work = async { work(sql::connect_as(&network, Name::Worker(0), role).await?).await };
+        let outcome = timeout(Duration::from_secs(150), work).await;
+        done.set(true);
+        outcome.context("it never ended")?.map(|()| began.elapsed())
+    });
+    while !is_done.get() {
+        world.run_for(1000);
+    }
+    world.network.congest(Name::Worker(0), 0);
+    world.join("the rival stops", rival)?.context("the rival")?;
+    world.join("the work ends", work)?
+}
+
+const INCREMENTS: (&str, Duration) =
+    ("UPDATE busy SET n = n + 1 WHERE id = 1", Duration::from_millis(20));
+
+pub fn hopeless_write(world: &mut World) -> Result<String> {
+    let grants = "GRANT SELECT ON busy TO reader; GRANT ALL ON quiet TO reader";
+    execute(world, 0, &format!("CREATE ROLE reader LOGIN; {grants}"))?;
+    let rival = (INCREMENTS.0, Duration::from_millis(500));
+    let took = against(world, ("reader", 50), rival, async |client| {
+        for text in [SLOW_COPY, &format!("{SLOW_COPY}; DELETE FROM quiet WHERE id = 2")] {
+            let error = client.batch_execute(text).await.err().context("it was not slow")?;
+            ensure!(error.code() == Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
+        }
+        Ok(())
+    })?;
+    execute(world, 0, "INSERT INTO quiet VALUES (1, 0)")?;
+    Ok(format!("both failed within {took:?}"))
+}
+
+pub fn migrations_beside_writes(world: &mut World) -> Result<String> {
+    execute(world, 0, "DELETE FROM busy WHERE id > 200")?;
+    let took = against(world, ("weir", 10), INCREMENTS, async |client| {
+        let refer = "BEGIN; CREATE TABLE kinds (id int PRIMARY KEY); ALTER TABLE busy ADD kind int;
+            ALTER TABLE busy ADD FOREIGN KEY (kind) REFERENCES kinds; COMMIT";
+        client.batch_execute(refer).await.context("a reference")?;
+        client.batch_execute("ALTER TABLE busy ADD a int; UPDATE busy SET a = n").await?;
+        client
+            .batch_execute("UPDATE busy SET a = 0 WHERE a IS NULL; CREATE INDEX ON busy (a)")
+            .await?;
+        let fill = "BEGIN; ALTER TABLE busy ADD b int; UPDATE busy SET b = n; COMMIT";
+        if client.batch_execute(fill).await.is_err() {
+            client.batch_execute(fill).await.context("the second try of a block")?;
+        }
+        Ok(())
+    })?;
+    Ok(format!("they took {took:?}"))
+}
+
+pub fn beside_changes_of_the_catalog(world: &mut World) -> Result<String> {
+    execute(world, 0, "DELETE FROM busy WHERE id > 200; CREATE ROLE nobody")?;
+    let view =
+        "CREATE MATERIALIZED VIEW sums WITH (key = 'n') AS SELECT n, sum(id) FROM busy GROUP BY n";
+    execute(world, 0, view)?;
+    let rival = (
+        "ALTER ROLE nobody LOGIN; ALTER ROLE nobody NOLOGIN; CREATE TABLE scratch (id int PRIMARY KEY); DROP TABLE scratch",
+        Duration::ZERO,
+    );
+    let took = against(world, ("weir", 200), rival, async |client| {
+        client.batch_execute("UPDATE busy SET n = id").await?;
+        client
+            .batch_execute("BEGIN; ALTER TABLE quiet ADD a int; UPDATE busy SET n = 0; COMMIT")
+            .await?;
+        Ok(client.batch_execute("CREATE INDEX ON quiet (a)").await?)
+    })?;
+    Ok(format!("they took {took:?}"))
+}
+
+pub fn write_beside_busy_partner(world: &mut World) -> Result<String> {
+    let sums = "SELECT s.author, sum(q.id * s.author) AS total FROM quiet q JOIN stories s ON s.id = q.n GROUP BY s.author";
+    for text in [
+        "CREATE TABLE stories (id int PRIMARY KEY, author int, body text, hits int)",
+        // The leader does not keep rows as long as these.
+        "INSERT INTO stories SELECT g, 1, repeat('x', 2000), 0 FROM generate_series(0, 9) g",
+        &format!("CREATE MATERIALIZED VIEW totals WITH (key = 'author') AS {sums}"),
+    ] {
+        execute(world, 0, text)?;
+    }
+    let rival = ("UPDATE stories SET hits = hits + 1 WHERE id = 1", INCREMENTS.1);
+    // The second is too slow for the row to be kept for it, and suspends the stored tables.
+    let mut times = Vec::new();
+    for (first, test) in [(1, "true"), (101, "(SELECT count(*) FROM busy WHERE n >= 0) > 0")] {
+        times.push(against(world, ("weir", 100), rival, async move |client| {
+            let rows = format!("generate_series({first}, {first} + 99) g WHERE {test}");
+            Ok(client
+                .batch_execute(&format!("INSERT INTO quiet SELECT g, g % 10 FROM {rows}"))
+                .await?)
+        })?);
+    }
+    let is_exact = "SELECT 1 / count(*) FROM totals WHERE author = 1 AND total = 20100";
+    execute(world, 1, &format!("SET weir.consistency = 'strict'; {is_exact}"))?;
+    Ok(format!("they took {times:?}"))
 }

@@ -785,3 +785,39 @@ fn a_window_that_is_called_exact_is_so_in_any_interleaving() {
     }
     assert!(compared > 5000 && built > 50 && moved > 500, "only {compared}, {built} and {moved}");
 }
+
+#[test]
+fn precedence_for_one_term_keeps_the_rows_that_were_derived_from() {
+    for (duration, is_kept) in [(Precedence::MAX_TERM, true), (2 * Precedence::MAX_TERM, false)] {
+        let mut log = Log::with(&[COUNTS]);
+        let mut loser = log.transaction(vote(1, 7));
+        let precedence = Some(Precedence { holder: loser.id, duration });
+        loser.precedence = precedence;
+        log.run(vote(2, 7));
+        // A new leader does not have the count to derive from.
+        log.fail_over();
+        assert!(is_conflict(log.submit(&loser)));
+
+        let rival = log.transaction(vote(3, 7));
+        assert_eq!(log.submit(&rival) == Err(Refusal::Deferred), is_kept);
+        log.run(vote(3, 8));
+        let again = Submission { precedence, ..log.transaction(vote(1, 7)) };
+        assert!(log.submit(&again).is_ok());
+        log.run(vote(4, 7));
+    }
+}
+
+#[test]
+fn only_a_change_of_the_catalog_that_bears_on_a_write_has_it_derived_again() {
+    let (spare, spare_primary) = (TableId(20_200), IndexId(20_201));
+    let unrelated =
+        vec![table(spare, spare_primary).into(), index(spare_primary, spare, &[0], true)];
+    for (edits, is_accepted) in [(unrelated, true), (definition(GREATEST), false)] {
+        let mut log = Log::with(&[COUNTS]);
+        let mut write = log.transaction(vote(1, 7));
+        // Without these, it could not be derived again.
+        write.derived.facts.clear();
+        log.declare(edits);
+        assert_eq!(log.submit(&write).is_ok(), is_accepted);
+    }
+}
