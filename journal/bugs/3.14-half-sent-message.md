@@ -12,6 +12,7 @@ connection ends. The same
 holds for the room of a long text's syntax tree. Accepted sockets have TCP keepalive.
 
 **Test.** `crates/weir/tests/sessions/harm.rs`, `a_large_message_that_stops_halfway_gives_up_its_room` and
-`a_client_that_does_not_read_gives_up_the_room_for_its_long_text`
+`a_client_that_does_not_read_gives_up_the_room_for_its_long_text`. At first a client that sent steadily but too slowly lost its
+connection instead, at a flush that had nothing to wait for: `a_large_message_that_trickles_in_is_refused_and_keeps_its_connection`
 
 **Cost.** A client on a slow link can be refused a large message while the worker is short of room for them.

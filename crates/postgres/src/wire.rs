@@ -106,9 +106,16 @@ impl Room {
         transfer: impl Future<Output = io::Result<usize>>,
     ) -> Option<io::Result<usize>> {
         let mut transfer = pin!(transfer);
-        while self.lag < MAX_STALL || !self.is_wanted() {
+        loop {
             let began = Instant::now();
-            let result = timeout(STALL_CHECK, &mut transfer).await;
+            let result = if self.lag < MAX_STALL || !self.is_wanted() {
+                timeout(STALL_CHECK, &mut transfer).await
+            } else if let Poll::Ready(result) = futures::poll!(&mut transfer) {
+                // What takes no wait keeps nobody waiting. A client that was slow to send is still answered.
+                Ok(result)
+            } else {
+                return None;
+            };
             let bytes = if let Ok(Ok(bytes)) = result { bytes } else { 0 };
             let earned = Duration::from_secs_f64(bytes as f64 / LEAST_RATE);
             let lag = self.lag + began.elapsed().min(STALL_CHECK);
@@ -117,7 +124,6 @@ impl Room {
                 return Some(result);
             }
         }
-        None
     }
 }
 

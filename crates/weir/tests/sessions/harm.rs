@@ -178,6 +178,24 @@ fn a_large_message_that_stops_halfway_gives_up_its_room() {
 }
 
 #[test]
+fn a_large_message_that_trickles_in_is_refused_and_keeps_its_connection() {
+    let (cluster, mut other) = start(1);
+    let large = query(&format!("SELECT 1 -- {}", "x".repeat(7 << 20)));
+    let mut slow = Client::connect(cluster.workers[0].sql());
+    let (start, mut rest) = large.split_at(100_000);
+    slow.send(&[start.to_vec()]);
+    sleep(Duration::from_millis(200));
+    let length = [parse("", "SELECT length($1::text)"), call("", &[&"x".repeat(7 << 20)]), sync()];
+    let waiting = std::thread::spawn(move || other.exchange(&length, 1));
+    while !waiting.is_finished() {
+        slow.send(&[rest.split_off(..100).unwrap().to_vec()]);
+        sleep(Duration::from_millis(10));
+    }
+    assert_eq!(waiting.join().unwrap(), "1; 2; (7340032); SELECT 1; ready I");
+    assert!(slow.exchange(&[rest.to_vec()], 1).ends_with("ready I"));
+}
+
+#[test]
 fn a_client_that_does_not_read_gives_up_the_room_for_its_long_text() {
     let (cluster, mut other) = start(1);
     // It is not a large message, but its tree takes most of the room for trees.
