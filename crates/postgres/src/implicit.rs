@@ -269,10 +269,10 @@ impl Connection {
                 }
                 let (mut count, mut delivery) = (0, Delivery::default());
                 while !rows.is_finished() {
-                    if reply.0.len() > REPLY_BYTES || max_rows.is_some_and(|max| count > max as u64)
-                    {
-                        return Err(self.transcript.give_up("whose results have grown"));
-                    } else if let Some(row) = rows.next_row() {
+                    if let Some(row) = rows.next_row() {
+                        if reply.0.len() > REPLY_BYTES || *max_rows == Some(count as usize) {
+                            return Err(self.transcript.give_up("whose results have grown"));
+                        }
                         delivery.admit(row, columns, self.session.budget())?;
                         reply.row(row, columns, formats, self.session.zone());
                         count += 1;

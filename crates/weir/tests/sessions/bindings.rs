@@ -56,6 +56,28 @@ fn a_batch_is_not_run_again_if_that_would_repeat_a_part_of_a_portal() {
     }
 }
 
+/// Its first statement loses to a rival, and the replies to the others are still unsent when that is found.
+#[test]
+fn a_replay_repeats_no_portal_before_a_commit_and_keeps_to_a_limit_of_rows() {
+    let (_cluster, mut rival, mut client) = start();
+    let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();
+    let limited = [parse("", "UPDATE t SET n = 0 RETURNING id"), bind("", "", &[], 0)].concat();
+    for (change, rest, rows) in [
+        (
+            "",
+            [open, execute("p", 0), execute("p", 0), run("COMMIT")].concat(),
+            "(1); (2); SELECT 2; SELECT 0",
+        ),
+        ("INSERT INTO t VALUES (3), (4)", [limited, execute("", 3)].concat(), "UPDATE 2"),
+    ] {
+        client.step(run("UPDATE t SET n = n * 2 WHERE id = 1 RETURNING id"));
+        rival.must(&format!("UPDATE t SET n = n + 1; {change}"));
+        let reply = client.exchange(&[rest, sync()], 1);
+        let is_whole = reply.contains(rows) || !reply.contains('(');
+        assert!(is_whole && reply.ends_with("ERROR 57P03; ready I"), "{reply}");
+    }
+}
+
 #[test]
 fn a_prepared_copy_has_the_columns_that_its_table_has_now() {
     let (_cluster, mut admin, mut client) = start();

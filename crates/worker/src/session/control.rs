@@ -86,13 +86,15 @@ impl Session {
         let commit = commit && !open.is_some_and(|open| open.failed);
         let modes =
             TransactionModes { isolation: None, read_only: open.map(|open| open.read_only) };
-        self.portals.end_transaction();
+        // How they were used is not forgotten yet: it says whether a batch that conflicts can be run again.
+        self.portals.close_from(0);
         if commit {
             self.commit().await?;
         } else {
             super::pace(self.fuel_to_end()).await;
             self.roll_back();
         }
+        self.portals.end_transaction();
         if chain {
             self.begin(modes)?;
         }
