@@ -16,6 +16,8 @@ use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type
 use weir_views::ViewQuery;
 
 use crate::footprint::{self, COLUMN_BYTES};
+use crate::outcome::Tag;
+use crate::writes;
 
 /// Longer texts are mostly data, and unlikely to come again.
 const CACHED_TEXT_BYTES: usize = 4 << 10;
@@ -161,6 +163,20 @@ impl Binding {
 
     pub(crate) fn is_locking(&self) -> bool {
         matches!(self.statement, Statement::Query { locking: true, .. })
+    }
+
+    /// The tag with which a statement that returns rows says that it has no more.
+    pub(crate) fn tag_of_no_rows(&self) -> Tag {
+        use Statement::{Chain, Delete, Explain, Fetch, Insert, Show, Update};
+        match &self.statement {
+            write @ (Insert(_) | Update(_) | Delete(_) | Chain { .. }) => {
+                Tag::counted(writes::verb(write), 0)
+            }
+            Fetch { .. } => Tag::counted("FETCH", 0),
+            Show(_) => Tag { verb: "SHOW", count: None },
+            Explain(_) => Tag { verb: "EXPLAIN", count: None },
+            _ => Tag::counted("SELECT", 0),
+        }
     }
 
     /// What this `COPY` will have used if its rows are added under `catalog`.

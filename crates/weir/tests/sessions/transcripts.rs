@@ -328,6 +328,27 @@ fn portals_and_cursors_share_their_names() {
 }
 
 #[test]
+fn a_portal_that_has_given_all_its_rows_gives_no_more() {
+    let mut pair = Pair::start();
+    pair.script("PREPARE one AS UPDATE t SET grp = 2 WHERE id = 1 RETURNING id");
+    for text in [
+        IDS,
+        "INSERT INTO t VALUES (7, 2, 'g') RETURNING id",
+        "WITH gone AS (DELETE FROM t WHERE id = 1 RETURNING id) SELECT * FROM gone",
+        "DELETE FROM t WHERE id = 1",
+        "EXECUTE one",
+        "FETCH 2 FROM c",
+        "SHOW transaction_read_only",
+        "SELECT set_config('app.tenant', '7', true)",
+    ] {
+        pair.script(&format!("BEGIN; DECLARE c CURSOR FOR {IDS}"));
+        pair.both(&[open("p", text), execute("p", 0), execute("p", 0), sync()], 1);
+        pair.script("ROLLBACK");
+    }
+    pair.finish();
+}
+
+#[test]
 fn a_copy_commits_with_the_sync_after_its_rows() {
     let mut pair = Pair::start();
     for mode in ["auto", "staged"] {

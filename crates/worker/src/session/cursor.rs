@@ -182,7 +182,10 @@ impl Session {
                 portal.progress = Progress::Started(Box::new(Rows::selected([])), binding);
                 Ok(Some(*rows))
             }
-            Progress::Finished if portal.statement.is_query() => Ok(Some(Rows::selected([]))),
+            Progress::Finished if portal.statement.columns().is_some() => {
+                let tag = self.binding_that_ran(portal)?.tag_of_no_rows();
+                Ok(Some(Rows::selected([]).tagged(tag)))
+            }
             Progress::Finished => Err(cannot_run(name)),
             Progress::Failed(error) => Err(error),
         }
@@ -209,12 +212,15 @@ impl Session {
         // Its plan has the parameters written in, and the transaction's later writes must leave it the earlier.
         let writes = self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write);
         rows.charge(self.budget(), weight(&portal.params) + writes)?;
-        let binding = match (&portal.progress, portal.statement.executes()) {
+        Ok(Progress::Started(Box::new(rows), self.binding_that_ran(portal)?))
+    }
+
+    fn binding_that_ran(&self, portal: &Portal) -> Result<Arc<Binding>> {
+        Ok(match (&portal.progress, portal.statement.executes()) {
             (Progress::Started(_, binding), _) => binding.clone(),
             (_, Some(name)) => self.statement(&name)?.last_binding(),
             (_, None) => portal.statement.last_binding(),
-        };
-        Ok(Progress::Started(Box::new(rows), binding))
+        })
     }
 
     /// Starts the open transaction's queries that have been bound and not yet run. An error of one of
