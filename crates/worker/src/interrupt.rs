@@ -46,10 +46,6 @@ impl Interrupt {
         }
     }
 
-    pub(crate) fn is(&self, other: &Interrupt) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-
     async fn canceled(&self) -> Error {
         loop {
             let changed = self.0.changed.notified();

@@ -133,7 +133,7 @@ impl Claims {
             Err(stop) => stop,
         };
         // A session has one job at a time.
-        let is_own = |(job, _): &Waiter| job.guard.interrupt.is(&guard.interrupt);
+        let is_own = |(job, _): &Waiter| job.guard.interrupt.is_same(&guard.interrupt);
         let withdraw = |line: &mut VecDeque<Waiter>| line.remove(line.iter().position(is_own)?);
         if self.0.lock().waiting.values_mut().find_map(withdraw).is_some() {
             return Verdict::failed(stop);
