@@ -9,6 +9,6 @@
 **Fix.** A view that may take whole rows, by the same test that `ALTER TABLE` uses, needs those lists against a change in either order. A lone
 statement waits, and a transaction gets `40001`.
 
-**Test.** `crates/weir/tests/migrations/commits.rs`: `two_changes_cannot_leave_a_foreign_key_without_an_index_or_a_whole_row_without_a_column`.
+**Test.** `crates/weir/tests/migrations/commits.rs`: `a_view_of_whole_rows_and_a_new_column_do_not_both_commit`.
 
 **Cost.** The test is by the word `json`, so other views that use such functions are ordered with `ADD COLUMN` too.

@@ -10,6 +10,7 @@ tables and the check of a pending constraint added theirs afterwards.
 
 **Fix.** As its last step, `Committing::prepare` withdraws the amendment of any row that was read after the statements.
 
-**Test.** `crates/weir/tests/migrations/commits.rs`: `an_update_is_not_redone_on_a_row_that_the_upkeep_of_a_ranking_has_read`.
+**Test.** `crates/weir/tests/migrations/commits.rs`: `an_update_is_not_redone_on_a_row_that_the_upkeep_of_a_ranking_has_read` and
+`an_update_is_not_redone_on_a_row_that_the_check_of_a_new_key_has_read`.
 
 **Cost.** Such a transaction now conflicts with a rival's write of that row.

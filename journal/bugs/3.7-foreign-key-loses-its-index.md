@@ -9,5 +9,5 @@ against the key then hit an assertion.
 
 **Fix.** Its footprint needs every index that serves the same key. And a key without an index is checked by a scan.
 
-**Test.** `crates/weir/tests/migrations/commits.rs`: `two_changes_cannot_leave_a_foreign_key_without_an_index_or_a_whole_row_without_a_column`, and
+**Test.** `crates/weir/tests/migrations/commits.rs`: `two_changes_cannot_leave_a_foreign_key_without_an_index`, and
 `crates/exec/tests/exec/recheck.rs`: `a_key_without_an_index_is_checked_by_a_scan`.

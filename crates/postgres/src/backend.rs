@@ -11,7 +11,7 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
 use weir_types::datetime::Zone;
 use weir_types::{Error, Field, Notice, PackedRow, Severity, Type, Value};
-use weir_worker::{Format, Formats, Tag, TransactionStatus};
+use weir_worker::{Format, Formats, Prepared, Tag, TransactionStatus};
 
 /// Errors quote what the client sent, which may be huge.
 const FIELD_BYTES: usize = 4096;
@@ -207,6 +207,9 @@ pub(crate) fn put_field(
 
 fn error_fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
     let position = error.position.map(|position| position.to_string());
+    // `0A000` has many causes. Drivers tell this one by the routine that PostgreSQL names for it, and only
+    // then drop the statement from their caches.
+    let routine = (*error == Prepared::outdated()).then_some("RevalidateCachedQuery");
     let fields = [
         (b'S', Some(severity)),
         (b'V', Some(severity)),
@@ -218,6 +221,7 @@ fn error_fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
         (b't', error.table.as_deref()),
         (b'c', error.column.as_deref()),
         (b'n', error.constraint.as_deref()),
+        (b'R', routine),
     ];
     let clip = |text: &str| text[..text.floor_char_boundary(FIELD_BYTES)].replace('\0', "\\0");
     fields.into_iter().filter_map(|(code, text)| Some((code, clip(text?)))).collect()

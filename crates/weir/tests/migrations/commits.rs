@@ -6,7 +6,7 @@ use anyhow::Result;
 use weir_harness::{Cluster, Options};
 
 use crate::transactions::{codes, rows};
-use crate::{cluster, code, connect};
+use crate::{cluster, code, connect, load, stalled};
 
 const ORDERS: &str = "DROP TABLE IF EXISTS orders, old, new, archive;
     CREATE TABLE archive (id int PRIMARY KEY, total int);
@@ -108,6 +108,66 @@ fn an_update_is_not_redone_on_a_row_that_the_upkeep_of_a_ranking_has_read() -> R
 }
 
 #[test]
+fn an_update_is_not_redone_on_a_row_that_the_check_of_a_new_key_has_read() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut one, mut other) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    load(&mut one, 20_000)?;
+    one.batch_execute("CREATE TABLE child (id bigint PRIMARY KEY, n int)")?;
+    let key = "CREATE INDEX ON t (a); ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES t";
+    let (_, _, held) = stalled(&cluster, key)?;
+    // The update matches no row, before the insert or after it.
+    one.batch_execute(
+        "BEGIN; DELETE FROM t WHERE id = 1; UPDATE child SET n = n + 1 WHERE id = 1 AND n > 5",
+    )?;
+    other.batch_execute("INSERT INTO child VALUES (1, 0)")?;
+    // The leader redoes updates only on rows that have been updated.
+    other.batch_execute("UPDATE child SET n = 1")?;
+    assert_eq!(codes(&mut one, "COMMIT"), "40001");
+    other.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?;
+    assert_eq!(held.join().unwrap(), "ok");
+    Ok(())
+}
+
+#[test]
+fn a_view_of_whole_rows_and_a_new_column_do_not_both_commit() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (view, add) = ("CREATE VIEW v AS SELECT to_jsonb(p) FROM p", "ALTER TABLE p ADD x int");
+    for (open, change) in [(view, add), (add, view)] {
+        second
+            .batch_execute("DROP TABLE IF EXISTS p CASCADE; CREATE TABLE p (id int PRIMARY KEY)")?;
+        first.batch_execute(&format!("BEGIN; {open}"))?;
+        second.batch_execute(change)?;
+        assert_eq!(codes(&mut first, "COMMIT"), "40001", "{open}, then {change}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_driver_can_tell_that_it_must_prepare_a_statement_again() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)")?;
+    let statement = client.prepare("SELECT * FROM t")?;
+    client.batch_execute("ALTER TABLE t ADD a int")?;
+    let error = client.query(&statement, &[]).unwrap_err();
+    assert_eq!(error.as_db_error().unwrap().routine(), Some("RevalidateCachedQuery"));
+    Ok(())
+}
+
+#[test]
+fn a_column_that_takes_the_place_of_a_failed_one_fails_under_its_own_name() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")?;
+    for name in ["a", "b"] {
+        let error = client.batch_execute(&format!("ALTER TABLE t ADD {name} int NOT NULL"));
+        assert_eq!(error.unwrap_err().as_db_error().unwrap().column(), Some(name));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_dropped_sequence_never_starts_over() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
@@ -131,25 +191,18 @@ fn a_dropped_sequence_never_starts_over() -> Result<()> {
 }
 
 #[test]
-fn two_changes_cannot_leave_a_foreign_key_without_an_index_or_a_whole_row_without_a_column()
--> Result<()> {
+fn two_changes_cannot_leave_a_foreign_key_without_an_index() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let (view, add) = ("CREATE VIEW v AS SELECT to_jsonb(p) FROM p", "ALTER TABLE p ADD x int");
-    let key = "ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p";
-    for (before, open, change) in
-        [(key, "ALTER TABLE c DROP a", "DROP INDEX by_b"), ("", view, add), ("", add, view)]
-    {
-        second.batch_execute(
-            "DROP TABLE IF EXISTS p, c CASCADE; CREATE TABLE p (id int PRIMARY KEY);
-             CREATE TABLE c (id int PRIMARY KEY, p int, a int, b int);
-             CREATE INDEX by_a ON c (p, a); CREATE INDEX by_b ON c (p, b)",
-        )?;
-        second.batch_execute(before)?;
-        first.batch_execute(&format!("BEGIN; {open}"))?;
-        second.batch_execute(change)?;
-        assert_eq!(codes(&mut first, "COMMIT"), "40001", "{open}, then {change}");
-    }
+    second.batch_execute(
+        "CREATE TABLE p (id int PRIMARY KEY);
+         CREATE TABLE c (id int PRIMARY KEY, p int, a int, b int);
+         CREATE INDEX by_a ON c (p, a); CREATE INDEX by_b ON c (p, b)",
+    )?;
+    second.batch_execute("ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p")?;
+    first.batch_execute("BEGIN; ALTER TABLE c DROP a")?;
+    second.batch_execute("DROP INDEX by_b")?;
+    assert_eq!(codes(&mut first, "COMMIT"), "40001");
     Ok(())
 }
 

@@ -62,6 +62,12 @@ impl<'a> Declared<'a> {
         let mut tables = BTreeMap::new();
         for (old, new) in base.tables().filter_map(|old| Some((old, target.table(old.id)?))) {
             let mut table = Table::clone(old);
+            // One may have taken the place of a column that failed, and its errors must name it.
+            for (place, column) in table.columns.iter_mut().zip(&new.columns) {
+                if place.dropped && !column.dropped {
+                    place.name.clone_from(&column.name);
+                }
+            }
             table.columns.extend(new.columns[old.columns.len()..].iter().map(Column::unpublished));
             tables.insert(table.id, table);
         }
