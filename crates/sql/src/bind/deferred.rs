@@ -65,6 +65,8 @@ pub(super) struct Stage {
     /// Whether equal rows have been given numbers, which `order` ends with.
     pub is_numbered: bool,
     realized: HashMap<usize, Expr>,
+    /// The volatile keys of windows, and the column that holds each.
+    volatile_keys: Vec<(Expr, usize)>,
 }
 
 impl Stage {
@@ -73,7 +75,8 @@ impl Stage {
     }
 
     pub fn ordered(plan: Plan, order: Order) -> Stage {
-        Stage { plan, order, base: None, is_numbered: false, realized: HashMap::default() }
+        let (realized, volatile_keys) = Default::default();
+        Stage { plan, order, base: None, is_numbered: false, realized, volatile_keys }
     }
 
     /// Follows each row by what a function yields for it, in order. Returns the first new column.
@@ -95,6 +98,25 @@ impl Stage {
         let places;
         (self.plan, places) = extend(std::mem::replace(&mut self.plan, Plan::unit()), exprs);
         places
+    }
+
+    /// The column that holds a key of a window. As in PostgreSQL, like keys have one value, even if volatile.
+    pub fn window_key(&mut self, key: Expr) -> usize {
+        if let Some(&(_, column)) = self.volatile_keys.iter().find(|(known, _)| *known == key) {
+            return column;
+        }
+        let column = self.columns(vec![key.clone()])[0];
+        self.volatile_keys.extend(key.is_volatile().then_some((key, column)));
+        column
+    }
+
+    /// Gives the value of each volatile key of a window to the first of `targets` that repeats it.
+    pub fn share_window_keys(&self, targets: &mut [Expr]) {
+        for (key, column) in &self.volatile_keys {
+            if let Some(target) = targets.iter_mut().find(|target| *target == key) {
+                *target = Expr::Column(*column);
+            }
+        }
     }
 }
 
@@ -281,7 +303,7 @@ impl Binder<'_> {
     }
 
     fn compute(&mut self, stage: &mut Stage, kind: Kind, args: Vec<Expr>) -> Result<Expr> {
-        let args = self.realize_all(stage, args)?;
+        let mut args = self.realize_all(stage, args)?;
         match kind {
             Kind::Aggregate(_) => {
                 bail!(GROUPING_ERROR, "aggregate functions are not allowed here")
@@ -289,6 +311,12 @@ impl Binder<'_> {
             Kind::Subquery(_) | Kind::Field(_) => unreachable!("a subquery is guarded first"),
             Kind::SetFunction(kind) => stage.expand(kind, args).map(Expr::Column),
             Kind::Window { partition, function } => {
+                let sorted = function.order().iter().map(|key| key.column);
+                for at in partition.iter().copied().chain(sorted) {
+                    if args[at].is_volatile() {
+                        args[at] = Expr::Column(stage.window_key(args[at].clone()));
+                    }
+                }
                 let columns = stage.columns(args);
                 let partition = partition.iter().map(|&arg| columns[arg]).collect();
                 let given = stage.order.clone();

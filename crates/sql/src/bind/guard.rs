@@ -32,8 +32,12 @@ impl Binder<'_> {
         args: &mut Vec<Expr>,
         conditions: &[Expr],
     ) -> Result<()> {
+        let may_be_join = subquery.is_exists();
         let (plan, level) = (&mut subquery.plan, subquery.level);
-        if level.is_in_plan(plan) && self.budget.is_volatile(plan) {
+        if level.is_in_plan(plan)
+            && self.budget.is_volatile(plan)
+            && !(may_be_join && is_plain_join(plan, level))
+        {
             if !stage.is_numbered && self.number_equal_rows(&mut stage.plan, &mut stage.order) {
                 (stage.is_numbered, stage.base) = (true, None);
             }
@@ -108,6 +112,15 @@ impl Binder<'_> {
         }
         crate::limits::check(plan)
     }
+}
+
+/// Whether `plan` takes values of `level` only to filter, join and project, and calls nothing volatile to do so.
+/// PostgreSQL makes a join of such an `EXISTS` or `LATERAL` subquery, so a sample that it reads is drawn once.
+pub(super) fn is_plain_join(plan: &Plan, level: Level) -> bool {
+    !level.is_in_plan(plan)
+        || matches!(plan, Plan::Filter { .. } | Plan::Project { .. } | Plan::Join { .. })
+            && !plan.exprs().into_iter().any(Expr::is_volatile)
+            && plan.children().into_iter().all(|input| is_plain_join(input, level))
 }
 
 /// Which of the expressions that may fail get a guard.

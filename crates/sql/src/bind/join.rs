@@ -9,6 +9,7 @@ use weir_types::{Error, Result, SqlState, Type};
 use super::Binder;
 use super::deferred::Stage;
 use super::from::Source;
+use super::guard::is_plain_join;
 use super::order::Order;
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, conjunction, extend, filter, truncate};
@@ -154,7 +155,7 @@ impl Binder<'_> {
         let level = Level(self.scopes.len());
         if level.is_in_plan(&right.plan) {
             self.guard_inner_rows(&left.plan, level, &mut right.plan);
-            if self.budget.is_volatile(&right.plan) {
+            if self.budget.is_volatile(&right.plan) && !is_plain_join(&right.plan, level) {
                 self.number_equal_rows(&mut left.plan, &mut left.order);
                 let keys = left.order.all();
                 self.for_each_row(&mut right.plan, keys.iter().map(|k| level.value(k.column)))?;

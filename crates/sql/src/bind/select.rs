@@ -201,6 +201,9 @@ impl Binder<'_> {
             }
         }
         stage.order = stage.order.then(Order::arbitrary(places));
+        if let Expr::Array(exprs) = &mut all {
+            stage.share_window_keys(exprs);
+        }
         if sorted.is_empty() {
             self.leave_in_window_order(&mut stage, &windows)?;
         }

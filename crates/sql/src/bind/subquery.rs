@@ -40,6 +40,12 @@ enum Question {
     Any(Expr),
 }
 
+impl Subquery {
+    pub fn is_exists(&self) -> bool {
+        self.question == Question::Exists
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Typed> {
         let select = ast::required(&link.subselect)?;

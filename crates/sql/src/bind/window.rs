@@ -31,6 +31,14 @@ pub(super) enum WindowFunction {
 }
 
 impl WindowFunction {
+    /// Its window's `ORDER BY`.
+    pub fn order(&self) -> &[SortKey] {
+        match self {
+            Self::Numbering(_, order) | Self::Neighbour(_, order) | Self::First(order) => order,
+            Self::Aggregate(_) => &[],
+        }
+    }
+
     /// Whether rows that tie in its order can get different values.
     pub fn tells_place(&self) -> bool {
         matches!(self, Self::Numbering(Numbering::RowNumber, _) | Self::Neighbour(..))
@@ -191,21 +199,12 @@ impl Binder<'_> {
                 unreachable!("only windows were collected")
             };
             let mut keys: Vec<SortKey> = partition.into_iter().map(SortKey::ascending).collect();
-            keys.extend(match function {
-                WindowFunction::Numbering(_, order)
-                | WindowFunction::Neighbour(_, order)
-                | WindowFunction::First(order) => order,
-                WindowFunction::Aggregate(_) => Vec::new(),
-            });
-            let exprs =
-                self.realize_all(stage, keys.iter().map(|k| args[k.column].clone()).collect())?;
-            // A volatile key would not have the value that the window saw.
-            if !exprs.iter().any(Expr::is_volatile) {
-                let columns = stage.columns(exprs);
-                keys.iter_mut().zip(columns).for_each(|(key, column)| key.column = column);
-                stage.order =
-                    Order::new(keys, Origin::Position).then(std::mem::take(&mut stage.order));
+            keys.extend(function.order());
+            for key in &mut keys {
+                let value = self.realize(stage, args[key.column].clone())?;
+                key.column = stage.window_key(value);
             }
+            stage.order = Order::new(keys, Origin::Position).then(std::mem::take(&mut stage.order));
         }
         Ok(())
     }
