@@ -12,7 +12,7 @@ fn a_write_whose_row_cannot_be_sent_does_not_commit() {
     let mut client = Client::connect(cluster.workers[0].sql());
     client.must("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
     // The first is too wide for any worker, and the second for the memory of this one.
-    for (columns, code) in [(14, "54000"), (13, "53200")] {
+    for (columns, code) in [(17, "54000"), (13, "53200")] {
         let wide = vec!["n::char(10000000)"; columns].join(", ");
         let update = format!("UPDATE t SET n = n + 1 RETURNING {wide}");
         assert_eq!(client.ask(&update), format!("ERROR {code}; ready I"));
