@@ -31,6 +31,8 @@ enum Step {
 #[derive(Clone, Copy, Debug)]
 enum Victim {
     Leader,
+    /// All of them, while the workers run on.
+    Voters,
     /// The worker that runs the statement.
     Gateway,
     /// The worker that sees migrations through.
@@ -41,22 +43,31 @@ enum Victim {
 }
 
 const STEPS: [Step; 5] = [Step::Sent, Step::Declared, Step::Midway, Step::Backfilled, Step::Ended];
-const VICTIMS: [Victim; 5] =
-    [Victim::Leader, Victim::Gateway, Victim::Driver, Victim::Backfiller, Victim::All];
+/// A seed is played once for each victim of its group.
+const VICTIMS: [&[Victim]; 5] = [
+    &[Victim::Leader, Victim::Voters],
+    &[Victim::Gateway],
+    &[Victim::Driver],
+    &[Victim::Backfiller],
+    &[Victim::All],
+];
 const MIDWAY_AFTER: Millis = 150;
 
 pub fn run(seed: u64) -> Result<String> {
     let (rest, change) = (seed as usize / CHANGES.len(), CHANGES[seed as usize % CHANGES.len()]);
     // The step turns with the victim too, so that a short run of seeds has some of each.
-    let (victim, step) = (
+    let (victims, step) = (
         VICTIMS[rest % VICTIMS.len()],
         STEPS[(rest / VICTIMS.len() + rest + seed as usize % CHANGES.len()) % STEPS.len()],
     );
-    let title = format!("{}, {victim:?} killed when {step:?}", change.name);
     // The large COPY does not fit in the least memory that a seed can draw.
     let roomy = |shape| Shape { worker_memory_bytes: 64 << 20, ..shape };
-    let ending = play(&mut World::new(seed, roomy), change, step, victim);
-    ending.map(|ending| format!("{title}: {ending}")).map_err(|error| error.context(title))
+    let endings = victims.iter().map(|&victim| {
+        let title = format!("{}, {victim:?} killed when {step:?}", change.name);
+        let ending = play(&mut World::new(seed, roomy), change, step, victim);
+        ending.map(|ending| format!("{title}: {ending}")).map_err(|error| error.context(title))
+    });
+    Ok(endings.collect::<Result<Vec<_>>>()?.join("; "))
 }
 
 fn play(world: &mut World, change: Change, step: Step, victim: Victim) -> Result<String> {
@@ -81,6 +92,7 @@ fn play(world: &mut World, change: Change, step: Step, victim: Victim) -> Result
         Victim::Leader => {
             world.voters().into_iter().filter(|name| world.nodes[name].leads()).collect()
         }
+        Victim::Voters => world.voters(),
         Victim::Gateway => vec![gateway],
         Victim::Driver => vec![driver],
         Victim::Backfiller => vec![backfiller],
