@@ -19,7 +19,13 @@ so recovery treats it as one more log, and starts from the furthest at which eve
 A worker that returns later with more cannot be merged. It keeps its store, and starts again as an empty one once the others serve every shard.
 It runs its program anew, since its caches and sessions are keyed by positions and versions that now mean something else.
 
+Epochs are ordered by the clock, which may have been wrong. So without a running majority, recovery gives up nothing that was committed for a log or a head
+that is merely greater: that one must have been through the same epochs. If it has not, the operator chooses.
+
+`weir init` may create a cluster on blank voters before the workers have revived them. That loses nothing: it has another id, so the old workers take nothing from it,
+and emptying the voters again brings the old one back.
+
 **What is left.** If no position has every shard, as when the voters' disks are old *and* all workers lost power at different positions, there is no
 consistent state to go on from. The voters wait and say so. If an old disk ends in entries that were never committed, they are committed under their old epoch,
-so a worker that is passing through them could for a moment exchange rows with a parted one that does not yet know. And which of two histories is the newer is told by the clock:
-if that was set back in between, a parted node that returns just as most voters restart may be preferred.
+so a worker that is passing through them could for a moment exchange rows with a parted one that does not yet know.
+See [the open entry](bugs/new-uncommitted-tail-of-an-old-disk.md).

@@ -86,6 +86,13 @@ impl Lineage {
         }
     }
 
+    /// Whether this log has been through `epoch`. Of two that each have an epoch which the other lacks, only
+    /// the clocks say which is the newer. An epoch from before all that is remembered gets the benefit of the doubt.
+    pub fn has_epoch(&self, epoch: u64) -> bool {
+        self.starts.iter().any(|start| start.term.epoch() == epoch)
+            || self.starts.back().is_some_and(|oldest| epoch < oldest.term.epoch())
+    }
+
     /// The first position that was written in an epoch after `epoch`, as far as is remembered.
     pub fn end_of(&self, epoch: u64) -> Option<Position> {
         let later = self.starts.iter().take_while(|start| start.term.epoch() > epoch);

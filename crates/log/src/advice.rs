@@ -3,7 +3,7 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
-use crate::voter::NEEDS_WORKERS;
+use crate::voter::{NEEDS_WORKERS, TWO_HISTORIES};
 use crate::{LogStatus, VoterRole};
 
 /// A longer list of addresses is cut short.
@@ -67,7 +67,13 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
             list(&recovering)
         ));
     }
-    if status.problems.iter().any(|problem| problem.contains(NEEDS_WORKERS)) {
+    if status.problems.iter().any(|problem| problem.contains(TWO_HISTORIES)) {
+        advice.push(
+            "The nodes have two histories. Move aside the folders of those whose history has ended, \
+             and start them empty: read docs/operations.md first."
+                .into(),
+        );
+    } else if status.problems.iter().any(|problem| problem.contains(NEEDS_WORKERS)) {
         advice.push(
             "Start the workers, with their folders. Only if some shard has none left, run `weir \
              force-recovery` on the voters that wait for them: read docs/operations.md first."

@@ -9,7 +9,7 @@ use openraft::EntryPayload;
 use weir_cluster::Roster;
 
 use super::record::{HEADER, Record, check_header, damaged, irreplaceable, was_synced};
-use super::types::{Checkpoint, LogId, Vote};
+use super::types::{Checkpoint, LogId, Vote, stamp};
 use crate::LogDisk;
 
 /// A place on the disk. Later records have greater places.
@@ -170,6 +170,29 @@ impl Contents {
     /// Whether the log has the entry `id`, or has dropped all up to a later one.
     pub fn covers(&self, id: LogId) -> bool {
         self.at_most(id).map_or(self.purged.is_some(), |found| found == id)
+    }
+
+    /// Like [`covers`](Self::covers), for an entry that may be of another history.
+    pub fn descends_from(&self, id: LogId) -> bool {
+        match self.base.as_ref().filter(|base| id < base.id) {
+            Some(base) => base.state.lineage.has(stamp(id)),
+            None => self.covers(id),
+        }
+    }
+
+    /// The latest entry that the log itself shows to have been committed. A leader writes two entries to begin its
+    /// term, and no more until they are.
+    pub fn last_established(&self) -> Option<LogId> {
+        let base = self.base.as_ref().map(|base| base.id);
+        let mut end = self.slots.len();
+        while let Some(last) = end.checked_sub(1).map(|last| self.slots[last].id) {
+            let start = self.slots.partition_point(|slot| slot.id.leader_id < last.leader_id);
+            if end - start > 2 {
+                return base.max(Some(self.slots[start].id));
+            }
+            end = start;
+        }
+        base
     }
 
     /// The segments before this one hold nothing that is still needed.

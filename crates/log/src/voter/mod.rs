@@ -39,7 +39,7 @@ use leadership::Leadership;
 use ledger::Ledger;
 use peers::Peers;
 use rollback::Heads;
-pub(crate) use rollback::NEEDS_WORKERS;
+pub(crate) use rollback::{NEEDS_WORKERS, TWO_HISTORIES};
 use storage::Storage;
 use types::{LeaderId, Raft, Runtime};
 

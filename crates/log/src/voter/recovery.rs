@@ -42,9 +42,9 @@ use weir_planted::Bug;
 use super::Shared;
 use super::peers::CANDIDACY_LIFETIME;
 use super::record::Record;
-use super::rollback::REPLACE_FOLDER;
+use super::rollback::{REPLACE_FOLDER, TWO_HISTORIES};
 use super::standing::{Inquire, Standing};
-use super::types::{Checkpoint, LogId, RaftEntry};
+use super::types::{Checkpoint, LogId, RaftEntry, stamp};
 
 /// With room for clocks that run at different rates.
 const QUARANTINE: Duration = CANDIDACY_LIFETIME.saturating_add(Duration::from_millis(200));
@@ -154,10 +154,9 @@ impl Shared {
             }
         }
         if let Some(Standing { address: source, last: Some(last), .. }) = best {
-            *self.obstacle.lock() = format!("it is copying the log from {source}");
-            self.copy_in(source, *last)
-                .await
-                .ok_or(format!("could not copy the log from {source}"))?;
+            // Only a running majority can say that what was committed here has been given up.
+            let kept = self.storage.contents().last_established().filter(|_| !is_vouched_for);
+            self.copy_in(source, *last, kept).await?;
         }
         self.storage.flush().await;
         self.endpoint.join_cluster(cluster);
@@ -216,23 +215,40 @@ impl Shared {
     /// The source may restart on an old disk at any moment, so each reply vouches anew that its log has
     /// `target`. The entries taken back on the way then conflict with a more up-to-date log, so they were
     /// never committed, and a crash halfway loses nothing.
-    async fn copy_in(&self, source: &Address, target: LogId) -> Option<()> {
+    ///
+    /// That fails if the log has gone back, when the source may be ahead only by the clock of an epoch that has
+    /// ended. So nothing is copied from one that lacks the entry `kept`.
+    async fn copy_in(
+        &self,
+        source: &Address,
+        target: LogId,
+        kept: Option<LogId>,
+    ) -> Result<(), String> {
+        let failure = || format!("could not copy the log from {source}");
+        let fork = || format!("its log and that of {source} are {TWO_HISTORIES}");
         let mut after = self.storage.contents().last();
         while after < Some(target) {
             let request = CopyLog { after, target };
-            after = match self.endpoint.call(source, request, COPY_TIMEOUT).await.ok()?? {
+            let reply = self.endpoint.call(source, request, COPY_TIMEOUT).await;
+            after = match reply.ok().flatten().ok_or_else(failure)? {
                 Copied::Diverged(theirs) => {
                     let common = self.storage.contents().at_most(theirs);
+                    if common < kept {
+                        return Err(fork());
+                    }
                     // Otherwise the logs differ before this one's base, which was committed.
-                    common.is_none().then(|| self.part(REPLACE_FOLDER));
-                    Some(common?)
+                    Some(common.ok_or_else(|| self.part(REPLACE_FOLDER))?)
+                }
+                Copied::Base(base) if kept.is_some_and(|id| !base.state.lineage.has(stamp(id))) => {
+                    return Err(fork());
                 }
                 Copied::Base(base) => {
                     self.storage.start_from(&base);
                     self.storage.contents().last()
                 }
                 Copied::Entries(mut entries) => {
-                    let last = entries.last()?.log_id;
+                    *self.obstacle.lock() = format!("it is copying the log from {source}");
+                    let last = entries.last().ok_or_else(failure)?.log_id;
                     entries.retain(|entry| !self.storage.contents().covers(entry.log_id));
                     if let Some(first) = entries.first() {
                         self.storage.write(Record::Truncate(first.log_id.index));
@@ -243,7 +259,7 @@ impl Shared {
             };
             self.storage.flush().await;
         }
-        Some(())
+        Ok(())
     }
 
     async fn copy_out(&self, CopyLog { after, target }: CopyLog) -> Option<Copied> {

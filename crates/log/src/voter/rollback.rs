@@ -13,13 +13,16 @@
 //! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
 //! done so, and so whatever is written from now on can be told from what an absent worker or voter may have.
 //! Such a node has *parted*. It takes no part, and its disk is left as it is.
+//!
+//! **It does not choose between epochs by the clock.** A parted node may seem ahead because clocks were once. So a head
+//! is taken only if it has been through the epochs of this log and of every worker that speaks. Otherwise the operator chooses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{ClusterState, Placement, Stamp, Term};
+use weir_cluster::{ClusterState, Lineage, Placement, Stamp, Term};
 use weir_net::Address;
 use weir_types::ShardId;
 
@@ -37,6 +40,7 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub const NEEDS_WORKERS: &str =
     "to be sure that the workers are not ahead of its log, it needs a replica of every shard";
+pub const TWO_HISTORIES: &str = "two histories";
 pub const REPLACE_FOLDER: &str = "move its folder aside, and start it empty";
 
 /// What the workers have told a voter that is recovering.
@@ -119,11 +123,23 @@ impl Heads {
         }
         let within = heads().filter(|head| has(head.head));
         let is_served = covers(within.flat_map(|head| &head.progress.serving).collect());
-        if (ahead.is_empty() && all_spoke) || (is_served && has_listened) || self.is_forced {
+        let has_all = all_spoke && heads().all(|head| has(head.head));
+        if has_all || (is_served && has_listened) || self.is_forced {
             return Ok(Start::OwnEnd);
         }
         self.is_stuck = true;
         Err(NEEDS_WORKERS.into())
+    }
+
+    /// Checks that `lineage` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
+    fn check_descent(&mut self, lineage: &Lineage, last: Stamp) -> Result<(), String> {
+        let is_apart = |stamp: Stamp| !lineage.has_epoch(stamp.term.epoch());
+        let mut heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_parted);
+        let worker =
+            heads.find(|head| is_apart(head.head)).map(|head| format!("worker {}", head.address));
+        let rival = is_apart(last).then(|| "its log".into()).or(worker);
+        self.is_stuck |= rival.is_some();
+        rival.filter(|_| !self.is_forced).map_or(Ok(()), Err)
     }
 
     /// Chooses for a voter that has no log. A stray folder or two must not keep a new cluster from being
@@ -153,7 +169,7 @@ impl Shared {
     pub(super) async fn guard_against_rollback(&self, seat: u64) -> Result<(), String> {
         let last = self.storage.contents().last().expect("the log has a base");
         let placement = self.placement_up_to(last).await.ok_or("it cannot read its log")?;
-        let has = |stamp| self.storage.contents().covers(log_id(stamp));
+        let has = |stamp| self.storage.contents().descends_from(log_id(stamp));
         let start = self.heads.lock().choose((stamp(last), &placement), has, Instant::now())?;
         let base = match start {
             Start::OwnEnd => None,
@@ -205,6 +221,9 @@ impl Shared {
         let ours = self.storage.contents().base.as_ref().map(|base| base.cluster);
         let cluster = state.id.filter(|_| (ours.is_none() || state.id == ours) && head == wanted);
         let cluster = cluster.ok_or_else(|| format!("worker {worker} has moved on"))?;
+        let last = self.storage.contents().last().map(stamp).unwrap_or_default();
+        let descent = self.heads.lock().check_descent(&state.lineage, last);
+        descent.map_err(|rival| format!("{rival} and worker {worker} have {TWO_HISTORIES}"))?;
         Ok(Checkpoint { cluster, voters: state.voters.clone(), id: log_id(head), time, state })
     }
 

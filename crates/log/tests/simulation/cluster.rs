@@ -29,6 +29,8 @@ struct Voters {
     stopping: Option<String>,
     /// What a node that starts is given as `--log`.
     listed: Vec<Address>,
+    /// How far ahead the clock of a node that starts is, beyond its usual error.
+    lead_micros: i64,
 }
 
 pub struct Cluster {
@@ -82,7 +84,8 @@ impl Cluster {
                 (name.clone(), disk.clone(), voters.borrow().listed.clone());
             let (voters, record) = (voters.clone(), record.clone());
             async move {
-                let host = sim::skewed_host(seed, (index as i64 % 3 - 1) * 2_000_000);
+                let skew = (index as i64 % 3 - 1) * 2_000_000 + voters.borrow().lead_micros;
+                let host = sim::skewed_host(seed, skew);
                 let endpoint =
                     Endpoint::bind(host.clone(), &address(&name), address(&name)).await?;
                 let Some(disk) = disk else {
@@ -118,6 +121,11 @@ impl Cluster {
         self.disks.remove(old);
         self.disks.insert(heir.into(), SimulatedDisk::new(self.seed));
         self.add(heir.into(), self.operators);
+    }
+
+    /// Sets how far ahead the clocks are of the nodes that start from now on.
+    pub fn set_clocks_ahead(&mut self, lead: Duration) {
+        self.voters.borrow_mut().lead_micros = lead.as_micros() as i64;
     }
 
     pub fn voters(&self) -> Vec<String> {

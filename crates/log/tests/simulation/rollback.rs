@@ -1,9 +1,12 @@
 //! Voters that come back on old disks, or under each other's names.
 
-use weir_log::VoterRole;
+use std::time::Duration;
+
+use weir_log::{SimulatedDisk, VoterRole};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, address};
+use crate::record::Record;
 
 fn force(cluster: &mut Cluster, voters: &[&str]) {
     for voter in voters.iter().map(|voter| address(voter)) {
@@ -153,6 +156,73 @@ fn voters_that_have_all_lost_their_disks_go_on_from_the_workers() {
         let mut cluster = Cluster::running(26, voters, 3);
         cluster.voters().iter().for_each(|voter| cluster.crash(voter));
         cluster.voters().iter().for_each(|voter| cluster.disk(voter).wipe());
+        cluster.converge();
+    }
+}
+
+/// Has the log go on twice from one point, first with clocks that are ahead. Every node is then down, and the
+/// record is of the second history. Gives that of the first, and what `v0` had of it.
+fn fork(cluster: &mut Cluster) -> (Record, SimulatedDisk) {
+    let stop = |cluster: &mut Cluster| cluster.nodes().iter().for_each(|node| cluster.crash(node));
+    stop(cluster);
+    let disks = cluster.voters().into_iter().map(|voter| cluster.disk(&voter));
+    let disks = Vec::from_iter(disks.map(|disk| (disk.copy(), disk)));
+    cluster.set_clocks_ahead(3600 * SECOND);
+    cluster.converge();
+    stop(cluster);
+    let ended = (std::mem::take(&mut *cluster.record()), cluster.disk("v0").copy());
+    disks.iter().for_each(|(old, disk)| disk.restore(old));
+    cluster.set_clocks_ahead(Duration::ZERO);
+    cluster.converge();
+    stop(cluster);
+    ended
+}
+
+fn expect_two_histories(cluster: &mut Cluster) {
+    cluster.mend();
+    cluster.run_for(40 * SECOND);
+    let status = cluster.status();
+    assert!(status.leader.is_none(), "{status:?}");
+    assert!(status.advice.iter().any(|advice| advice.contains("two histories")), "{status:?}");
+}
+
+#[test]
+fn a_worker_of_an_ended_history_does_not_prevail_by_the_clock() {
+    let mut cluster = Cluster::running(27, 1, 2);
+    let (mut ended, _) = fork(&mut cluster);
+    cluster.record().saved.insert("w1".into(), ended.saved.remove("w1").unwrap());
+    expect_two_histories(&mut cluster);
+    cluster.crash("w1");
+    cluster.record().saved.remove("w1");
+    cluster.converge();
+}
+
+#[test]
+fn a_voter_of_an_ended_history_does_not_prevail_by_the_clock() {
+    let mut cluster = Cluster::running(28, 3, 1);
+    let (_, ended) = fork(&mut cluster);
+    cluster.disk("v0").restore(&ended);
+    expect_two_histories(&mut cluster);
+    cluster.restart_on("v0", None);
+    cluster.converge();
+}
+
+/// Whichever voter founds the new cluster, the workers have the old one still.
+#[test]
+fn a_cluster_that_is_created_over_lost_disks_takes_nothing_from_the_old_workers() {
+    let mut cluster = Cluster::running(29, 3, 3);
+    let wipe = |cluster: &mut Cluster| {
+        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+        cluster.voters().iter().for_each(|voter| cluster.disk(voter).wipe());
+    };
+    for delay_ms in (0..400).step_by(80) {
+        wipe(&mut cluster);
+        cluster.mend();
+        cluster.run_for(Duration::from_millis(delay_ms));
+        cluster.operate(async |endpoint, voters: Vec<_>| {
+            drop(tokio::time::timeout(3 * SECOND, weir_log::init(&endpoint, &voters, 3)).await);
+        });
+        wipe(&mut cluster);
         cluster.converge();
     }
 }
