@@ -11,7 +11,8 @@ two of three on old disks, leave a log that is shorter than the workers' stores.
 
 We took 3. Raft's own name for an entry is then unique, so its checks hold across a rollback. The latest terms are in the cluster's state, which
 stores and bases keep anyway. Workers compare whole stamps when they fetch, report and submit. For all else they compare epochs, in the header of each request,
-so that no message can be forgotten and an ordinary election costs nothing.
+so that no message can be forgotten and an ordinary election costs nothing. An epoch that has ended can still hold two histories, since an old disk may end in
+entries that had been overwritten. So a worker without a recent proof of its epoch also asks for the same term.
 
 **Coming back.** Refusing is safe, but usually *every* worker is ahead, and so nothing would ever serve again. A worker's head is a committed prefix,
 so recovery treats it as one more log, and starts from the furthest at which every shard is durable. The argument is at the top of `voter/rollback.rs`.
@@ -26,6 +27,4 @@ that is merely greater: that one must have been through the same epochs. If it h
 and emptying the voters again brings the old one back.
 
 **What is left.** If no position has every shard, as when the voters' disks are old *and* all workers lost power at different positions, there is no
-consistent state to go on from. The voters wait and say so. If an old disk ends in entries that were never committed, they are committed under their old epoch,
-so a worker that is passing through them could for a moment exchange rows with a parted one that does not yet know.
-See [the open entry](bugs/new-uncommitted-tail-of-an-old-disk.md).
+consistent state to go on from. The voters wait and say so.

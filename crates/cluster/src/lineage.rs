@@ -39,6 +39,11 @@ impl Term {
         self.number % (1 << ELECTION_BITS)
     }
 
+    /// A number that no other term of its epoch has.
+    pub fn within_epoch(self) -> u64 {
+        self.seat << ELECTION_BITS | self.elections()
+    }
+
     /// A term in an epoch after this one's, for a voter that may have forgotten later terms.
     ///
     /// The clock puts it after those too. If the clock is wrong, chance still keeps it apart from them.

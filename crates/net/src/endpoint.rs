@@ -3,7 +3,8 @@
 //! A request is delivered at most once: nothing here retries. A connection is opened by the first
 //! call that needs it, so a node is connected only to the peers that it has business with.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{collections::BTreeMap, io, time::Duration};
 
 use parking_lot::Mutex;
@@ -87,6 +88,8 @@ struct Shared {
     address: Address,
     server: Arc<Server>,
     callers: Mutex<BTreeMap<(Address, bool), Arc<Caller>>>,
+    /// The uptime until which its epoch is known to be the latest.
+    proved_until_micros: AtomicU64,
 }
 
 impl Endpoint {
@@ -105,7 +108,13 @@ impl Endpoint {
 
     fn new(host: Host, address: Address) -> Self {
         let server = Arc::new(Server::new(host.traffic().clone(), address.clone()));
-        Self(Arc::new(Shared { host, address, server, callers: Mutex::default() }))
+        Self(Arc::new(Shared {
+            host,
+            address,
+            server,
+            callers: Mutex::default(),
+            proved_until_micros: AtomicU64::new(0),
+        }))
     }
 
     /// The address by which others know this node.
@@ -127,6 +136,28 @@ impl Endpoint {
     /// Nodes in different epochs may mean different things by one position of the log.
     pub fn enter_epoch(&self, epoch: u64) {
         self.0.server.epoch.set(epoch);
+    }
+
+    /// From now on, calls from this node are refused by those in any other term of its epoch, except while it is
+    /// [proved](Self::prove_epoch). An epoch that has ended may hold two histories, but a term holds only one.
+    pub fn enter_term(&self, term: u64) {
+        self.0.server.term.set(term);
+    }
+
+    /// Says that no later epoch can have begun before this node's `uptime`.
+    pub fn prove_epoch(&self, uptime: Duration) {
+        self.0.proved_until_micros.fetch_max(uptime.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    fn addressee(&self, peer: &Address, is_for_any: bool) -> Addressee {
+        let Shared { host, server, proved_until_micros, .. } = &*self.0;
+        let cluster = server.cluster.load(Ordering::Relaxed);
+        if is_for_any {
+            return Addressee { cluster, ..Addressee::default() };
+        }
+        let proved_until = Duration::from_micros(proved_until_micros.load(Ordering::Relaxed));
+        let term = server.term.get().filter(|_| host.uptime() >= proved_until);
+        Addressee { cluster, node: Some(peer.checksum()), epoch: server.epoch.get(), term }
     }
 
     /// From now on, large requests take turns to arrive, so that together they hold at most `bytes` meanwhile.
@@ -156,13 +187,10 @@ impl Endpoint {
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
         let caller = self.caller(peer, R::CONTROL);
-        let cluster = self.0.server.cluster.load(Ordering::Relaxed);
-        let epoch = || self.0.server.epoch.get().filter(|_| !R::ANY_NODE);
-        let to =
-            Addressee { cluster, node: (!R::ANY_NODE).then(|| peer.checksum()), epoch: epoch() };
+        let to = self.addressee(peer, R::ANY_NODE);
         let reply = tokio::time::timeout(timeout, caller.call(to, request, self.0.host.traffic()));
         let body = reply.await.map_err(|_| CallError::TimedOut)??;
-        if to.epoch.is_some() && to.epoch != epoch() {
+        if to.epoch.is_some() && to.epoch != self.0.server.epoch.get() {
             return Err(CallError::Lost("this node has entered another epoch".into()));
         }
         decode(&body).map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))

@@ -50,6 +50,8 @@ pub struct Addressee {
     pub node: Option<u32>,
     /// The caller's [epoch](crate::Endpoint::enter_epoch), if it has one and that matters.
     pub epoch: Option<u64>,
+    /// The caller's [term](crate::Endpoint::enter_term), unless its epoch is enough.
+    pub term: Option<u64>,
 }
 
 /// Encodes one frame.

@@ -42,23 +42,24 @@ pub struct Server {
     handlers: RwLock<BTreeMap<u32, (Method, Handler)>>,
     /// Zero until this node has joined a cluster.
     pub cluster: Arc<AtomicU64>,
-    pub epoch: Epoch,
+    pub epoch: Period,
+    pub term: Period,
     address: Address,
     /// The bytes that large requests may take while they arrive: those that are free, and all.
     arriving: OnceLock<(Semaphore, u32)>,
 }
 
-/// A node's epoch, if it has one. Clones are the same.
+/// A node's epoch or term, if it has one. Clones are the same.
 #[derive(Clone, Default)]
-pub struct Epoch(Arc<AtomicU64>);
+pub struct Period(Arc<AtomicU64>);
 
-impl Epoch {
+impl Period {
     pub fn get(&self) -> Option<u64> {
         self.0.load(Ordering::SeqCst).checked_sub(1)
     }
 
-    pub fn set(&self, epoch: u64) {
-        self.0.store(epoch + 1, Ordering::SeqCst);
+    pub fn set(&self, period: u64) {
+        self.0.store(period + 1, Ordering::SeqCst);
     }
 
     fn differs_from(&self, theirs: u64) -> bool {
@@ -83,7 +84,8 @@ impl Server {
             traffic,
             handlers: RwLock::default(),
             cluster: Arc::default(),
-            epoch: Epoch::default(),
+            epoch: Period::default(),
+            term: Period::default(),
             address,
             arriving: OnceLock::new(),
         }
@@ -218,7 +220,7 @@ impl Server {
         &self,
         call: u64,
         method: u32,
-        Addressee { cluster, node, epoch }: Addressee,
+        Addressee { cluster, node, epoch, term }: Addressee,
         body: &[u8],
     ) -> BoxFuture<'static, Vec<u8>> {
         let refuse = |reason: &str| std::future::ready(refusal_frame(call, reason)).boxed();
@@ -229,17 +231,19 @@ impl Server {
         if node.is_some_and(|node| node != self.address.checksum()) {
             return refuse(&format!("that address leads to another node, {}", self.address));
         }
-        if epoch.is_some_and(|theirs| self.epoch.differs_from(theirs)) {
-            return refuse("it is in another epoch of the log");
+        let periods = [(&self.epoch, epoch), (&self.term, term)];
+        let periods = periods.map(|(ours, theirs)| theirs.map(|theirs| (ours, theirs)));
+        if periods.iter().flatten().any(|(ours, theirs)| ours.differs_from(*theirs)) {
+            return refuse("it is in another epoch or term of the log");
         }
         let Some((_, handler)) = self.handlers.read().get(&method).cloned() else {
             return refuse("it does not serve that request yet");
         };
         let mut reply = handler(call, body)
             .unwrap_or_else(|error| refuse(&format!("it could not decode the request: {error}")));
-        if let Some(theirs) = epoch {
+        for (ours, theirs) in periods.into_iter().flatten() {
             // A request may wait for a position, and this node may get there by another history.
-            let ours = self.epoch.clone();
+            let ours = ours.clone();
             let void =
                 move |frame| if ours.differs_from(theirs) { void_frame(call) } else { frame };
             reply = reply.map(void).boxed();

@@ -43,8 +43,8 @@ const SEEDS_PER_METHOD: usize = 12;
 const REQUEST: u8 = 1;
 const REPLY: u8 = 2;
 
-/// Whom a request is for: a cluster, a node and an epoch.
-type Addressee = (u64, Option<u32>, Option<u64>);
+/// Whom a request is for: a cluster, a node, an epoch and a term.
+type Addressee = (u64, Option<u32>, Option<u64>, Option<u64>);
 
 #[derive(Serialize, Deserialize)]
 struct Echo(String);
@@ -172,7 +172,7 @@ fn frame(content: &[u8]) -> Vec<u8> {
 
 /// All that a caller sends for one request.
 fn request(method: u32, cluster: u64, body: &[u8]) -> Vec<u8> {
-    let to: Addressee = (cluster, None, None);
+    let to: Addressee = (cluster, None, None, None);
     let header = postcard::to_stdvec(&(REQUEST, 1_u64, method, to)).expect("it encodes");
     [&GREETING[..], &frame(&[&header, body].concat())].concat()
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_cluster::{ClusterState, Entry};
+use weir_cluster::{ClusterState, Entry, Term};
 use weir_net::Address;
 use weir_types::Position;
 
@@ -129,9 +129,9 @@ impl Shared {
         }
         self.is_marked_down.fetch_or(self.is_down_in(state), Ordering::SeqCst);
         let ended = state.lineage.end_of(head.stamp().term.epoch());
+        // Before the store can apply anything that would mislead a worker of another history.
+        self.enter(state.lineage.term());
         if let Some(end) = ended {
-            // Before the store can apply anything that would mislead a worker of the old epoch.
-            self.endpoint.enter_epoch(state.lineage.term().epoch());
             self.proofs.forget_from(end);
         }
         advance();
@@ -139,6 +139,11 @@ impl Shared {
             self.proofs.demand();
         }
         self.note_head()
+    }
+
+    fn enter(&self, term: Term) {
+        self.endpoint.enter_epoch(term.epoch());
+        self.endpoint.enter_term(term.within_epoch());
     }
 
     /// Nor is news waited for on behalf of a worker that has yet to join, or has been given up.
@@ -150,7 +155,7 @@ impl Shared {
         let head = self.window.head();
         self.is_marked_down.store(self.is_down_in(&head.state), Ordering::SeqCst);
         self.position.set(head.position.0 as i64);
-        self.endpoint.enter_epoch(head.stamp().term.epoch());
+        self.enter(head.stamp().term);
         head.state.id.inspect(|&id| self.endpoint.join_cluster(id));
         head
     }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use weir_cluster::Report;
 use weir_net::{Address, CallError};
 
-use super::Shared;
+use super::{IN_TOUCH, Shared};
 use crate::freshness::{Moment, Proof};
 use crate::protocol::{Beat, Confirm, Confirmed, HOLD, SUBMIT_TIMEOUT, Submit, Ticket};
 
@@ -110,6 +110,8 @@ impl Shared {
             self.told.lock().get_or_insert(position);
             let (as_of, arrival) = (sent.plus(waited), self.host.uptime());
             self.proofs.add(Proof { position, as_of, everywhere, time, arrival });
+            // Voters listen for longer than this before they go on without a worker.
+            self.endpoint.prove_epoch(as_of.uptime.min(arrival) + IN_TOUCH);
         }
         Ok(reply)
     }

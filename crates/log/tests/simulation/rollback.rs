@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use weir_log::{SimulatedDisk, VoterRole};
+use serde::{Deserialize, Serialize};
+use weir_cluster::{ClusterState, Command, Entry, Stamp, Term};
+use weir_log::{SimulatedDisk, Stream, StreamConfig, VoterRole};
+use weir_net::{Endpoint, Request, sim};
+use weir_types::Position;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, address};
@@ -225,4 +229,49 @@ fn a_cluster_that_is_created_over_lost_disks_takes_nothing_from_the_old_workers(
         wipe(&mut cluster);
         cluster.converge();
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskForRows;
+
+impl Request for AskForRows {
+    const METHOD: &'static str = "test.rows";
+    type Reply = bool;
+}
+
+/// An old disk ended in entries of term 1 that term 2 had overwritten. One worker has been given them since, and has yet
+/// to come to the new epoch. The others were away, with the entries of term 2.
+#[test]
+fn workers_of_one_epoch_and_two_histories_exchange_nothing() {
+    async fn worker(name: &str, terms: &[(u64, u64)]) -> Endpoint {
+        let (host, mut state) = (sim::host(terms.len() as u64), ClusterState::default());
+        for &(number, start) in terms {
+            let start = Stamp { term: Term { number, seat: 0 }, position: Position(start) };
+            state.apply(&Entry { commands: vec![Command::Lead(start)], ..Entry::default() });
+        }
+        let endpoint = Endpoint::bind(host.clone(), &address(name), address(name)).await.unwrap();
+        endpoint.serve(async |AskForRows| true);
+        let config = StreamConfig {
+            voters: vec![address("v0")],
+            zone: String::new(),
+            window_bytes: 1 << 10,
+        };
+        Stream::start(host, endpoint.clone(), config, Some((Position(105), 0, state)));
+        endpoint
+    }
+
+    let mut simulation = turmoil::Builder::new().build();
+    simulation.host("v0", std::future::pending);
+    simulation.host("w0", async || {
+        let _endpoint = worker("w0", &[(1, 1), (2, 101)]).await;
+        std::future::pending().await
+    });
+    for (name, terms) in [("w1", &[(1, 1), (2, 101)][..]), ("w2", &[(1, 1)])] {
+        simulation.client(name, async move {
+            let reply = worker(name, terms).await.call(&address("w0"), AskForRows, SECOND).await;
+            assert_eq!(reply.is_ok(), name == "w1", "{name} got {reply:?}");
+            Ok(())
+        });
+    }
+    simulation.run().unwrap();
 }
