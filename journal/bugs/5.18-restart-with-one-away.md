@@ -6,8 +6,8 @@
 
 **Cause.** B cannot tell that its folder is intact, and no fix is safe while the same command line must also start it on an old copy. Take two runs.
 
-1. A leads, and C is cut off. B is killed, and then A. C's links heal, and B starts again.
-2. The same, but B's folder is only copied at that moment. A commits one more write with B, acknowledges it, and dies before any worker has the entry. B starts again on the copy.
+1. A leads, and C is cut off. B is killed, and then A, and a worker restarts. C's links heal, and B starts again.
+2. The same, but B's folder is only copied at that moment. A commits one more write with B, acknowledges it, and dies before any worker has the entry. So does the worker that passed the acknowledgement on, which restarts. B starts again on the copy.
 
 In both, B has the same bytes, and C and the workers can have seen the same. Going on is right in the first, and in the second loses an acknowledged write
 to faults that the contract allows. So B must wait in both.
