@@ -197,7 +197,8 @@ impl<'a> Fetch<'a> {
                 && !round.hopeful
                 && !round.awaited.iter().any(|&w| placement.is_up(w))
             {
-                return Err(too_old(self.at));
+                let are_all_up = round.tried.iter().all(|&w| placement.is_up(w));
+                return Err(too_old(self.at, are_all_up));
             } else {
                 let awaited = std::mem::take(&mut round.awaited);
                 *round = Round { tried: awaited.clone(), awaited, ..Round::default() };
@@ -366,7 +367,13 @@ fn unavailable() -> Error {
         .with_hint("The cluster is recovering or overloaded. Try again.")
 }
 
-fn too_old(at: Position) -> Error {
-    Error::new(SqlState::SNAPSHOT_TOO_OLD, "snapshot too old")
-        .with_detail(format!("No replica of a shard has position {at} any more."))
+/// A replica that is down may still have the position, but a newer snapshot need not wait for it.
+fn too_old(at: Position, are_all_up: bool) -> Error {
+    let detail = match are_all_up {
+        true => format!("No replica of a shard has position {at} any more."),
+        false => {
+            format!("Replicas of a shard are down, and the others no longer have position {at}.")
+        }
+    };
+    Error::new(SqlState::SNAPSHOT_TOO_OLD, "snapshot too old").with_detail(detail)
 }

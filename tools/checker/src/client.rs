@@ -158,7 +158,7 @@ impl<'a, C: Connect> Client<'a, C> {
         let mut keep = true;
         for failure in body.as_ref().err().into_iter().chain(end.as_ref().err()) {
             match failure {
-                Failure::Conflict => run.count(|counts| &mut counts.conflicts),
+                Failure::Conflict { .. } => run.count(|counts| &mut counts.conflicts),
                 failure => keep &= self.survives(failure, session, &event.steps),
             }
         }

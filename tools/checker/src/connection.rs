@@ -38,7 +38,10 @@ pub trait Connect {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// `40001`: no effect.
-    Conflict,
+    Conflict {
+        /// Its snapshot is on no replica of some shard, unless on one that is down.
+        is_outage: bool,
+    },
     /// `57P03`: no effect. It holds the error's message.
     Refused(String),
     /// `40003`, a lost connection or a timeout.
@@ -56,7 +59,10 @@ fn sort_error(error: &tokio_postgres::Error) -> Outcome {
     match error.code().code() {
         "23505" => Ok(Reply::Duplicate),
         "23514" => Ok(Reply::Overdrawn),
-        "40001" => Err(Failure::Conflict),
+        "40001" => {
+            let is_outage = error.detail().is_some_and(|it| it.contains("of a shard are down"));
+            Err(Failure::Conflict { is_outage })
+        }
         "57P03" => Err(Failure::Refused(error.message().to_owned())),
         "40003" | "57P01" => Err(Failure::Unknown),
         "42P01" => Err(Failure::NoSuchView),

@@ -163,7 +163,7 @@ impl Move {
             Err(Failure::Other(error)) if error.starts_with("23503") => Told::Barred,
             Err(Failure::Unknown) => Told::Nothing,
             Err(Failure::Refused(_)) => return Ok(None),
-            Err(Failure::Conflict) if matches!(self, Move::ClaimEarly | Move::Cancel) => {
+            Err(Failure::Conflict { .. }) if matches!(self, Move::ClaimEarly | Move::Cancel) => {
                 return Ok(None);
             }
             other => return Err(other),

@@ -3,7 +3,8 @@
 //! A migration fails no write, so such a transaction must commit. But a fault can cost any transaction
 //! its snapshot, and that is `40001` too. So each has a control: a transaction on the same worker and on
 //! a table that nobody alters, which begins earlier, ends later and reads every shard. If the control
-//! commits, no fault can excuse the other.
+//! commits, one fault alone can excuse the other: that the replicas which had its snapshot were down,
+//! since they may be back by the time that the control reads.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -128,14 +129,15 @@ async fn send_all(connection: &Connection, statements: &[&str]) -> Outcome {
 fn is_allowed(outcome: &Outcome, controlled: &Outcome) -> bool {
     match outcome {
         Ok(Reply::Rows(_)) | Err(Failure::Refused(_) | Failure::Unknown) => true,
-        Err(Failure::Conflict) => controlled.is_err(),
+        Err(Failure::Conflict { is_outage }) => *is_outage || controlled.is_err(),
         _ => false,
     }
 }
 
 #[test]
-fn a_conflict_is_excused_only_if_the_control_failed_too() {
-    let (done, conflict) = (Ok(Reply::count(0)), Err(Failure::Conflict));
+fn a_conflict_is_excused_only_by_an_outage_or_if_the_control_failed_too() {
+    let (done, conflict) = (Ok(Reply::count(0)), Err(Failure::Conflict { is_outage: false }));
     assert!(is_allowed(&done, &done) && is_allowed(&conflict, &conflict));
     assert!(!is_allowed(&conflict, &done) && !is_allowed(&Ok(Reply::Duplicate), &conflict));
+    assert!(is_allowed(&Err(Failure::Conflict { is_outage: true }), &done));
 }

@@ -99,7 +99,24 @@ fn a_position_is_forgotten_unless_a_scan_is_using_it() {
         (rows, node.lookup(idle, vec![shard(0)], Priority::Scan).await)
     });
     assert_eq!(rows, contents.rows.len());
-    assert_eq!(forgotten.unwrap_err().code, SqlState::SNAPSHOT_TOO_OLD);
+    let forgotten = forgotten.unwrap_err();
+    assert_eq!(forgotten.code, SqlState::SNAPSHOT_TOO_OLD);
+    assert!(forgotten.detail.as_ref().unwrap().starts_with("No replica"), "{forgotten:?}");
+}
+
+#[test]
+fn a_position_that_only_a_replica_which_is_down_may_have_is_said_to_be_so() {
+    let mut world = World::new(3, 4);
+    let idle = world.position();
+    world.run_for(40 * SECOND);
+    world.crash(2);
+    world.run_for(10 * SECOND);
+    let lookup =
+        Lookup { index: BY_ID, target: Target::Shard(ShardId(0)), selection: Arc::default() };
+    let read = world.on(0, async move |node| node.lookup(idle, vec![lookup], Priority::Scan).await);
+    let error = read.unwrap_err();
+    assert_eq!(error.code, SqlState::SNAPSHOT_TOO_OLD);
+    assert!(error.detail.as_ref().unwrap().contains("of a shard are down"), "{error:?}");
 }
 
 #[test]

@@ -1,0 +1,12 @@
+# The checker blamed a migration for a `40001` that an outage had caused
+
+**Status:** fixed
+
+**How it showed.** `simulate 0 --keeping costly` once reported "Conflict for a transaction with no rival".
+
+**Cause.** Of the three replicas of the writer's shard, one had restarted and two were cut off, so the writer lost its snapshot, which is allowed. Its control read that shard later, got its answer
+15 s after, once one of the two was back, and committed. The checker took that for proof that there had been no fault. And the error said that no replica had the position, which was not so.
+
+**Fix.** The error says when replicas are down, and the checker excuses that one `40001`. No migration marks a worker down, so it is as strict with migrations as before.
+
+**Test.** `crates/store/tests/cluster/main.rs`: `a_position_that_only_a_replica_which_is_down_may_have_is_said_to_be_so`. The checker's `a_conflict_is_excused_only_by_an_outage_or_if_the_control_failed_too`.
