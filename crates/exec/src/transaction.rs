@@ -174,6 +174,11 @@ impl Transaction {
         self.set_catalog(catalog);
     }
 
+    /// Whether a query of it may go on reading its snapshot.
+    pub fn has_open_query(&self) -> bool {
+        Arc::strong_count(&self.scope.shared) > 1
+    }
+
     /// The present writes and catalog.
     pub fn savepoint(&self) -> Savepoint {
         Savepoint {

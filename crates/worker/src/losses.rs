@@ -32,6 +32,8 @@ const SLACK: Duration = Duration::from_millis(100);
 const MAX_FOR_CLIENTS: Duration = Duration::from_secs(2);
 /// The most that a batch's sleeps, and its waits for its client, add to the length of its run.
 pub(crate) const MAX_IDLE: Duration = Duration::from_secs(1);
+/// The longest that they wait for the commit of a migration, unless an earlier try has shown that it takes longer.
+const MAX_FOR_COMMIT: Duration = Duration::from_secs(30);
 /// How often a block is looked at, to renew its precedence if it is at work.
 const CLIENT_RENEWAL: Duration = Duration::from_millis(250);
 /// A write that takes this long can be outrun each time that it is tried.
@@ -104,6 +106,7 @@ impl Losses {
             retry == Retry::Ours && since.elapsed() > duration.max(MAX_FOR_CLIENTS)
         };
         self.futile += u32::from(self.held.as_ref().is_some_and(is_late));
+        let covers_facts = submission.precedence.is_some_and(|it| it.covers_facts());
         let verdict = submit(submission).await;
         match &verdict {
             Err(Refusal::Conflict { .. }) => {}
@@ -122,7 +125,7 @@ impl Losses {
             if let Some(validation) = validation
                 && stream.submit(validation).await.is_ok()
             {
-                self.outrun += if precedence.covers_facts() { 1 } else { OUTRUN_UNCOVERED };
+                self.outrun += if covers_facts { 1 } else { OUTRUN_UNCOVERED };
             }
         }
         if let Err(Refusal::Conflict { mut at }) = verdict {
@@ -181,13 +184,7 @@ impl Losses {
         retry: Retry,
     ) -> Option<Precedence> {
         let declares = submission.base().is_some();
-        let is_wide = declares
-            || submission.reads.len() > NARROW_READS
-            || submission.reads.iter().any(|read| match read {
-                Read::Table(_) => true,
-                Read::Key(_, key) => key.is_empty(),
-                Read::Schema(_) | Read::Presence(..) => false,
-            });
+        let is_wide = declares || are_wide(&submission.reads);
         let has_many_facts = submission.derived.facts.len() > NARROW_READS;
         let (due, longest) = match retry {
             Retry::Urgent => (0, Duration::MAX),
@@ -204,15 +201,17 @@ impl Losses {
         // No one waits for a run that they could not wait out.
         let mut duration =
             if run < longest { (2 * run + SLACK).min(longest) } else { Duration::ZERO };
+        let mut term =
+            if retry == Retry::Clients { duration.min(MAX_FOR_CLIENTS) } else { duration };
         // The race for the catalog is only a part of a run, whose rows must stay reserved.
         if let Some((since, whole)) = self.held.filter(|_| declares) {
             duration = duration.max(whole.saturating_sub(since.elapsed()));
+            term = term.max(duration.min(Precedence::MAX_TERM));
         }
         if !self.has_asked() && self.count < due {
             return None;
         }
         let holder = *self.holder.get_or_insert(submission.id);
-        let term = if retry == Retry::Clients { duration.min(MAX_FOR_CLIENTS) } else { duration };
         submission.precedence = Some(Precedence { holder, duration: term });
         Some(Precedence { holder, duration })
     }
@@ -243,6 +242,18 @@ impl Losses {
         });
     }
 
+    /// Has the precedence of a migration, if it has any, last through its commit. No earlier run may have come as far
+    /// as its backfills, and rivals that have waited so far would have waited for nothing.
+    pub async fn hold_for_commit(&mut self, stream: &Stream) {
+        let (Some(holder), Some((since, whole))) = (self.holder, self.held) else { return };
+        let left = whole.saturating_sub(since.elapsed());
+        if !left.is_zero() && !self.only_reads_some {
+            let precedence = Precedence { holder, duration: left.max(MAX_FOR_COMMIT) };
+            renew(precedence, stream).await;
+            self.hold(precedence, Retry::Ours, stream);
+        }
+    }
+
     /// Lets the rivals go on at once, since the transaction will not be run again, or not yet.
     pub fn release(&mut self, stream: &Stream) {
         if let Some(holder) = std::mem::take(self).holder {
@@ -255,6 +266,16 @@ impl Losses {
     pub fn after(count: u32) -> Losses {
         Losses { count, ..Losses::default() }
     }
+}
+
+/// Whether nearly any write of some table would conflict with `reads`.
+pub(crate) fn are_wide(reads: &[Read]) -> bool {
+    reads.len() > NARROW_READS
+        || reads.iter().any(|read| match read {
+            Read::Table(_) => true,
+            Read::Key(_, key) => key.is_empty(),
+            Read::Schema(_) | Read::Presence(..) => false,
+        })
 }
 
 async fn renew(precedence: Precedence, stream: &Stream) {

@@ -147,6 +147,14 @@ impl Draft {
         Ok(merged)
     }
 
+    /// Whether the schema at `step` is just as at its origin, though ids may have been taken.
+    pub fn has_same_origin_at(&self, step: &Step) -> bool {
+        let (then, now) = (&self.origin.state, &step.state);
+        difference(&then.catalog, &now.catalog).is_empty()
+            && then.catalog.stale() == now.catalog.stale()
+            && then.migrations.keys().eq(now.migrations.keys())
+    }
+
     /// Gives `tables` new indexes.
     pub(super) fn renew(&mut self, tables: &[TableId], rows: OldRows) {
         self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows));

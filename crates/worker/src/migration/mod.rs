@@ -156,6 +156,7 @@ impl Migrations {
         let (this, mut own) = (self.clone(), std::mem::take(losses));
         let commit = async move {
             let (began, stream) = (Instant::now(), &this.0.stream);
+            own.hold_for_commit(stream).await;
             let outcome = this.run_transaction(&draft, &mut transaction, &mut own, &guard).await;
             match &outcome {
                 // It is too rare to be a burden, and its client may not try often.

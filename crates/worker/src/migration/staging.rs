@@ -31,6 +31,11 @@ struct Claim {
 }
 
 impl Provisional {
+    /// Whether no constraint has been checked on the snapshot without a record of the reads.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Called at the commit. No migration will check a constraint that has since been dropped or rolled
     /// back. So its statement must have checked it on the snapshot, and its tables count as read.
     pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) -> Result<()> {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
+use weir_cluster::Submission;
 use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
@@ -22,7 +23,7 @@ use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 use super::control::outside_block;
 use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
-use crate::losses::{MAX_IDLE, Retry};
+use crate::losses::{MAX_IDLE, Retry, are_wide};
 use crate::migration::{Committing, Draft, Load, Provisional, Request};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
@@ -36,6 +37,8 @@ const SAVEPOINT_BYTES: usize = 3 << 10;
 /// The unit of the pause before a batch is run again, and how many of them it can grow to.
 const PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSES: u32 = 50;
+/// So many writes of a migration's block, reruns included, are checked at once. Each check costs all its reads so far.
+const MAX_CHECKED_WRITES: u64 = 16;
 
 pub(super) struct Transaction {
     /// Whether the client said BEGIN.
@@ -403,6 +406,8 @@ impl Session {
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         data.writes += 1;
+        let start = self.start_of_migrating_write();
+        let data = self.data();
         let write = async {
             loop {
                 last_values.restore(&saved);
@@ -413,8 +418,70 @@ impl Session {
             }
         };
         let result = guard.run(write).await;
+        if let Some(start) = start.filter(|_| result.is_ok())
+            && Box::pin(self.undo_if_lost(start, began)).await?
+        {
+            drop((result, turn));
+            last_values.restore(&saved);
+            return Box::pin(self.write_in_transaction(statement, input)).await;
+        }
         self.note_work(began);
         self.confirm(result).await
+    }
+
+    /// If the transaction is a block that has changed the schema, and could move on to a later snapshot: its writes
+    /// so far, and what confirms its reads.
+    fn start_of_migrating_write(&self) -> Option<(weir_exec::Savepoint, Submission)> {
+        let open = self.transaction.as_ref()?;
+        let Data { workspace, draft, provisional, writes, seen_later, .. } = open.data.as_ref()?;
+        let can_move = open.explicit
+            && draft.is_some()
+            && *writes <= MAX_CHECKED_WRITES
+            && open.savepoints.is_empty()
+            && provisional.is_empty()
+            && seen_later.is_empty()
+            && !workspace.transaction.has_deferred()
+            && !workspace.transaction.has_open_query();
+        can_move.then(|| (workspace.transaction.savepoint(), workspace.validation()))
+    }
+
+    /// The tools that send migrations do not try again. So if a write has read much, and that has changed already,
+    /// the block takes precedence now. The write, of which the client knows nothing yet, is undone, and the block
+    /// moves on to a snapshot where it can be run again. Says whether it has.
+    async fn undo_if_lost(
+        &mut self,
+        (savepoint, earlier_reads): (weir_exec::Savepoint, Submission),
+        began: Instant,
+    ) -> Result<bool> {
+        let (worker, guard, role) = (self.worker.clone(), self.guard.clone(), self.role);
+        let data = self.data();
+        let (validation, worked) = (data.workspace.validation(), data.worked + began.elapsed());
+        if !are_wide(&validation.reads)
+            || data.workspace.only_reads_some(role)
+            || !matches!(worker.submit(validation).await, Err(Refusal::Conflict { .. }))
+        {
+            return Ok(false);
+        }
+        let validation = data.workspace.validation();
+        // The rest of the block, and its commit, may well take as long again.
+        (self.losses.only_reads_some, self.losses.worked) = (false, 2 * worked);
+        self.losses.hurry();
+        let run = (2 * worked + MAX_IDLE, Retry::Clients);
+        let _ = worker.contend(validation, run, &mut self.losses, &guard).await;
+        let step = guard.run(worker.latest()).await?;
+        let Data { workspace, draft, .. } = self.data();
+        let draft = draft.as_ref().expect("it has changed the schema");
+        // The verdict is from after `step`, which is committed.
+        if !draft.has_same_origin_at(&step)
+            || workspace.transaction.has_open_query()
+            || worker.submit(earlier_reads).await.is_err()
+        {
+            return Ok(false);
+        }
+        workspace.transaction.roll_back(&savepoint);
+        workspace.move_to(step.clone(), draft.catalog().clone());
+        self.floor = self.floor.max(step.position);
+        Ok(true)
     }
 
     pub(super) async fn set_constraints(&mut self, names: &[String], deferred: bool) -> Result<()> {

@@ -144,10 +144,15 @@ pub fn migrations_beside_writes(world: &mut World) -> Result<String> {
         client
             .batch_execute("UPDATE busy SET a = 0 WHERE a IS NULL; CREATE INDEX ON busy (a)")
             .await?;
-        let fill = "BEGIN; ALTER TABLE busy ADD b int; UPDATE busy SET b = n; COMMIT";
-        if client.batch_execute(fill).await.is_err() {
-            client.batch_execute(fill).await.context("the second try of a block")?;
-        }
+        // Its `UPDATE` is run twice, and counts once.
+        let fill = "BEGIN; INSERT INTO quiet VALUES (1, 1); ALTER TABLE busy ADD b int DEFAULT 0;
+            UPDATE busy SET b = b + 1; CREATE INDEX ON busy (b); COMMIT";
+        client.batch_execute(fill).await.context("the first try of a block")?;
+        client.batch_execute("SELECT 1 / (sum(b) = 200)::int FROM busy").await?;
+        // What it has shown its client cannot be taken back.
+        let shown = "BEGIN; SELECT n FROM busy WHERE id = 1; ALTER TABLE busy ADD c int; UPDATE busy SET c = n; COMMIT";
+        ensure!(client.batch_execute(shown).await.is_err(), "it read a row that has changed");
+        client.batch_execute(shown).await.context("the second try of a block")?;
         Ok(())
     })?;
     Ok(format!("they took {took:?}"))
