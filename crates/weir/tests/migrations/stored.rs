@@ -496,3 +496,30 @@ fn a_dropped_view_does_not_make_rivals_of_the_writers_of_other_keys() -> Result<
     }
     Ok(())
 }
+
+#[test]
+fn a_build_whose_batch_goes_by_more_rows_than_fit_makes_it_smaller() -> Result<()> {
+    let options = weir_harness::Options::new(env!("CARGO_BIN_EXE_weir"));
+    let cluster = Cluster::start(weir_harness::Options { voters: 1, workers: 1, ..options })?;
+    let mut client = connect(&cluster, 0)?;
+    // The comments are in one shard, and so in one batch.
+    client.batch_execute(
+        "CREATE TABLE stories (id int PRIMARY KEY, author int, body text);
+         CREATE TABLE comments (site int, id int, story int, PRIMARY KEY (site, id));
+         INSERT INTO comments SELECT 1, g, g FROM generate_series(1, 400) g",
+    )?;
+    for first in (1..400).step_by(40) {
+        let ids = format!("generate_series({first}, {first} + 39) g");
+        client.batch_execute(&format!(
+            "INSERT INTO stories SELECT g, 1, repeat('x', 200000) FROM {ids}"
+        ))?;
+    }
+    client.batch_execute(
+        "CREATE MATERIALIZED VIEW totals WITH (key = 'author') AS SELECT author, sum(c.id * author) AS total
+         FROM comments c JOIN stories s ON s.id = story GROUP BY author",
+    )?;
+    let condition = text_rows(&mut client, "SELECT condition FROM weir_views")?;
+    assert_eq!(condition, [[Some("serving".to_owned())]]);
+    assert_eq!(number(&mut client, "SELECT total FROM totals WHERE author = 1")?, 80_200);
+    Ok(())
+}
