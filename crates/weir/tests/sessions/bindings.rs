@@ -10,9 +10,11 @@ use crate::client::*;
 
 fn start() -> (Cluster, Client, Client) {
     let cluster = crate::cluster();
-    let [mut admin, client] = [0, 1].map(|index| Client::connect(cluster.workers[index].sql()));
+    let [mut admin, mut client] = [0, 1].map(|index| Client::connect(cluster.workers[index].sql()));
     admin.must("CREATE TABLE t (id int PRIMARY KEY, n int, at timestamp)");
     admin.must("INSERT INTO t VALUES (1, 100, '2020-01-01 12:00'), (2, 100, NULL)");
+    // A plain read through another worker need not see those rows yet, unless its session has.
+    client.must("SELECT id FROM t FOR UPDATE");
     (cluster, admin, client)
 }
 
