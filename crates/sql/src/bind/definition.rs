@@ -307,7 +307,7 @@ impl<'a> Binder<'a> {
 
     /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.
     pub(super) fn view_item(&mut self, view: &'a View, alias: Option<&Alias>) -> Result<Source> {
-        let (width, order) = if view.materialized {
+        let (width, mut order) = if view.materialized {
             // A view's rows end with what it only sorts by. If that changes, the views above are bound again.
             let Query { plan, order, .. } = &view.query;
             (plan.width(), Order::new(order.iter().copied(), Origin::ViewClause))
@@ -347,8 +347,11 @@ impl<'a> Binder<'a> {
                 }
             }
         };
-        let present = relation.fields.iter().map(|field| field.column).filter(|&c| c < width);
-        let order = order.then(Order::arbitrary(present.filter(|_| view.materialized)));
+        if view.materialized {
+            let present = relation.fields.iter().filter(|field| field.column < width);
+            let present = Vec::from_iter(present.map(|field| (field.column, field.ty.clone())));
+            self.order_by_values(&mut plan, &mut order, present)?;
+        }
         Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order })
     }
 

@@ -5,7 +5,7 @@
 //! each such expression depend on the outer row, as `CASE WHEN reached THEN 1 / y END`. It is then
 //! correlated, and decorrelation computes it only where an outer row and an inner row have met.
 
-use weir_expr::{AggregateFunction, Comparison, Expr};
+use weir_expr::{AggregateFunction, Cast, Comparison, Expr};
 use weir_plan::{Plan, Top};
 use weir_types::Result;
 
@@ -218,6 +218,7 @@ fn is_fixed(expr: &Expr) -> bool {
 fn may_fail(expr: &Expr) -> bool {
     expr.contains(&|node| match node {
         Expr::Call(function, _) => !HARMLESS.contains(&function.name()),
+        Expr::Cast(cast, _) if is_spelling(cast) => false,
         Expr::Cast(cast, _) => {
             !cast.from.is_integer() || cast.to != weir_types::Type::Numeric(None)
         }
@@ -231,7 +232,13 @@ fn may_refuse(expr: &Expr) -> bool {
         Expr::Call(function, _) => {
             !HARMLESS.contains(&function.name()) && !matches!(function.name(), "+" | "-" | "*")
         }
+        Expr::Cast(cast, _) if is_spelling(cast) => false,
         Expr::Cast(cast, _) => !cast.from.is_integer() || cast.to == weir_types::Type::Int2,
         _ => matches!(node, Expr::Fail(_)),
     })
+}
+
+/// Whether it only writes out a value, as the order of a materialized view's rows may.
+fn is_spelling(cast: &Cast) -> bool {
+    cast.from.has_spellings() && cast.to == weir_types::Type::Text
 }

@@ -13,9 +13,10 @@
 use weir_expr::{Aggregate, Expr, SortKey};
 pub(super) use weir_plan::KeyOrigin as Origin;
 use weir_plan::{Catalog, JoinKind, Numbering, Plan, Top, is_unique};
-use weir_types::{HashSet, Result};
+use weir_types::{HashSet, Result, Type};
 
 use super::Binder;
+use crate::algebra::extend;
 use crate::optimize::{has_at_most_one_row, with_join_keys};
 
 /// Keys that leave no tie between rows that differ.
@@ -233,6 +234,24 @@ impl Binder<'_> {
                 true => _ = order.spare.insert(column),
                 false => needed.insert(at, column),
             }
+        }
+        Ok(())
+    }
+
+    /// Breaks the ties of `order` by the values of these `columns`, as must be done for a materialized view. If
+    /// rows could still tie, their text decides, since `1.0` equals `1.00`.
+    pub(super) fn order_by_values(
+        &mut self,
+        plan: &mut Plan,
+        order: &mut Order,
+        columns: Vec<(usize, Type)>,
+    ) -> Result<()> {
+        *order = std::mem::take(order).then(Order::arbitrary(columns.iter().map(|(at, _)| *at)));
+        let spellings = self.spellings(columns)?;
+        if !spellings.is_empty() && !is_unique(plan, &order.columns(), self.catalog) {
+            let texts = spellings.iter().map(|it| it.text.map_columns(|_| it.index));
+            let (spelled, places) = extend(std::mem::replace(plan, Plan::unit()), texts);
+            (*plan, *order) = (spelled, std::mem::take(order).then(Order::arbitrary(places)));
         }
         Ok(())
     }
