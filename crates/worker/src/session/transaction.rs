@@ -76,6 +76,8 @@ struct Data {
     seen_later: Vec<TableId>,
     /// Whether it began as a pipeline of reads, and so on a snapshot that may lack acknowledged writes.
     may_be_stale: bool,
+    /// While a write is about to be run again: what had been read before its first run.
+    reads_before_rerun: Option<Vec<Read>>,
 }
 
 struct Savepoint {
@@ -115,6 +117,7 @@ impl Data {
             load: None,
             seen_later: Vec::new(),
             may_be_stale: false,
+            reads_before_rerun: None,
         }
     }
 
@@ -406,8 +409,12 @@ impl Session {
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         data.writes += 1;
-        let start = self.start_of_migrating_write();
+        let mut start = self.start_of_migrating_write();
         let data = self.data();
+        // A rival that was on its way may defeat the second run too. The first one's reads must not stop a third.
+        if let (Some(reads), Some((_, earlier))) = (data.reads_before_rerun.take(), &mut start) {
+            earlier.reads = reads;
+        }
         let write = async {
             loop {
                 last_values.restore(&saved);
@@ -474,12 +481,13 @@ impl Session {
         // The verdict is from after `step`, which is committed.
         if !draft.has_same_origin_at(&step)
             || workspace.transaction.has_open_query()
-            || worker.submit(earlier_reads).await.is_err()
+            || worker.submit(earlier_reads.clone()).await.is_err()
         {
             return Ok(false);
         }
         workspace.transaction.roll_back(&savepoint);
         workspace.move_to(step.clone(), draft.catalog().clone());
+        self.data().reads_before_rerun = Some(earlier_reads.reads);
         self.floor = self.floor.max(step.position);
         Ok(true)
     }
