@@ -67,6 +67,8 @@ pub const TESTS_PER_TRY: usize = 16;
 /// The most joins that are reordered together, and the most sources that are tried as the first.
 pub const MAX_BLOCK_JOINS: usize = 100;
 pub const MAX_STARTS_TRIED: usize = 6;
+/// Each test of a block is compared with those before it, and planning cannot be cancelled. So many take about a second.
+pub const MAX_BLOCK_TESTS: usize = 4096;
 /// The most other forms of a block that are tried, and the most branches of an `OR` that are read apart.
 pub const MAX_VARIANTS: usize = 4;
 pub const MAX_BRANCHES: usize = 8;

@@ -16,6 +16,7 @@ mod limits;
 mod needs;
 mod optimize;
 mod parse;
+mod rescan;
 mod statement;
 mod symbol;
 mod system;

@@ -4,6 +4,7 @@
 //! whatever is used twice is copied through a [`Budget`], and whatever stacks operators calls
 //! [`check`]. Every later pass, in this crate or another, may then recurse over a plan freely.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use weir_expr::Expr;
@@ -15,6 +16,21 @@ const MAX_OPERATORS: usize = 5000;
 const MAX_COPIED_NODES: usize = 1_000_000;
 /// About what each of those costs, from its copying to its optimizing.
 const COPIED_NODE_FUEL: u64 = 1024;
+
+/// A column that `*` stands for has a name and a type as well, and a whole row has those as constants.
+pub(crate) const STAR_FIELD_NODES: usize = 2;
+pub(crate) const ROW_FIELD_NODES: usize = 8;
+/// So many names are compared, or copied, in the time that a node takes.
+pub(crate) const COMPARED_NAMES_PER_NODE: usize = 256;
+pub(crate) const COPIED_NAMES_PER_NODE: usize = 8;
+/// About the memory that a node takes.
+const NODE_BYTES: usize = 64;
+
+/// What the scanner may [read again](crate::rescan) of one text: a run of about 8,000 operator characters.
+pub(crate) const MAX_RESCANNED_BYTES: u64 = 1 << 25;
+pub(crate) const RESCANNED_BYTE_FUEL: u64 = 8;
+/// So much of each run is not counted.
+pub(crate) const SHORT_OPERATOR_BYTES: usize = 8;
 
 /// PostgreSQL's limit on the columns of a join.
 const MAX_WIDTH: usize = 32767;
@@ -31,21 +47,32 @@ pub(crate) const MAX_CATALOG_GROWTH: usize = 2;
 
 /// How much more a statement may copy.
 pub(crate) struct Budget {
-    nodes: usize,
+    nodes: Cell<usize>,
     /// The plain views that call a volatile function, which a plan does not show until they are inlined.
     volatile_views: BTreeSet<ViewId>,
 }
 
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { nodes: MAX_COPIED_NODES, volatile_views: BTreeSet::new() }
+        Budget { nodes: Cell::new(MAX_COPIED_NODES), volatile_views: BTreeSet::new() }
     }
 }
 
 impl Budget {
-    pub fn charge(&mut self, nodes: usize) -> Result<()> {
-        self.nodes = self.nodes.checked_sub(nodes).ok_or_else(too_complex)?;
+    /// Once this has failed it always does, so a caller that only tries something cannot hide that.
+    pub fn charge(&self, nodes: usize) -> Result<()> {
+        self.nodes.set(self.nodes.get().saturating_sub(nodes));
+        if self.nodes.get() == 0 {
+            return Err(too_complex());
+        }
         weir_types::fuel::foresee(nodes as u64 * COPIED_NODE_FUEL)
+    }
+
+    /// Pays for an expression that was not written out in the statement, with the memory of its constants.
+    pub fn charge_made(&self, expr: &Expr) -> Result<()> {
+        let mut bytes = 0;
+        expr.visit(&mut |node| bytes += node.as_literal().map_or(0, |value| value.heap_size()));
+        self.charge(size(expr) + bytes / NODE_BYTES)
     }
 
     /// A copy that is sure to have the same value as `expr`.

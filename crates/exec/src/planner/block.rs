@@ -10,11 +10,11 @@ use std::ops::Range;
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
 use weir_plan::{JoinKind, Plan};
-use weir_types::Result;
+use weir_types::{Error, HashSet, Result, SqlState};
 
 use super::check_constants;
 use super::facts::{as_equality, as_pin, equality, nodes, where_true};
-use crate::limits::{MAX_BLOCK_JOINS, MAX_INLINED_NODES};
+use crate::limits::{MAX_BLOCK_JOINS, MAX_BLOCK_TESTS, MAX_INLINED_NODES};
 
 /// A set of sources, with a bit for each.
 pub(super) type Sources = u128;
@@ -182,8 +182,12 @@ impl<'p> Block<'p> {
         };
         let counted = earlier.iter().copied().filter(|test| !equates_columns(test)).collect_vec();
         let mut others = leakproof.iter().filter(|test| !is_key(test)).cloned().collect();
-        let excess = Expr::keep_leakproof_after(&counted, &mut others);
+        let excess = HashSet::from_iter(Expr::keep_leakproof_after(&counted, &mut others));
         risky.extend(leakproof.extract_if(.., |test| excess.contains(test)));
+        if self.tests.len() + leakproof.len() > MAX_BLOCK_TESTS {
+            return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex")
+                .with_hint("Use fewer conditions, or gather their values in a list or an array."));
+        }
         for expr in leakproof.into_iter().map(where_true) {
             let after = self.sources_of(&expr);
             self.tests.push(Test { expr, after, owner, is_leakproof: true });

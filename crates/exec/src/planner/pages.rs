@@ -91,8 +91,12 @@ impl<'a> Planner<'a> {
         let key_of = |order: &[SortKey]| {
             top.partition.iter().copied().chain(order.iter().map(|key| key.column)).collect_vec()
         };
-        let mut orders = (1..=top.order.len()).map(|count| &top.order[..count]);
-        let order = orders.find(|order| is_unique(rows, &key_of(order), &self.catalog))?;
+        let tells = |order: &[SortKey]| is_unique(rows, &key_of(order), &self.catalog);
+        // A longer start of the order tells no less, so the shortest can be found by bisection.
+        let orders = (1..=top.order.len()).map(|count| &top.order[..count]).collect_vec();
+        let order = *orders
+            .get(orders.partition_point(|order| !tells(order)))
+            .filter(|order| tells(order))?;
         order.iter().all(|key| is_never_null(rows, key.column, &self.catalog)).then_some(())?;
         let key = key_of(order);
 

@@ -207,6 +207,7 @@ impl Binder<'_> {
         nodes: &[Node],
         args: &mut Vec<Expr>,
     ) -> Result<Vec<SortKey>> {
+        super::select::check_count(nodes.len())?;
         let mut keys = Vec::new();
         for node in nodes {
             let by = cast!(node, SortBy);
@@ -346,6 +347,7 @@ impl Binder<'_> {
                     internal("lower(text)", [name]),
                     all.map(|(n, value)| (n.to_lowercase(), value)),
                 );
+                self.budget.charge_made(&known)?;
                 let refusal =
                     Error::unsupported("current_setting of a computed name that SHOW ALL lacks");
                 (Expr::Coalesce(vec![known, Expr::Fail(refusal)]), Type::Text)

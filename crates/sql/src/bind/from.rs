@@ -185,6 +185,7 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn table_item(&self, table: &Table, relation: &RangeVar) -> Result<Source> {
+        self.budget.charge(table.columns.len() / crate::limits::COPIED_NAMES_PER_NODE)?;
         if relation.alias.as_ref().is_some_and(|alias| !alias.colnames.is_empty()) {
             self.rely_on([Premise::Columns(table.id)]);
         }

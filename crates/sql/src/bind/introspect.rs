@@ -162,7 +162,7 @@ impl Binder<'_> {
             None => answer(false),
         };
         // The arguments may be in it twice, which nested calls would make exponential.
-        self.budget.charge(crate::limits::size(&answer))?;
+        self.budget.charge_made(&answer)?;
         Ok(Some((answer, yields)))
     }
 
@@ -269,7 +269,9 @@ impl Binder<'_> {
             Some(schema @ Schema::Information) => (oid, format!("{}.{name}", schema.name())),
             _ => (oid, quote_ident(name)),
         });
-        Ok(Expr::Coalesce(vec![search(oid, names), digits]))
+        let name = search(oid, names);
+        self.budget.charge_made(&name)?;
+        Ok(Expr::Coalesce(vec![name, digits]))
     }
 
     /// Like [`Resolver::cast`](weir_expr::Resolver::cast), which cannot tell names from oids.
@@ -303,7 +305,9 @@ impl Binder<'_> {
         self.may_introspect(&format!("a cast to {to}"))?;
         let missing = Expr::Fail(Error::new(code, format!("{kind} does not exist")));
         let missing = Expr::when(self.budget.repeat_expr(&text)?.is_null(), Expr::NULL, missing);
-        Ok(Expr::Coalesce(vec![self.oid_named(text, to), missing]))
+        let oid = self.oid_named(text, to);
+        self.budget.charge_made(&oid)?;
+        Ok(Expr::Coalesce(vec![oid, missing]))
     }
 
     /// `(value).field`, of a row of `information_schema._pg_expandarray`.

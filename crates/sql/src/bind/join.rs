@@ -16,6 +16,7 @@ use crate::algebra::{columns, conjunction, extend, filter, truncate};
 use crate::ast::{self, bail};
 use crate::decorrelate::{Correlation, Spelling};
 use crate::limits;
+use crate::limits::{COMPARED_NAMES_PER_NODE, COPIED_NAMES_PER_NODE};
 use crate::optimize::is_never_null;
 use crate::symbol::Level;
 
@@ -62,6 +63,13 @@ impl Binder<'_> {
         if join.is_natural || join.alias.as_ref().is_some_and(|alias| !alias.colnames.is_empty()) {
             self.rely_on(tables.iter().copied().map(Premise::Columns));
         }
+        // A join copies the names of both sides, and looks among them for each column that they share.
+        let named = |scope: &Scope| scope.relations.iter().map(|it| it.fields.len()).sum::<usize>();
+        let width = named(&left.scope) + named(&right.scope);
+        let sought =
+            if join.is_natural { right.scope.fields.len() } else { join.using_clause.len() };
+        self.budget
+            .charge(width / COPIED_NAMES_PER_NODE + width * sought / COMPARED_NAMES_PER_NODE)?;
         let names: Vec<String> = if join.is_natural {
             let in_both = |name: &String| right.scope.fields.iter().any(|f| f.name == *name);
             left.scope.fields.iter().map(|field| field.name.clone()).filter(in_both).collect()

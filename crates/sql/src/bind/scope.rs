@@ -14,6 +14,7 @@ use weir_types::{Error, Result, SqlState, TableId, Type};
 
 use super::Binder;
 use crate::ast::{self, bail};
+use crate::limits::{COMPARED_NAMES_PER_NODE, ROW_FIELD_NODES, STAR_FIELD_NODES};
 use crate::symbol::Level;
 
 /// A named column of the row being read.
@@ -180,6 +181,7 @@ impl Binder<'_> {
         if !qualifier.is_empty() {
             let (level, relation) = self.qualifier(qualifier)?;
             self.rely_on(relation.tables.iter().map(|&table| Premise::column_name(table, name)));
+            self.budget.charge(relation.fields.len() / COMPARED_NAMES_PER_NODE)?;
             let Some(field) = find(&relation.fields, name)? else {
                 bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", relation.name);
             };
@@ -188,6 +190,7 @@ impl Binder<'_> {
         for (level, scope) in self.visible_scopes() {
             // That includes the tables that lack it. A new column would capture the name, or make it ambiguous.
             self.rely_on(scope.tables().map(|table| Premise::column_name(table, name)));
+            self.budget.charge(scope.fields.len() / COMPARED_NAMES_PER_NODE)?;
             if let Some(field) = find(&scope.fields, name)? {
                 return Ok(self.reference(level, field));
             }
@@ -225,6 +228,7 @@ impl Binder<'_> {
             Some(key) => !self.reference(level, key).0.is_null(),
             None => return Ok(None),
         };
+        self.budget.charge(relation.fields.len() * ROW_FIELD_NODES)?;
         Ok(Some(WholeRow { fields: self.star(&name)?, exists }))
     }
 
@@ -241,6 +245,7 @@ impl Binder<'_> {
             self.rely_on(relation.tables.iter().copied().map(Premise::Columns));
             (level, &relation.fields)
         };
+        self.budget.charge(fields.len() * STAR_FIELD_NODES)?;
         Ok(fields.iter().map(|field| (field.name.clone(), self.reference(level, field))).collect())
     }
 

@@ -173,6 +173,7 @@ impl Binder<'_> {
         mut args: Vec<Expr>,
         window: &WindowDef,
     ) -> Result<Expr> {
+        super::select::check_count(window.partition_clause.len())?;
         let mut partition = Vec::new();
         for node in &window.partition_clause {
             partition.push(args.len());

@@ -103,3 +103,63 @@ fn only_an_insert_may_be_very_long() {
     );
     assert_eq!(code(format!("VALUES {rows}")), SqlState::PROGRAM_LIMIT_EXCEEDED);
 }
+
+fn code_of(database: &mut Database, sql: &str) -> Option<SqlState> {
+    database.run(sql).err().map(|error| error.code)
+}
+
+#[test]
+fn a_long_run_of_operator_characters_is_refused_unless_it_is_quoted() {
+    let refusal = |sql: &str| weir_sql::parse(sql).err().map(|error| error.code);
+    let (comments, signs) = (nest(10_000, "/*", "", "*/"), "+-".repeat(10_000));
+    let starts = [
+        "SELECT 1",
+        r"SELECT '\'",
+        r"SELECT e'\'', 1",
+        "SELECT E'a' -- '\n '\\'', 1",
+        r#"SELECT 1 AS "'""#,
+        "SELECT $a$ $b$ ' $a$",
+        "SELECT 1 AS a$$",
+        r"SELECT date'\'",
+        "SELECT 1 -- '\r",
+        "SELECT 1 /* ' /* */ ' ' */",
+    ];
+    for start in starts {
+        assert_eq!(refusal(start), None, "{start}");
+        assert_eq!(
+            refusal(&format!("{start} {comments}")),
+            Some(SqlState::STATEMENT_TOO_COMPLEX),
+            "{start}"
+        );
+    }
+    let quotes = [("'", "'"), (r"E'\'", "'"), ("$q$ $$", "$q$"), ("1 -- ", "\n"), ("1 /* ", " */")];
+    for (open, close) in quotes {
+        assert_eq!(refusal(&format!("SELECT {open}{signs}{close}")), None, "{open}");
+    }
+}
+
+#[test]
+fn what_a_short_statement_stands_for_is_charged_to_it() {
+    let mut database = Database::default();
+    let columns = repeat(1500, ", ", |i| format!("c{i} int"));
+    database.run(&format!("CREATE TABLE w (id int PRIMARY KEY, {columns})")).unwrap();
+    let many = |count, call: &str| {
+        format!("SELECT coalesce({}) FROM w", repeat(count, ", ", |_| call.into()))
+    };
+    let joins = |count| {
+        format!("SELECT 1 FROM w {}", repeat(count, " ", |i| format!("NATURAL JOIN w w{i}")))
+    };
+    for sql in [many(10, "to_jsonb(w)"), many(10, "to_regclass(id::text)"), joins(1)] {
+        assert_eq!(code_of(&mut database, &sql), None, "{}", &sql[..40]);
+    }
+    let casts = many(10_000, "id::text::regclass");
+    for sql in [many(100, "to_jsonb(w)"), many(10_000, "to_regclass(id::text)"), casts, joins(20)] {
+        let code = code_of(&mut database, &sql);
+        assert_eq!(code, Some(SqlState::STATEMENT_TOO_COMPLEX), "{}", &sql[..40]);
+    }
+    let keys = repeat(2000, ", ", |i| format!("id + {i}"));
+    for clause in ["ORDER BY", "PARTITION BY"] {
+        let sql = format!("SELECT lag(id) OVER ({clause} {keys}) FROM w");
+        assert_eq!(code_of(&mut database, &sql), Some(SqlState::TOO_MANY_COLUMNS));
+    }
+}
