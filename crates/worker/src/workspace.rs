@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::Step;
 use weir_plan::{
-    Catalog, Lookup, ObjectId, Prefix, Premise, Privilege, Range, Read, RoleId, Table, Target,
+    Catalog, Lookup, ObjectId, Plan, Prefix, Premise, Privilege, Range, Read, RoleId, Table, Target,
 };
 use weir_sql::Statement;
 use weir_store::Priority;
@@ -32,6 +32,38 @@ use crate::writes::{Job, verb};
 pub(crate) enum Purpose {
     Reading,
     Writing,
+}
+
+/// Whether `plan` reads a materialized view of a table whose stored tables are suspended or being built.
+fn reads_lagging_view(plan: &Plan, catalog: &Catalog) -> bool {
+    if catalog.stale().is_empty() {
+        return false;
+    }
+    let lagging = BTreeSet::from_iter(catalog.stale().keys().flat_map(|&id| catalog.beneath(id)));
+    let (mut seen, mut unvisited) = (BTreeSet::new(), vec![(plan, false)]);
+    while let Some((plan, is_kept)) = unvisited.pop() {
+        for operator in plan.operators() {
+            match operator {
+                Plan::Table { id, .. } if is_kept && lagging.contains(id) => return true,
+                Plan::View { id, .. } if seen.insert((*id, is_kept)) => {
+                    let view = catalog.view(*id);
+                    unvisited.extend(view.map(|it| (&it.query.plan, is_kept || it.materialized)));
+                }
+                _ => {}
+            }
+        }
+    }
+    false
+}
+
+/// A read that is too large to compute from the tables beneath its view may succeed once that has caught up.
+fn excuse_lagging(error: Error) -> Error {
+    if error.code != SqlState::OUT_OF_MEMORY {
+        return error;
+    }
+    Error::new(SqlState::CANNOT_CONNECT_NOW, "the view's stored tables are being built again")
+        .with_detail("Without them, this read needs more memory than a statement may have.")
+        .with_hint("Retry in a moment.")
 }
 
 /// A transaction of the executor's, and the step that it reads.
@@ -120,7 +152,9 @@ impl Workspace {
             true => self.transaction.plan(query, program, context).await?,
             false => Box::pin(self.transaction.plan_after(shared, query, context)).await?,
         };
-        Ok(self.snapshot.grant.stream(move || planned.clone().run()))
+        let rows = self.snapshot.grant.stream(move || planned.clone().run());
+        let is_lagging = reads_lagging_view(&query.plan, &self.snapshot.step.state.catalog);
+        Ok(if is_lagging { rows.map_err(excuse_lagging).boxed() } else { rows })
     }
 
     /// Runs a write statement. If it fails, it has changed nothing.

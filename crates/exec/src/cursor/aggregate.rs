@@ -1,5 +1,11 @@
 //! Grouping, of rows or of the partial groups that the store has made. Groups come out in the order
 //! in which they were first seen.
+//!
+//! If they outgrow half of the statement's memory, and the input can be read again, those whose keys hash
+//! into the upper half of the present range are dropped, and are left to a later pass over the input.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
 
 use weir_expr::{Accumulator, Aggregate};
 use weir_plan::Group;
@@ -24,7 +30,12 @@ pub(super) struct Groups<'a> {
     /// How many aggregates have taken in the next row, if it has been put back.
     updated: usize,
     lease: Option<Lease>,
+    /// The hashes of the keys that this pass gathers, and the ranges that are left for later ones.
+    hashes: RangeInclusive<u64>,
+    later: Vec<RangeInclusive<u64>>,
 }
+
+const ALL_HASHES: RangeInclusive<u64> = 0..=u64::MAX;
 
 enum Input<'a> {
     Rows(BoxCursor<'a>),
@@ -32,15 +43,21 @@ enum Input<'a> {
     Partial(Box<PushdownCursor<'a>>, std::vec::IntoIter<Group>),
 }
 
-impl<'a> Groups<'a> {
-    pub fn new(grouping: &'a Grouping, params: &Row) -> Self {
-        let input = Some(match &grouping.input {
+impl<'a> Input<'a> {
+    fn open(grouping: &'a Grouping, params: &Row) -> Self {
+        match &grouping.input {
             Step::Pushdown(pushdown) if grouping.is_partial => {
                 let cursor = PushdownCursor::new(pushdown, Some(grouping), params.clone());
                 Input::Partial(Box::new(cursor), Default::default())
             }
             input => Input::Rows(open(input, params)),
-        });
+        }
+    }
+}
+
+impl<'a> Groups<'a> {
+    pub fn new(grouping: &'a Grouping, params: &Row) -> Self {
+        let input = Some(Input::open(grouping, params));
         let (groups, by_key, sorted_key, complete, held_back, updated, lease) = Default::default();
         let params = params.clone();
         Groups {
@@ -54,7 +71,41 @@ impl<'a> Groups<'a> {
             held_back,
             updated,
             lease,
+            hashes: ALL_HASHES,
+            later: Vec::new(),
         }
+    }
+
+    fn is_gathered(&self, key: &Key) -> bool {
+        self.hashes == ALL_HASHES || self.hashes.contains(&hash_of(key))
+    }
+
+    /// Leaves groups to later passes until the rest fit. No row may be half taken in.
+    fn split_if_large(&mut self) -> Result<()> {
+        while let Some(lease) = &mut self.lease
+            && self.grouping.may_split
+            && lease.used() > lease.limit() / 2
+            && self.groups.len() > 1
+            && self.hashes.start() < self.hashes.end()
+        {
+            let (start, end) = self.hashes.clone().into_inner();
+            let middle = start.midpoint(end);
+            self.hashes = start..=middle;
+            self.later.push(middle + 1..=end);
+            self.by_key.clear();
+            let mut bytes = 0;
+            self.groups.retain(|group| {
+                let key = group.key();
+                let stays = hash_of(&key) <= middle;
+                if stays {
+                    bytes += bytes_of(&key, group);
+                    self.by_key.insert(key, self.by_key.len());
+                }
+                stays
+            });
+            lease.resize(bytes.min(lease.used()))?;
+        }
+        Ok(())
     }
 
     fn grow(&mut self, bytes: usize, run: &Run) -> Result<()> {
@@ -62,7 +113,7 @@ impl<'a> Groups<'a> {
     }
 
     fn add(&mut self, key: Key, group: Group, run: &Run) -> Result<usize> {
-        self.grow(2 * size_of::<(Group, Key, usize)>() + key.heap_size() + group.heap_size(), run)?;
+        self.grow(bytes_of(&key, &group), run)?;
         self.by_key.insert(key, self.groups.len());
         self.groups.push(group);
         Ok(self.groups.len() - 1)
@@ -72,6 +123,7 @@ impl<'a> Groups<'a> {
         let key = group.key();
         match self.by_key.get(&key) {
             Some(&at) => self.groups[at].merge(group),
+            None if !self.is_gathered(&key) => {}
             None => _ = self.add(key, group, run)?,
         }
         Ok(())
@@ -83,6 +135,7 @@ impl<'a> Groups<'a> {
         let key = row.key(by);
         let at = match self.by_key.get(&key) {
             Some(&at) => at,
+            None if !self.is_gathered(&key) => return Ok(true),
             None => {
                 self.add(key, empty(by.iter().map(|&c| row[c].clone()).collect(), aggregates), run)?
             }
@@ -117,6 +170,9 @@ impl<'a> Groups<'a> {
     /// Takes in one more row or group, and says whether there was one at hand.
     fn take_in(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<bool> {
         let Grouping { group, aggregates, sorted_by, .. } = self.grouping;
+        if self.updated == 0 {
+            self.split_if_large()?;
+        }
         let row = match (self.held_back.take(), self.input.as_mut().expect("it has not ended")) {
             (Some(row), _) => {
                 self.lease = None;
@@ -161,6 +217,17 @@ impl<'a> Groups<'a> {
     }
 }
 
+fn bytes_of(key: &Key, group: &Group) -> usize {
+    2 * size_of::<(Group, Key, usize)>() + key.heap_size() + group.heap_size()
+}
+
+/// The same in every run, so that a simulation replays, and unrelated to the hash that chooses a shard.
+fn hash_of(key: &Key) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    key.hash(&mut hasher);
+    hasher.finish()
+}
+
 fn empty(columns: Row, aggregates: &[Aggregate]) -> Group {
     let accumulators = aggregates.iter().map(Aggregate::insert_only_accumulator).collect();
     Group { accumulators, ..Group::new(columns, &[]) }
@@ -173,7 +240,9 @@ impl Cursor for Groups<'_> {
                 return group.finish(&self.grouping.aggregates).map(|row| give(&row, out));
             }
             if self.input.is_none() {
-                return Ok(Next::End);
+                let Some(hashes) = self.later.pop() else { return Ok(Next::End) };
+                (self.hashes, self.complete, self.lease) = (hashes, Default::default(), None);
+                self.input = Some(Input::open(self.grouping, &self.params));
             }
             if !self.take_in(run, out)? {
                 break;

@@ -45,6 +45,7 @@ impl Planner<'_> {
         };
         let grouping = Grouping {
             is_partial: is_reduced && is_whole_table(&planned.step),
+            may_split: self.reads_views && ordered == 0 && !group.is_empty() && !self.has_volatile,
             input: planned.step,
             group: group.to_vec(),
             aggregates: aggregates.to_vec(),
