@@ -4,9 +4,10 @@
 //! reports come again. It removes a replica only when the shard is durable on a full set of
 //! others. Times are readings of one monotonic clock, from any origin.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use weir_net::Address;
 use weir_types::{Position, ShardId};
 
 use crate::layout::Layout;
@@ -41,6 +42,7 @@ struct Mark {
 #[derive(Debug)]
 pub struct Controller {
     reports: Reports,
+    voter_capacities: BTreeMap<Address, u64>,
     retention: Retention,
     /// Oldest first, and reaching just past [`STRAGGLING`].
     marks: VecDeque<Mark>,
@@ -53,15 +55,27 @@ impl Controller {
     pub fn new(now: Duration) -> Self {
         Self {
             reports: Reports::new(now),
+            voter_capacities: BTreeMap::new(),
             retention: Retention::default(),
             marks: VecDeque::new(),
             settled: None,
         }
     }
 
+    /// Forgets all that it has seen of the workers, as if the leader had been elected at `now`.
+    pub fn restart(&mut self, now: Duration) {
+        let voter_capacities = std::mem::take(&mut self.voter_capacities);
+        *self = Self { voter_capacities, ..Self::new(now) };
+    }
+
     /// Takes in a worker's report.
     pub fn observe(&mut self, report: Report, now: Duration) {
         self.reports.insert(report, now);
+    }
+
+    /// Takes in the largest submission that a voter says it can hold.
+    pub fn observe_voter(&mut self, voter: Address, capacity_bytes: u64) {
+        self.voter_capacities.insert(voter, capacity_bytes);
     }
 
     /// Takes note that the voters have been allowed to drop the log up to `position`, perhaps by an
@@ -90,6 +104,7 @@ impl Controller {
         // Each kind of decision waits for the one before to be in the placement that it sees.
         let lost = self.lost(state, now);
         let mut adjustments = self.membership(placement, &lost, now);
+        adjustments.extend(self.capacities(state, now));
         if adjustments.is_empty() {
             adjustments = self.replica_progress(placement, now);
         }
@@ -218,6 +233,24 @@ impl Controller {
             join(report.address.clone(), report.zone.clone())
         }));
         adjustments
+    }
+
+    /// Records the capacities that have changed. A worker's goes with its joining, so before it is up.
+    fn capacities(&self, state: &ClusterState, now: Duration) -> Vec<Adjustment> {
+        let placement = &state.placement;
+        let is_voter = |node: &Address| state.voters.seat_of(node).is_some();
+        let voters = self.voter_capacities.iter().filter(|(voter, _)| is_voter(voter));
+        let workers = self.reports.all_recent(now).map(|it| (&it.address, &it.capacity_bytes));
+        let said: BTreeMap<_, _> = workers.chain(voters).collect();
+        let changed =
+            said.iter().filter(|&(&node, &bytes)| placement.capacities.get(node) != Some(bytes));
+        let changed =
+            changed.map(|(&node, &&bytes)| Adjustment::Capacity(node.clone(), Some(bytes)));
+        let has_left = |node: &&Address| {
+            !said.contains_key(node) && !is_voter(node) && placement.worker_at(node).is_none()
+        };
+        let left = placement.capacities.keys().filter(has_left);
+        changed.chain(left.map(|node| Adjustment::Capacity(node.clone(), None))).collect()
     }
 
     /// Records which replicas really serve, and removes those that have been replaced.

@@ -74,6 +74,8 @@ pub enum Adjustment {
     JoinDrained(Address, String),
     /// Records whether a member's disk is full.
     DiskFull(WorkerId, bool),
+    /// Records the capacity of a worker or a voter, or forgets that of a node which has left.
+    Capacity(Address, Option<u64>),
 }
 
 /// Members and shards.
@@ -94,6 +96,8 @@ pub struct Placement {
     tree: Arc<Tree>,
     by_address: Arc<BTreeMap<Address, WorkerId>>,
     next_worker: u32,
+    /// The largest submission that each worker and voter can hold, as it last said.
+    pub(crate) capacities: Arc<BTreeMap<Address, u64>>,
 }
 
 impl Placement {
@@ -196,6 +200,12 @@ impl Placement {
             .with_hint("Drop or truncate a table, grow the disks, or add workers."))
     }
 
+    /// The node with the least memory, and the largest submission that it can hold. Every node takes in
+    /// every entry, so one that is down still counts: it will have to when it returns.
+    pub fn least_capacity(&self) -> Option<(&Address, u64)> {
+        self.capacities.iter().map(|(node, &bytes)| (node, bytes)).min_by_key(|&(_, bytes)| bytes)
+    }
+
     /// The shards that `worker` is to hold, in order.
     pub fn shards_of(&self, worker: WorkerId) -> impl Iterator<Item = ShardId> {
         let held = move |replicas: &[Replica]| replicas.iter().any(|r| r.worker == worker);
@@ -292,6 +302,12 @@ impl Placement {
                 Adjustment::Up(worker) => self.set_up(*worker, true),
                 Adjustment::Down(worker) => self.set_up(*worker, false),
                 Adjustment::DiskFull(worker, full) => self.member_mut(*worker).disk_full = *full,
+                Adjustment::Capacity(node, Some(bytes)) => {
+                    Arc::make_mut(&mut self.capacities).insert(node.clone(), *bytes);
+                }
+                Adjustment::Capacity(node, None) => {
+                    Arc::make_mut(&mut self.capacities).remove(node);
+                }
                 Adjustment::Remove(worker) => {
                     let member = self.workers.remove(worker).expect("adjustments name members");
                     Arc::make_mut(&mut self.by_address).remove(&member.address);

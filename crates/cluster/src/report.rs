@@ -33,6 +33,8 @@ pub struct Report {
     pub disk_full: bool,
     /// A flush of its store has taken far too long, and has not ended.
     pub disk_stalled: bool,
+    /// The largest submission that its memory can hold: see [`Placement::least_capacity`].
+    pub capacity_bytes: u64,
     /// Whether other workers answer it.
     pub connectivity: Connectivity,
     /// How far its store has come.

@@ -16,6 +16,7 @@ mod encoded;
 mod freshness;
 mod pace;
 mod protocol;
+mod size;
 mod stream;
 mod voter;
 
@@ -23,6 +24,7 @@ pub use admin::{
     LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, shrink, status,
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk};
-pub use protocol::{MAX_SUBMISSION_BYTES, Parting, Refusal};
+pub use protocol::{Parting, Refusal};
+pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize};
 pub use stream::{Follower, Gap, Step, Stream, StreamConfig};
 pub use voter::Voter;

@@ -12,12 +12,6 @@ use weir_types::{Error, Position, SqlState};
 
 use crate::encoded::Encoded;
 
-/// The most that one transaction may change and read, as encoded.
-pub const MAX_SUBMISSION_BYTES: usize = 64 << 20;
-
-// Stored tables must leave room for a submission's keys and reads.
-const _: () = assert!(weir_dataflow::MAX_BYTES <= MAX_SUBMISSION_BYTES / 4 * 3);
-
 /// A message or an entry is closed once it holds this much.
 pub const BATCH_BYTES: usize = 1 << 20;
 

@@ -32,8 +32,12 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         Voter::start(host, endpoint, Box::new(disk), voters.clone(), 2 << 30).await.unwrap();
     }
     let endpoint = endpoint().await;
-    let config =
-        StreamConfig { voters: voters.clone(), zone: String::new(), window_bytes: 16 << 20 };
+    let config = StreamConfig {
+        voters: voters.clone(),
+        zone: String::new(),
+        window_bytes: 16 << 20,
+        memory_bytes: 2 << 30,
+    };
     let stream = Stream::start(endpoint.host().clone(), endpoint.clone(), config, None);
     let (reporter, mut follower) = (stream.clone(), stream.follower());
     tokio::spawn(async move {

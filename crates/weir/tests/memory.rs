@@ -1,7 +1,9 @@
 //! No node's resident size ever exceeds `--memory`, at the least that may be given.
 
+use std::io::Write;
 use std::thread::scope;
 
+use anyhow::Context;
 use postgres::error::SqlState;
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::{Client, SimpleQueryMessage};
@@ -289,4 +291,110 @@ fn a_write_into_many_indexes_is_applied_within_memory_and_survives_a_restart() {
     let read = || Ok(site.cluster.workers[0].connect()?.query_one(counts, &[])?.get(2));
     assert_eq!(weir_harness::wait_for::<i64>("the restart", read).unwrap(), 1260);
     site.assert_within_memory("restarting");
+}
+
+/// One voter and two workers, with plenty of memory.
+fn roomy_cluster() -> Cluster {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    Cluster::start(Options { memory: "1GiB".to_owned(), voters: 1, workers: 2, ..options }).unwrap()
+}
+
+fn code_of(client: &mut Client, sql: &str) -> Option<SqlState> {
+    client.batch_execute(sql).err().map(|error| error.code().expect("the server's").clone())
+}
+
+#[test]
+fn the_smallest_node_sets_the_limit_on_a_transaction() {
+    let notes =
+        |rows| format!("SELECT n, repeat(md5(n::text), 300) FROM generate_series(1, {rows}) n");
+    let large = format!("INSERT INTO notes {}", notes(2500));
+    let mut cluster = roomy_cluster();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute("CREATE TABLE notes (id int PRIMARY KEY, body text)").unwrap();
+    let is_refused = |client: &mut Client| {
+        // The log has the limit by the time that this has been through it.
+        weir_harness::wait_for("a write", || Ok(client.batch_execute("TRUNCATE notes")?)).unwrap();
+        let code = code_of(client, &large);
+        assert!(code.iter().all(|code| *code == SqlState::PROGRAM_LIMIT_EXCEEDED), "{code:?}");
+        code.is_some()
+    };
+    let comes_to_be = |client: &mut Client, wanted: bool| {
+        let holds = || (is_refused(client) == wanted).then_some(()).context("not yet");
+        weir_harness::wait_for("the limit to change", holds).unwrap();
+    };
+    assert!(!is_refused(&mut client));
+
+    cluster.voters[0].restart_with_memory("128MiB").unwrap();
+    comes_to_be(&mut client, true);
+    cluster.voters[0].restart_with_memory("1GiB").unwrap();
+    comes_to_be(&mut client, false);
+    cluster.workers[1].restart_with_memory("128MiB").unwrap();
+    comes_to_be(&mut client, true);
+
+    // A write that fits is not failed by its stored tables, and a COPY is staged instead.
+    let view = "CREATE MATERIALIZED VIEW bodies AS SELECT body, count(*) FROM notes GROUP BY body";
+    client.batch_execute(view).unwrap();
+    client.batch_execute(&format!("INSERT INTO notes {}", notes(1000))).unwrap();
+    client.batch_execute("DROP MATERIALIZED VIEW bodies; TRUNCATE notes").unwrap();
+    let mut copy = client.copy_in("COPY notes FROM STDIN").unwrap();
+    (0..2500).for_each(|id| writeln!(copy, "{id}\t{}", "x".repeat(9600)).unwrap());
+    assert_eq!(copy.finish().unwrap(), 2500);
+
+    // A new leader knows of a small worker that it has never heard from.
+    cluster.wait_healthy().unwrap();
+    cluster.workers[1].kill().unwrap();
+    cluster.voters[0].restart_with_memory("1GiB").unwrap();
+    assert!(is_refused(&mut client));
+}
+
+#[test]
+fn a_transaction_may_index_only_so_many_long_numbers() {
+    let mut site = Site::start();
+    site.run("CREATE TABLE bids (id int PRIMARY KEY, amount numeric, note numeric, doc jsonb)");
+    site.run("CREATE INDEX ON bids (amount); CREATE INDEX ON bids (doc)");
+    let insert = |column, value, rows| {
+        format!("INSERT INTO bids (id, {column}) SELECT n, {value} FROM generate_series({rows}) n")
+    };
+    for (column, value) in [("amount", "1e9999 + n"), ("doc", "jsonb_build_array(1e9999 + n)")] {
+        let code = code_of(&mut site.client, &insert(column, value, "1, 600"));
+        assert_eq!(code, Some(SqlState::PROGRAM_LIMIT_EXCEEDED), "{column}");
+    }
+    site.run(&insert("note", "1e9999 + n", "1, 600"));
+    site.run(&insert("amount", "1e131071 + n", "601, 603"));
+}
+
+#[test]
+fn a_view_whose_groups_do_not_fit_is_computed_a_part_at_a_time() {
+    let mut site = Site::start();
+    site.add_stories(20_000);
+    site.run("CREATE MATERIALIZED VIEW titled AS SELECT title, array_agg(id) AS ids FROM stories GROUP BY title");
+    let totals = "SELECT count(*), sum(ids[1]), max(cardinality(ids)) FROM titled";
+    assert_eq!(text_rows(&mut site.client, totals), [format!("20000 {} 1", 19_999 * 10_000)]);
+}
+
+#[test]
+fn a_read_too_large_to_compute_is_told_to_retry_only_if_its_view_lags() {
+    let mut site = Site::start();
+    site.add_stories(40_000);
+    site.run("CREATE MATERIALIZED VIEW shares AS SELECT author_id, sum(100 / (id + 1)) FROM stories GROUP BY 1");
+    let read = "SELECT title FROM stories, shares WHERE shares.author_id = 1 ORDER BY title";
+    assert_eq!(code_of(&mut site.client, read), Some(SqlState::OUT_OF_MEMORY));
+    // The stored sum cannot follow this row, nor be built again while it is there.
+    site.run("INSERT INTO stories VALUES (-1, 0, '')");
+    assert_eq!(code_of(&mut site.client, read), Some(SqlState::CANNOT_CONNECT_NOW));
+    let of_table = "SELECT title FROM stories ORDER BY title";
+    assert_eq!(code_of(&mut site.client, of_table), Some(SqlState::OUT_OF_MEMORY));
+}
+
+#[test]
+fn a_statement_that_would_take_long_to_plan_is_refused() {
+    let cluster = roomy_cluster();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(&format!("{TABLES}; {STORY_VOTES}")).unwrap();
+    let read = |tests: usize| {
+        let tests = Vec::from_iter((0..tests).map(|n| format!("a.id + {n} = b.id")));
+        format!("SELECT count(*) FROM story_votes a, story_votes b WHERE {}", tests.join(" AND "))
+    };
+    assert_eq!(code_of(&mut client, &read(200)), None);
+    assert_eq!(code_of(&mut client, &read(5000)), Some(SqlState::STATEMENT_TOO_COMPLEX));
 }

@@ -98,7 +98,9 @@ impl Worker {
         } = config;
         let shares = Shares::of(memory_bytes as usize);
         let store = Store::open(engine)?;
-        let following = StreamConfig { voters, zone, window_bytes: shares.window_bytes };
+        // The store has a third as much again.
+        let (window_bytes, whole_bytes) = (shares.window_bytes, memory_bytes / 3 * 4);
+        let following = StreamConfig { voters, zone, window_bytes, memory_bytes: whole_bytes };
         let stream = Stream::start(host.clone(), endpoint.clone(), following, store.recovered());
         let shards = store.start(
             host.clone(),

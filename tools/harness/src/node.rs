@@ -44,6 +44,15 @@ pub struct Node {
     process: Option<Child>,
 }
 
+/// Ties a node's process to this one, and has it log beside its folder.
+fn attach(command: &mut Command, dir: &Path) -> Result<()> {
+    // The pipe closes however this process ends, so that not even SIGKILL leaves an orphan.
+    command.env("WEIR_EXIT_WITH_STDIN", "1").stdin(Stdio::piped());
+    let log = File::options().create(true).append(true).open(dir.with_extension("log"))?;
+    command.stdout(log.try_clone()?).stderr(log);
+    Ok(())
+}
+
 impl Node {
     /// Starts a node in a folder of `root`.
     pub(crate) fn launch(
@@ -72,13 +81,22 @@ impl Node {
         }
         command.args(["--memory", &options.memory, "--threads", &options.threads.to_string()]);
         command.args(options.view_memory.iter().flat_map(|size| ["--view-memory", size]));
-        // The pipe closes however this process ends, so that not even SIGKILL leaves an orphan.
-        command.env("WEIR_EXIT_WITH_STDIN", "1").stdin(Stdio::piped());
-        let log = File::options().create(true).append(true).open(dir.with_extension("log"))?;
-        command.stdout(log.try_clone()?).stderr(log);
+        attach(&mut command, &dir)?;
         let mut node = Node { name, zone, place, dir, command, process: None };
         node.start()?;
         Ok(node)
+    }
+
+    /// Kills it, and starts it again with another `--memory`.
+    pub fn restart_with_memory(&mut self, memory: &str) -> Result<()> {
+        self.kill()?;
+        let mut args = Vec::from_iter(self.command.get_args().map(ToOwned::to_owned));
+        let flag = args.iter().position(|arg| arg == "--memory").expect("it was launched with one");
+        args[flag + 1] = memory.into();
+        self.command = Command::new(self.command.get_program());
+        self.command.args(args);
+        attach(&mut self.command, &self.dir)?;
+        self.start()
     }
 
     /// A name such as `worker-2`.

@@ -124,6 +124,22 @@ fn a_drained_worker_is_emptied_and_leaves_when_it_stops() {
 }
 
 #[test]
+fn the_smallest_node_counts_through_silence_and_elections_until_it_leaves() {
+    let mut rig = Rig::new(&["a"; 4]);
+    let least = |rig: &Rig| rig.placement().least_capacity().map(|(_, bytes)| bytes >> 20);
+    rig.worker(3).is_small = true;
+    rig.commit(&Command::Drain(address(3)));
+    rig.settle();
+    assert_eq!(least(&rig), Some(20));
+    rig.worker(3).silent = true;
+    rig.elect();
+    rig.run_ms(1000);
+    assert_eq!(least(&rig), Some(20));
+    rig.settle();
+    assert_eq!(least(&rig), Some(64));
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut rig = Rig::new(&["a"; 2]);
     rig.commit(&Command::Shrink(address(0)));
@@ -224,6 +240,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         incarnation: 0,
         stopping: false,
         drained: false,
+        capacity_bytes: 64 << 20,
         disk_full: false,
         disk_stalled: false,
         connectivity: Default::default(),

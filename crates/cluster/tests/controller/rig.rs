@@ -20,6 +20,8 @@ pub struct Worker {
     pub silent: bool,
     pub stopping: bool,
     pub drained: bool,
+    /// It has less memory than the others.
+    pub is_small: bool,
     /// It reports, but applies nothing.
     pub stuck: bool,
     /// It applies, but no flush ends.
@@ -151,6 +153,7 @@ impl Rig {
                     stopping: worker.stopping,
                     drained: worker.drained,
                     disk_full: false,
+                    capacity_bytes: if worker.is_small { 20 << 20 } else { 64 << 20 },
                     disk_stalled: worker.stalled,
                     connectivity: worker.connectivity.clone(),
                     progress,
@@ -186,7 +189,7 @@ impl Rig {
             Adjustment::Remove(id) => {
                 self.events.push(format!("{} leaves", placement.address(*id)))
             }
-            Adjustment::DiskFull(..) => {}
+            Adjustment::DiskFull(..) | Adjustment::Capacity(..) => {}
             Adjustment::Place(shards) => {
                 self.events.push(format!("{} shards are placed", shards.len()))
             }

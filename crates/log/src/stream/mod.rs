@@ -24,16 +24,16 @@ use weir_cluster::{
     WorkerId,
 };
 use weir_net::{Address, Endpoint, Host};
-use weir_types::{Error, Position, Result, SqlState};
+use weir_types::{Error, Position, Result};
 
 use crate::clock::MAX_LEAD_MICROS;
 use crate::encoded::process;
 use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
 use crate::protocol::{
-    Beat, Confirm, Envelope, Fetch, Fetched, HOLD, MAX_SUBMISSION_BYTES, Parting, Refusal, Submit,
-    Ticket, Verdict,
+    Beat, Confirm, Envelope, Fetch, Fetched, HOLD, Parting, Refusal, Submit, Ticket, Verdict,
 };
+use crate::size::{SubmissionSize, capacity_of};
 use route::Route;
 use window::Window;
 pub use window::{Follower, Gap, Step};
@@ -67,6 +67,8 @@ pub struct StreamConfig {
     pub zone: String,
     /// The memory for recent entries. One large entry can exceed it.
     pub window_bytes: usize,
+    /// All the memory that the worker has to work with. The smallest node's bounds every submission.
+    pub memory_bytes: u64,
 }
 
 /// A worker's connection to the log. Clones share everything.
@@ -136,6 +138,7 @@ impl Stream {
             drained: false,
             disk_full: false,
             disk_stalled: false,
+            capacity_bytes: capacity_of(config.memory_bytes),
             connectivity: Connectivity::Good,
             progress,
         };
@@ -401,11 +404,11 @@ impl Stream {
             introduced.map_err(|_| Refusal::Unavailable)?;
         }
         let bytes = submission.changes.len() * TYPICAL_ROW_BYTES;
+        let size = SubmissionSize::counting(&submission);
         let envelope = process(&shared.host, bytes, move || Envelope::new(&submission, born)).await;
         let envelope = Envelope { head: Some(head), ..envelope };
-        if envelope.submission.size() > MAX_SUBMISSION_BYTES {
-            return Err(Refusal::Rejected(too_large(envelope.submission.size())));
-        }
+        let size = SubmissionSize { bytes: envelope.submission.size(), ..size };
+        size.check(&self.head().state.placement).map_err(Refusal::Rejected)?;
         tokio::select! {
             biased;
             verdict = shared.insist(envelope, stop) => verdict,
@@ -477,13 +480,4 @@ impl Shared {
 /// Whether `command` begins something that must be in force [everywhere](Stream::everywhere) when it ends.
 fn is_news(command: &Command) -> bool {
     matches!(command, Command::Declare { .. } | Command::Set(_) | Command::Restart { .. })
-}
-
-fn too_large(bytes: usize) -> Error {
-    let (size, limit) = (bytes.div_ceil(1 << 20), MAX_SUBMISSION_BYTES >> 20);
-    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction is too large")
-        .with_detail(format!(
-            "Its changes and reads take {size} MiB, and the limit is {limit} MiB."
-        ))
-        .with_hint("Split it into several transactions.")
 }

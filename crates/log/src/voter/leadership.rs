@@ -149,14 +149,20 @@ impl Leadership {
             let (holder, after) = (voters().holder(seat).cloned(), self.host.uptime());
             let mut pause = RETRY_PAUSE;
             if let Some(holder) = holder
-                && let Ok(Some(time)) = endpoint.call(&holder, TellTime, CLOCK_TIMEOUT).await
+                && let Ok(Some((time, capacity_bytes))) =
+                    endpoint.call(&holder, TellTime, CLOCK_TIMEOUT).await
             {
                 let reading = Reading { time, after, before: self.host.uptime() };
+                self.observe_voter(holder, capacity_bytes);
                 self.clock.send_modify(|clock| clock.hear(seat, reading));
                 pause = CLOCK_INTERVAL;
             }
             sleep(pause).await;
         }
+    }
+
+    pub fn observe_voter(&self, voter: Address, capacity_bytes: u64) {
+        self.controller.lock().observe_voter(voter, capacity_bytes);
     }
 
     pub fn policy(&self) -> Policy {
@@ -325,7 +331,7 @@ impl Leadership {
         let (state, now) = (&applied.state, self.elected.elapsed());
         if applied.id.leader_id != self.id {
             // No report counts yet, so neither does silence.
-            *self.controller.lock() = Controller::new(now);
+            self.controller.lock().restart(now);
             return None;
         }
         let (busy, released) = (self.mean_busy(), self.member.ledger.released());

@@ -66,6 +66,8 @@ struct Shared {
     /// The voters that it was started with.
     listed: Arc<Roster>,
     storage: Storage,
+    /// The largest submission that it can hold.
+    capacity_bytes: u64,
     /// Why recovery has not ended yet.
     obstacle: Mutex<String>,
     forced: AtomicBool,
@@ -143,6 +145,7 @@ impl Voter {
             endpoint,
             listed: Arc::new(Roster::founding(&voters)),
             storage,
+            capacity_bytes: crate::size::capacity_of(memory_bytes),
             obstacle: Mutex::new("it has just started".into()),
             forced: AtomicBool::new(false),
             parted: AtomicBool::new(false),
@@ -208,6 +211,7 @@ impl Shared {
             let (leadership, queues) =
                 Leadership::new(id, self.host.clone(), member.clone(), intake_bytes);
             let leadership = Arc::new(leadership);
+            leadership.observe_voter(self.endpoint.address().clone(), self.capacity_bytes);
             *self.leadership.lock() = Some(leadership.clone());
             member.metrics.leading.set(1);
             tokio::select! {

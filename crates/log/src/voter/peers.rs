@@ -57,7 +57,7 @@ struct Install(Vote, Checkpoint);
 #[derive(Serialize, Deserialize)]
 struct HandOver(TransferLeaderRequest<Types>);
 
-/// Asks what a voter's wall clock shows.
+/// Asks what a voter's wall clock shows. It also says how large a submission it can hold.
 #[derive(Serialize, Deserialize)]
 pub struct TellTime;
 
@@ -78,7 +78,7 @@ requests! {
     Canvass: "log.canvass", control true -> VoteResponse<Types>;
     Install: "log.install", control false -> SnapshotResponse<Types>;
     HandOver: "log.hand_over", control true -> TransferLeaderResponse<Types>;
-    TellTime: "log.tell_time", control true -> i64;
+    TellTime: "log.tell_time", control true -> (i64, u64);
 }
 
 impl Shared {
@@ -106,7 +106,9 @@ impl Shared {
         self.serve(|voter, HandOver(request)| async move {
             voter.member()?.raft.handle_transfer_leader(request).await.ok()
         });
-        self.serve(|voter, TellTime| async move { Some(voter.host.wall_clock_micros()) });
+        self.serve(|voter, TellTime| async move {
+            Some((voter.host.wall_clock_micros(), voter.capacity_bytes))
+        });
     }
 
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Appended> {

@@ -27,7 +27,8 @@ use super::contents::{Contents, Place, Slot};
 use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
 use crate::LogDisk;
-use crate::protocol::{BATCH_BYTES, MAX_SUBMISSION_BYTES};
+use crate::protocol::BATCH_BYTES;
+use crate::size::MAX_SUBMISSION_BYTES;
 
 const CACHE_BYTES: usize = 8 << 20;
 const CACHE_ENTRIES: usize = 8192;

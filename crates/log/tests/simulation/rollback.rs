@@ -252,6 +252,7 @@ fn workers_of_one_epoch_and_two_histories_exchange_nothing() {
         let endpoint = Endpoint::bind(host.clone(), &address(name), address(name)).await.unwrap();
         endpoint.serve(async |AskForRows| true);
         let config = StreamConfig {
+            memory_bytes: 64 << 20,
             voters: vec![address("v0")],
             zone: String::new(),
             window_bytes: 1 << 10,

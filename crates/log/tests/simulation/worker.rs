@@ -39,7 +39,12 @@ pub async fn run(
 ) {
     let address = endpoint.address().clone();
     let from = record.borrow().saved.get(&name(&address)).cloned();
-    let config = StreamConfig { voters, zone: String::new(), window_bytes: 64 << 10 };
+    let config = StreamConfig {
+        voters,
+        zone: String::new(),
+        window_bytes: 64 << 10,
+        memory_bytes: 64 << 20,
+    };
     let stream = Stream::start(host.clone(), endpoint, config, from);
     let worker = Worker { name: name(&address), host, address, stream, record };
     tokio::join!(biased; worker.follow(), worker.write(), worker.write(), worker.read(), worker.read_strictly());

@@ -320,7 +320,12 @@ async fn live(
     let host = sim::host(seed);
     let endpoint = Endpoint::bind(host.clone(), &address(number), address(number)).await?;
     let store = Store::open(Arc::new(machine.disk.borrow().clone()))?;
-    let config = StreamConfig { voters: voters(), zone: String::new(), window_bytes: 1 << 20 };
+    let config = StreamConfig {
+        voters: voters(),
+        zone: String::new(),
+        window_bytes: 1 << 20,
+        memory_bytes: 64 << 20,
+    };
     let stream = Stream::start(host.clone(), endpoint.clone(), config, store.recovered());
     let shards = store.start(
         host.clone(),

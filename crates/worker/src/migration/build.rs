@@ -16,8 +16,8 @@ use weir_log::{Refusal, Step};
 use weir_plan::{Corrections, Staleness, Upkeep};
 use weir_types::{Position, Result, ShardId, SqlState, TableId};
 
-use super::carry::MAX_WITH_UPKEEP;
 use super::check::{Background, Task, passes};
+use super::size::fits;
 use super::windows::Foreground;
 use super::{Migrations, cut_off};
 use crate::grant::MemoryGrant;
@@ -203,7 +203,11 @@ impl Migrations {
                 transaction.consequences(&[], Some(corrections.clone()), &backfilled).await;
             let run = if has_lost { started.elapsed() } else { Duration::ZERO };
             let is_too_much = match &derived {
-                Ok(all) => run > MAX_HOLD || !all.unfit.is_empty() || all.bytes() > MAX_WITH_UPKEEP,
+                Ok(all) => {
+                    run > MAX_HOLD
+                        || !all.unfit.is_empty()
+                        || !fits(&[], &[], all, &step.state).await
+                }
                 Err(error) => error.code == SqlState::OUT_OF_MEMORY,
             };
             if is_too_much && can_halve {

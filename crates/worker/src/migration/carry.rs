@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission, Uncopied};
-use weir_exec::{Lease, Recheck, Transaction, submitted_bytes};
+use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{
     Amendment, Catalog, Constraint, Destination, ObjectId, Premise, Premises, Read, is_redefined,
@@ -30,6 +30,7 @@ use weir_plan::{
 use weir_types::{Position, Result};
 
 use super::commit::MAX_ATTEMPTS;
+use super::size::{check_keys, fits};
 use super::{Draft, concurrent_change};
 use crate::Keeping;
 use crate::interrupt::Guard;
@@ -39,8 +40,6 @@ use crate::workspace::Workspace;
 /// A transaction that waits moves its snapshot on this often. The log tells one row from another
 /// only for the last minute.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// The most that a transaction may take in the log with what follows from it. The rest is for its amendments and commands.
-pub(super) const MAX_WITH_UPKEEP: usize = weir_log::MAX_SUBMISSION_BYTES / 16 * 15;
 
 /// A transaction that has run its last statement.
 pub(crate) struct Committing {
@@ -231,6 +230,7 @@ impl Committing {
             }
         }
         let mut submission = Submission { uncopied, ..self.workspace.submission() };
+        check_keys(&submission.changes, &[], &state.catalog).await?;
         let read_by_statements = submission.reads.len();
         submission.reads.append(&mut reads);
         submission.commands.extend(self.rival.clone().map(Command::Rival));
@@ -251,9 +251,8 @@ impl Committing {
                 Keeping::Suspended => transaction.suspension(changes),
                 _ => Box::pin(transaction.consequences(changes, None, &backfilled)).await?,
             };
-            // The log's limit is on all of it, and a stored table must not fail a write that fits by itself.
-            if submitted_bytes(changes, &submission.reads) + consequences.bytes() > MAX_WITH_UPKEEP
-            {
+            // The log's limits are on all of it, and a stored table must not fail a write that fits by itself.
+            if !fits(changes, &submission.reads, &consequences, &state).await {
                 consequences = transaction.suspension(changes);
             }
             worker.migrations().charge_for(&mut consequences, changes.len(), self.workspace.step());

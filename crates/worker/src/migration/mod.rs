@@ -24,6 +24,7 @@ mod pace;
 mod phases;
 mod progress;
 mod renewal;
+mod size;
 mod staging;
 #[cfg(test)]
 pub(crate) mod tests;

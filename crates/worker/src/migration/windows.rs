@@ -99,6 +99,15 @@ impl Migrations {
             if consequences.unfit.len() > culprits.len() && pursuit.shorten(length, started) {
                 continue;
             }
+            if !super::size::fits(&[], &[], &consequences, state).await {
+                if pursuit.shorten(length, started) {
+                    continue;
+                }
+                if let Some(window) = costliest(&consequences.derived, false, &state.catalog) {
+                    culprits.push(window);
+                    continue;
+                }
+            }
             if consequences.unfit.is_empty() && pursuit.is_held_up(started) {
                 culprits.extend(costliest(
                     &consequences.derived,

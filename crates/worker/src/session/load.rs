@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use weir_expr::Expr;
+use weir_log::SubmissionSize;
 use weir_plan::{Catalog, Column, CopyIn, Destination, OutputColumn, loses_a_constraint};
 use weir_sql::Statement;
 use weir_sql::ddl::widens;
@@ -16,8 +17,6 @@ use crate::migration::{Load, concurrent_change};
 use crate::outcome::{Outcome, Tag};
 use crate::statement::{Binding, Prepared, Source};
 
-/// Packed rows are about as long as the client's data, and must fit in one entry with their keys.
-const MAX_HELD_BYTES: usize = weir_log::MAX_SUBMISSION_BYTES / 2;
 /// Less than this waits for memory like any other write. A load is a migration, which is far slower,
 /// and cannot be run again if it conflicts.
 const MIN_STAGED_BYTES: usize = 4 << 20;
@@ -25,6 +24,8 @@ const MIN_STAGED_BYTES: usize = 4 << 20;
 const ENTRY_BYTES: usize = 96;
 /// What it keeps for each key that it must look up, for a unique index or a foreign key.
 const LOOKUP_BYTES: usize = 288;
+/// About what a column's default takes in a packed row.
+const DEFAULT_BYTES: usize = 16;
 
 /// What a `COPY` has gathered so far.
 #[derive(Clone, Copy, Debug)]
@@ -145,14 +146,21 @@ impl Session {
 
     /// Whether a `COPY` should go on as a [`Load`], rather than through the log.
     pub fn should_load(&self, copy: &CopyIn, gathered: Gathered) -> bool {
-        let catalog = self.worker.stream().head().state.catalog.clone();
+        let head = self.worker.stream().head();
+        let catalog = &head.state.catalog;
         let indexes = catalog.indexes_of(copy.table);
         let lookups = indexes.iter().filter(|index| index.is_exclusive()).count()
             + catalog.table(copy.table).map_or(0, |table| table.foreign_keys.len());
         let row_bytes = (indexes.len() + 2) * ENTRY_BYTES + lookups * LOOKUP_BYTES;
         // The lines are still held when the rows have been made of them.
         let needed = 2 * gathered.memory_bytes + gathered.rows * row_bytes;
-        let is_large = gathered.wire_bytes > MAX_HELD_BYTES
+        // Packed rows are about as long as the client's data, and must fit in one entry with their keys.
+        // A short line may stand for a row with many defaults.
+        let columns = catalog.table(copy.table).map_or(0, |table| table.columns.len());
+        let defaults = columns.saturating_sub(copy.fields.len()) * DEFAULT_BYTES;
+        let (bytes, rows) = (2 * gathered.wire_bytes + gathered.rows * defaults, gathered.rows);
+        let size = SubmissionSize { bytes, rows, reads: rows * lookups };
+        let is_large = size.check(&head.state.placement).is_err()
             || needed > (self.worker.budget().available() / 4 * 3).max(MIN_STAGED_BYTES);
         (is_large || self.settings.current.stages_copies()) && !self.has_changed_anything()
     }

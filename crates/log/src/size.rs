@@ -1,0 +1,74 @@
+//! How large a submission may be.
+//!
+//! Every node takes in every entry, and holds it several times over for a moment. So each says what its
+//! memory allows, the log records that, and a gateway sends nothing that the smallest could not hold.
+
+use weir_cluster::{Placement, Submission};
+use weir_types::{Error, Result, SqlState};
+
+/// The most that one transaction may change and read, as encoded, however large the nodes are.
+pub const MAX_SUBMISSION_BYTES: usize = 64 << 20;
+/// How many times over a node holds an entry while it receives, checks, stores and relays it.
+const COPIES: u64 = 5;
+/// Only a simulated node is so small that this is more than it can hold.
+const MIN_CAPACITY_BYTES: u64 = 16 << 20;
+/// What a row and a read take once decoded, besides their bytes, for each of the [`COPIES`].
+const ROW_BYTES: usize = 128;
+const READ_BYTES: usize = 32;
+
+// Stored tables must leave room for a submission's keys and reads.
+const _: () = assert!(weir_dataflow::MAX_BYTES <= MAX_SUBMISSION_BYTES / 4 * 3);
+
+/// The largest submission that a node with this much memory can hold.
+pub fn capacity_of(memory_bytes: u64) -> u64 {
+    (memory_bytes / COPIES).max(MIN_CAPACITY_BYTES)
+}
+
+/// The size of a submission, or an estimate of it.
+#[derive(Clone, Copy, Debug)]
+pub struct SubmissionSize {
+    /// As it is encoded.
+    pub bytes: usize,
+    /// The rows that it changes, in stored tables too.
+    pub rows: usize,
+    /// The keys that it has read.
+    pub reads: usize,
+}
+
+impl SubmissionSize {
+    /// That of `submission`, but for its bytes, which are known once it is encoded.
+    pub(crate) fn counting(submission: &Submission) -> Self {
+        let Submission { changes, reads, derived, .. } = submission;
+        let (rows, reads) =
+            (changes.len() + derived.changes.len(), reads.len() + derived.facts.len());
+        Self { bytes: 0, rows, reads }
+    }
+
+    /// Fails with `54000` unless every node can hold it.
+    pub fn check(self, placement: &Placement) -> Result<()> {
+        let mib = |bytes: usize| bytes.div_ceil(1 << 20);
+        if self.bytes > MAX_SUBMISSION_BYTES {
+            let (size, limit) = (mib(self.bytes), MAX_SUBMISSION_BYTES >> 20);
+            let detail =
+                format!("Its changes and reads take {size} MiB, and the limit is {limit} MiB.");
+            return Err(too_large(detail).with_hint("Split it into several transactions."));
+        }
+        let held = self.bytes + self.rows * ROW_BYTES + self.reads * READ_BYTES;
+        if held as u64 > MIN_CAPACITY_BYTES
+            && let Some((node, capacity)) = placement.least_capacity()
+            && held as u64 > capacity
+        {
+            let (size, limit) = (mib(held), capacity >> 20);
+            let detail = format!(
+                "Its changes and reads take {size} MiB, and the memory of node {node} sets a limit of {limit} MiB."
+            );
+            let hint = "Split it into several transactions, or give that node more --memory.";
+            return Err(too_large(detail).with_hint(hint));
+        }
+        Ok(())
+    }
+}
+
+fn too_large(detail: String) -> Error {
+    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction is too large").with_detail(detail)
+}

@@ -1,0 +1,88 @@
+//! Whether every node could take in a submission, in its memory and without holding up the log.
+
+use weir_cluster::ClusterState;
+use weir_exec::{Consequences, submitted_bytes};
+use weir_log::SubmissionSize;
+use weir_plan::{Catalog, Read};
+use weir_types::{Change, Error, Json, Numeric, Result, SqlState, Value, aside};
+
+/// A number that takes more than this is long: about 5,000 digits, which is as far as PostgreSQL's indexes go.
+const SHORT_NUMBER_BYTES: usize = 2 << 10;
+/// A key spells a number in decimal, which takes milliseconds for the longest. The leader and each replica do that
+/// for each index, while all other writes wait. So many bytes of long numbers take them a fraction of a second.
+const MAX_SPELLED_BYTES: usize = 2 << 20;
+
+/// Whether these changes and reads may go to the log with their `consequences` for stored tables.
+pub(super) async fn fits(
+    changes: &[Change],
+    reads: &[Read],
+    consequences: &Consequences,
+    state: &ClusterState,
+) -> bool {
+    let derived = &consequences.derived;
+    let bytes = submitted_bytes(changes, reads) + consequences.bytes();
+    let size = SubmissionSize {
+        // The rest is for its amendments and commands.
+        bytes: bytes / 15 * 16,
+        rows: changes.len() + derived.changes.len(),
+        reads: reads.len() + consequences.reads.len() + derived.facts.len(),
+    };
+    size.check(&state.placement).is_ok()
+        && check_keys(changes, &derived.changes, &state.catalog).await.is_ok()
+}
+
+/// Fails if the keys of these changes would take too long to make.
+pub(super) async fn check_keys(
+    changes: &[Change],
+    derived: &[Change],
+    catalog: &Catalog,
+) -> Result<()> {
+    let long_rows = || {
+        let rows = changes.iter().chain(derived).flat_map(|change| {
+            change.before.iter().chain(&change.after).map(|row| (change.table, row))
+        });
+        rows.filter(|(_, row)| row.as_bytes().len() > SHORT_NUMBER_BYTES)
+    };
+    let spelled = || {
+        let mut bytes = 0;
+        for (table, row) in long_rows() {
+            for index in catalog.indexes_of(table).iter() {
+                let values = index.columns.iter().filter_map(|&column| row.get(column));
+                bytes += values.map(|value| spelled_bytes(&value)).sum::<usize>();
+            }
+        }
+        bytes
+    };
+    let fuel = long_rows().map(|(_, row)| row.as_bytes().len() as u64).sum();
+    let bytes = aside::if_over(fuel, spelled).await;
+    if bytes <= MAX_SPELLED_BYTES {
+        return Ok(());
+    }
+    let (size, limit) = (bytes.div_ceil(1 << 20), MAX_SPELLED_BYTES >> 20);
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction indexes too many long numbers")
+        .with_detail(format!(
+            "Its keys have {size} MiB of numbers of about 5,000 digits or more, and the limit is {limit} MiB."
+        ))
+        .with_hint("Split it into several transactions."))
+}
+
+/// The size of the long numbers in `value`.
+fn spelled_bytes(value: &Value) -> usize {
+    fn of_number(number: &Numeric) -> usize {
+        Some(number.heap_size()).filter(|&bytes| bytes > SHORT_NUMBER_BYTES).unwrap_or(0)
+    }
+    fn of_json(json: &Json) -> usize {
+        match json {
+            Json::Number(number) => of_number(number),
+            Json::Array(elements) => elements.iter().map(of_json).sum(),
+            Json::Object(members) => members.iter().map(|(_, member)| of_json(member)).sum(),
+            Json::Null | Json::String(_) | Json::Bool(_) => 0,
+        }
+    }
+    match value {
+        Value::Numeric(number) => of_number(number),
+        Value::Json(json) => of_json(json),
+        Value::Array(elements) => elements.iter().map(spelled_bytes).sum(),
+        _ => 0,
+    }
+}
