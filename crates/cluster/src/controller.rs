@@ -17,13 +17,13 @@ use crate::{
     Adjustment, ClusterState, Command, Connectivity, Placement, Replica, Report, Status, WorkerId,
 };
 
-/// A worker this far behind the median worker is down, although it reports.
+/// A worker this far behind the [front](Mark::front) is down, although it reports.
 const STRAGGLING: Duration = Duration::from_secs(3);
 
-/// A worker within this of the median worker has caught up.
+/// A worker within this of the front has caught up.
 const CAUGHT_UP: Duration = Duration::from_millis(750);
 
-/// Writers wait while the median worker is this far behind the log. Reports are themselves a few
+/// Writers wait while the front is this far behind the log. Reports are themselves a few
 /// hundred milliseconds old.
 const LAGGING: Duration = Duration::from_millis(700);
 
@@ -35,7 +35,9 @@ const STALL: Duration = Duration::from_millis(500);
 struct Mark {
     at: Duration,
     committed: Position,
-    median: Position,
+    /// What the median worker has applied, and also some live replica of every shard. The replicas of a
+    /// busy shard may all be behind the other workers, and marking them down would only lose the shard.
+    front: Position,
 }
 
 /// Watches the workers for one term of one leader.
@@ -120,10 +122,11 @@ impl Controller {
         self.retention.limit(&state.placement, &self.reports, now)
     }
 
-    /// Whether writers should wait, because most workers are behind. Commands never should.
+    /// Whether writers should wait, because most workers are behind, or all the replicas of a shard.
+    /// Commands never should.
     pub fn should_slow_writers(&self) -> bool {
         self.marks.back().is_some_and(|last| {
-            self.mark_before(LAGGING, last.at).is_some_and(|old| last.median < old.committed)
+            self.mark_before(LAGGING, last.at).is_some_and(|old| last.front < old.committed)
         })
     }
 
@@ -149,7 +152,10 @@ impl Controller {
             Some(reporting(true)).filter(|up| !up.is_empty()).unwrap_or_else(|| reporting(false));
         applied.sort_unstable();
         let median = applied.get(applied.len() / 2).copied().unwrap_or(committed);
-        self.marks.push_back(Mark { at: now, committed, median });
+        let report = |worker| self.reports.recent(placement.address(worker), now);
+        let readable = placement.applied_by(1, |worker| Some(report(worker)?.progress.applied));
+        let front = readable.map_or(median, |readable| readable.min(median));
+        self.marks.push_back(Mark { at: now, committed, front });
         while self.marks.get(1).is_some_and(|second| second.at + STRAGGLING <= now) {
             self.marks.pop_front();
         }
@@ -191,10 +197,10 @@ impl Controller {
         lost: &BTreeSet<WorkerId>,
         now: Duration,
     ) -> Vec<Adjustment> {
-        let median_before = |age| self.mark_before(age, now).map(|mark| mark.median);
-        let median = self.marks.back().map_or(Position(0), |mark| mark.median);
-        let straggling = median_before(STRAGGLING).unwrap_or_default().min(median);
-        let caught_up = median_before(CAUGHT_UP).unwrap_or(median).min(median);
+        let front_before = |age| self.mark_before(age, now).map(|mark| mark.front);
+        let front = self.marks.back().map_or(Position(0), |mark| mark.front);
+        let straggling = front_before(STRAGGLING).unwrap_or_default().min(front);
+        let caught_up = front_before(CAUGHT_UP).unwrap_or(front).min(front);
         let is_fit = |report: &Report| report.progress.applied >= caught_up;
         // A worker that reaches no other can do no job and serve no peer. But if many say that they
         // are cut off, the network is at fault, and there is nobody better to turn to.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_plan::{Amendment, Changes, Derived, Edit, Read, Upkeep};
+use weir_plan::{Amendment, Catalog, Changes, Derived, Edit, Read, Upkeep};
 use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, TableId};
 
 use crate::{
@@ -27,6 +27,17 @@ impl Entry {
     /// entries leave the state alone, so consecutive positions can share one copy of it.
     pub fn alters_state(&self) -> bool {
         !self.commands.is_empty()
+    }
+
+    /// About what it takes to apply, as the bytes that one replica of every shard would write. Each index
+    /// holds whole rows, and a key costs much the same however short its row. `catalog` is the one after it.
+    pub fn work(&self, catalog: &Catalog) -> u64 {
+        const KEY_BYTES: usize = 64;
+        let tables = self.changes.by_table(catalog, |_| true).map(|rows| {
+            let bytes: usize = rows.numbers().map(|row| rows.bytes(row).len() + KEY_BYTES).sum();
+            bytes as u64 * catalog.indexes_of(rows.table.id).len() as u64
+        });
+        tables.sum()
     }
 }
 

@@ -9,7 +9,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_types::{Error, Key, Result, ShardId, SqlState};
+use weir_types::{Error, Key, Position, Result, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::tree::Tree;
@@ -180,6 +180,23 @@ impl Placement {
     pub fn live_replicas(&self, shard: ShardId) -> impl Iterator<Item = WorkerId> {
         let serving = self.replicas(shard).iter().filter(|replica| replica.serving);
         serving.map(|replica| replica.worker).filter(|&worker| self.is_up(worker))
+    }
+
+    /// The last position that `count` live replicas of every shard have applied, or all of them where there
+    /// are fewer. Workers of which `applied` knows nothing are left out.
+    pub fn applied_by(
+        &self,
+        count: usize,
+        applied: impl Fn(WorkerId) -> Option<Position>,
+    ) -> Option<Position> {
+        let mut positions = Vec::new();
+        let of_shard = |(shard, _)| {
+            positions.clear();
+            positions.extend(self.live_replicas(shard).filter_map(&applied));
+            positions.sort_unstable();
+            positions.iter().rev().take(count).next_back().copied()
+        };
+        self.shards().filter_map(of_shard).min()
     }
 
     /// Fails if some shard has no live replica with room for more rows.

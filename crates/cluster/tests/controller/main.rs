@@ -211,6 +211,23 @@ fn writers_wait_for_a_slow_majority_but_not_for_a_straggler() {
 }
 
 #[test]
+fn writers_wait_for_a_shard_whose_replicas_are_all_behind_and_none_is_marked_down() {
+    let mut rig = Rig::new(&["a"; 16]);
+    let (shard, _) = rig.placement().shards().next().unwrap();
+    let busy = rig.placement().live_replicas(shard).map(|id| rig.placement().address(id).clone());
+    let busy = Vec::from_iter(busy);
+    busy.iter().for_each(|address| rig.workers.get_mut(address).unwrap().stuck = true);
+    rig.run_ms(10_000);
+    assert!(rig.transcript().is_empty());
+    assert!(rig.controller.should_slow_writers());
+    // Once the shard can be read elsewhere, one that stays behind is a straggler.
+    busy[1..].iter().for_each(|address| rig.workers.get_mut(address).unwrap().stuck = false);
+    rig.run_ms(4000);
+    assert_eq!(rig.transcript(), [format!("{} is down", busy[0])]);
+    assert!(!rig.controller.should_slow_writers());
+}
+
+#[test]
 fn the_log_is_kept_for_a_straggler_a_while_and_for_a_majority_for_ever() {
     let mut rig = Rig::new(&["a"; 3]);
     rig.run_ms(10_000);

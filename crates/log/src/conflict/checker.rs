@@ -54,6 +54,7 @@ pub struct Checker {
     latest: LatestRows,
     builds: Builds,
     recent: Recent,
+    last_work: u64,
     scans: Scans,
 }
 
@@ -83,7 +84,13 @@ impl Checker {
             latest: LatestRows::default(),
             builds: Builds::new(position),
             recent: Recent::new(position),
+            last_work: 0,
         }
+    }
+
+    /// The [work](Entry::work) of the entry that was proposed last.
+    pub fn last_work(&self) -> u64 {
+        self.last_work
     }
 
     /// Makes the next entry, and a verdict for each envelope that is not damaged. One with commands
@@ -115,6 +122,7 @@ impl Checker {
         let Batch { mut entry, changes, stored, span, refused, .. } = batch;
         entry.changes = changes.into_iter().chain(stored.finish()).collect();
         self.proposed.push_back(span);
+        self.last_work = entry.work(&self.state.catalog);
         let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
         let (position, entry) = (self.position, Encoded::of(&entry));
         (Proposal { position, entry, refused, floor, voters }, verdicts)

@@ -2,14 +2,21 @@
 //!
 //! The voters can commit many times what a store can apply, so a bulk load left alone would put
 //! seconds of work between the workers and freshness before any of them looked late. Writes are
-//! therefore admitted only while the bytes not yet applied are fewer than were applied in the last
-//! [`HORIZON`]. While the workers keep up, that allowance grows with each report. When they cannot,
-//! it holds their backlog near the horizon, whatever their speed.
+//! therefore admitted only while the [work](weir_cluster::Entry::work) not yet applied is less than
+//! was applied in the last [`HORIZON`]. While the workers keep up, that allowance grows with each
+//! report. When they cannot, it holds their backlog near the horizon, whatever their speed.
+//!
+//! An entry counts as applied once most workers have it, and most live replicas of every shard: a load
+//! that falls on one shard is nothing to all the other workers. Those that are down set no pace, but are
+//! left [`Headroom`] to catch up in.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
+use weir_cluster::{Placement, WorkerId};
 use weir_types::Position;
+
+use super::headroom::Headroom;
 
 /// Half the default staleness bound. It must exceed the time that a report takes to arrive.
 const HORIZON: Duration = Duration::from_millis(500);
@@ -18,7 +25,7 @@ const HORIZON: Duration = Duration::from_millis(500);
 const MIN_BYTES: u64 = 2 << 20;
 const MIN_BYTES_PER_WORKER: u64 = 64 << 10;
 
-/// Bytes are counted from the start of the term.
+/// Work is counted from the start of the term.
 #[derive(Default)]
 pub struct Admission {
     proposed: u64,
@@ -27,23 +34,37 @@ pub struct Admission {
     /// The count that they had applied, at times reaching just past the horizon.
     applied: VecDeque<(Instant, u64)>,
     workers: u64,
+    headroom: Headroom,
 }
 
 impl Admission {
-    pub fn propose(&mut self, position: Position, bytes: usize) {
-        self.proposed += bytes as u64;
+    pub fn propose(&mut self, position: Position, work: u64, now: Instant) {
+        self.proposed += work;
         self.backlog.push_back((position, self.proposed));
+        self.headroom.propose(position, work, now);
     }
 
-    /// Takes in the positions applied by the workers that are up and reporting. The slowest quarter,
-    /// and so a lone straggler, hold no one back.
-    pub fn observe(&mut self, mut positions: Vec<Position>, now: Instant) {
-        positions.sort_unstable();
-        self.workers = positions.len() as u64;
-        let pace = positions.get((positions.len() / 4).max(1)).or(positions.first());
+    /// Takes in the `positions` applied by the workers that are reporting. A lone straggler holds no one
+    /// back, and nor do the slowest quarter, unless they are most of some shard's live replicas.
+    pub fn observe(
+        &mut self,
+        placement: &Placement,
+        positions: impl Fn(WorkerId) -> Option<Position>,
+        now: Instant,
+    ) {
+        let mut up = Vec::from_iter(placement.up_workers().iter().filter_map(|&id| positions(id)));
+        up.sort_unstable();
+        self.workers = up.len() as u64;
+        let of_workers = up.get((up.len() / 4).max(1)).or(up.first()).copied();
+        let of_shards = placement.applied_by(placement.replication() / 2 + 1, &positions);
+        let pace = of_workers.into_iter().chain(of_shards).min();
+        let down = placement.workers.iter().filter(|(_, member)| !member.up);
+        let behind = down.filter_map(|(&worker, _)| Some((worker, positions(worker)?)));
+        self.headroom.observe(behind, self.least_allowance() as f64 / HORIZON.as_secs_f64(), now);
+
         let mut applied = self.applied.back().map_or(0, |&(_, count)| count);
         while let Some((_, count)) =
-            self.backlog.pop_front_if(|(at, _)| pace.is_none_or(|p| *at <= *p))
+            self.backlog.pop_front_if(|(at, _)| pace.is_none_or(|p| *at <= p))
         {
             applied = count;
         }
@@ -53,41 +74,98 @@ impl Admission {
         }
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_room(&self, now: Instant) -> bool {
         let count = |sample: Option<&(Instant, u64)>| sample.map_or(0, |&(_, count)| count);
         let (earlier, applied) = (count(self.applied.front()), count(self.applied.back()));
-        let allowance = (applied - earlier).max(MIN_BYTES + MIN_BYTES_PER_WORKER * self.workers);
-        self.proposed - applied < allowance
+        let allowance = (applied - earlier).max(self.least_allowance());
+        self.proposed - applied < allowance && self.headroom.has_room(now)
+    }
+
+    fn least_allowance(&self) -> u64 {
+        MIN_BYTES + MIN_BYTES_PER_WORKER * self.workers
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use weir_cluster::{Adjustment, ClusterState, Command, Replica};
+
     use super::*;
 
-    const ENTRY_BYTES: usize = 100_000;
+    const ENTRY_BYTES: u64 = 100_000;
     const TICK: Duration = Duration::from_millis(10);
 
-    /// Offers unlimited load to workers that apply so many entries a tick, and report 200 ms late.
-    /// Gives the entries that the last worker applied in 10 s, and its longest backlog in ticks.
-    fn saturate(speeds: &[u64]) -> (u64, u64) {
-        let (mut admission, mut now) = (Admission::default(), Instant::now());
-        let (mut head, mut longest) = (0, 0);
-        let mut history = VecDeque::from(vec![vec![Position(0); speeds.len()]; 20]);
-        for _ in 0..1000 {
-            now += TICK;
-            admission.observe(history.pop_front().unwrap(), now);
-            while admission.has_room() {
-                head += 1;
-                admission.propose(Position(head), ENTRY_BYTES);
-            }
-            let applied = history.back().unwrap().iter().zip(speeds);
-            let applied: Vec<_> =
-                applied.map(|(at, speed)| Position(head.min(at.0 + speed))).collect();
-            longest = longest.max((head - applied.last().unwrap().0) / speeds.last().unwrap());
-            history.push_back(applied);
+    /// Workers that are offered unlimited load, and report 200 ms late. One shard is on the last three.
+    struct Load {
+        state: ClusterState,
+        admission: Admission,
+        now: Instant,
+        head: u64,
+        history: VecDeque<Vec<Position>>,
+    }
+
+    impl Load {
+        fn new(workers: usize) -> Self {
+            let mut state = ClusterState::default();
+            state.apply_command(&Command::Init { id: 1, voters: vec![], workers: workers as u32 });
+            let history = vec![vec![Position(0); workers]; 20].into();
+            let (admission, now) = (Admission::default(), Instant::now());
+            let mut load = Self { state, admission, now, head: 0, history };
+            (0..workers)
+                .for_each(|n| load.adjust(Adjustment::Join(format!("w{n}").into(), "".into())));
+            let ids = Vec::from_iter(load.state.placement.workers.keys().copied());
+            ids.iter().for_each(|&id| load.adjust(Adjustment::Up(id)));
+            let replica = |n: usize| Replica {
+                worker: ids[n % workers],
+                serving: true,
+                leaving: false,
+                since: 0,
+            };
+            let shard = |n| Vec::from_iter((n..n + 3).map(replica));
+            let count = usize::from(load.state.placement.shard_count());
+            load.adjust(Adjustment::Place((0..count).map(shard).collect()));
+            load
         }
-        (history.back().unwrap().last().unwrap().0, longest)
+
+        fn adjust(&mut self, adjustment: Adjustment) {
+            let (base, adjustments) = (self.state.placement.version, vec![adjustment]);
+            self.state.apply_command(&Command::Adjust { base, adjustments });
+        }
+
+        fn last_worker(&self) -> WorkerId {
+            *self.state.placement.workers.keys().next_back().unwrap()
+        }
+
+        /// Runs for 10 s, in which the workers apply so many entries a tick. Gives the entries that the
+        /// last worker applied, and its longest backlog in ticks.
+        fn run(&mut self, speeds: &[u64]) -> (u64, u64) {
+            let (first, mut longest) = (self.last_applied(), 0);
+            let ids = Vec::from_iter(self.state.placement.workers.keys().copied());
+            for _ in 0..1000 {
+                self.now += TICK;
+                let reported = self.history.pop_front().unwrap();
+                let position = |id| Some(reported[ids.binary_search(&id).unwrap()]);
+                self.admission.observe(&self.state.placement, position, self.now);
+                while self.admission.has_room(self.now) {
+                    self.head += 1;
+                    self.admission.propose(Position(self.head), ENTRY_BYTES, self.now);
+                }
+                let applied = self.history.back().unwrap().iter().zip(speeds);
+                let applied = applied.map(|(at, speed)| Position(self.head.min(at.0 + speed)));
+                self.history.push_back(applied.collect());
+                let speed = speeds[speeds.len() - 1].max(1);
+                longest = longest.max((self.head - self.last_applied()) / speed);
+            }
+            (self.last_applied() - first, longest)
+        }
+
+        fn last_applied(&self) -> u64 {
+            self.history.back().unwrap().last().unwrap().0
+        }
+    }
+
+    fn saturate(speeds: &[u64]) -> (u64, u64) {
+        Load::new(speeds.len()).run(speeds)
     }
 
     #[test]
@@ -103,5 +181,46 @@ mod tests {
     fn one_straggler_does_not_count_but_two_do() {
         assert_eq!(saturate(&[1, 30, 30]), saturate(&[30; 3]));
         assert!(saturate(&[1, 1, 30]).0 < 1100);
+    }
+
+    #[test]
+    fn the_replicas_of_one_busy_shard_set_the_pace_among_many_idle_workers() {
+        let mut speeds = [30; 16];
+        speeds[13..].fill(2);
+        assert_eq!(saturate(&speeds), saturate(&[2; 16]));
+    }
+
+    #[test]
+    fn a_worker_that_returns_catches_up_even_under_a_new_leader() {
+        for is_new_leader in [false, true] {
+            let mut load = Load::new(3);
+            load.adjust(Adjustment::Down(load.last_worker()));
+            load.run(&[10, 10, 0]);
+            if is_new_leader {
+                load.admission = Admission::default();
+            }
+            let before = load.head;
+            (0..3).for_each(|_| _ = load.run(&[10; 3]));
+            assert!(
+                load.head - load.last_applied() < 500,
+                "{} of {}",
+                load.last_applied(),
+                load.head
+            );
+            assert!(load.head - before > 12_000, "only {} were written", load.head - before);
+            load.adjust(Adjustment::Up(load.last_worker()));
+            load.run(&[10; 3]);
+            assert!(load.run(&[10; 3]).0 > 9000);
+        }
+    }
+
+    #[test]
+    fn a_worker_that_is_stuck_or_crawls_is_left_no_headroom() {
+        for speed in [0, 1] {
+            let mut load = Load::new(3);
+            load.adjust(Adjustment::Down(load.last_worker()));
+            (0..3).for_each(|_| _ = load.run(&[10, 10, speed]));
+            assert!(load.head > 28_000, "{} at speed {speed}", load.head);
+        }
     }
 }

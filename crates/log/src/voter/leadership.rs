@@ -299,10 +299,11 @@ impl Leadership {
     /// Tells admission how far the workers have come.
     pub fn take_pace(&self) {
         let (state, heard) = (self.member.ledger.applied().state, self.heard.lock());
-        let up = state.placement.workers.values().filter(|member| member.up);
-        let reporting = up.filter_map(|member| heard.get(&member.address));
-        let positions = reporting.filter(|h| h.at.elapsed() < REPORTING).map(|h| h.applied);
-        self.admission.lock().observe(positions.collect(), Instant::now());
+        let applied = |worker| {
+            let heard = heard.get(state.placement.address(worker))?;
+            (heard.at.elapsed() < REPORTING).then_some(heard.applied)
+        };
+        self.admission.lock().observe(&state.placement, applied, Instant::now());
     }
 
     async fn control(&self) {

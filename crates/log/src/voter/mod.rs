@@ -7,6 +7,7 @@ mod admission;
 mod backoff;
 mod contents;
 mod fitness;
+mod headroom;
 mod intake;
 mod leadership;
 mod ledger;

@@ -88,7 +88,7 @@ impl<'a> Sequencer<'a> {
             }
             let is_admitted = held.is_empty()
                 && !policy.slow_writers
-                && self.leadership.admission.lock().has_room();
+                && self.leadership.admission.lock().has_room(Instant::now());
             let tickets = tokio::select! {
                 biased;
                 Some(settled) = self.in_flight.next() => { settled?; continue }
@@ -127,7 +127,8 @@ impl<'a> Sequencer<'a> {
         metrics.entries.inc();
 
         let position = proposal.position;
-        self.leadership.admission.lock().propose(position, proposal.entry.size());
+        let work = self.checker.lock().last_work().max(proposal.entry.size() as u64);
+        self.leadership.admission.lock().propose(position, work, Instant::now());
         let committed = send(self.leadership, proposal).await?;
         let settle = async move {
             committed.await.filter(|id| id.index == position.0)?;
