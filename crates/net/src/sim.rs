@@ -1,6 +1,7 @@
 //! A [`Host`] inside a turmoil simulation. Addresses are `name:port`, with turmoil's host names.
 
-use std::{io, net::Ipv4Addr};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use turmoil::net::{TcpListener, TcpStream};
@@ -18,15 +19,27 @@ pub fn host(seed: u64) -> Host {
 
 /// Like [`host`], with a wall clock that is wrong by `skew_micros`.
 pub fn skewed_host(seed: u64, skew_micros: i64) -> Host {
+    host_of(SimulatedMachine { skew_micros, ..SimulatedMachine::default() }, seed)
+}
+
+/// Like [`host`], but blocking work waits for `delay_ms` before it begins, and again after it ends.
+/// A change of the delay also affects the work that is waiting.
+pub fn slow_host(seed: u64, delay_ms: Arc<AtomicU64>) -> Host {
+    host_of(SimulatedMachine { delay_ms, ..SimulatedMachine::default() }, seed)
+}
+
+fn host_of(machine: SimulatedMachine, seed: u64) -> Host {
     let life = elapsed_micros() as u64;
-    Host::seeded(SimulatedMachine { skew_micros }, seed ^ life.rotate_left(32))
+    Host::seeded(machine, seed ^ life.rotate_left(32))
 }
 
 fn elapsed_micros() -> i64 {
     turmoil::sim_elapsed().expect("called inside a simulation").as_micros() as i64
 }
 
+#[derive(Default)]
 struct SimulatedMachine {
+    delay_ms: Arc<AtomicU64>,
     skew_micros: i64,
 }
 
@@ -48,6 +61,13 @@ impl Machine for SimulatedMachine {
 
     fn has_threads(&self) -> bool {
         false
+    }
+
+    async fn mimic_thread(&self) {
+        let began = tokio::time::Instant::now();
+        while began.elapsed() < Duration::from_millis(self.delay_ms.load(Relaxed)) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 }
 

@@ -26,6 +26,8 @@ use crate::messages::{Answers, Ask, Declined, Question, RequestId, Run, Withdraw
 use crate::{Page, Priority};
 
 /// How long a call goes on with no page coming. A write is delayed rather than refused.
+/// The time does not run while a live replica is applying the entries that the call waits for: a large
+/// write makes reads slow, and must not make them fail.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
 const WRITE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -258,8 +260,11 @@ impl<'a> Fetch<'a> {
             }
             None => (Vec::new(), Some(Declined::NotHeld)),
         };
-        if matches!(for_all, Some(Declined::Behind | Declined::Overloaded)) {
+        if matches!(for_all, Some(Declined::Behind | Declined::Applying | Declined::Overloaded)) {
             self.avoid(worker);
+        }
+        if for_all == Some(Declined::Applying) && self.waits_for(worker, &tokens) {
+            self.last_progress = Instant::now();
         }
         let mut answers = answers.into_iter();
         for token in tokens {
@@ -282,7 +287,9 @@ impl<'a> Fetch<'a> {
                 }
                 Some(Err(Declined::TooLarge)) => return Err(too_large()),
                 Some(Err(Declined::Forgotten)) => round.forgotten = true,
-                Some(Err(Declined::Behind | Declined::Overloaded)) => round.hopeful = true,
+                Some(Err(Declined::Behind | Declined::Applying | Declined::Overloaded)) => {
+                    round.hopeful = true
+                }
                 Some(Err(Declined::NotHeld | Declined::Unreadable)) => {}
             }
             if !hedged {
@@ -290,6 +297,17 @@ impl<'a> Fetch<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether `worker` is a live replica for one of `tokens` that still has no page.
+    fn waits_for(&self, worker: WorkerId, tokens: &[Token]) -> bool {
+        let head = self.shared.stream.head();
+        let placement = &head.state.placement;
+        let items = tokens.iter().map(|token| &self.items[token.item]);
+        items.filter(|item| !item.is_answered).any(|item| {
+            let shard = item.lookup.target.shard(placement.shard_count());
+            placement.live_replicas(shard).any(|replica| replica == worker)
+        })
     }
 
     fn accept(&mut self, number: usize, page: Page) {

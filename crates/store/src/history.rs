@@ -22,6 +22,11 @@ use crate::keys::Schema;
 /// How long a position can be read after a later one has replaced it, or after it was last kept.
 const RETENTION: Duration = Duration::from_secs(30);
 
+/// A follower is taken to be stuck if entries take longer than this, and their work at this rate a second.
+/// That is a small part of what a busy machine does.
+const LEAST_APPLY_TIME: Duration = Duration::from_secs(1);
+const LEAST_APPLY_RATE: f64 = 2e6;
+
 const MAX_VERSIONS: usize = 1 << 16;
 
 /// The most positions that long scans and transactions can keep at once.
@@ -97,6 +102,8 @@ impl Versions {
 pub struct History {
     versions: RwLock<Versions>,
     advanced: watch::Sender<Position>,
+    /// When the follower should be done with the entries that it has begun.
+    due: RwLock<Option<Instant>>,
 }
 
 impl History {
@@ -106,6 +113,21 @@ impl History {
 
     pub fn applied(&self) -> Position {
         self.versions.read().applied
+    }
+
+    /// Notes that the follower begins to apply so much [work](weir_cluster::Entry::work).
+    pub fn begin_applying(&self, work: u64) {
+        let time = LEAST_APPLY_TIME + Duration::from_secs_f64(work as f64 / LEAST_APPLY_RATE);
+        *self.due.write() = Some(Instant::now() + time);
+    }
+
+    pub fn end_applying(&self) {
+        *self.due.write() = None;
+    }
+
+    /// Whether the follower is busy, and not stuck, as far as can be told.
+    pub fn is_applying(&self) -> bool {
+        self.due.read().is_some_and(|due| Instant::now() < due)
     }
 
     /// The last position, and the store there.

@@ -86,6 +86,8 @@ pub enum Declined {
     NoSuchIndex(IndexId),
     /// It has no memory for a value that the selection computes.
     TooLarge,
+    /// It has not reached the position, but is at work on the entries before it, and on time.
+    Applying,
 }
 
 pub type Answers = Result<Vec<Result<Page, Declined>>, Declined>;

@@ -222,6 +222,7 @@ impl Server {
 
     async fn version(&self, at: Position) -> Result<Arc<Version>, Declined> {
         self.history.wait_for(at, PATIENCE).await.map_err(|absent| match absent {
+            Absent::Behind if self.history.is_applying() => Declined::Applying,
             Absent::Behind => Declined::Behind,
             Absent::Forgotten => Declined::Forgotten,
         })

@@ -191,6 +191,10 @@ impl Replica {
             && steps.iter().map(|step| step.entry.changes.size()).sum::<usize>() <= LIGHT_BYTES
             && !steps.iter().any(|step| step.entry.alters_state())
             && (rows == 0 || !self.engine.is_congested());
+        if !light {
+            let work = steps.iter().map(|step| step.entry.work(&step.state.catalog));
+            self.history.begin_applying(work.sum());
+        }
         let apply = move |writer: &mut Writer| {
             steps.iter().for_each(|step| writer.apply(step.position, &step.entry, &step.state));
         };
@@ -200,6 +204,7 @@ impl Replica {
             self.stream.report(writer.progress());
         } else {
             self.write(apply).await;
+            self.history.end_applying();
         }
     }
 

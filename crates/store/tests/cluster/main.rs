@@ -4,7 +4,7 @@ mod damage;
 mod model;
 mod world;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -76,6 +76,41 @@ fn a_paused_and_a_dead_replica_fail_no_read_of_the_others() {
     world.restart(2);
     world.audit();
     assert_eq!(world.counter(2, "store_rows_copied"), 0, "a restart replays the log");
+}
+
+#[test]
+fn a_read_waits_for_replicas_that_are_applying_a_large_entry() {
+    let mut world = World::new(3, 3);
+    world.model.borrow_mut().pause = true;
+    world.until("the writer rests", |world| world.model.borrow().paused);
+    let before = world.position();
+    for worker in 0..3 {
+        // Only once the entry has arrived does its worker become slow.
+        let delay_ms = world.machines[worker].thread_delay_ms.clone();
+        delay_ms.store(10, Relaxed);
+        world.on(worker, async move |node| {
+            tokio::task::spawn_local(async move {
+                let mut step = node.stream.wait_for(before.next()).await;
+                while step.entry.changes.is_empty() {
+                    step = node.stream.wait_for(step.position.next()).await;
+                }
+                delay_ms.store(4500, Relaxed);
+            });
+        });
+    }
+    world.model.borrow_mut().burst = Some(4000);
+    world.until("the entry is committed", |world| world.position() > before);
+    let (at, contents) = world.model.borrow().latest().unwrap();
+    let target = Target::Key(Key::of([Value::Int(*contents.rows.keys().next().unwrap())]));
+    let lookup = Lookup { index: BY_ID, target, selection: Arc::default() };
+    let expected = contents.expected(&lookup);
+    let (found, waited) = world.on(0, async move |node| {
+        node.stream.wait_for(at).await;
+        let began = tokio::time::Instant::now();
+        (node.lookup(at, vec![lookup], Priority::Miss).await, began.elapsed())
+    });
+    assert_eq!(found.unwrap()[0].rows, expected);
+    assert!(waited > 3 * SECOND, "{waited:?} is within a read's patience");
 }
 
 #[test]

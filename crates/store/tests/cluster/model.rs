@@ -57,6 +57,8 @@ pub struct Model {
     pub history: BTreeMap<Position, Contents>,
     pub pause: bool,
     pub paused: bool,
+    /// So many rows are to be written at once, even during a pause.
+    pub burst: Option<usize>,
     pub indexes_built: usize,
     /// Whether its rows are so short that the whole table is handed down the tree.
     pub is_small: bool,
@@ -142,6 +144,10 @@ impl Writer {
         for _ in 0..200 {
             loop {
                 tokio::time::sleep(Duration::from_millis(5)).await;
+                let burst = self.model.borrow_mut().burst.take();
+                if let Some(rows) = burst {
+                    self.write(rows).await;
+                }
                 let mut model = self.model.borrow_mut();
                 model.paused = model.pause;
                 if !model.paused {

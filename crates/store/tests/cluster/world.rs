@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::num::NonZeroU32;
 use std::ops::ControlFlow;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -80,6 +80,7 @@ type Job = Box<dyn FnOnce(Node) -> LocalBoxFuture<'static, ()>>;
 pub struct Machine {
     pub disk: RefCell<MemoryEngine>,
     jobs: RefCell<Vec<Job>>,
+    pub thread_delay_ms: Arc<AtomicU64>,
     pub reads_checked: Cell<u64>,
     pub reads_failed: Cell<u64>,
 }
@@ -317,7 +318,7 @@ async fn live(
     machine: Rc<Machine>,
     model: Rc<RefCell<Model>>,
 ) -> turmoil::Result {
-    let host = sim::host(seed);
+    let host = sim::slow_host(seed, machine.thread_delay_ms.clone());
     let endpoint = Endpoint::bind(host.clone(), &address(number), address(number)).await?;
     let store = Store::open(Arc::new(machine.disk.borrow().clone()))?;
     let config = StreamConfig {

@@ -1,0 +1,15 @@
+# 5.2 One large write made every worker refuse reads of unrelated views
+
+**Status:** fixed
+
+**How it showed.** During an `INSERT` of 300,000 rows into a table with 13 indexes, misses of any view got `57P03` for some seconds.
+
+**Cause.** A read gave up after 3 s on replicas that had not reached its position, though they were only busy. Admission counted an entry's bytes, so it let in many such entries at once.
+
+**Fix.** An entry's *work* is its rows times its indexes (`Entry::work`), and admission counts that. A replica that is applying entries says so, for as long as their work
+could take at 2 MB/s, and a read's patience does not run while a live replica does (`store/src/fetch.rs`). One whose disk has hung stops saying so. Replicas that are all
+busy with one entry are not marked down (5.1).
+
+**Test.** `store/tests/cluster/main.rs`, `a_read_waits_for_replicas_that_are_applying_a_large_entry`.
+
+**Cost.** Misses wait for as long as the entry takes to apply, and a view with more than 256 of them waiting on one worker may still shed the rest. Stores have a new reply, `Applying`.
