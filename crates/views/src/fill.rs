@@ -14,7 +14,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::timeout;
 use weir_exec::{Page, Snapshot};
 use weir_expr::Context;
 use weir_log::Step;
@@ -22,12 +23,13 @@ use weir_plan::{Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
 use weir_types::{
-    IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, Value, aside,
+    Error, IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, Value, aside,
 };
 
 use crate::answers::{Cached, Name};
 use crate::cell::Version;
-use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, MAX_FLIGHTS};
+use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, KEEP_INTERVAL, MAX_FLIGHTS};
+use crate::scans::ScanTurn;
 use crate::version::Dependency;
 use crate::{Answer, Config, ReadError, ViewQuery, Views};
 
@@ -45,6 +47,29 @@ struct Recorder {
     reader: ReaderId,
     step: Arc<Step>,
     used: Mutex<Used>,
+    scan_turn: OnceCell<ScanTurn>,
+}
+
+impl Recorder {
+    /// Fails if a stored table has been built meanwhile, which may make the scan needless.
+    async fn wait_to_scan(&self) -> Result<ScanTurn> {
+        let parts = &self.views.0;
+        let mut turn = pin!(parts.scans.turn(self.reader));
+        let turn = loop {
+            match timeout(KEEP_INTERVAL, &mut turn).await {
+                Ok(turn) => break turn,
+                Err(_) => parts.shards.keep(self.step.position),
+            }
+        };
+        let latest = parts.cells.reach(Position(0)).await;
+        let is_built = |&table| latest.state.catalog.is_exact(table);
+        if self.step.state.catalog.stale().keys().any(is_built) {
+            self.used.lock().is_abandoned = true;
+            return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, "the view has a better plan now"));
+        }
+        self.used.lock().had_scan_turn = true;
+        Ok(turn)
+    }
 }
 
 #[derive(Default)]
@@ -55,6 +80,10 @@ struct Used {
     max_dependencies: usize,
     /// Whether some version had ended already.
     is_outdated: bool,
+    /// Whether the fill was given up, to be planned again.
+    is_abandoned: bool,
+    /// Whether it scanned while a stored table was out of use.
+    had_scan_turn: bool,
     /// The indexes that were read once the dependencies had become too many, or from end to end.
     whole: BTreeSet<IndexId>,
     rows: usize,
@@ -123,6 +152,9 @@ impl Snapshot for Recorder {
         }
         if lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_))) {
             priority = Priority::Scan;
+            if !self.step.state.catalog.stale().is_empty() {
+                self.scan_turn.get_or_try_init(|| self.wait_to_scan()).await?;
+            }
         }
         parts.metrics.upqueries.inc_by(lookups.len() as u64);
         let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
@@ -198,6 +230,7 @@ impl Views {
         parts.metrics.meter.missed(query.reader, 1);
         let (rows, mut used) = self.compute(&query, params, &step).await;
         let rows = match rows.transpose() {
+            _ if used.is_abandoned => return Err(ReadError::Outdated),
             // It may fit once it has a turn at the memory of statements.
             Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => {
                 return Err(ReadError::TooLarge);
@@ -213,11 +246,15 @@ impl Views {
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
         let spent = parts.metrics.fuel.inc_by(fuel) + fuel;
-        if query.program.is_wasteful(used.rows, rows.iter().flatten().map(PackedRows::len).sum()) {
+        let kept = rows.iter().flatten().map(PackedRows::len).sum();
+        let is_wasteful = query.program.is_wasteful(used.rows, kept);
+        // The rows that a scan's filter drops at the store are not among those that were read.
+        if is_wasteful || used.had_scan_turn {
             parts.metrics.wasted_fuel.inc_by(fuel);
-            if query.lesson.as_ref().is_some_and(|it| parts.lessons.lock().note(it, fuel, spent)) {
-                parts.has_lesson.notify_one();
-            }
+        }
+        let lesson = query.lesson.as_ref().filter(|_| is_wasteful);
+        if lesson.is_some_and(|it| parts.lessons.lock().note(it, fuel, spent)) {
+            parts.has_lesson.notify_one();
         }
         for index in std::mem::take(&mut used.whole) {
             let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, &step);
@@ -259,7 +296,13 @@ impl Views {
         let now = query.own_time(&params).unwrap_or_else(|| query.time_at(step));
         let (context, mut spent) = (Context::new(&params, now), 0);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
-        let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
+        let recorder = Arc::new(Recorder {
+            views: self.clone(),
+            reader: query.reader,
+            step,
+            used,
+            scan_turn: OnceCell::new(),
+        });
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
         let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));
         // A meter is the thread's, so it is read around each poll.

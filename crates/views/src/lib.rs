@@ -21,6 +21,7 @@ mod lessons;
 mod limits;
 mod metrics;
 mod query;
+mod scans;
 mod scheduler;
 mod usage;
 mod version;
@@ -128,6 +129,7 @@ struct Parts {
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, watch::Sender<Option<Outcome>>>>,
     scheduler: Arc<Scheduler>,
+    scans: scans::Scans,
     lessons: Mutex<Lessons>,
     has_lesson: Notify,
     shards: Shards,
@@ -149,6 +151,7 @@ impl Views {
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
+            scans: scans::Scans::new(config.threads),
             lessons: Mutex::default(),
             has_lesson: Notify::new(),
             shards,
