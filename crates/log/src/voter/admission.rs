@@ -31,8 +31,8 @@ pub struct Admission {
     proposed: u64,
     /// The count after each entry that the workers have not applied, oldest first.
     backlog: VecDeque<(Position, u64)>,
-    /// The count that they had applied, at times reaching just past the horizon.
-    applied: VecDeque<(Instant, u64)>,
+    /// The count and the position that they had applied, at times reaching just past the horizon.
+    applied: VecDeque<(Instant, u64, Position)>,
     workers: u64,
     headroom: Headroom,
 }
@@ -58,24 +58,27 @@ impl Admission {
         let of_workers = up.get((up.len() / 4).max(1)).or(up.first()).copied();
         let of_shards = placement.applied_by(placement.replication() / 2 + 1, &positions);
         let pace = of_workers.into_iter().chain(of_shards).min();
-        let down = placement.workers.iter().filter(|(_, member)| !member.up);
-        let behind = down.filter_map(|(&worker, _)| Some((worker, positions(worker)?)));
-        self.headroom.observe(behind, self.least_allowance() as f64 / HORIZON.as_secs_f64(), now);
-
-        let mut applied = self.applied.back().map_or(0, |&(_, count)| count);
+        let mut applied = self.applied.back().map_or(0, |&(_, count, _)| count);
         while let Some((_, count)) =
             self.backlog.pop_front_if(|(at, _)| pace.is_none_or(|p| *at <= p))
         {
             applied = count;
         }
-        self.applied.push_back((now, applied));
-        while self.applied.get(1).is_some_and(|&(at, _)| at + HORIZON <= now) {
+        self.applied.push_back((now, applied, pace.unwrap_or_default()));
+        while self.applied.get(1).is_some_and(|&(at, ..)| at + HORIZON <= now) {
             self.applied.pop_front();
         }
+
+        // One may be down for another reason. If it keeps up, its rate is only that of the writers.
+        let (.., earlier_pace) = self.applied[0];
+        let down = placement.workers.iter().filter(|(_, member)| !member.up);
+        let down = down.filter_map(|(&worker, _)| Some((worker, positions(worker)?)));
+        let behind = down.filter(|&(_, position)| position < earlier_pace);
+        self.headroom.observe(behind, self.least_allowance() as f64 / HORIZON.as_secs_f64(), now);
     }
 
     pub fn has_room(&self, now: Instant) -> bool {
-        let count = |sample: Option<&(Instant, u64)>| sample.map_or(0, |&(_, count)| count);
+        let count = |sample: Option<&(Instant, u64, _)>| sample.map_or(0, |&(_, count, _)| count);
         let (earlier, applied) = (count(self.applied.front()), count(self.applied.back()));
         let allowance = (applied - earlier).max(self.least_allowance());
         self.proposed - applied < allowance && self.headroom.has_room(now)
@@ -215,8 +218,8 @@ mod tests {
     }
 
     #[test]
-    fn a_worker_that_is_stuck_or_crawls_is_left_no_headroom() {
-        for speed in [0, 1] {
+    fn a_worker_that_is_stuck_or_crawls_or_keeps_up_is_left_no_headroom() {
+        for speed in [0, 1, 10] {
             let mut load = Load::new(3);
             load.adjust(Adjustment::Down(load.last_worker()));
             (0..3).for_each(|_| _ = load.run(&[10, 10, speed]));

@@ -14,7 +14,9 @@ use weir_types::Position;
 
 /// Rates are measured over this long. A worker that is behind reports many entries at once.
 const PERIOD: Duration = Duration::from_secs(3);
-/// An hour of them.
+/// One that has not been seen behind for this long has caught up, or is gone.
+const RECENT: Duration = Duration::from_millis(200);
+/// An hour of periods.
 const MAX_SAMPLES: usize = 1200;
 
 /// The part of a worker's rate that writers get while it catches up.
@@ -27,6 +29,8 @@ const BURST: Duration = Duration::from_millis(500);
 /// The longest that one entry makes the next wait, however large it was.
 const MAX_WAIT: Duration = Duration::from_secs(3);
 
+type Sighting = (Position, Instant);
+
 #[derive(Default)]
 pub struct Headroom {
     /// The last entry, and the work of this term's entries up to it.
@@ -34,8 +38,8 @@ pub struct Headroom {
     /// What that was at the start of each period, oldest first.
     samples: VecDeque<(Position, u64)>,
     period_began: Option<Instant>,
-    /// Where the workers that are behind were first seen in this period, and when, and where last.
-    behind: BTreeMap<WorkerId, (Position, Instant, Position)>,
+    /// The first and the last sighting, in this period, of each worker that is behind.
+    behind: BTreeMap<WorkerId, (Sighting, Sighting)>,
     /// The writers' rate when they last had no limit.
     free_rate: f64,
     limit: Option<f64>,
@@ -56,7 +60,7 @@ impl Headroom {
         self.paid_at.is_none_or(|paid_at| paid_at <= now + BURST)
     }
 
-    /// Takes in the positions of the workers that report, but are down. Writers always get `least_rate`.
+    /// Takes in the positions of the workers that report, but are down and behind. Writers always get `least_rate`.
     pub fn observe(
         &mut self,
         behind: impl Iterator<Item = (WorkerId, Position)>,
@@ -64,7 +68,8 @@ impl Headroom {
         now: Instant,
     ) {
         for (worker, position) in behind {
-            self.behind.entry(worker).or_insert((position, now, position)).2 = position;
+            let sighting = (position, now);
+            self.behind.entry(worker).or_insert((sighting, sighting)).1 = sighting;
         }
         let elapsed = now - *self.period_began.get_or_insert(now);
         if elapsed < PERIOD || self.head.1 == 0 {
@@ -78,7 +83,9 @@ impl Headroom {
         if self.samples.len() > MAX_SAMPLES {
             self.samples.pop_front();
         }
-        let rates = std::mem::take(&mut self.behind).into_values().map(|(from, since, to)| {
+        let sightings = std::mem::take(&mut self.behind).into_values();
+        let still_behind = sightings.filter(|&(_, (_, seen))| now - seen < RECENT);
+        let rates = still_behind.map(|((from, since), (to, _))| {
             (self.work_at(to) - self.work_at(from)) / (now - since).max(BURST).as_secs_f64()
         });
         let slowest = rates.filter(|&rate| rate > LEAST_SPEED * self.free_rate).reduce(f64::min);
