@@ -13,4 +13,5 @@ rest (`sql/src/bind/share.rs`). A `SELECT` stays a read.
 **Test.** `tests/sql/volatile.slt`, "A WITH query is computed once".
 
 **Cost.** Those statements are bound twice, and hold the subquery's rows in memory. Where no step is possible they are refused: in the
-definition of a plain view, and for a `WITH` query that itself takes values from an outer query.
+definition of a plain view, and for a `WITH` query that itself takes values from an outer query. So a plain view that uses a volatile `WITH` query
+or subquery inside a correlated subquery, which used to be accepted, is now refused.

@@ -12,4 +12,5 @@ That is turned into a position: the first whose time meets it. If there is none,
 **Test.** The scenes `time-floor` and `windows-stand-still` in `tools/simulator/src/scene/time.rs`, run by `every_scene_of_clocks_passes`.
 
 **Cost.** A read of a stored window waits for the next move, up to about 350 ms, if it is `strict`, or follows its session's write, transaction or other use of `now()`. `bounded` reads do not wait.
+A connection's sequential `strict` reads of a stored window each wait for a move, so it makes about four a second, as measured.
 In the same cases, a view that reads `now()` without a window is a one-off query until the next entry comes.
