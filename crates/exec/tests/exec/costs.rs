@@ -153,7 +153,7 @@ fn an_index_join_asks_for_a_batch_of_keys_at_once() {
 
 #[test]
 fn a_limit_stops_a_scan() {
-    assert_eq!(cost(&mut stories(), "SELECT * FROM votes LIMIT 3").1, 100);
+    assert_eq!(cost(&mut stories(), "SELECT * FROM votes LIMIT 3").1, 6);
 }
 
 #[test]

@@ -141,6 +141,12 @@ impl Order {
         keys
     }
 
+    /// Whether positions alone tell the rows apart.
+    pub fn is_by_position(&self) -> bool {
+        let is_spare = |key: &SortKey| self.spare.contains(&key.column);
+        self.keys.iter().all(|(key, origin)| *origin == Origin::Position || is_spare(key))
+    }
+
     /// The same order, whose ties are to be broken by every key.
     pub fn in_full(self) -> Order {
         Order::of(self.keys)
@@ -258,7 +264,7 @@ impl Binder<'_> {
 
     /// Whether rows of `plan` might tie in `order`. Only a materialized view has rows that no key tells apart.
     pub(super) fn may_have_equal_rows(&self, plan: &Plan, order: &Order) -> bool {
-        plan.operators().any(|plan| self.reads_materialized_view(plan))
+        self.reads_materialized_view(plan)
             && !is_unique(&with_join_keys(plan), &order.columns(), self.catalog)
     }
 
@@ -273,10 +279,12 @@ impl Binder<'_> {
         may_tie
     }
 
-    fn reads_materialized_view(&self, operator: &Plan) -> bool {
-        let Plan::View { id, .. } = operator else { return false };
+    pub(super) fn reads_materialized_view(&self, plan: &Plan) -> bool {
         let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
-        self.plain_views.get(id).is_none_or(|(query, _)| query.plan.operators().any(is_view))
+        plan.operators().any(|operator| {
+            let Plan::View { id, .. } = operator else { return false };
+            self.plain_views.get(id).is_none_or(|(query, _)| query.plan.operators().any(is_view))
+        })
     }
 
     /// The keys that the rows of `plan` must be sorted by, to come in `order` when it is run once.

@@ -68,8 +68,9 @@ pub(super) struct Cte {
 pub(super) enum Ties {
     /// The same ones in every plan and every statement.
     Broken,
-    /// Any. This is only for the last limit of a `SELECT`, whose rows go to the client and nowhere else.
-    Open,
+    /// Any if they come from a materialized view, whose indexes give no more of an order than was asked for.
+    /// This is only for the last limit of a `SELECT`.
+    OpenOverViews,
 }
 
 impl Binder<'_> {
@@ -148,9 +149,11 @@ impl Binder<'_> {
     pub(super) fn finish(&mut self, mut rows: Rows) -> Result<Query> {
         super::select::check_count(rows.columns.len())?;
         let order = match &mut rows.plan {
-            // A limit on rows that stream in order can stop early.
+            // A limit on rows that stream in order can stop early. A table's rows stream in any order.
             Plan::TopK { input, top }
-                if top.partition.is_empty() && top.order == rows.order.expected() =>
+                if top.partition.is_empty()
+                    && top.order == rows.order.expected()
+                    && (rows.order.is_by_position() || self.is_read_of_view(input)) =>
             {
                 top.order = self.keys_to_sort(input, &rows.order)?;
                 top.order.clone()
@@ -364,8 +367,8 @@ impl Binder<'_> {
             return Ok(rows);
         }
         let order = match ties {
-            Ties::Broken => rows.order.decisive(),
-            Ties::Open => rows.order.expected(),
+            Ties::OpenOverViews if self.is_read_of_view(&rows.plan) => rows.order.expected(),
+            Ties::OpenOverViews | Ties::Broken => rows.order.decisive(),
         };
         let (mut plan, mut top) = (rows.plan, Top { order, offset, limit, ..Top::default() });
         if select.limit_option() == LimitOption::WithTies {
@@ -375,6 +378,11 @@ impl Binder<'_> {
             top = Top { order, limit, with_ties: true, ..Top::default() };
         }
         Ok(Rows { plan: plan.top_k(top), ..rows })
+    }
+
+    /// Whether `plan` may be answered from a materialized view's indexes. Rows that are locked never are.
+    fn is_read_of_view(&self, plan: &Plan) -> bool {
+        !self.locking && self.reads_materialized_view(plan)
     }
 
     fn row_count(&mut self, node: Option<&Node>, clause: &str) -> Result<Option<Expr>> {

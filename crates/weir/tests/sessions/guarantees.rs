@@ -224,3 +224,29 @@ fn a_sequence_with_a_cache_of_one_is_drawn_in_order() {
     let later = [a.ask(draw), b.ask(draw), a.ask(draw)].map(number);
     assert!(later.is_sorted() && later[0] > 320, "{later:?}");
 }
+
+#[test]
+fn a_client_deletes_the_batch_that_it_has_read() {
+    let (_cluster, mut a, _) = counters();
+    a.must("CREATE TABLE jobs (id int PRIMARY KEY, day int, payload text)");
+    a.must("INSERT INTO jobs SELECT g, g % 2, md5(g::text) FROM generate_series(1, 400) g");
+    for batch in [
+        "jobs WHERE day = 1 LIMIT 20",
+        "jobs ORDER BY day LIMIT 20",
+        "jobs ORDER BY day DESC LIMIT 20 FOR UPDATE",
+        "jobs WHERE day < (SELECT n + 2 FROM total) ORDER BY day LIMIT 20 FOR UPDATE",
+        "jobs LIMIT 20 OFFSET 40",
+        "jobs, unnest(ARRAY[day]) LIMIT 20",
+    ] {
+        let mut rows = |sql: String| {
+            let reply = a.ask(&sql);
+            BTreeSet::from_iter(reply.split('(').skip(1).map(|row| row[..32].to_owned()))
+        };
+        rows("BEGIN".to_owned());
+        let read = rows(format!("SELECT payload, id FROM {batch}"));
+        let delete = format!("DELETE FROM jobs WHERE id IN (SELECT id FROM {batch})");
+        assert_eq!(rows(format!("{delete} RETURNING payload")), read, "{batch}");
+        assert_eq!(read.len(), 20);
+        a.must("ROLLBACK");
+    }
+}
