@@ -248,7 +248,7 @@ pub struct IndexClauses {
     pub orders: Vec<SortKey>,
     /// The columns that have an operator class, each with its name.
     pub classes: Vec<(usize, String)>,
-    /// The columns of `INCLUDE`, some of which may have been dropped since.
+    /// The columns of `INCLUDE`.
     pub included: Vec<usize>,
 }
 
@@ -308,6 +308,11 @@ impl Index {
     pub fn reads(&self, column: usize) -> bool {
         self.columns.contains(&column)
             || self.predicate().is_some_and(|predicate| predicate.columns().contains(&column))
+    }
+
+    /// Whether its definition names `column`, so that it goes when that is dropped.
+    pub fn names(&self, column: usize) -> bool {
+        self.reads(column) || self.clauses.included.contains(&column)
     }
 
     /// How it orders one of its columns.
@@ -406,6 +411,8 @@ pub struct Reader {
     pub learned: Vec<LearnedRead>,
     /// The indexes that its reads use, and those of the stored tables that they use.
     pub indexes: Vec<IndexId>,
+    /// The other clauses of the index that asked for it.
+    pub clauses: IndexClauses,
 }
 
 impl Reader {

@@ -182,11 +182,16 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             Ok(default.to_owned())
         }
         Domain::Only(_) => Err(unsupported().with_hint(format!("It is always '{default}'."))),
-        Domain::SearchPath if value.split(',').any(|s| s.trim().trim_matches('"') == "public") => {
-            Ok(value.to_owned())
+        Domain::SearchPath if names_schema(value, "information_schema") => {
+            Err(unsupported().with_hint("Write information_schema before the names of its views."))
         }
+        Domain::SearchPath if names_schema(value, "public") => Ok(value.to_owned()),
         Domain::SearchPath => Err(unsupported().with_hint("The only schema is public.")),
     }
+}
+
+fn names_schema(path: &str, schema: &str) -> bool {
+    path.split(',').any(|name| name.trim().trim_matches('"') == schema)
 }
 
 pub(crate) fn on_off(value: bool) -> &'static str {

@@ -143,7 +143,14 @@ impl Run {
         for _ in 0..2 {
             let key = self.random.columns(width, 2).into_iter().unique().collect();
             let (id, learned) = (ReaderId(ids.allocate()), Vec::new());
-            let mut reader = Reader { id, name: None, key, learned, indexes: Vec::new() };
+            let mut reader = Reader {
+                id,
+                name: None,
+                key,
+                learned,
+                indexes: Vec::new(),
+                clauses: Default::default(),
+            };
             reader.learned = self.reads_to_learn(&view, &reader);
             let advice = advise(&view, &reader, &self.catalog(), &mut || ids.allocate()).unwrap();
             reader.indexes = advice.indexes;

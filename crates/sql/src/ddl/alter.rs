@@ -165,7 +165,7 @@ impl Editor {
     }
 
     fn drop_column(&mut self, table: &Table, number: usize, behavior: DropBehavior) -> Result<()> {
-        let in_key = self.catalog.primary_key(table).columns.contains(&number);
+        let in_key = self.catalog.primary_key(table).names(number);
         refuse(in_key, "dropping a column of the primary key")?;
         let mut without = Table::clone(table);
         without.columns[number] = table.columns[number].placeholder();
@@ -192,7 +192,7 @@ impl Editor {
         let stored = self.stored_above(table.id, Some(number));
         let lost = |&index: &weir_types::IndexId| {
             let is_lost = |i: &Arc<weir_plan::Index>| {
-                i.table == table.id && i.reads(number) || stored.contains(&i.table)
+                i.table == table.id && i.names(number) || stored.contains(&i.table)
             };
             self.catalog.index(index).is_some_and(is_lost)
         };

@@ -109,7 +109,7 @@ impl Editor {
     fn parts(&self, table: TableId, column: Option<usize>) -> Vec<Object> {
         let involved = |number: &usize| column.is_none_or(|column| column == *number);
         let indexes = self.catalog.indexes_of(table).iter();
-        let indexes = indexes.filter(|index| column.is_none_or(|column| index.reads(column)));
+        let indexes = indexes.filter(|index| column.is_none_or(|column| index.names(column)));
         let sequences = self.catalog.sequences().filter(|sequence| {
             sequence.owner.is_some_and(|(owner, number)| owner == table && involved(&number))
         });

@@ -42,14 +42,14 @@ impl Editor {
                 let predicate = predicate.map(|node| {
                     bind::predicate(Text::New(node, &self.zone), &table, &self.catalog)
                 });
-                let (predicate, clauses) =
-                    (predicate.transpose()?, clauses(create, &table, included)?);
+                let predicate = predicate.transpose()?;
+                let clauses = clauses(create, included, |name| column_of(&table, name))?;
                 self.index_table(&table, name, (columns, clauses), create.unique, predicate)
             }
             Object::View(view) if view.materialized => {
                 refuse(create.unique, "a unique index on a materialized view")?;
                 refuse(create.where_clause.is_some(), "a partial index on a materialized view")?;
-                self.index_view(&view, name, &columns, &included)
+                self.index_view(&view, name, create, (&columns, &included))
             }
             other => Err(wrong_kind(other.name(), "table or materialized view")),
         }
@@ -196,12 +196,16 @@ fn check_classes(elements: &[Node], relation: &Object) -> Result<()> {
     Ok(())
 }
 
-fn clauses(create: &IndexStmt, table: &Table, included: Vec<usize>) -> Result<IndexClauses> {
+pub(super) fn clauses(
+    create: &IndexStmt,
+    included: Vec<usize>,
+    find: impl Fn(&str) -> Result<usize>,
+) -> Result<IndexClauses> {
     let is_hash = create.access_method == "hash";
     let mut clauses = IndexClauses { is_hash, included, ..IndexClauses::default() };
     for element in &create.index_params {
         let element: &IndexElem = cast!(element, IndexElem);
-        let column = column_of(table, &element.name)?;
+        let column = find(&element.name)?;
         let descending = element.ordering() == SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {
             SortByNulls::SortbyNullsDefault => descending,

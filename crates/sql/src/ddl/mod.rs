@@ -101,6 +101,15 @@ impl Ddl {
         self.tag
     }
 
+    /// Whether it says `CONCURRENTLY` of an index, which it may not in a transaction block.
+    pub fn is_concurrent(&self) -> bool {
+        match &*self.node {
+            NodeEnum::IndexStmt(create) => create.concurrent,
+            NodeEnum::DropStmt(drop) => drop.concurrent,
+            _ => false,
+        }
+    }
+
     /// Whether it is a call of a restore. The rows passed its checks in the cluster that they came from.
     pub fn is_restore(&self) -> bool {
         matches!(*self.node, NodeEnum::CallStmt(_))

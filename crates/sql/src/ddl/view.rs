@@ -7,16 +7,17 @@ use std::sync::Arc;
 
 use pg_query::Node;
 use pg_query::protobuf::{
-    CreateTableAsStmt, DefElem, ObjectType, RefreshMatViewStmt, ViewCheckOption, ViewStmt,
+    CreateTableAsStmt, DefElem, IndexStmt, ObjectType, RefreshMatViewStmt, ViewCheckOption,
+    ViewStmt,
 };
-use weir_plan::{Catalog, LearnedRead, Object, ObjectId, Query, Reader, View};
+use weir_plan::{Catalog, IndexClauses, LearnedRead, Object, ObjectId, Query, Reader, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
 
 use super::Advise;
 use super::dependents::views_above;
 use super::editor::{Editor, describe, new_name, subject, wrong_kind};
-use super::index::{check_key_types, numbers};
+use super::index::{check_key_types, clauses, numbers};
 use super::table::duplicate_column;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text, ViewQuery};
@@ -195,23 +196,30 @@ impl Editor {
         Ok(())
     }
 
-    /// A reader of `new` with the name and the key columns that `reader` has in `old`.
+    /// A reader of `new` with the name, the key columns and the clauses that `reader` has in `old`.
     fn carry_over(&mut self, reader: &Reader, old: &View, new: &View) -> Result<Reader> {
         let names: Vec<_> =
             reader.key.iter().map(|&c| old.query.columns[c].name.as_str()).collect();
-        Ok(self.reader(new, reader.name.clone(), key_of(new, &names)?, Some(old)))
+        let (key, mut clauses) = (key_of(new, &names)?, reader.clauses.clone());
+        let ordered = clauses.orders.iter_mut().map(|order| &mut order.column);
+        let classed = clauses.classes.iter_mut().map(|(column, _)| column);
+        for column in ordered.chain(classed).chain(&mut clauses.included) {
+            *column = key_of(new, &[&old.query.columns[*column].name])?[0];
+        }
+        Ok(Reader { clauses, ..self.reader(new, reader.name.clone(), key, Some(old)) })
     }
 
     pub(super) fn index_view(
         &mut self,
         view: &View,
         name: String,
-        columns: &[&str],
-        included: &[&str],
+        create: &IndexStmt,
+        (columns, included): (&[&str], &[&str]),
     ) -> Result<()> {
-        key_of(view, included)?;
+        let (included, key) = (key_of(view, included)?, key_of(view, columns)?);
+        let clauses = clauses(create, included, |name| Ok(key_of(view, &[name])?[0]))?;
         let mut view = view.clone();
-        view.readers.push(self.reader(&view, Some(name), key_of(&view, columns)?, None));
+        view.readers.push(Reader { clauses, ..self.reader(&view, Some(name), key, None) });
         self.put_view(view)
     }
 
@@ -239,7 +247,8 @@ impl Editor {
             }
             None => Vec::new(),
         };
-        Reader { id: ReaderId(self.fresh_id()), name, key, learned, indexes: Vec::new() }
+        let (id, clauses) = (ReaderId(self.fresh_id()), IndexClauses::default());
+        Reader { id, name, key, learned, indexes: Vec::new(), clauses }
     }
 
     /// Puts `view` in the catalog, with the indexes and the stored tables that its readers need.

@@ -7,7 +7,7 @@ use weir_expr::{Comparison, Expr, quote_ident};
 use weir_plan::{Catalog, Column, ReferentialAction, Table, View};
 use weir_types::{Type, Value};
 
-use super::objects::{Constraint, Key, Rule, included};
+use super::objects::{Constraint, Key, Rule};
 
 /// The default that a user gave to a column. An identity column is not said to have one.
 pub(crate) fn default(column: &Column, catalog: &Catalog) -> Option<String> {
@@ -36,7 +36,7 @@ pub(crate) fn constraint(constraint: &Constraint, catalog: &Catalog, pretty: boo
     }
     let mut text = format!("{kind} ({})", list(table, &constraint.columns()));
     if let Rule::Primary(index) | Rule::Unique(index) = constraint.rule {
-        text += &include_clause(&list(table, &included(index, table)));
+        text += &include_clause(&list(table, &index.clauses.included));
     }
     if let Rule::Foreign { key, parent, index } = constraint.rule {
         text += &format!(

@@ -60,11 +60,6 @@ impl Key<'_> {
     }
 }
 
-/// The columns of its `INCLUDE` that `table` still has.
-pub(crate) fn included(index: &Index, table: &Table) -> Vec<usize> {
-    index.clauses.included.iter().copied().filter(|&c| !table.columns[c].dropped).collect()
-}
-
 fn columns_of(object: &Object) -> Vec<Column> {
     match object {
         Object::Table(table) => table.columns.clone(),
@@ -125,13 +120,9 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                         [false, true]
                             .map(|pretty| super::definitions::check(test, table, catalog, pretty))
                     });
-                let table = catalog.table(index.table).expect("an index has a table");
                 let key = Key {
                     on,
-                    clauses: IndexClauses {
-                        included: included(index, table),
-                        ..index.clauses.clone()
-                    },
+                    clauses: index.clauses.clone(),
                     columns: &index.columns,
                     unique: index.is_exclusive(),
                     primary,
@@ -146,7 +137,7 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                     let key = Key {
                         on: object,
                         columns: &reader.key,
-                        clauses: IndexClauses::default(),
+                        clauses: reader.clauses.clone(),
                         unique: false,
                         primary: false,
                         predicate: None,

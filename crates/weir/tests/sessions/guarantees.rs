@@ -250,3 +250,17 @@ fn a_client_deletes_the_batch_that_it_has_read() {
         a.must("ROLLBACK");
     }
 }
+
+#[test]
+fn what_would_not_be_honoured_is_refused() {
+    let (_cluster, mut a, _) = counters();
+    for statement in
+        ["VACUUM", "CREATE INDEX CONCURRENTLY i ON counters (n)", "DROP INDEX CONCURRENTLY i"]
+    {
+        a.must("BEGIN; ANALYZE");
+        assert!(a.ask(statement).contains("25001"), "{statement}");
+        a.must("ROLLBACK");
+        a.must(statement);
+    }
+    assert!(a.ask("SET search_path = information_schema, public").contains("0A000"));
+}

@@ -165,7 +165,7 @@ impl Footprint {
     /// Notes the names of the table and the columns of `index`, unless Weir made that for itself.
     fn name_columns_of(&mut self, index: &Index, base: &Catalog) {
         let Some(table) = base.table(index.table).filter(|_| !index.implicit) else { return };
-        let columns = table.visible_columns().filter(|(number, _)| index.reads(*number));
+        let columns = table.visible_columns().filter(|(number, _)| index.names(*number));
         self.names.extend(columns.map(|(_, column)| Premise::column_name(table.id, &column.name)));
         self.names.insert(Premise::Name(ObjectId::Table(table.id)));
     }

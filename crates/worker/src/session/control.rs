@@ -45,6 +45,7 @@ impl Session {
                 self.last_values.clear();
                 ("DISCARD SEQUENCES", Ok(()))
             }
+            Statement::Nothing(verb @ "VACUUM") => (*verb, self.refuse_in_block(verb)),
             Statement::Nothing(verb) => (*verb, Ok(())),
             Statement::Close(Some(name)) => ("CLOSE CURSOR", self.close_cursor(Some(name))),
             Statement::Close(None) => ("CLOSE CURSOR ALL", self.close_cursor(None)),
@@ -63,6 +64,15 @@ impl Session {
             other => unreachable!("{other:?} acts on data"),
         };
         result.map(|()| Outcome::done(verb))
+    }
+
+    /// Weir could run `what` in a block, but a script that did so would fail on PostgreSQL.
+    pub(super) fn refuse_in_block(&self, what: &str) -> Result<()> {
+        if self.in_block() {
+            let message = format!("{what} cannot run inside a transaction block");
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        Ok(())
     }
 
     /// Statements that came earlier in the same batch become part of the block.

@@ -357,6 +357,9 @@ impl Session {
         let binding = self.current_binding(statement).await?;
         let Statement::Ddl(ddl) = &binding.statement else { unreachable!() };
         self.check_writable(ddl.tag())?;
+        if ddl.is_concurrent() {
+            self.refuse_in_block(&format!("{} CONCURRENTLY", ddl.tag()))?;
+        }
         let (role, needs) = (self.role, binding.needs.clone());
         self.migrate(Request { ddl: ddl.clone(), role, needs }).await?;
         Ok(Outcome::done(ddl.tag()))

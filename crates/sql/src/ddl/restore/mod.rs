@@ -18,8 +18,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use pg_query::protobuf::CallStmt;
 use serde::{Deserialize, Serialize};
 use weir_plan::{
-    Catalog, Check, Column, Edit, ForeignKey, Ids, Index, Object, ObjectId, Role, Sequence, Table,
-    View,
+    Catalog, Check, Column, Edit, ForeignKey, Ids, Index, IndexClauses, Object, ObjectId, Reader,
+    Role, Sequence, Table, View,
 };
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type};
 
@@ -48,11 +48,11 @@ pub fn superseded() -> Error {
 
 /// All that users have made. Stored tables and implicit indexes are left out, and derived again.
 #[derive(Serialize, Deserialize)]
-struct Image<Stored = Object> {
+struct Image<Stored = Object, Asked = Key> {
     ids: Ids,
     /// Tables, indexes and sequences.
     stored: Vec<Stored>,
-    views: Vec<(View, Vec<Key>)>,
+    views: Vec<(View, Vec<Asked>)>,
     roles: Vec<Arc<Role>>,
 }
 
@@ -61,6 +61,7 @@ struct Image<Stored = Object> {
 struct Key {
     name: Option<String>,
     columns: Vec<usize>,
+    clauses: IndexClauses,
 }
 
 /// The argument with which the two calls restore `catalog`, in which no migration has a part.
@@ -78,7 +79,8 @@ pub fn image(catalog: &Catalog) -> Result<String> {
     });
     let views = catalog.views().map(|view| {
         let mut view = View::clone(view);
-        let keys = view.readers.drain(..).map(|r| Key { name: r.name, columns: r.key }).collect();
+        let key = |r: Reader| Key { name: r.name, columns: r.key, clauses: r.clauses };
+        let keys = view.readers.drain(..).map(key).collect();
         (view, keys)
     });
     let roles = catalog.roles().iter().cloned().collect();
@@ -107,8 +109,12 @@ impl Image {
         if format == FORMAT {
             return weir_types::decode(&bytes).map_err(|_| damaged());
         }
-        let Image::<previous::Stored> { ids, stored, views, roles } =
+        let Image::<previous::Stored, previous::Key> { ids, stored, views, roles } =
             weir_types::decode(&bytes).map_err(|_| damaged())?;
+        let key = |(name, columns)| Key { name, columns, clauses: IndexClauses::default() };
+        let views =
+            views.into_iter().map(|(view, keys)| (view, keys.into_iter().map(key).collect()));
+        let views = views.collect();
         Ok(Image { ids, stored: stored.into_iter().map(Object::from).collect(), views, roles })
     }
 
@@ -247,8 +253,8 @@ impl Editor {
             }
         }
         for (mut view, keys) in image.views {
-            for Key { name, columns } in keys {
-                view.readers.push(self.reader(&view, name, columns, None));
+            for Key { name, columns, clauses } in keys {
+                view.readers.push(Reader { clauses, ..self.reader(&view, name, columns, None) });
             }
             self.put_view(view)?;
         }

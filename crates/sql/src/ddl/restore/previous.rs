@@ -12,6 +12,9 @@ use weir_types::{IndexId, SequenceId, TableId, Type};
 
 pub const FORMAT: u32 = 5;
 
+/// The name and the columns of a view's reader.
+pub type Key = (Option<String>, Vec<usize>);
+
 /// An [`Object`] of that format.
 #[derive(Deserialize)]
 pub enum Stored {

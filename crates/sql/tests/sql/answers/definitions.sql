@@ -60,3 +60,12 @@ SELECT pg_get_indexdef(indexrelid), indnatts, indnkeyatts, indkey::text, indopti
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'shown_pkey';
 CREATE SEQUENCE cached CACHE 20;
 SELECT seqcache FROM pg_sequence WHERE seqrelid = 'cached'::regclass;
+
+CREATE MATERIALIZED VIEW shown_view AS SELECT id, a, b FROM shown;
+CREATE INDEX shown_view_ordered ON shown_view (a DESC, b text_pattern_ops) INCLUDE (id);
+SELECT indexdef FROM pg_indexes WHERE tablename = 'shown_view';
+CREATE TABLE covered (id int PRIMARY KEY, a int, b int, UNIQUE (a) INCLUDE (b));
+CREATE INDEX ON covered (id) INCLUDE (b);
+ALTER TABLE covered DROP b;
+SELECT indexname FROM pg_indexes WHERE tablename = 'covered';
+INSERT INTO covered VALUES (1, 1), (2, 1);
