@@ -62,6 +62,8 @@ pub(crate) struct Losses {
     count: u32,
     /// Whether its latest run named a table that its role may only read. Rivals then wait no longer than for a client.
     pub only_reads_some: bool,
+    /// When that wait ends. Further losses do not put it off, since a client can lose on purpose.
+    brief_until: Option<Instant>,
     /// How much of its latest run was the work of its statements, if it is a block.
     pub worked: Duration,
     /// Its first submission that asked for precedence, by which the log knows it.
@@ -197,7 +199,14 @@ impl Losses {
             Retry::Clients if is_wide => (WIDE_LOSSES, Duration::ZERO),
             Retry::Clients => (u32::MAX, Duration::ZERO),
         };
-        let longest = if self.only_reads_some { longest.min(MAX_FOR_CLIENTS) } else { longest };
+        if !self.has_asked() && self.count < due {
+            return None;
+        }
+        let now = Instant::now();
+        if self.only_reads_some {
+            self.brief_until.get_or_insert(now + MAX_FOR_CLIENTS);
+        }
+        let longest = self.brief_until.map_or(longest, |until| longest.min(until - now));
         // No one waits for a run that they could not wait out.
         let mut duration =
             if run < longest { (2 * run + SLACK).min(longest) } else { Duration::ZERO };
@@ -208,8 +217,9 @@ impl Losses {
             duration = duration.max(whole.saturating_sub(since.elapsed()));
             term = term.max(duration.min(Precedence::MAX_TERM));
         }
-        if !self.has_asked() && self.count < due {
-            return None;
+        // A loss then costs it its place, so the next one puts it behind all who have waited.
+        if duration.is_zero() {
+            self.brief_until = None;
         }
         let holder = *self.holder.get_or_insert(submission.id);
         submission.precedence = Some(Precedence { holder, duration: term });

@@ -49,6 +49,8 @@ pub enum Scene {
     CheckWhileAnIndexGoes,
     /// Neither a batch that sleeps nor a role that may only read a table holds its writers back for long.
     GreedyPrecedence,
+    /// Nor can a role that may only read a table, by losing again and again.
+    LosingOnPurpose,
     /// A write that is held back for another heeds its timeout, and then has no effect.
     TimeoutWhileHeldBack,
     /// A write that is too slow for the precedence that its role may have fails, and is not run again for ever.
@@ -121,6 +123,7 @@ impl Scene {
             Scene::FailureAmongMany => commits::failure_among_many(world),
             Scene::CheckWhileAnIndexGoes => commits::check_while_an_index_goes(world),
             Scene::GreedyPrecedence => precedence::greedy(world),
+            Scene::LosingOnPurpose => precedence::losing_on_purpose(world),
             Scene::TimeoutWhileHeldBack => precedence::timeout_while_held_back(world),
             Scene::HopelessWrite => precedence::hopeless_write(world),
             Scene::MigrationsBesideWrites => precedence::migrations_beside_writes(world),

@@ -29,8 +29,17 @@ struct Reservation {
     /// Times on the wall clock. If that jumps either way, the reservation only ends early.
     valid: Range<i64>,
     rows: Rows,
+    facts: Option<Facts>,
     /// Whether no other change of the catalog may be declared.
     has_catalog: bool,
+}
+
+/// The rows that the holder's changes to stored tables were derived from. It may have no right to those at all, so
+/// neither a renewal nor another loss has their writers wait for more than one term.
+struct Facts {
+    since: Position,
+    until: i64,
+    rows: Rows,
 }
 
 #[derive(Default)]
@@ -59,7 +68,11 @@ impl Rows {
                 },
             }
         }
-        let facts = if precedence.covers_facts() { &asker.derived.facts[..] } else { &[] };
+        Rows::new(tables, keys, asker)
+    }
+
+    fn derived_from(asker: &Submission, catalog: &Catalog) -> Rows {
+        let (mut tables, mut keys, facts) = (HashSet::default(), Vec::new(), &asker.derived.facts);
         for (question, _) in facts {
             // What the other kinds rest on is among the reads.
             let Question::Row(table, key) = question else { continue };
@@ -69,9 +82,20 @@ impl Rows {
                 None => {}
             }
         }
+        Rows::new(tables, keys, asker)
+    }
+
+    fn new(tables: HashSet<TableId>, keys: Vec<(TableId, Token)>, asker: &Submission) -> Rows {
         let written = asker.changes.iter().map(|change| change.table);
         let read = tables.iter().chain(keys.iter().map(|(table, _)| table)).copied();
         Rows { schemas: written.chain(read).collect(), tables, keys }
+    }
+
+    /// Whether they would be changed by the writes of `span`, or with the tables that are `redefined`.
+    fn are_changed_by(&self, span: &Span, redefined: &[TableId]) -> bool {
+        redefined.iter().any(|table| self.schemas.contains(table))
+            || span.tables.keys().any(|table| self.tables.contains(table))
+            || self.keys.iter().any(|&(table, token)| span.written(table, token).is_some())
     }
 }
 
@@ -97,6 +121,9 @@ fn term(now: i64, duration: Duration) -> Range<i64> {
 impl Reservations {
     pub fn expire(&mut self, now: i64) {
         self.0.retain(|reservation| reservation.valid.contains(&now));
+        for reservation in &mut self.0 {
+            reservation.facts.take_if(|facts| facts.until <= now);
+        }
     }
 
     /// Reserves what a submission went by, if it was not accepted at `position` and asks for that.
@@ -105,11 +132,18 @@ impl Reservations {
         let Some(precedence @ Precedence { holder, duration }) = asker.precedence else { return };
         let (valid, rows) = (term(now, duration), Rows::of(asker, precedence, catalog));
         let has_catalog = asker.base().is_some_and(|base| base != catalog.version());
-        let mut new = Reservation { holder, since: position, valid, rows, has_catalog };
+        let facts = precedence.covers_facts().then(|| Facts {
+            since: position,
+            until: term(now, Precedence::MAX_TERM).end,
+            rows: Rows::derived_from(asker, catalog),
+        });
+        let mut new = Reservation { holder, since: position, valid, rows, facts, has_catalog };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
             new.since = old.since;
             if asker.is_interim() {
-                new.rows = std::mem::take(&mut old.rows);
+                (new.rows, new.facts) = (std::mem::take(&mut old.rows), old.facts.take());
+            } else if let (Some(new), Some(old)) = (&mut new.facts, &old.facts) {
+                (new.since, new.until) = (old.since, old.until);
             }
             *old = new;
         } else if self.0.len() < MAX_RESERVATIONS {
@@ -151,11 +185,10 @@ impl Reservations {
         // Commands may create the tables that come with them.
         known.retain(|change| catalog.table(change.table).is_some());
         span.write(&known, (catalog, &[]), max_tokens);
-        ahead.any(|Reservation { rows: Rows { tables, keys, schemas }, has_catalog, .. }| {
+        ahead.any(|Reservation { rows, facts, has_catalog, .. }| {
+            let facts = facts.iter().filter(|facts| facts.since <= born).map(|facts| &facts.rows);
             (declares && *has_catalog)
-                || redefined.iter().any(|table| schemas.contains(table))
-                || span.tables.keys().any(|table| tables.contains(table))
-                || keys.iter().any(|&(table, token)| span.written(table, token).is_some())
+                || facts.chain([rows]).any(|rows| rows.are_changed_by(&span, &redefined))
         })
     }
 }

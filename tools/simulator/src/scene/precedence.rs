@@ -71,6 +71,44 @@ pub fn greedy(world: &mut World) -> Result<String> {
     Ok(format!("the longest writes took {waits:?}"))
 }
 
+pub fn losing_on_purpose(world: &mut World) -> Result<String> {
+    let grants = "GRANT SELECT ON busy TO reader; GRANT ALL ON quiet TO reader";
+    execute(world, 0, &format!("CREATE ROLE reader LOGIN; {grants}"))?;
+    execute(world, 0, "DELETE FROM busy WHERE id > 10")?;
+    let network = world.network.clone();
+    let longest = world.outside.spawn(async move {
+        let loser = sql::connect_as(&network, Name::Worker(0), "reader").await?;
+        let winner = sql::connect_as(&network, Name::Worker(0), "reader").await?;
+        let writer = sql::connect(&network, Name::Worker(1)).await?;
+        // Each block loses to a row that the one before it has not reserved.
+        let lose = async {
+            for id in 1000..1040 {
+                let insert = format!("INSERT INTO quiet VALUES ({id}, 0)");
+                loser.batch_execute(&format!("BEGIN; SELECT sum(n) FROM busy; {insert}")).await?;
+                winner.batch_execute(&insert).await?;
+                sleep(Duration::from_millis(400)).await;
+                ensure!(loser.batch_execute("COMMIT").await.is_err(), "it did not lose");
+            }
+            Ok(())
+        };
+        let write = async {
+            let (mut longest, end) = (Duration::ZERO, Instant::now() + Duration::from_secs(15));
+            while Instant::now() < end {
+                let began = Instant::now();
+                writer.batch_execute(INCREMENTS.0).await?;
+                longest = longest.max(began.elapsed());
+                sleep(INCREMENTS.1).await;
+            }
+            anyhow::Ok(longest)
+        };
+        tokio::try_join!(lose, write).map(|((), longest)| longest)
+    });
+    world.run_for(20_000);
+    let longest = world.join("the clients stop", longest)??;
+    ensure!(longest < Duration::from_secs(4), "a write was held back for {longest:?}");
+    Ok(format!("the longest write took {longest:?}"))
+}
+
 pub fn timeout_while_held_back(world: &mut World) -> Result<String> {
     let seen = beside(world, ("weir", SLOW_COPY), "3s")?;
     ensure!(seen.timed_out > 0 && seen.longest < Duration::from_secs(8), "{seen:?}");

@@ -808,6 +808,29 @@ fn precedence_for_one_term_keeps_the_rows_that_were_derived_from() {
 }
 
 #[test]
+fn the_rows_that_were_derived_from_keep_no_writer_waiting_for_over_a_term() {
+    for is_renewal in [true, false] {
+        let mut log = Log::with(&[COUNTS]);
+        let mut loser = log.transaction(vote(1, 7));
+        loser.precedence = Some(Precedence { holder: loser.id, duration: Precedence::MAX_TERM });
+        log.run(vote(2, 7));
+        log.fail_over();
+        assert!(is_conflict(log.submit(&loser)));
+        let rival = log.transaction(vote(3, 7));
+        assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+
+        for _ in 0..2 {
+            log.time += Precedence::MAX_TERM.as_micros() as i64 * 2 / 3;
+            let empty = Submission { precedence: loser.precedence, ..log.begin(vec![], vec![]) };
+            let again =
+                if is_renewal { empty } else { Submission { id: empty.id, ..loser.clone() } };
+            assert_eq!(log.submit(&again).is_ok(), is_renewal);
+        }
+        assert!(log.submit(&rival).is_ok());
+    }
+}
+
+#[test]
 fn only_a_change_of_the_catalog_that_bears_on_a_write_has_it_derived_again() {
     let (spare, spare_primary) = (TableId(20_200), IndexId(20_201));
     let unrelated =
