@@ -33,3 +33,15 @@ fn setval_does_not_go_by_the_stale_snapshot_of_a_pipeline() {
     let setval = run("SELECT setval('t_id_seq', max(id)) FROM t");
     assert_eq!(client.exchange(&[setval, sync()], 1), "1; 2; (100); SELECT 1; ready I");
 }
+
+#[test]
+fn a_block_that_loses_while_its_deferred_keys_are_checked_gets_40001() {
+    let cluster = cluster();
+    let [mut client, mut other] = [0, 1].map(|n| Client::connect(cluster.workers[n].sql()));
+    client.must("CREATE TABLE p (id int PRIMARY KEY)");
+    client.must("CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p INITIALLY DEFERRED)");
+    client.must("BEGIN; INSERT INTO c VALUES (1, 1)");
+    other.must("INSERT INTO p VALUES (1)");
+    assert_eq!(client.ask("COMMIT"), "ERROR 40001; ready I");
+    assert_eq!(client.ask("SELECT id FROM c"), "SELECT 0; ready I");
+}

@@ -569,6 +569,13 @@ impl Session {
     }
 
     pub(super) async fn commit(&mut self) -> Result<()> {
+        self.try_commit().await.inspect_err(|_| {
+            self.has_lost_block = self.in_block();
+            self.roll_back();
+        })
+    }
+
+    async fn try_commit(&mut self) -> Result<()> {
         let _at_work = self.losses.at_work();
         super::pace(self.fuel_to_end()).await;
         if self
@@ -577,12 +584,10 @@ impl Session {
             .and_then(|open| open.data.as_ref())
             .is_some_and(Data::has_written)
         {
-            self.confirm_role().await.inspect_err(|_| self.roll_back())?;
+            self.confirm_role().await?;
         }
         if self.executor().is_some_and(weir_exec::Transaction::has_deferred) {
-            Box::pin(self.check_references(Due::AtCommit))
-                .await
-                .inspect_err(|_| self.roll_back())?;
+            Box::pin(self.check_references(Due::AtCommit)).await?;
         }
         let data = self.transaction.as_mut().and_then(|open| {
             let data = open.data.take()?;
@@ -590,19 +595,11 @@ impl Session {
             Some(data)
         });
         if let Some(Data { provisional, draft, workspace, .. }) = &data {
-            provisional
-                .account(draft.as_ref(), &workspace.transaction)
-                .inspect_err(|_| self.roll_back())?;
+            provisional.account(draft.as_ref(), &workspace.transaction)?;
         }
         if let Some(data) = data.filter(Data::has_written) {
-            match self.commit_data(data).await {
-                Ok(position) => self.floor = self.floor.max(position),
-                Err(error) => {
-                    self.has_lost_block = self.in_block();
-                    self.roll_back();
-                    return Err(error);
-                }
-            }
+            let position = self.commit_data(data).await?;
+            self.floor = self.floor.max(position);
         }
         self.transaction = None;
         self.note_present();
