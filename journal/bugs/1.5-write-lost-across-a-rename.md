@@ -1,6 +1,6 @@
 # 1.5 A write committed into a table or a column that had been renamed and copied, and was dropped with it
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** A table was rebuilt a statement at a time: rename, create, copy, drop. A transaction that was open before the rename committed
 after the copy. Its row was acknowledged and gone. Replacing a column lost its value in the same way, and so did a `COPY` that was still receiving
@@ -8,16 +8,14 @@ rows.
 
 **Cause.** A writer was carried over any migration that had read no rows in the same transaction.
 
-**Fix.** A commit asks what has become of the names that it stored its values under (`Destination`, in `plan/premise.rs`). If one was renamed, and
-another table or column has come or has taken the name, it fails with `40001`. If none has, its submission holds only while the catalog stays as it
-is, and the leader refuses it if a writer has since read the whole table (`log/conflict/scans.rs`). A `COPY` with no snapshot is bound again, and fills
-the new table or column.
+**Fix.** No write commits under a name that has been changed since it was bound (`renamed_destinations`, in `plan/premise.rs`), whoever copies the rows
+and however. That rests only on the log, which refuses a write to a table whose definition is newer than its snapshot. So that the writer
+does not fail, a rename waits for it (`worker/migration/wait.rs`), and a transaction that comes to the table later moves its snapshot past the rename.
+The leader's record of scans, by which a copy was guessed at, is gone.
 
-Still open: the writer fails where it should commit. And if the destination is older than the writer and has not taken the old name, a copy is not
-noticed if a client makes it, or it goes key by key, or the writer is a staged `COPY` or one with no snapshot. All that needs the rename to wait for
-open writers.
+**Test.** `crates/weir/tests/migrations/waits.rs`: `an_open_write_is_in_the_table_or_the_column_that_replaces_its_own`, `so_are_the_rows_of_a_copy`,
+`a_transaction_that_comes_to_a_table_after_its_rename_writes_the_new_one` and `a_writer_whose_worker_did_not_answer_is_refused`.
 
-**Test.** `crates/weir/tests/migrations/commits.rs`: `no_write_commits_into_a_table_or_a_column_that_is_being_replaced` and
-`a_copy_fills_the_table_or_the_column_that_has_replaced_its_own`.
-
-**Cost.** Such a migration now fails a write, against promise 4, even if the new table has nothing to do with the renamed one.
+**Cost.** A rename waits for as long as a writer of its table stays open, and for up to 5 s for a transaction that has only read it. A writer that it
+[misses](4.6-migration-fails-a-valid-write.md) gets `40001` even if nothing is copied. Each change of the schema asks every worker twice, and waits 2 s for one that is silent
+and not yet marked down. Each statement of a block takes a lock that its worker's sessions share. `Migration` has a new field in the log, and `Submission` one fewer.

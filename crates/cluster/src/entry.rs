@@ -62,8 +62,6 @@ pub struct Submission {
     /// Whether the definitions of the tables that it reads may have changed. Otherwise they must be as
     /// they were at the snapshot, like those of the tables that it writes.
     pub reads_any_schema: bool,
-    /// The tables that it writes under names which have changed.
-    pub uncopied: Vec<Uncopied>,
     /// Changes to the cluster's state.
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
@@ -74,15 +72,6 @@ pub struct Submission {
     pub derived: Derived,
     /// What it asks for if it conflicts.
     pub precedence: Option<Precedence>,
-}
-
-/// A table that no writer may have read whole under any catalog later than the version `since`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Uncopied {
-    /// The table.
-    pub table: TableId,
-    /// The version that the transaction's statements were bound to.
-    pub since: u64,
 }
 
 /// A request that those who would defeat a transaction wait while it is run again.
@@ -114,7 +103,6 @@ impl Submission {
             snapshot,
             reads: vec![],
             reads_any_schema: false,
-            uncopied: vec![],
             commands: vec![],
             changes: vec![],
             amendments: vec![],
@@ -159,7 +147,6 @@ impl Submission {
             snapshot: _,
             reads: _,
             reads_any_schema: _,
-            uncopied: _,
             precedence: _,
             commands,
             changes,

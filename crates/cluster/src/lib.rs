@@ -20,10 +20,10 @@ mod status;
 mod tree;
 
 pub use controller::Controller;
-pub use entry::{Command, Entry, Precedence, Submission, SubmissionId, Uncopied};
+pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
 pub use lineage::{Lineage, Stamp, Term};
 pub use migration::{
-    Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, abridged,
+    Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting, abridged,
 };
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report};

@@ -55,6 +55,17 @@ pub struct Migration {
     /// The table for which the holder is staging rows at the shards. Such a migration has no edits,
     /// and ends in an [`Absorption`].
     pub loads: Option<TableId>,
+    /// The change that the holder cannot make yet. Such a migration has no edits either, and ends in an abort.
+    pub waits: Option<Waiting>,
+}
+
+/// A change that is waiting for open transactions, or for loads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// The names of what it will make or change.
+    pub objects: String,
+    /// The tables that it will alter. New loads of those queue behind it.
+    pub tables: Vec<TableId>,
 }
 
 /// How far a bulk load has come.

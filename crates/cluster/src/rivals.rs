@@ -3,18 +3,22 @@
 //! A transaction that relied on a part of the schema must come before the migration that changed it. A
 //! migration whose own transaction read a row must come before whoever writes that row later. When
 //! both hold, no order is left, and the writer fails as it would against any other transaction.
+//! Such a migration waits for the writers that it knows of, so this is what becomes of those that it missed.
 //!
 //! The leader knows no premises. It refuses any write to a table that a rival has read since the
 //! writer's snapshot, as it does for an altered table. The gateway then decides here, and tries again.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_plan::{Premise, Premises, RowsRead};
+use weir_types::TableId;
 
 /// How many rivals are kept.
 const REMEMBERED: usize = 256;
+/// Of older ones, how many pairs of a table and a premise.
+const MAX_FADED: usize = 4096;
 /// Every node keeps the rivals. So one that read more keys than this, or a key of more bytes, is
 /// taken to have read their whole tables.
 const MAX_KEYS: usize = 64;
@@ -44,7 +48,9 @@ impl Rival {
 pub struct Rivals {
     /// Each with the version of the catalog that it made, newest first.
     recent: VecDeque<(u64, Arc<Rival>)>,
-    /// The version made by the newest one that is no longer kept.
+    /// What is left of older ones: for a table that one read and a premise that it changed, the latest such version.
+    faded: Arc<BTreeMap<(TableId, Premise), u64>>,
+    /// The version made by the newest one of which nothing is kept.
     forgotten: u64,
 }
 
@@ -52,7 +58,22 @@ impl Rivals {
     pub(crate) fn add(&mut self, version: u64, rival: Rival) {
         self.recent.push_front((version, Arc::new(rival)));
         if self.recent.len() > REMEMBERED {
-            self.forgotten = self.recent.pop_back().expect("there are many").0;
+            let (made, oldest) = self.recent.pop_back().expect("there are many");
+            self.fade(made, &oldest);
+        }
+    }
+
+    fn fade(&mut self, made: u64, rival: &Rival) {
+        let tables = BTreeSet::from_iter(rival.read.iter().map(|rows| rows.table));
+        let faded = Arc::make_mut(&mut self.faded);
+        let pairs =
+            tables.iter().flat_map(|&table| rival.altered.iter().map(move |&it| (table, it)));
+        faded.extend(pairs.take(MAX_FADED + 1).map(|pair| (pair, made)));
+        if faded.len() > MAX_FADED {
+            let mut versions = Vec::from_iter(faded.values().copied());
+            let middle = versions.len() / 2;
+            self.forgotten = *versions.select_nth_unstable(middle).1;
+            faded.retain(|_, made| *made > self.forgotten);
         }
     }
 
@@ -62,13 +83,17 @@ impl Rivals {
         let Premises { version, used } = premises;
         let later = self.recent.iter().take_while(|(made, _)| made > version);
         let met = later.filter(|(_, rival)| !rival.altered.is_disjoint(used));
-        *version < self.forgotten || met.flat_map(|(_, rival)| &rival.read).any(changes)
+        let faded =
+            self.faded.iter().filter(|((_, it), made)| *made > version && used.contains(it));
+        *version < self.forgotten
+            || met.flat_map(|(_, rival)| &rival.read).any(&changes)
+            || faded.map(|((table, _), _)| RowsRead::all(*table)).any(|rows| changes(&rows))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use weir_types::{TableId, ViewId};
+    use weir_types::ViewId;
 
     use super::*;
 
@@ -88,5 +113,10 @@ mod tests {
         (6..).take(REMEMBERED).for_each(|version| rivals.add(version, rival(2)));
         assert_eq!(rivals.recent.len(), REMEMBERED);
         assert!(forbids(&rivals, 4, 1) && !forbids(&rivals, 5, 1) && !forbids(&rivals, 5, 2));
+        assert!(!forbids(&rivals, 4, 2), "it forbids nothing else");
+        for id in (1000..).take(REMEMBERED + MAX_FADED + 1) {
+            rivals.add(id.into(), rival(id));
+        }
+        assert!(rivals.faded.len() <= MAX_FADED && forbids(&rivals, 4, 1));
     }
 }

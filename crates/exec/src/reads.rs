@@ -101,10 +101,11 @@ impl Reads {
     /// Leaves the reads that revisions accounted for as ordinary ones.
     pub fn forget_revisions(&mut self) {
         self.revisions.clear();
+        self.revision_count = 0;
     }
 
     /// The rows that nothing but their revisions can have seen or changed.
-    pub fn take_amendments(&mut self, catalog: &Catalog) -> Vec<Amendment> {
+    pub fn amendments(&self, catalog: &Catalog) -> Vec<Amendment> {
         if self.revisions.is_empty() {
             return Vec::new();
         }
@@ -119,7 +120,7 @@ impl Reads {
                 (!names_a_row).then_some(index.table)
             }
         }));
-        let revisions = std::mem::take(&mut self.revisions).into_iter();
+        let revisions = self.revisions.clone().into_iter();
         let amendment = |((table, key), revisions): ((TableId, Key), Vec<Revision>)| {
             let reads = self.count(catalog.table(table)?.primary, &key) as usize;
             (reads == revisions.len() && !searched.contains(&table)).then_some(Amendment {

@@ -179,6 +179,11 @@ impl Transaction {
         Arc::strong_count(&self.scope.shared) > 1
     }
 
+    /// Takes back its reads of `tables`, on which nothing that it has done depends any more.
+    pub fn forget_reads_of(&self, tables: &BTreeSet<TableId>, catalog: &Catalog) {
+        self.scope.shared.reads.lock().forget(tables, catalog);
+    }
+
     /// The present writes and catalog.
     pub fn savepoint(&self) -> Savepoint {
         Savepoint {
@@ -358,11 +363,11 @@ impl Transaction {
         self.scope.shared.reads.lock().list()
     }
 
-    /// The rows that the log may update afresh if they have changed. No statement may follow.
-    pub fn take_amendments(&mut self) -> Vec<Amendment> {
+    /// The rows that the log may update afresh if they have changed.
+    pub fn amendments(&self) -> Vec<Amendment> {
         let Scope { shared, catalog, .. } = &self.scope;
         match Arc::ptr_eq(catalog, &shared.stored) {
-            true => shared.reads.lock().take_amendments(catalog),
+            true => shared.reads.lock().amendments(catalog),
             false => Vec::new(),
         }
     }

@@ -46,12 +46,6 @@ impl Refusal {
     pub(crate) fn withdrawn() -> Refusal {
         Refusal::Rejected(Error::new(SqlState::QUERY_CANCELED, "the write was withdrawn"))
     }
-
-    /// That of a writer whose table was renamed, or had a column renamed, and may then have been copied.
-    pub(crate) fn copied() -> Refusal {
-        let message = "could not serialize access due to a concurrent rename and copy";
-        Refusal::Rejected(Error::new(SqlState::SERIALIZATION_FAILURE, message))
-    }
 }
 
 impl From<Refusal> for Error {

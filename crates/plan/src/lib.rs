@@ -35,7 +35,9 @@ pub use object::{
     ReferentialAction, Sequence, Table, Timing, View,
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
-pub use premise::{Destination, Premise, Premises, RowsRead, is_redefined, loses_a_constraint};
+pub use premise::{
+    Premise, Premises, RowsRead, is_redefined, loses_a_constraint, renamed_destinations,
+};
 pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use shared_map::SharedMap;

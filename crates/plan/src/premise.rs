@@ -168,46 +168,18 @@ impl Premise {
     }
 }
 
-/// What has become of the names under which a writer stored its values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Destination {
-    /// They stand.
-    Unchanged,
-    /// One was renamed, and nothing new has come that could take its place.
-    Renamed,
-    /// One was renamed, and another table or column has come or has taken the name. That is how a table
-    /// or a column is replaced, and its rows may have been copied already, without the writer's.
-    Replaced,
-}
-
-impl Destination {
-    /// That of rows for `table`, made by statements that were bound to `known` and `used` these premises.
-    pub fn of(table: &Table, used: &BTreeSet<Premise>, known: &Catalog, latest: &Catalog) -> Self {
-        let Some(now) = latest.table(table.id) else { return Destination::Unchanged };
-        let (mut is_renamed, mut has_successor) = (false, false);
-        if now.name != table.name && used.contains(&Premise::Name(ObjectId::Table(table.id))) {
-            is_renamed = true;
-            has_successor = matches!(latest.named(&table.name), Some(Object::Table(_)));
-        }
-        for (number, old) in table.visible_columns() {
-            let is_moved = |new: &Column| !new.dropped && new.name != old.name;
-            if now.columns.get(number).is_some_and(is_moved)
-                && used.contains(&Premise::Assigned(table.id, number))
-            {
-                is_renamed = true;
-                has_successor |= now.column_named(&old.name).is_some()
-                    || Premise::of_later_columns(table, latest).next().is_some();
-            }
-        }
-        let is_new = |new: &Table| new.derivation.is_none() && known.table(new.id).is_none();
-        if !is_renamed {
-            Destination::Unchanged
-        } else if has_successor || latest.tables().any(|table| is_new(table)) {
-            Destination::Replaced
-        } else {
-            Destination::Renamed
-        }
-    }
+/// The premises of storing a value in `table`, or in a column of it, under a name that `latest` has changed.
+///
+/// Renaming is how a table or a column is replaced. Its rows are copied next, perhaps by a client, and a
+/// writer that came after that would be lost with the original. So such a writer must come before the rename.
+pub fn renamed_destinations(table: &Table, latest: &Catalog) -> BTreeSet<Premise> {
+    let Some(now) = latest.table(table.id) else { return BTreeSet::new() };
+    let is_renamed = |(number, old): &(usize, &Column)| {
+        now.columns.get(*number).is_some_and(|new| !new.dropped && new.name != old.name)
+    };
+    let columns = table.visible_columns().filter(is_renamed);
+    let own = (now.name != table.name).then_some(Premise::Name(ObjectId::Table(table.id)));
+    columns.map(|(number, _)| Premise::Assigned(table.id, number)).chain(own).collect()
 }
 
 /// Whether a `table` of `old` has some constraint that it lacks in `new`.

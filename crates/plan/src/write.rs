@@ -138,8 +138,3 @@ pub enum Read {
     /// That some row has this whole key of a unique index, whatever else is in the row.
     Presence(IndexId, Key),
 }
-
-impl Read {
-    /// The whole catalog. The log takes a table that it does not know to change with every version of that.
-    pub const CATALOG: Read = Read::Schema(TableId(u32::MAX));
-}

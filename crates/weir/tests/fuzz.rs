@@ -104,10 +104,11 @@ fn a_key_that_names_no_column_fails_in_postgres_too() {
 #[test]
 fn a_transaction_gives_way_to_a_migration_that_read_its_table_and_changed_what_it_used() {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
-    for change in [
-        "CREATE OR REPLACE VIEW v1 AS SELECT id + 1 AS id FROM v0",
-        "CREATE OR REPLACE VIEW v0 AS SELECT id + 1 AS id FROM t0",
-        "ALTER TABLE t1 ALTER i1 SET DEFAULT 2",
+    for (change, refusals) in [
+        ("CREATE OR REPLACE VIEW v1 AS SELECT id + 1 AS id FROM v0", Some(&1)),
+        ("CREATE OR REPLACE VIEW v0 AS SELECT id + 1 AS id FROM t0", Some(&1)),
+        // It had not used the default yet, and so can come second.
+        ("ALTER TABLE t1 ALTER i1 SET DEFAULT 2", None),
     ] {
         let script = format!(
             "a: CREATE TABLE t0 (id int PRIMARY KEY)\n\
@@ -126,20 +127,21 @@ fn a_transaction_gives_way_to_a_migration_that_read_its_table_and_changed_what_i
         );
         let tally = tester.replay(&script.parse().unwrap()).unwrap();
         assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
-        assert_eq!(tally.errors.get("40001"), Some(&1), "{change}");
+        assert_eq!(tally.errors.get("40001"), refusals, "{change}");
     }
 }
 
 #[test]
-fn only_a_read_by_another_transaction_than_the_migration_leaves_a_history_undecided() {
+fn a_rename_and_a_copy_refuse_no_writer_and_leave_no_history_undecided() {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
-    let (apart, copy) =
-        ("b: COMMIT\nb: BEGIN\n", "INSERT INTO t1 (id, i1) SELECT 1, count(i2) FROM t0");
-    // The log remembers that a writer has read a whole table, but not that it has read a key.
-    let by_key = &*format!("{copy} WHERE id = 1");
-    for (between, read, refusals, undecided) in
-        [("", copy, 1, 0), (apart, copy, 1, 0), (apart, by_key, 0, 1)]
-    {
+    let copy = "b: INSERT INTO t1 (id, i1) SELECT 1, count(i2) FROM t0";
+    // The rename waits at its commit. If it has copied by then, it is the one that is refused.
+    let commits = "b: COMMIT\na: COMMIT";
+    for (rest, refusals) in [
+        (format!("{copy}\n{commits}"), 1),
+        (format!("{commits}\n{copy}"), 0),
+        (format!("{commits}\n{copy} WHERE id = 1"), 0),
+    ] {
         let script = format!(
             "a: CREATE TABLE t0 (id int PRIMARY KEY, i1 int)\n\
              a: CREATE TABLE t1 (id int PRIMARY KEY, i1 int)\n\
@@ -147,14 +149,11 @@ fn only_a_read_by_another_transaction_than_the_migration_leaves_a_history_undeci
              a: INSERT INTO t0 (id, i1) VALUES (1, 1)\n\
              b: BEGIN\n\
              b: ALTER TABLE t0 RENAME i1 TO i2\n\
-             {between}\
-             b: {read}\n\
-             b: COMMIT\n\
-             a: COMMIT"
+             {rest}"
         );
         let tally = tester.replay(&script.parse().unwrap()).unwrap();
         assert!(tally.failures.is_empty(), "{tally}");
         assert_eq!(tally.errors.get("40001").copied().unwrap_or(0), refusals, "{tally}");
-        assert_eq!(tally.undecided.values().sum::<usize>(), undecided, "{tally}");
+        assert_eq!(tally.undecided.values().sum::<usize>(), 0, "{tally}");
     }
 }

@@ -1,10 +1,11 @@
-//! Ways to stop a statement: a client's cancel request, and `statement_timeout`.
+//! Ways to stop a statement: a client's cancel request, `statement_timeout` and `lock_timeout`.
 //!
 //! A statement is stopped only where that is known to leave no effect. A write that has gone to the
 //! log is always seen through to its outcome, which may be that the log has let it be withdrawn.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -62,6 +63,7 @@ impl Interrupt {
 pub(crate) struct Guard {
     pub interrupt: Interrupt,
     pub deadline: Option<Instant>,
+    pub lock_timeout: Option<Duration>,
 }
 
 impl Guard {
@@ -77,6 +79,18 @@ impl Guard {
     pub(crate) async fn stopped(&self) -> Error {
         let Err(error) = self.run(std::future::pending::<Result<std::convert::Infallible>>()).await;
         error
+    }
+
+    /// Like [`run`](Self::run), for a wait for other clients that has lasted `since` then.
+    pub(crate) async fn wait<T>(
+        &self,
+        since: Instant,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(limit) = self.lock_timeout else { return self.run(wait).await };
+        tokio::time::timeout_at(since + limit, self.run(wait)).await.unwrap_or_else(|_| {
+            Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"))
+        })
     }
 
     /// Awaits `work`, or drops it if the statement should stop.

@@ -29,7 +29,7 @@ const NARROW_READS: usize = 64;
 /// Rivals wait for twice the last run and this much more, for the round trips.
 const SLACK: Duration = Duration::from_millis(100);
 /// The longest that they wait for a client, who may never come back.
-const MAX_FOR_CLIENTS: Duration = Duration::from_secs(2);
+pub(crate) const MAX_FOR_CLIENTS: Duration = Duration::from_secs(2);
 /// The most that a batch's sleeps, and its waits for its client, add to the length of its run.
 pub(crate) const MAX_IDLE: Duration = Duration::from_secs(1);
 /// The longest that they wait for the commit of a migration, unless an earlier try has shown that it takes longer.

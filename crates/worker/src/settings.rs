@@ -229,6 +229,7 @@ pub(crate) struct Values {
     /// `None` defers to the cluster.
     pub max_staleness: Option<Duration>,
     pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub zone: Zone,
 }
@@ -279,6 +280,7 @@ impl Values {
         };
         let duration = |name| parse_duration(assigned.get(name)?);
         self.max_staleness = duration(MAX_STALENESS);
+        self.lock_timeout = duration("lock_timeout").filter(|limit| !limit.is_zero());
         self.statement_timeout = duration("statement_timeout").filter(|limit| !limit.is_zero());
         self.idle_in_transaction_timeout = duration(IDLE_TIMEOUT).filter(|limit| !limit.is_zero());
         if name == "timezone" {

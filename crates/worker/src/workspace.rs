@@ -9,9 +9,10 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
-use weir_log::Step;
+use weir_log::{Refusal, Step};
 use weir_plan::{
-    Catalog, Lookup, ObjectId, Plan, Prefix, Premise, Privilege, Range, Read, RoleId, Table, Target,
+    Amendment, Catalog, Lookup, ObjectId, Plan, Prefix, Premise, Privilege, Range, Read, RoleId,
+    Table, Target,
 };
 use weir_sql::Statement;
 use weir_store::Priority;
@@ -86,12 +87,23 @@ impl Workspace {
         Workspace { transaction, snapshot }
     }
 
-    /// Moves on to a later `step`, up to which nothing that was read has changed, and to `catalog`.
-    pub(crate) fn move_to(&mut self, step: Arc<Step>, catalog: Arc<Catalog>) {
+    /// Moves on to `catalog`, and to a later `step`, up to which nothing that was read has changed but
+    /// the rows of `amendments`. After an error the transaction must not commit.
+    pub(crate) async fn move_to(
+        &mut self,
+        step: Arc<Step>,
+        catalog: Arc<Catalog>,
+        amendments: Vec<Amendment>,
+    ) -> Result<()> {
+        let at = step.position;
         let (StoreAt { worker, purpose, grant, .. }, stored) =
             (&*self.snapshot, step.state.catalog.clone());
         self.snapshot = StoreAt::new(worker, step, *purpose, grant.clone());
         self.transaction.move_to(self.snapshot.clone(), stored, catalog);
+        match self.transaction.redo(amendments).await? {
+            true => Ok(()),
+            false => Err(Refusal::Conflict { at }.into()),
+        }
     }
 
     pub(crate) fn worker(&self) -> &Worker {
@@ -237,6 +249,16 @@ impl Workspace {
         Submission { reads, reads_any_schema: true, ..self.snapshot.submission() }
     }
 
+    /// The same, but for the rows of `amendments`, which can be redone if they have changed.
+    pub(crate) fn validation_besides(&self, amendments: &[Amendment]) -> Submission {
+        let (mut validation, catalog) = (self.validation(), &self.step().state.catalog);
+        let read =
+            |it: &Amendment| Some(Read::Key(catalog.table(it.table)?.primary, it.key.clone()));
+        let amended = BTreeSet::from_iter(amendments.iter().filter_map(read));
+        validation.reads.retain(|read| !amended.contains(read));
+        validation
+    }
+
     /// After a conflict, makes its reads independent of stored tables if the catalog has changed: it may have read one
     /// that is no longer kept, though nothing beneath that has changed. Says whether they are worth validating again.
     pub(crate) fn outlive_stored_tables(&self) -> bool {
@@ -245,8 +267,8 @@ impl Workspace {
     }
 
     /// Asks the log to commit the writes.
-    pub(crate) fn submission(&mut self) -> Submission {
-        let amendments = self.transaction.take_amendments();
+    pub(crate) fn submission(&self) -> Submission {
+        let amendments = self.transaction.amendments();
         let (reads, changes) = self.transaction.finish();
         Submission { reads, changes, amendments, ..self.snapshot.submission() }
     }

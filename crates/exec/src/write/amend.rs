@@ -1,10 +1,17 @@
 //! Tells which statements are [amendments](weir_plan::Amendment): those that change one row, named by
 //! its primary key, in a way that depends on nothing else in it than their own expressions do.
 
-use weir_expr::{Context, Expr};
-use weir_plan::{ConflictAction, Insert, JoinKind, Plan, Revision, Table, Update};
-use weir_types::{Key, Row, fuel};
+use std::sync::Arc;
 
+use weir_expr::{Context, Expr};
+use weir_plan::{
+    Amendment, Catalog, ConflictAction, Insert, JoinKind, Lookup, Plan, Revision, Table, Target,
+    Update,
+};
+use weir_types::{Key, Result, Row, fuel};
+
+use crate::Transaction;
+use crate::overlay::fit;
 use crate::scope::Scope;
 
 /// A statement that is about to run, and will be an amendment if it reads its row just once.
@@ -86,17 +93,11 @@ impl Candidate {
         filter: Expr,
         new: impl Iterator<Item = Expr>,
     ) -> Option<Self> {
-        let assignments =
-            Vec::from_iter(new.enumerate().filter(|(c, expr)| expr.as_column() != Some(*c)));
-        // Such a column's new value would have to be looked up elsewhere.
-        let is_constrained = |column: usize| {
-            let mut indexes = scope.catalog.indexes_of(table.id).iter();
-            indexes.any(|index| index.reads(column) && (index.unique || index.partial.is_some()))
-                || table.foreign_keys.iter().any(|key| key.columns.contains(&column))
-        };
-        if assignments.iter().any(|&(column, _)| is_constrained(column))
-            || table.columns.iter().any(|column| column.dropped && !column.missing.is_null())
-        {
+        // A column that is still being added looks like a dropped one, and may have a value by the commit.
+        let is_assigned =
+            |(c, expr): &(usize, Expr)| expr.as_column() != Some(*c) && !table.columns[*c].dropped;
+        let assignments = Vec::from_iter(new.enumerate().filter(is_assigned));
+        if assignments.iter().any(|&(column, _)| is_constrained(table, column, &scope.catalog)) {
             return None;
         }
         let reads = scope.shared.reads.lock().count(table.primary, &key);
@@ -114,6 +115,71 @@ impl Candidate {
         {
             reads.revise(table.id, self.key, revision);
         }
+    }
+}
+
+/// Whether a new value of `column` would have to be looked up elsewhere.
+fn is_constrained(table: &Table, column: usize, catalog: &Catalog) -> bool {
+    let mut indexes = catalog.indexes_of(table.id).iter();
+    indexes.any(|index| index.reads(column) && (index.unique || index.partial.is_some()))
+        || table.foreign_keys.iter().any(|key| key.columns.contains(&column))
+}
+
+fn assigned(amendment: &Amendment) -> impl Iterator<Item = &(usize, Expr)> {
+    amendment.revisions.iter().flat_map(|revision| revision.assignments.iter().flatten())
+}
+
+impl Transaction {
+    /// Those of its [amendments](Self::amendments) whose expressions mean the same in the later `catalog`.
+    pub fn amendments_valid_in(&self, catalog: &Catalog) -> Vec<Amendment> {
+        let is_valid = |amendment: &Amendment| {
+            let tables =
+                self.scope.catalog.table(amendment.table).zip(catalog.table(amendment.table));
+            let Some((old, new)) = tables else { return false };
+            let filters = amendment.revisions.iter().map(|revision| &revision.filter);
+            let exprs = filters.chain(assigned(amendment).map(|(_, expr)| expr));
+            let mut columns =
+                exprs.flat_map(Expr::columns).chain(assigned(amendment).map(|it| it.0));
+            // Of one that matched nothing, it is not known whether it needs the row to be there.
+            self.scope.overlay.get(&(amendment.table, amendment.key.clone())).is_some()
+                && old.primary == new.primary
+                && columns
+                    .all(|c| !new.columns[c].dropped && old.columns[c].ty == new.columns[c].ty)
+        };
+        self.amendments().into_iter().filter(is_valid).collect()
+    }
+
+    /// After a [move](Self::move_to), redoes `amendments` on the rows of the new snapshot. Says whether each
+    /// statement ends as its client was told. Unless this returns `true`, the transaction must not commit.
+    pub async fn redo(&mut self, amendments: Vec<Amendment>) -> Result<bool> {
+        for amendment in amendments {
+            let (catalog, id) =
+                (self.scope.catalog.clone(), (amendment.table, amendment.key.clone()));
+            let table = catalog.table(amendment.table).expect("the amendment is valid");
+            let (index, target) = (table.primary, Target::Key(amendment.key.clone()));
+            let lookups = vec![Lookup { index, target, selection: Default::default() }];
+            let (mut pages, mut found) = (self.scope.shared.pager(lookups), None);
+            while let Some(page) = pages.next().await? {
+                found = found.or(page.rows.into_iter().next());
+            }
+            drop(pages);
+            let Some(mut row) = found else { return Ok(false) };
+            fit(&mut row, &table.columns);
+            let version = self.scope.overlay.get(&id).expect("it has written the row");
+            if version.before.as_ref() != Some(&row) {
+                let Some(after) = amendment.redo(table, &row) else { return Ok(false) };
+                Arc::make_mut(&mut self.scope.overlay).set(&catalog, id.clone(), None);
+                self.put(id, Some(&row), Some(after), None)?;
+            }
+            if !assigned(&amendment).any(|&(column, _)| is_constrained(table, column, &catalog)) {
+                let Amendment { table, key, revisions } = amendment;
+                let mut reads = self.scope.shared.reads.lock();
+                revisions
+                    .into_iter()
+                    .for_each(|revision| reads.revise(table, key.clone(), revision));
+            }
+        }
+        Ok(true)
     }
 }
 

@@ -155,7 +155,7 @@ fn an_amendment_that_is_redone_gives_what_running_it_again_would() {
     let run = |database: &Database, statements: &[&str]| {
         let mut open = database.begin();
         let outcomes = Vec::from_iter(statements.iter().map(|sql| format!("{:?}", open.run(sql))));
-        (outcomes, open.transaction.take_amendments(), open.transaction.finish().1)
+        (outcomes, open.transaction.amendments(), open.transaction.finish().1)
     };
     let start = Database::after(COUNTERS);
     for (sql, is_amendment) in UPDATES {

@@ -18,7 +18,6 @@ use super::History;
 use super::dropped::Dropped;
 use super::latest::LatestRows;
 use super::reservations::Reservations;
-use super::scans::Scans;
 use super::span::{Span, Token};
 use super::stored::{Builds, Coalesced, Known, with_all_above};
 use super::windows::Recent;
@@ -55,7 +54,6 @@ pub struct Checker {
     builds: Builds,
     recent: Recent,
     last_work: u64,
-    scans: Scans,
 }
 
 /// An entry being filled.
@@ -76,7 +74,6 @@ impl Checker {
     /// A checker for the entries after `position`, which must be the end of the log.
     pub fn new(position: Position, state: Arc<ClusterState>) -> Self {
         Self {
-            scans: Scans::new(&state.catalog),
             state,
             position,
             proposed: VecDeque::new(),
@@ -168,9 +165,6 @@ impl Batch<'_> {
 
     /// Adds a submission to the entry, or leaves everything as it was.
     fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
-        if !submission.uncopied.iter().all(|table| self.checker.scans.holds(table)) {
-            return Err(Refusal::copied());
-        }
         let mut conflict =
             self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
         let mut is_amended = false;
@@ -206,7 +200,6 @@ impl Batch<'_> {
             Arc::make_mut(&mut state).apply_command(command);
         }
         reservations.settle(&submission, self.wall_clock_micros);
-        self.checker.scans.record(&submission, &state.catalog);
         self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
         let mut derived = submission.derived;

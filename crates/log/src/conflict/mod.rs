@@ -12,7 +12,6 @@ mod dropped;
 mod history;
 mod latest;
 mod reservations;
-mod scans;
 mod span;
 mod stored;
 #[cfg(test)]

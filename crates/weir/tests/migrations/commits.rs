@@ -1,87 +1,10 @@
 //! What a commit relied on stays checked, and what its client is told is true.
 
-use std::io::Write;
-
 use anyhow::Result;
 use weir_harness::{Cluster, Options};
 
 use crate::transactions::{codes, rows};
-use crate::{cluster, code, connect, load, stalled};
-
-const ORDERS: &str = "DROP TABLE IF EXISTS orders, old, new, archive;
-    CREATE TABLE archive (id int PRIMARY KEY, total int);
-    CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders VALUES (1, 10)";
-const NEW_TABLE: &str = "ALTER TABLE orders RENAME TO old;
-    CREATE TABLE orders (id int PRIMARY KEY, total bigint); INSERT INTO orders SELECT * FROM old";
-const NEW_COLUMN: &str = "ALTER TABLE orders RENAME total TO old;
-    ALTER TABLE orders ADD total bigint; UPDATE orders SET total = old";
-
-#[test]
-fn no_write_commits_into_a_table_or_a_column_that_is_being_replaced() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let insert = "INSERT INTO orders (id, total) VALUES (2, 20)";
-    let (update, delete) = ("UPDATE orders SET total = 11", "DELETE FROM orders WHERE id = 7");
-    let elsewhere = "ALTER TABLE orders RENAME TO old; CREATE TABLE new (id int PRIMARY KEY)";
-    for (write, steps, expected) in [
-        (insert, NEW_TABLE, "40001"),
-        (insert, elsewhere, "40001"),
-        (insert, NEW_COLUMN, "40001"),
-        ("INSERT INTO orders VALUES (2, 20)", NEW_COLUMN, "40001"),
-        (update, "ALTER TABLE orders RENAME total TO old; ALTER TABLE orders ADD new int", "40001"),
-        (insert, "ALTER TABLE orders RENAME TO old; INSERT INTO archive TABLE old", "40001"),
-        (
-            insert,
-            "ALTER TABLE orders RENAME total TO old; INSERT INTO archive TABLE orders",
-            "40001",
-        ),
-        // It can come between the copy and the rename.
-        (insert, "INSERT INTO archive TABLE orders; ALTER TABLE orders RENAME TO old", "ok"),
-        (insert, "ALTER TABLE orders RENAME TO old; UPDATE old SET total = 0 WHERE id = 1", "ok"),
-        // Nothing can have been copied without it.
-        (insert, "ALTER TABLE orders RENAME TO old", "ok"),
-        (insert, "ALTER TABLE orders RENAME total TO old", "ok"),
-        (insert, "CREATE TABLE new (id int PRIMARY KEY); ALTER TABLE orders ADD new int", "ok"),
-        ("INSERT INTO orders (id) VALUES (2)", NEW_COLUMN, "ok"),
-        (delete, NEW_TABLE, "ok"),
-    ] {
-        admin.batch_execute(ORDERS)?;
-        writer.batch_execute(&format!("BEGIN; {write}"))?;
-        steps.split(';').try_for_each(|step| admin.batch_execute(step))?;
-        assert_eq!(codes(&mut writer, "COMMIT"), expected, "{write}, then {steps}");
-    }
-    Ok(())
-}
-
-#[test]
-fn a_copy_fills_the_table_or_the_column_that_has_replaced_its_own() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut loader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    for (mode, steps) in
-        ["auto", "staged"].into_iter().flat_map(|m| [(m, NEW_TABLE), (m, NEW_COLUMN)])
-    {
-        for (begin, outcome, expected) in [
-            ("", "ok ok", "1,10 2,20"),
-            ("BEGIN; SELECT FROM orders WHERE id = 7", "ok 40001", "1,10"),
-        ] {
-            admin.batch_execute(ORDERS)?;
-            loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
-            loader.batch_execute(begin)?;
-            let mut copy = loader.copy_in("COPY orders (id, total) FROM STDIN")?;
-            steps.split(';').try_for_each(|step| admin.batch_execute(step))?;
-            writeln!(copy, "2\t20")?;
-            let copied = code(copy.finish());
-            let case = format!("{mode}: {begin}, then {steps}");
-            assert_eq!(format!("{copied} {}", codes(&mut loader, "COMMIT")), outcome, "{case}");
-            assert_eq!(
-                rows(&mut admin, "SELECT id, total FROM orders ORDER BY id")?,
-                expected,
-                "{case}"
-            );
-        }
-    }
-    Ok(())
-}
+use crate::{cluster, connect, load, stalled};
 
 #[test]
 fn an_update_is_not_redone_on_a_row_that_the_upkeep_of_a_ranking_has_read() -> Result<()> {

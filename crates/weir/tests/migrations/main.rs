@@ -3,6 +3,7 @@
 mod commits;
 mod stored;
 mod transactions;
+mod waits;
 mod windows;
 
 use std::io::Write;

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use postgres::{Client, NoTls};
 use weir_harness::{Cluster, Options, text_rows, wait_for};
 
+use crate::waits::Migrating;
 use crate::{assert_index_is_exact, cluster, code, connect, load, number, stalled};
 
 const RESUME: &str = "ALTER SYSTEM RESET weir.max_backfill_rate";
@@ -127,7 +128,7 @@ const RIVALS_SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o CASCADE;
     CREATE MATERIALIZED VIEW m AS SELECT id FROM v";
 
 #[test]
-fn a_transaction_fails_only_if_neither_it_nor_a_migration_can_come_first() -> Result<()> {
+fn a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     let reader = "SELECT FROM m; INSERT INTO t VALUES (2, 2, 2)";
@@ -136,41 +137,42 @@ fn a_transaction_fails_only_if_neither_it_nor_a_migration_can_come_first() -> Re
     let beneath = "CREATE OR REPLACE VIEW v AS SELECT id + 1 AS id FROM u";
     let (set, add) = ("ALTER TABLE t ALTER x SET DEFAULT 2", "ALTER TABLE t ADD z int DEFAULT 3");
     for (work, read, change, expected) in [
-        (reader, counts, replace, "40001"),
-        (reader, "DELETE FROM t WHERE x = 2", beneath, "40001"),
-        (reader, counts, "DROP MATERIALIZED VIEW m", "40001"),
-        (reader, counts, &format!("{replace}; CREATE INDEX ON t (x)"), "40001"),
-        (&format!("{reader}; CREATE INDEX ON o (id)"), counts, replace, "40001"),
-        ("INSERT INTO t SELECT 2, count(*), 2 FROM v", counts, beneath, "40001"),
-        (omits, counts, set, "40001"),
-        (omits, counts, "ALTER TABLE t ALTER x DROP DEFAULT", "40001"),
-        ("INSERT INTO t VALUES (2, DEFAULT, 2)", counts, set, "40001"),
-        ("INSERT INTO t SELECT 2, 2", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "40001"),
-        ("UPDATE t SET y = DEFAULT", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "40001"),
-        (omits, counts, &format!("{add}; ALTER TABLE t ALTER z SET DEFAULT 4"), "40001"),
-        (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", "40001"),
+        (reader, counts, replace, "waits"),
+        (reader, "DELETE FROM t WHERE x = 2", beneath, "waits"),
+        (reader, counts, "DROP MATERIALIZED VIEW m", "waits"),
+        (reader, counts, &format!("{replace}; CREATE INDEX ON t (x)"), "waits"),
+        (&format!("{reader}; CREATE INDEX ON o (id)"), counts, replace, "waits"),
+        ("INSERT INTO t SELECT 2, count(*), 2 FROM v", counts, beneath, "waits"),
+        (omits, counts, set, "waits"),
+        (omits, counts, "ALTER TABLE t ALTER x DROP DEFAULT", "waits"),
+        ("INSERT INTO t VALUES (2, DEFAULT, 2)", counts, set, "waits"),
+        ("INSERT INTO t SELECT 2, 2", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "waits"),
+        ("UPDATE t SET y = DEFAULT", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "waits"),
+        (omits, counts, &format!("{add}; ALTER TABLE t ALTER z SET DEFAULT 4"), "waits"),
+        (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", "waits"),
         // The migration read nothing that the transaction writes, and so can come second.
-        (reader, "", replace, "ok"),
-        (reader, "SELECT FROM o", replace, "ok"),
-        (omits, "INSERT INTO o VALUES (1)", set, "ok"),
-        ("SELECT FROM m; INSERT INTO o VALUES (1)", counts, replace, "ok"),
-        ("SELECT FROM m, t", counts, replace, "ok"),
+        (reader, "", replace, "passes"),
+        (reader, "SELECT FROM o", replace, "passes"),
+        (omits, "INSERT INTO o VALUES (1)", set, "passes"),
+        ("SELECT FROM m; INSERT INTO o VALUES (1)", counts, replace, "passes"),
+        ("SET TRANSACTION READ ONLY; SELECT FROM m, t", counts, replace, "passes"),
         // The transaction used nothing that the migration changed, and so can come second.
-        (reader, counts, "DROP VIEW unused", "ok"),
-        (reader, counts, "ALTER TABLE u ALTER id TYPE bigint, ADD w int", "ok"),
-        (reader, counts, set, "ok"),
-        (omits, counts, replace, "ok"),
-        (omits, counts, "ALTER TABLE t ALTER y SET DEFAULT 2, ALTER x TYPE bigint", "ok"),
-        (omits, counts, add, "ok"),
-        ("UPDATE t SET y = 2", counts, set, "ok"),
+        (reader, counts, "DROP VIEW unused", "passes"),
+        (reader, counts, "ALTER TABLE u ALTER id TYPE bigint, ADD w int", "passes"),
+        (reader, counts, set, "passes"),
+        (omits, counts, replace, "passes"),
+        (omits, counts, "ALTER TABLE t ALTER y SET DEFAULT 2, ALTER x TYPE bigint", "passes"),
+        (omits, counts, add, "passes"),
+        ("UPDATE t SET y = 2", counts, set, "passes"),
     ] {
         admin.batch_execute(RIVALS_SCHEMA)?;
         writer.batch_execute(&format!("BEGIN; {work}"))?;
-        admin.batch_execute(&format!("BEGIN; {read}; {change}; COMMIT"))?;
-        assert_eq!(codes(&mut writer, "COMMIT"), expected, "{work}, then {read}; {change}");
-        if expected == "40001" {
-            assert_eq!(rows(&mut admin, "SELECT id, x, y FROM t")?, "1,1,1");
-        }
+        let before = rows(&mut admin, "SELECT id, x, y FROM t")?;
+        let migration = Migrating::start(&cluster, &[&format!("{read}; {change}")])?;
+        let case = format!("{work}, then {read}; {change}");
+        assert_eq!(migration.conduct, expected, "{case}");
+        assert_eq!(rows(&mut admin, "SELECT id, x, y FROM t")?, before, "{case}");
+        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{case}");
     }
     // A transaction that begins after such a migration is not held to it.
     admin.batch_execute(&format!("{counts}; {beneath}"))?;
@@ -187,7 +189,7 @@ const PREMISES_SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o, c CASCADE;
     CREATE INDEX by_id ON o (id); CREATE VIEW v AS SELECT id FROM u; GRANT ALL ON t, u TO web";
 
 #[test]
-fn a_writer_relies_on_the_names_that_it_used_and_meets_a_migration_row_by_row() -> Result<()> {
+fn a_writer_relies_on_the_names_that_it_used() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     admin.batch_execute("CREATE ROLE web LOGIN")?;
@@ -206,59 +208,63 @@ fn a_writer_relies_on_the_names_that_it_used_and_meets_a_migration_row_by_row() 
         )
     };
     for (work, read, change, expected) in [
-        (insert, counts, rename, "40001"),
-        (insert, "SELECT FROM t WHERE id = 2", rename, "40001"),
+        (insert, counts, rename, "waits"),
+        (insert, "SELECT FROM t WHERE id = 2", rename, "waits"),
         (
             "UPDATE t SET x = 7 WHERE id = 1",
             "SELECT FROM t WHERE x = 7",
             "ALTER TABLE t RENAME x TO z",
-            "40001",
+            "waits",
         ),
         (
             &after("SELECT FROM u"),
             counts,
             "ALTER TABLE u RENAME TO gone; DROP TABLE o; ALTER TABLE gone RENAME TO o",
-            "40001",
+            "waits",
         ),
-        (&after("SELECT w FROM u"), counts, rename_w, "40001"),
-        (&after("SELECT u.w FROM u"), counts, "ALTER TABLE u DROP w", "40001"),
-        (&after("SELECT * FROM u"), counts, add, "40001"),
-        (&after("SELECT FROM u a JOIN u b USING (w)"), counts, rename_w, "40001"),
-        (&after("SELECT FROM t WHERE EXISTS (SELECT FROM u WHERE y = 1)"), counts, add, "40001"),
-        ("UPDATE t SET n = 1.25 WHERE id = 1", counts, widen, "40001"),
-        (&skips(1), counts, unkey, "40001"),
-        ("DELETE FROM t WHERE id = 1", counts, unlink, "40001"),
-        (&failing("SELECT y FROM u"), counts, add, "40001"),
-        (&failing("INSERT INTO t VALUES (3, 1)"), counts, unkey, "40001"),
-        (&failing("ALTER TABLE u ADD y int"), counts, add, "40001"),
-        // The migration read other rows, and so can come second.
-        (insert, "SELECT FROM t WHERE id = 3", rename, "ok"),
-        (insert, "INSERT INTO t VALUES (3, 3)", rename, "ok"),
-        ("UPDATE t SET y = 7 WHERE id = 1", "INSERT INTO c VALUES (2, 1)", rename, "ok"),
+        (&after("SELECT w FROM u"), counts, rename_w, "waits"),
+        (&after("SELECT u.w FROM u"), counts, "ALTER TABLE u DROP w", "waits"),
+        (&after("SELECT * FROM u"), counts, add, "waits"),
+        (&after("SELECT FROM u a JOIN u b USING (w)"), counts, rename_w, "waits"),
+        (&after("SELECT FROM t WHERE EXISTS (SELECT FROM u WHERE y = 1)"), counts, add, "waits"),
+        ("UPDATE t SET n = 1.25 WHERE id = 1", counts, widen, "waits"),
+        (&skips(1), counts, unkey, "waits"),
+        ("DELETE FROM t WHERE id = 1", counts, unlink, "waits"),
+        (&failing("SELECT y FROM u"), counts, add, "waits"),
+        (&failing("INSERT INTO t VALUES (3, 1)"), counts, unkey, "waits"),
+        (&failing("ALTER TABLE u ADD y int"), counts, add, "waits"),
+        // What is renamed may be copied next, whatever the migration itself has read.
+        (insert, "SELECT FROM t WHERE id = 3", rename, "waits"),
+        (insert, "INSERT INTO t VALUES (3, 3)", rename, "waits"),
+        ("UPDATE t SET y = 7 WHERE id = 1", "INSERT INTO c VALUES (2, 1)", rename, "waits"),
+        ("INSERT INTO t VALUES (2, 2, 2)", counts, rename, "waits"),
         // The writer would have done the same after it.
-        ("INSERT INTO t VALUES (2, 2, 2)", counts, rename, "ok"),
-        (insert, counts, "ALTER TABLE t RENAME x TO z; ALTER TABLE t DROP n, ADD m int", "ok"),
-        (&after("SELECT id FROM u"), counts, &format!("{rename_w}; {add}"), "ok"),
-        (&after("SELECT t.y FROM t, u"), counts, add, "ok"),
-        (&after("SELECT FROM v"), counts, rename_w, "ok"),
-        (&after("SELECT n FROM t"), counts, widen, "ok"),
-        (&skips(6), counts, unkey, "ok"),
-        ("DELETE FROM t WHERE id = 5", counts, unlink, "ok"),
-        (&failing("INSERT INTO t VALUES (3, 1)"), counts, add, "ok"),
-        (insert, counts, "REVOKE ALL ON t FROM web", "ok"),
+        (insert, counts, "ALTER TABLE t DROP n, ADD m int", "passes"),
+        (&after("SELECT id FROM u"), counts, add, "passes"),
+        (&after("SELECT t.y FROM t, u"), counts, add, "passes"),
+        (&after("SELECT FROM v"), counts, rename_w, "passes"),
+        (&after("SELECT n FROM t"), counts, widen, "passes"),
+        (&skips(6), counts, unkey, "passes"),
+        ("DELETE FROM t WHERE id = 5", counts, unlink, "passes"),
+        (&failing("INSERT INTO t VALUES (3, 1)"), counts, add, "passes"),
+        (insert, counts, "REVOKE ALL ON t FROM web", "passes"),
     ] {
         admin.batch_execute(PREMISES_SCHEMA)?;
         codes(&mut writer, &format!("BEGIN; {work}"));
-        admin.batch_execute(&format!("BEGIN; {read}; {change}; COMMIT"))?;
-        let outcome = codes(&mut writer, "SELECT 1; COMMIT");
-        assert_eq!(outcome, format!("ok {expected}"), "{work}, then {read}; {change}");
+        let migration = Migrating::start(&cluster, &[&format!("{read}; {change}")])?;
+        let case = format!("{work}, then {read}; {change}");
+        assert_eq!(migration.conduct, expected, "{case}");
+        let outcomes = [codes(&mut writer, "SELECT 1; COMMIT"), migration.end()];
+        assert_eq!(outcomes, ["ok ok", "ok"], "{case}");
     }
-    for (table, expected) in [("t", "40001"), ("u", "ok")] {
+    for (table, expected) in [("t", "waits"), ("u", "passes")] {
         admin.batch_execute(PREMISES_SCHEMA)?;
         web.batch_execute("SET weir.consistency = 'strict'")?;
         web.batch_execute(&format!("BEGIN; {insert}"))?;
-        admin.batch_execute(&format!("{counts}; REVOKE ALL ON {table} FROM web"))?;
-        assert_eq!(codes(&mut web, "COMMIT"), expected, "{table}");
+        let revoke = format!("{counts}; REVOKE ALL ON {table} FROM web");
+        let migration = Migrating::start(&cluster, &[&revoke])?;
+        assert_eq!(migration.conduct, expected, "{table}");
+        assert_eq!([codes(&mut web, "COMMIT"), migration.end()], ["ok", "ok"], "{table}");
     }
     admin.batch_execute("CREATE VIEW gone AS SELECT 1; GRANT SELECT ON gone TO web")?;
     web.batch_execute("BEGIN; SELECT FROM gone")?;
@@ -304,11 +310,12 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
     let view =
         "CREATE MATERIALIZED VIEW m WITH (key = 'y') AS SELECT y, count(*) FROM t GROUP BY y";
     for (work, change, expected) in [
-        (&*insert, "ALTER TABLE t ALTER y SET DEFAULT 2", "40001"),
-        (&insert, "ALTER TABLE t DROP CONSTRAINT one", "40001"),
-        (&insert, "ALTER TABLE t ADD z int", "40001"),
+        // One that has written rows is waited for.
+        (&*insert, "ALTER TABLE t ALTER y SET DEFAULT 2", "ok"),
+        (&insert, "ALTER TABLE t DROP CONSTRAINT one", "ok"),
+        (&insert, "ALTER TABLE t ADD z int", "ok"),
         (&with("SELECT FROM v"), "CREATE OR REPLACE VIEW v AS SELECT w AS id FROM u", "40001"),
-        (&with("SELECT FROM u"), rename, "40001"),
+        (&with("SELECT FROM u"), "ALTER TABLE u ADD z int", "40001"),
         ("CREATE INDEX ON u (w)", rename, "40001"),
         ("CREATE VIEW every AS SELECT * FROM u", "ALTER TABLE u ADD z int", "40001"),
         (&with("DROP INDEX IF EXISTS later"), "CREATE INDEX later ON u (w)", "40001"),
@@ -351,8 +358,9 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
     ] {
         second.batch_execute(PREMISES_SCHEMA)?;
         first.batch_execute(&format!("BEGIN; {work}"))?;
-        second.batch_execute(change)?;
-        assert_eq!(codes(&mut first, "COMMIT"), expected, "{work}, then {change}");
+        let migration = Migrating::start(&cluster, &[change])?;
+        let outcomes = [codes(&mut first, "COMMIT"), migration.end()];
+        assert_eq!(outcomes, [expected, "ok"], "{work}, then {change}");
     }
     Ok(())
 }
@@ -407,7 +415,7 @@ fn a_rename_waits_for_a_running_change_that_used_the_old_name() -> Result<()> {
 }
 
 #[test]
-fn a_copy_fails_or_takes_the_new_default_if_a_migration_has_read_its_table() -> Result<()> {
+fn a_copy_is_waited_for_or_takes_the_new_default_if_a_migration_has_read_its_table() -> Result<()> {
     let cluster = cluster()?;
     let (mut loader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     let (set, rename) = ("ALTER TABLE t ALTER x SET DEFAULT 2", "ALTER TABLE t RENAME id TO k");
@@ -417,21 +425,23 @@ fn a_copy_fails_or_takes_the_new_default_if_a_migration_has_read_its_table() -> 
         for (begin, read, change, outcome, expected) in [
             ("", "t", set, "ok ok", "2"),
             ("", "t", &format!("{set}; ALTER TABLE t ALTER id TYPE bigint"), "ok ok", "2"),
-            ("", "t", rename, "42703 ok", ""),
+            ("", "t", rename, "ok ok", "1"),
             ("", "o", rename, "ok ok", "1"),
             ("", "o", set, "ok ok", "1"),
-            ("BEGIN; SELECT FROM m", "t", set, "ok 40001", ""),
-            ("BEGIN; SELECT FROM m", "t", replace, "ok 40001", ""),
+            ("BEGIN; SELECT FROM m", "t", set, "ok ok", "1"),
+            ("BEGIN; SELECT FROM m", "t", replace, "ok ok", "1"),
             ("BEGIN; SELECT FROM m", "o", replace, "ok ok", "1"),
         ] {
             let case = format!("{mode}: {begin}, then {read}; {change}");
             admin.batch_execute(RIVALS_SCHEMA)?;
             loader.batch_execute(begin)?;
             let mut copy = loader.copy_in("COPY t (id) FROM STDIN")?;
-            admin.batch_execute(&format!("SELECT count(*) FROM {read}; {change}"))?;
+            let change = format!("SELECT count(*) FROM {read}; {change}");
+            let migration = Migrating::start(&cluster, &[&change])?;
             writeln!(copy, "2")?;
             let copied = code(copy.finish());
             assert_eq!(format!("{copied} {}", codes(&mut loader, "COMMIT")), outcome, "{case}");
+            assert_eq!(migration.end(), "ok", "{case}");
             assert_eq!(rows(&mut admin, "SELECT x FROM t WHERE y IS NULL")?, expected, "{case}");
         }
     }
@@ -789,7 +799,7 @@ fn a_copy_that_is_receiving_rows_is_carried_over_a_migration() -> Result<()> {
         ("DROP b", "ok", "1,2"),
         ("DROP a", "42703", ""),
         ("ADD CHECK (a > 2)", "23514", ""),
-        ("RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "ok", "1,2,null"),
+        ("RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "ok", ""),
     ];
     for (mode, begin, end) in [("auto", "", ""), ("auto", "BEGIN", "COMMIT"), ("staged", "", "")] {
         loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
@@ -799,13 +809,14 @@ fn a_copy_that_is_receiving_rows_is_carried_over_a_migration() -> Result<()> {
             )?;
             loader.batch_execute(begin)?;
             let mut copy = loader.copy_in("COPY t FROM STDIN")?;
-            client.batch_execute(&format!("ALTER TABLE t {change}"))?;
+            let migration = Migrating::start(&cluster, &[&format!("ALTER TABLE t {change}")])?;
             writeln!(copy, "1\t2\t\\N")?;
             assert_eq!(code(copy.finish()), outcome, "{mode} {begin} {change}");
             loader.batch_execute(end)?;
+            assert_eq!(migration.end(), "ok");
             assert_eq!(rows(&mut client, "SELECT * FROM t")?, expected, "{mode} {begin} {change}");
         }
-        assert_eq!(rows(&mut client, "SELECT * FROM old")?, "");
+        assert_eq!(rows(&mut client, "SELECT * FROM old")?, "1,2,null");
         client.batch_execute("DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n serial)")?;
         let mut copy = loader.copy_in("COPY t (id) FROM STDIN")?;
         client.batch_execute("ALTER TABLE t DROP n")?;

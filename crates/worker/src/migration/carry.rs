@@ -9,9 +9,10 @@
 //!   published. So a migration that is aborted has failed no write, and one that is published has let
 //!   none through.
 //!
-//! There are three exceptions:
+//! Three kinds of migration cannot be followed. They [wait](super::wait) for the transaction instead, and it is
+//! refused here only if it was missed:
 //!
-//! - A table or a column that it wrote is being [replaced](Destination::Replaced), so its values would be lost.
+//! - A table or a column that it wrote has been [renamed](renamed_destinations), and may have been copied.
 //! - A migration changed something that the transaction relied on, and its own transaction read a row
 //!   that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
 //! - The transaction changes the schema too. It could not count as earlier than the migration, which
@@ -21,25 +22,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission, Uncopied};
+use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission};
 use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{
-    Amendment, Catalog, Constraint, Destination, ObjectId, Premise, Premises, Read, is_redefined,
+    Amendment, Catalog, Constraint, ObjectId, Premise, Premises, Read, is_redefined,
+    renamed_destinations,
 };
 use weir_types::{Position, Result};
 
 use super::commit::MAX_ATTEMPTS;
 use super::size::{check_keys, fits};
-use super::{Draft, concurrent_change};
+use super::writers::Change;
+use super::{Draft, Writer, concurrent_change};
 use crate::Keeping;
 use crate::interrupt::Guard;
-use crate::losses::{Losses, Retry};
+use crate::losses::{Losses, MAX_FOR_CLIENTS, Retry};
 use crate::workspace::Workspace;
 
 /// A transaction that waits moves its snapshot on this often. The log tells one row from another
 /// only for the last minute.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The longest that newcomers are stopped while a migration that has waited for writers, and lost to them, is run again.
+const MAX_RERUN: Duration = Duration::from_secs(30);
 
 /// A transaction that has run its last statement.
 pub(crate) struct Committing {
@@ -54,6 +59,8 @@ pub(crate) struct Committing {
     rival: Option<Rival>,
     /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
     consequences: Option<Lease>,
+    /// Its place among those that migrations wait for, if it has been open.
+    pub writer: Option<Writer>,
 }
 
 /// Whether a transaction can go to the log.
@@ -76,6 +83,7 @@ impl Committing {
             changes_schema: false,
             rival: None,
             consequences: None,
+            writer: None,
         }
     }
 
@@ -92,6 +100,17 @@ impl Committing {
         draft.scanned.iter().for_each(|&table| self.transaction().assume_read(table));
         self.changes_schema = true;
         self.transaction().rely_on((!draft.shows_its_premises()).then_some(Premise::Everything));
+    }
+
+    /// How long others may be stopped so that it can be run again, if this `run` of it has lost.
+    pub(super) fn time_for_rerun(&self, run: Duration) -> Duration {
+        let longest = if self.retry == Retry::Clients { MAX_FOR_CLIENTS } else { MAX_RERUN };
+        (2 * run + Duration::from_secs(1)).min(longest)
+    }
+
+    /// What its `draft` does to other open transactions.
+    pub(super) fn change(&self, draft: &Draft) -> Change {
+        Change::between(draft.base(), draft.catalog()).in_transaction(self.rival.as_ref())
     }
 
     /// Whether its statements would mean the same if they were bound to `catalog`.
@@ -120,7 +139,7 @@ impl Committing {
         guard: &Guard,
     ) -> Result<Position> {
         let worker = self.workspace.worker().clone();
-        let (mut attempts, mut is_first) = (0..MAX_ATTEMPTS, true);
+        let (mut attempts, mut is_first, since) = (0..MAX_ATTEMPTS, true, Instant::now());
         loop {
             let started = Instant::now();
             match guard.run(self.prepare(None)).await? {
@@ -138,7 +157,9 @@ impl Committing {
                         verdict => return Ok(verdict?),
                     }
                 }
-                Readiness::Awaits(id) => Box::pin(guard.run(self.wait_for(id))).await?,
+                Readiness::Awaits(id) => {
+                    Box::pin(guard.wait(since, self.wait_for(id))).await?;
+                }
             }
             let head = worker.stream().head();
             Box::pin(self.move_to(&head, head.state.catalog.clone())).await?;
@@ -164,6 +185,7 @@ impl Committing {
 
     /// Returns when the migration has ended, or the snapshot is due to be moved on.
     pub async fn wait_for(&self, id: MigrationId) -> Result<()> {
+        self.writer.iter().for_each(Writer::may_wait);
         let end = timeout(REFRESH_INTERVAL, self.workspace.worker().migrations().outlast(id)).await;
         end.unwrap_or(Ok(()))
     }
@@ -172,8 +194,13 @@ impl Committing {
     /// read has changed, or if it changes the schema and a definition that it used has.
     pub async fn move_to(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
         let worker = self.workspace.worker();
+        self.forget_checks_of_dropped_keys(&step.state.catalog);
+        let amendments = match self.changes_schema {
+            true => Vec::new(),
+            false => self.transaction().amendments_valid_in(&catalog),
+        };
         // The verdict is from after `step`, which is committed.
-        let validate = async || match self.workspace.validation() {
+        let validate = async || match self.workspace.validation_besides(&amendments) {
             validation if validation.reads.is_empty() => None,
             validation => worker.submit(validation).await.err(),
         };
@@ -194,21 +221,41 @@ impl Committing {
         if self.changes_schema && !self.is_current_in(&step.state.catalog) {
             return Err(concurrent_change());
         }
-        self.workspace.move_to(step.clone(), catalog);
-        Ok(())
+        self.workspace.move_to(step.clone(), catalog, amendments).await
+    }
+
+    /// Takes back its reads of the tables that are gone from `latest`, if it came to them only to check a
+    /// foreign key. That has gone with them, so it would have passed without.
+    fn forget_checks_of_dropped_keys(&self, latest: &Catalog) {
+        let (transaction, premises) = (self.transaction(), self.transaction().premises());
+        let is_beneath_view = |table| {
+            let mut views = premises.iter().filter_map(|premise| match premise {
+                Premise::View(id) => self.known.view(*id),
+                _ => None,
+            });
+            views.any(|view| view.uses.contains(&ObjectId::Table(table)))
+        };
+        let mut tables = transaction.tables();
+        tables.retain(|&table| {
+            latest.table(table).is_none()
+                && !transaction.has_written(table)
+                && !premises.contains(&Premise::Name(ObjectId::Table(table)))
+                && !is_beneath_view(table)
+        });
+        // A check that failed has told the client of a row.
+        if !self.changes_schema && !premises.contains(&Premise::Constraints) {
+            transaction.forget_reads_of(&tables, &self.workspace.step().state.catalog);
+        }
     }
 
     /// Checks the writes against the constraints at the present snapshot that the statements did not
     /// know, but for those of its `own` migration. Fails if they break one that is published.
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
-        let mut uncopied = Vec::new();
         if !Arc::ptr_eq(&self.known, &state.catalog) {
             self.transaction().check_dropped_columns(&self.known)?;
             if !self.changes_schema && self.transaction().has_writes() {
-                uncopied = self.check_premises(&state)?;
-                // A new table would be no change to those that were written.
-                reads.extend((!uncopied.is_empty()).then_some(Read::CATALOG));
+                self.check_premises(&state)?;
             }
             for constraint in Constraint::added(&self.known, &state.catalog) {
                 match self.recheck(&constraint).await? {
@@ -229,7 +276,7 @@ impl Committing {
                 Recheck::Broken(_) => return Ok(Readiness::Awaits(*id)),
             }
         }
-        let mut submission = Submission { uncopied, ..self.workspace.submission() };
+        let mut submission = self.workspace.submission();
         check_keys(&submission.changes, &[], &state.catalog).await?;
         let read_by_statements = submission.reads.len();
         submission.reads.append(&mut reads);
@@ -265,25 +312,18 @@ impl Committing {
         Ok(Readiness::Ready(submission))
     }
 
-    /// Fails if the writes cannot follow the migrations that led to `state`. Otherwise gives the tables that
-    /// they were made for under other names. Only the leader knows whether those have been copied since.
-    fn check_premises(&self, state: &ClusterState) -> Result<Vec<Uncopied>> {
+    /// Fails if the writes cannot follow the migrations that led to `state`.
+    fn check_premises(&self, state: &ClusterState) -> Result<()> {
         let (transaction, known) = (self.transaction(), &self.known);
         let premises = Premises { version: known.version(), used: transaction.premises() };
-        if state.rivals.forbid(&premises, |rows| transaction.changes(rows)) {
+        let mut written = transaction.tables_written().filter_map(|table| known.table(table));
+        if state.rivals.forbid(&premises, |rows| transaction.changes(rows))
+            || written
+                .any(|it| !renamed_destinations(it, &state.catalog).is_disjoint(&premises.used))
+        {
             return Err(concurrent_change());
         }
-        let mut renamed = Vec::new();
-        for table in transaction.tables_written().filter_map(|table| known.table(table)) {
-            match Destination::of(table, &premises.used, known, &state.catalog) {
-                Destination::Replaced => return Err(concurrent_change()),
-                Destination::Renamed => {
-                    renamed.push(Uncopied { table: table.id, since: known.version() })
-                }
-                Destination::Unchanged => {}
-            }
-        }
-        Ok(renamed)
+        Ok(())
     }
 
     async fn recheck(&self, constraint: &Constraint) -> Result<Recheck> {

@@ -9,6 +9,7 @@
 //! and its rows are written. The gateway *holds* such a migration, and publishes it itself.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep};
@@ -21,7 +22,9 @@ use super::carry::{Committing, REFRESH_INTERVAL, Readiness};
 use super::draft::published;
 use super::footprint::Footprint;
 use super::phases::Phases;
-use super::{Draft, Migrations, concurrent_change, cut_off, in_doubt};
+use super::wait::Wait;
+use super::writers::Change;
+use super::{Draft, Migrations, Writer, concurrent_change, cut_off, in_doubt};
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 
@@ -38,8 +41,20 @@ enum Attempt {
     Held(Position, Hold),
     /// It must wait for this migration.
     Blocked(MigrationId),
+    /// It must wait for the open transactions that this would fail.
+    Early(Box<Change>),
     /// Another change got there first.
     Overtaken,
+}
+
+impl Attempt {
+    /// Where it got into the log.
+    fn position(&self) -> Option<Position> {
+        match self {
+            Attempt::Done(at) | Attempt::Declared(at) | Attempt::Held(at, _) => Some(*at),
+            Attempt::Blocked(_) | Attempt::Early(_) | Attempt::Overtaken => None,
+        }
+    }
 }
 
 /// One try in the race for the catalog, by a change that takes precedence if it keeps losing.
@@ -95,29 +110,48 @@ impl Migrations {
         stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
-        let losses = &mut Losses::default();
-        for _ in 0..MAX_ATTEMPTS {
+        let mut wait = Wait::new(self, self.0.stream.next_id());
+        let declared = self.declare_alone(stage, &mut wait, guard).await;
+        wait.end(declared.as_ref().ok().and_then(|(attempt, ..)| attempt.position())).await;
+        let (attempt, draft, notices) = declared?;
+        let position = match attempt {
+            Attempt::Done(position) => position,
+            Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
+            _ => unreachable!("only a transaction holds its migration"),
+        };
+        self.announce(&draft, position, guard).await;
+        Ok((position, notices))
+    }
+
+    /// Makes attempts until one gets into the log.
+    async fn declare_alone(
+        &self,
+        stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
+        wait: &mut Wait,
+        guard: &Guard,
+    ) -> Result<(Attempt, Draft, Vec<Notice>)> {
+        let (losses, mut attempts) = (&mut Losses::default(), 0..MAX_ATTEMPTS);
+        while !attempts.is_empty() {
             let turn = self.take_turn(losses, guard).await?;
             let race = Race::new(losses, guard);
             let step = self.latest().await?;
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
             let notices = aside::run(|| stage(&mut draft, &step)).await?;
-            let attempt = self.attempt(&draft, None, race).await?;
+            let attempt = self.attempt(&draft, None, wait, race).await?;
             drop(turn);
-            let position = match attempt {
-                Attempt::Done(position) => position,
-                Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
-                Attempt::Held(..) => unreachable!("only a transaction holds its migration"),
+            match attempt {
                 Attempt::Blocked(id) => {
                     losses.release(&self.0.stream);
-                    guard.run(self.outlast(id)).await?;
-                    continue;
+                    wait.for_migration(&draft, self.outlast(id), guard).await?;
                 }
-                Attempt::Overtaken => continue,
-            };
-            self.announce(&draft, position, guard).await;
-            return Ok((position, notices));
+                Attempt::Early(change) => {
+                    losses.release(&self.0.stream);
+                    wait.for_writers((&draft, &change), REFRESH_INTERVAL, guard).await?;
+                }
+                Attempt::Overtaken => _ = attempts.next(),
+                attempt => return Ok((attempt, draft, notices)),
+            }
         }
         Err(concurrent_change())
     }
@@ -127,10 +161,46 @@ impl Migrations {
         &self,
         staged: &Draft,
         transaction: &mut Committing,
-        losses: &mut Losses,
+        (run, losses): (Duration, &mut Losses),
         guard: &Guard,
     ) -> Result<Position> {
         transaction.will_publish(staged);
+        let session = transaction.writer.as_ref().map(Writer::session);
+        let mut wait = Wait::new(self, session.unwrap_or_else(|| self.0.stream.next_id()));
+        let ended = async {
+            let (attempt, draft) =
+                self.declare_transaction(staged, transaction, (&mut wait, losses), guard).await?;
+            let Attempt::Held(at, hold) = attempt else { return Ok((attempt, draft)) };
+            let published =
+                self.publish(transaction, (&draft, at, hold), (&mut wait, losses), guard);
+            Ok::<_, Error>((Attempt::Done(published.await?), draft))
+        };
+        let ended = ended.await;
+        match &ended {
+            Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {
+                wait.end_until_rerun(transaction.time_for_rerun(run)).await;
+            }
+            ended => wait.end(ended.as_ref().ok().and_then(|(it, _)| it.position())).await,
+        }
+        let (attempt, draft) = ended?;
+        transaction.writer = None;
+        let position = match attempt {
+            Attempt::Done(position) => position,
+            Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
+            _ => unreachable!("it has got into the log"),
+        };
+        self.announce(&draft, position, guard).await;
+        Ok(position)
+    }
+
+    /// Makes attempts until one gets into the log.
+    async fn declare_transaction(
+        &self,
+        staged: &Draft,
+        transaction: &mut Committing,
+        (wait, losses): (&mut Wait, &mut Losses),
+        guard: &Guard,
+    ) -> Result<(Attempt, Draft)> {
         let mut attempts = 0..MAX_ATTEMPTS;
         while !attempts.is_empty() {
             let turn = self.take_turn(losses, guard).await?;
@@ -138,26 +208,22 @@ impl Migrations {
             let step = self.latest().await?;
             let draft = staged.merged_into(&step)?;
             transaction.move_to(&step, draft.catalog().clone()).await?;
-            let attempt = self.attempt(&draft, Some(transaction), race).await?;
+            let attempt = self.attempt(&draft, Some(transaction), wait, race).await?;
             drop(turn);
-            let position = match attempt {
-                Attempt::Done(position) => position,
-                Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
-                Attempt::Held(at, hold) => {
-                    self.publish(transaction, at, hold, losses, guard).await?
-                }
+            match attempt {
                 Attempt::Blocked(id) => {
                     losses.release(&self.0.stream);
-                    guard.run(transaction.wait_for(id)).await?;
-                    continue;
+                    wait.for_migration(&draft, transaction.wait_for(id), guard).await?;
                 }
-                Attempt::Overtaken => {
-                    attempts.next();
-                    continue;
+                Attempt::Early(change) => {
+                    // The commits that it waits for may be held back by its precedence.
+                    losses.release(&self.0.stream);
+                    transaction.writer.iter().for_each(Writer::may_wait);
+                    wait.for_writers((&draft, &change), REFRESH_INTERVAL, guard).await?;
                 }
-            };
-            self.announce(&draft, position, guard).await;
-            return Ok(position);
+                Attempt::Overtaken => _ = attempts.next(),
+                attempt => return Ok((attempt, draft)),
+            }
         }
         Err(concurrent_change())
     }
@@ -167,6 +233,7 @@ impl Migrations {
         &self,
         draft: &Draft,
         transaction: Option<&mut Committing>,
+        wait: &mut Wait,
         mut race: Race<'_>,
     ) -> Result<Attempt> {
         let running = draft.origin().state.migrations.values();
@@ -180,6 +247,12 @@ impl Migrations {
         let mut submission = self.empty_submission(origin);
         let has_premises =
             transaction.as_ref().is_some_and(|it| !it.transaction().premises().is_empty());
+        let change = match &transaction {
+            Some(transaction) => transaction.change(draft),
+            None => Change::between(draft.base(), draft.catalog()),
+        };
+        // Only its holder can have a publication wait. A lone rename has no work to do, and so no migration.
+        let must_hold = transaction.is_some() && (has_premises || change.must_follow_writers());
         if let Some(transaction) = transaction {
             submission = match submission_of(transaction, None).await? {
                 Readiness::Ready(submission) => submission,
@@ -187,9 +260,15 @@ impl Migrations {
             };
         }
         let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty();
+        let is_held = phases.migration.is_some()
+            && (has_effects || must_hold || !submission.reads.is_empty());
+        // One that has work to do first waits when that is done, if it is held.
+        if phases.migration.is_none() && !wait.is_clear(&change).await {
+            return Ok(Attempt::Early(Box::new(change)));
+        }
         let attempt = match &mut phases.migration {
             None if phases.edits.is_empty() && !has_effects => Some(Attempt::Done(origin)),
-            Some(migration) if has_effects || has_premises || !submission.reads.is_empty() => {
+            Some(migration) if is_held => {
                 migration.holder = Some(self.0.endpoint.address().clone());
                 let hold = Hold::new(self, draft.migration_id());
                 let declared =
@@ -208,17 +287,24 @@ impl Migrations {
     async fn publish(
         &self,
         transaction: &mut Committing,
-        declared: Position,
-        hold: Hold,
-        losses: &mut Losses,
+        (draft, declared, hold): (&Draft, Position, Hold),
+        (wait, losses): (&mut Wait, &mut Losses),
         guard: &Guard,
     ) -> Result<Position> {
         self.reach(declared).await.map_err(harmless)?;
+        let (change, writer) = (transaction.change(draft), transaction.writer.take());
         let prepared = async {
             let is_backfilled =
                 |step: &Step| step.state.migrations.get(&hold.id).is_none_or(|m| m.is_backfilled());
             self.until(is_backfilled).await?;
-            self.prepare(hold.id).await
+            self.prepare(hold.id).await?;
+            while !wait.is_clear(&change).await {
+                hold.check(&self.0.stream.head())?;
+                losses.release(&self.0.stream);
+                writer.iter().for_each(Writer::may_wait);
+                wait.for_writers((draft, &change), REFRESH_INTERVAL, guard).await?;
+            }
+            Ok(())
         };
         // A conflict ends the work early, and a long wait makes none of its own.
         let keep_up = async {

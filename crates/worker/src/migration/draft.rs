@@ -124,6 +124,11 @@ impl Draft {
         !self.has_skipped && shown.covers(&self.footprint, &self.base)
     }
 
+    /// Whether a statement was skipped, as by `IF EXISTS`, and so relies on the whole schema.
+    pub fn has_skipped(&self) -> bool {
+        self.has_skipped
+    }
+
     pub(super) fn settle(&mut self, constraint: Constraint) {
         self.settled.push(constraint);
     }

@@ -13,7 +13,7 @@ use weir_cluster::{Absorption, Command, Loaded, Migration, Submission};
 use weir_exec::{Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, CopyIn, Destination, Premise, Premises, Read, Table};
+use weir_plan::{Catalog, CopyIn, Premise, Premises, Read, Table, renamed_destinations};
 use weir_sql::ddl::OldRows;
 use weir_store::{Breach, Rule, Shipment};
 use weir_types::{Error, Position, Result, Row, SqlState, TableId};
@@ -21,7 +21,7 @@ use weir_types::{Error, Position, Result, Row, SqlState, TableId};
 use super::commit::{Hold, MAX_ATTEMPTS, harmless};
 use super::footprint::reshapes;
 use super::phases::Phases;
-use super::{Draft, Migrations, concurrent_change, cut_off};
+use super::{Draft, Migrations, Writer, concurrent_change, cut_off};
 use crate::Worker;
 use crate::grant::MemoryGrant;
 use crate::interrupt::Guard;
@@ -44,8 +44,6 @@ pub struct Load {
     copy: CopyIn,
     /// What `copy` relies on, and by the commit what the rest of its transaction does.
     premises: Premises,
-    /// The catalog that its statement was first bound to.
-    known: Arc<Catalog>,
     shipment: Shipment,
     _flights: Lease,
     now: i64,
@@ -81,22 +79,28 @@ impl Observed {
 }
 
 impl Migrations {
-    /// Declares a load into `table`, once no migration is changing that.
+    /// Declares a load into `table`, once no migration is changing that, or is waiting to.
     async fn declare_load(
         &self,
         worker: &Worker,
         table: &Table,
         observed: &mut Observed,
+        (guard, writers): (&Guard, &[&Writer]),
     ) -> Result<(Hold, Position)> {
+        let since = Instant::now();
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.0.turn.lock().await;
             let draft = Draft::new(&self.latest().await?);
             let mut running = draft.origin().state.migrations.iter();
-            let rival =
-                running.find(|(_, m)| reshapes(&m.migration.publish, draft.base(), table.id));
-            if let Some((&id, _)) = rival {
+            let is_ahead = |migration: &Migration| {
+                reshapes(&migration.publish, draft.base(), table.id)
+                    || migration.waits.as_ref().is_some_and(|it| it.tables.contains(&table.id))
+            };
+            if let Some((&id, _)) = running.find(|(_, running)| is_ahead(&running.migration)) {
                 drop(turn);
-                self.end_of(id).await?;
+                // It comes second, and so must not be waited for.
+                writers.iter().for_each(|writer| writer.withdraw());
+                guard.wait(since, self.end_of(id)).await?;
                 continue;
             }
             if draft.base().table(table.id).is_none() {
@@ -135,12 +139,14 @@ impl Load {
     pub(crate) async fn begin(
         worker: &Worker,
         (guard, grant): (Guard, MemoryGrant),
-        (copy, premises, known): (&CopyIn, Premises, Arc<Catalog>),
+        (copy, premises): (&CopyIn, Premises),
         mut observed: Observed,
+        writers: &[&Writer],
         now: i64,
     ) -> Result<Load> {
         let (flights, flight_bytes) = guard.run(lease_flights(&grant)).await?;
-        let declaring = worker.migrations().declare_load(worker, &copy.bound, &mut observed);
+        let declaring =
+            worker.migrations().declare_load(worker, &copy.bound, &mut observed, (&guard, writers));
         let (hold, declared) = guard.run(declaring).await.map_err(harmless)?;
         let step = worker.reach(declared).await?;
         hold.check(&step)?;
@@ -150,7 +156,6 @@ impl Load {
             worker: worker.clone(),
             copy: copy.clone(),
             premises,
-            known,
             reported: (Instant::now(), 0),
             guard,
             grant,
@@ -288,9 +293,8 @@ impl Load {
             self.observed.advance(&self.worker, at.position).await?;
             // The renewal is refused unless the catalog is still the one at the draft's origin.
             self.premises.used.extend(Premise::of_later_columns(&self.copy.bound, draft.base()));
-            let destination =
-                Destination::of(&self.copy.bound, &self.premises.used, &self.known, draft.base());
-            if destination == Destination::Replaced
+            if !renamed_destinations(&self.copy.bound, draft.base())
+                .is_disjoint(&self.premises.used)
                 || draft
                     .origin()
                     .state

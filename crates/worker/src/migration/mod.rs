@@ -6,7 +6,8 @@
 //! log, so it outlives the statement and any worker.
 //!
 //! What publishing will do is fixed at the declaration. That is safe because a change waits for any
-//! running migration whose [`Footprint`] it meets, and for no other.
+//! running migration whose [`Footprint`] it meets, and for no other. It also [waits](wait) for the open
+//! transactions that it would fail.
 
 mod backfill;
 mod build;
@@ -28,7 +29,9 @@ mod size;
 mod staging;
 #[cfg(test)]
 pub(crate) mod tests;
+mod wait;
 mod windows;
+mod writers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -37,7 +40,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
-use weir_cluster::{Command, MigrationId, Submission, abridged};
+use weir_cluster::{Command, MigrationId, Submission, SubmissionId, abridged};
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
 use weir_store::Shards;
@@ -52,6 +55,8 @@ pub use self::progress::MigrationFacts;
 pub(crate) use self::progress::progress;
 pub(crate) use self::staging::Provisional;
 pub(crate) use self::windows::suspend_if_outrun;
+use self::writers::Writers;
+pub(crate) use self::writers::{Usage, Writer};
 use crate::grant::MemoryGrants;
 use crate::interrupt::{Guard, canceled};
 use crate::losses::Losses;
@@ -80,6 +85,7 @@ struct Parts {
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
+    writers: Writers,
     rebuilds: Mutex<build::Rebuilds>,
     fan_out: Mutex<fan_out::FanOut>,
     /// How many lessons are being learned.
@@ -107,14 +113,21 @@ impl Migrations {
             aside,
             turn,
             held,
+            writers: Writers::default(),
             rebuilds,
             fan_out,
             learning,
         };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
+        migrations.serve_writers();
         tokio::spawn(migrations.clone().drive());
         migrations
+    }
+
+    /// A place for a transaction that may write, so that migrations can wait for it.
+    pub fn enroll(&self, session: SubmissionId) -> Writer {
+        self.0.writers.enroll(session)
     }
 
     /// Whether wasteful reads are waiting for what is being built: for what was learned, or for a rebuild.
@@ -158,7 +171,8 @@ impl Migrations {
         let commit = async move {
             let (began, stream) = (Instant::now(), &this.0.stream);
             own.hold_for_commit(stream).await;
-            let outcome = this.run_transaction(&draft, &mut transaction, &mut own, &guard).await;
+            let outcome =
+                this.run_transaction(&draft, &mut transaction, (run, &mut own), &guard).await;
             match &outcome {
                 // It is too rare to be a burden, and its client may not try often.
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {

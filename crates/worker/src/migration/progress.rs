@@ -45,6 +45,17 @@ pub(crate) fn progress(state: &ClusterState) -> Vec<MigrationFacts> {
 }
 
 fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> MigrationFacts {
+    if let Some(waiting) = &running.migration.waits {
+        return MigrationFacts {
+            id: id.0,
+            objects: waiting.objects.clone(),
+            phase: "waiting".to_owned(),
+            rows_done: None,
+            rows_expected: None,
+            rows_per_second: None,
+            seconds_left: None,
+        };
+    }
     if let Some(table) = running.migration.loads.and_then(|table| state.catalog.table(table)) {
         let Loaded { rows, rows_per_second, closing } = running.loaded;
         return MigrationFacts {
@@ -69,7 +80,7 @@ fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> M
     let scans = !running.backfills.is_empty();
     MigrationFacts {
         id: id.0,
-        objects: subjects(running).join(", "),
+        objects: subjects(&running.migration.publish).join(", "),
         phase: phase(running).to_owned(),
         rows_done: scans.then_some(done),
         rows_expected: expected.sum::<Option<u64>>().filter(|_| scans),
@@ -78,9 +89,9 @@ fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> M
     }
 }
 
-/// The names of what it makes or changes, apart from what Weir makes for itself.
-fn subjects(running: &RunningMigration) -> Vec<&str> {
-    let named = running.migration.publish.iter().filter_map(|edit| match edit {
+/// The names of what `edits` make or change, apart from what Weir makes for itself.
+pub(super) fn subjects(edits: &[Edit]) -> Vec<&str> {
+    let named = edits.iter().filter_map(|edit| match edit {
         Edit::Put(Object::Index(index)) if index.implicit => None,
         Edit::Put(Object::Table(table)) if table.derivation.is_some() => None,
         Edit::Put(object) => Some(object.name()),

@@ -1,6 +1,7 @@
 //! Giving tables new indexes by one small entry, so that all that was derived from their rows is
 //! derived again. `TRUNCATE` leaves the new indexes empty.
 
+use tokio::time::Instant;
 use weir_log::Step;
 use weir_plan::Edit;
 use weir_sql::ddl::OldRows;
@@ -55,7 +56,7 @@ impl Migrations {
                 OldRows::Kept => Footprint::rival(&draft, &phases.edits),
             };
             let Some(id) = blocker else { return Ok(Some((draft, phases.edits))) };
-            guard.run(self.outlast(id)).await?;
+            guard.wait(Instant::now(), self.outlast(id)).await?;
         }
     }
 }

@@ -5,15 +5,19 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
+use tokio::time::Instant;
 use weir_expr::Expr;
 use weir_log::SubmissionSize;
-use weir_plan::{Catalog, Column, CopyIn, Destination, OutputColumn, loses_a_constraint};
+use weir_plan::{
+    Catalog, Column, CopyIn, OutputColumn, Premise, loses_a_constraint, renamed_destinations,
+};
 use weir_sql::Statement;
 use weir_sql::ddl::widens;
 use weir_types::{Error, Result, SqlState};
 
 use super::{Input, Session};
-use crate::migration::{Load, concurrent_change};
+use crate::migration::{Load, Usage, Writer, concurrent_change};
 use crate::outcome::{Outcome, Tag};
 use crate::statement::{Binding, Prepared, Source};
 
@@ -38,9 +42,9 @@ pub struct Gathered {
     pub wire_bytes: usize,
 }
 
-/// A `COPY` that has begun.
+/// A `COPY` that has begun. Until its transaction has a snapshot, it is a writer by itself.
 #[derive(Clone)]
-pub struct Copying(Arc<Binding>, Arc<Source>);
+pub struct Copying(Arc<Binding>, Arc<Source>, Option<Arc<Writer>>);
 
 impl Copying {
     /// What it needs from the client, and makes of that.
@@ -65,6 +69,11 @@ impl Copying {
             && loses_a_constraint(&self.plan().bound, &self.0.catalog, catalog)
     }
 
+    /// Whether its table, or a column that it fills, has another name in `catalog`.
+    fn is_renamed_in(&self, catalog: &Catalog) -> bool {
+        !renamed_destinations(&self.plan().bound, catalog).is_disjoint(&self.0.premises)
+    }
+
     /// Whether it can take the values that have been decoded for `older`.
     fn can_replace(&self, older: &Copying) -> bool {
         let (old, new) = (older.plan(), self.plan());
@@ -80,15 +89,28 @@ impl Session {
         self.check_not_failed(&statement.source)?;
         self.start_clock();
         self.promote_batch()?;
-        let catalog = match self.pinned_catalog() {
-            Some(catalog) => catalog.clone(),
-            None => self.guard.run(self.worker.latest()).await?.state.catalog.clone(),
-        };
-        self.bind_copy(&statement.source, &catalog).await
+        if self.pinned_catalog().is_some() {
+            let binding = self.admit(statement, false).await?;
+            return self.bind_copy(&statement.source, &binding.catalog).await;
+        }
+        let writer = self.worker.migrations().enroll(self.id);
+        loop {
+            let catalog = self.guard.run(self.worker.latest()).await?.state.catalog.clone();
+            let copying = self.bind_copy(&statement.source, &catalog).await?;
+            // It can be bound again to take other defaults, so nothing need wait for it on their account.
+            let mut usage = Usage::of(&copying.0);
+            usage.premises.retain(|premise| !matches!(premise, Premise::Default(..)));
+            if self.guard.wait(Instant::now(), writer.admit(&usage).map(Ok)).await?
+                && !copying.is_renamed_in(&self.worker.stream().head().state.catalog)
+            {
+                return Ok(Copying(copying.0, copying.1, Some(Arc::new(writer))));
+            }
+            writer.withdraw();
+        }
     }
 
     async fn bind_copy(&mut self, source: &Arc<Source>, catalog: &Arc<Catalog>) -> Result<Copying> {
-        Ok(Copying(self.bind_source(source, catalog).await?, source.clone()))
+        Ok(Copying(self.bind_source(source, catalog).await?, source.clone(), None))
     }
 
     /// Carries the `COPY` over to `catalog`. No row has been made yet, so it can still be bound again,
@@ -99,9 +121,7 @@ impl Session {
         let rivals = self.worker.stream().head().state.rivals.clone();
         let is_second = catalog.version() > premises.version
             && rivals.forbid(&premises, |rows| rows.table == copy.table);
-        let destination = Destination::of(&copy.bound, &premises.used, &begun.0.catalog, &catalog);
-        let is_second =
-            is_second || destination == Destination::Replaced || begun.is_stranded(&catalog);
+        let is_second = is_second || begun.is_renamed_in(&catalog) || begun.is_stranded(&catalog);
         // If a column that it fills is gone, there may be another of that name.
         if is_second || begun.lost_column(&catalog).is_some() {
             match self.bind_copy(&begun.1, &catalog).await {
@@ -121,7 +141,7 @@ impl Session {
             }
         }
         let carried = begun.0.carried_over(catalog, self.worker.catalog_since());
-        Ok(Copying(Arc::new(carried), begun.1.clone()))
+        Ok(Copying(Arc::new(carried), begun.1.clone(), None))
     }
 
     /// The binding by which a write is to run now.
@@ -173,6 +193,7 @@ impl Session {
         let observed = self.observed().await?;
         self.check_still_allowed(&copying.0)?;
         let bounds = (self.guard.clone(), self.grant.clone());
+        let own = copying.2.clone();
         let mut copying = copying.clone();
         if !has_snapshot {
             // Its table may have been replaced, and a load is declared for one table.
@@ -181,9 +202,10 @@ impl Session {
                 copying = anew;
             }
         }
-        let known = copying.0.catalog.clone();
-        let statement = (copying.plan(), copying.0.premises_under(&known), known);
-        let mut load = Load::begin(&self.worker, bounds, statement, observed, self.now()).await?;
+        let statement = (copying.plan(), copying.0.premises_under(&copying.0.catalog));
+        let writers = Vec::from_iter(own.as_deref().into_iter().chain(self.writer()));
+        let mut load =
+            Load::begin(&self.worker, bounds, statement, observed, &writers, self.now()).await?;
         // It may have waited for a migration. From here on, changes to the table wait for it.
         let catalog = self.worker.stream().head().state.catalog.clone();
         if !has_snapshot {
@@ -197,6 +219,7 @@ impl Session {
         {
             return Err(weir_exec::dropped_column(&copying.plan().bound, column));
         }
+        self.note_usage(Usage::of(&copying.0));
         Ok(load)
     }
 

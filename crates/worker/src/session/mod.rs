@@ -23,6 +23,7 @@ mod write;
 use std::sync::{Arc, Weak};
 
 use tokio::time::Instant;
+use weir_cluster::SubmissionId;
 use weir_exec::{LastValues, Lease, SavedValues};
 use weir_expr::Context;
 use weir_plan::RoleId;
@@ -126,6 +127,8 @@ pub struct Session {
     batching: write::Batching,
     /// Those of its latest transactions, which are taken for runs of one.
     losses: Losses,
+    /// What migrations know it by.
+    id: SubmissionId,
     /// When the statement of a batch that was the first to lose would have timed out.
     first_deadline: Option<Instant>,
     last_values: LastValues,
@@ -144,6 +147,7 @@ impl Session {
         Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
+            id: worker.stream().next_id(),
             worker,
             process_id,
             role: RoleId::PUBLIC,
@@ -425,6 +429,7 @@ impl Session {
     fn start_clock(&mut self) {
         let timeout = self.settings.current.statement_timeout;
         self.guard.deadline = timeout.map(|timeout| Instant::now() + timeout);
+        self.guard.lock_timeout = self.settings.current.lock_timeout;
     }
 
     /// The value of `now()`.

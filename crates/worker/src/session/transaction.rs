@@ -12,22 +12,25 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::Instant;
-use weir_cluster::Submission;
+use weir_cluster::{Submission, SubmissionId};
 use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, Premise, Read};
+use weir_plan::{
+    Catalog, Constraint, ObjectId, Premise, Premises, Read, is_redefined, renamed_destinations,
+};
 use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 
 use super::control::outside_block;
 use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
 use crate::losses::{MAX_IDLE, Retry, are_wide};
-use crate::migration::{Committing, Draft, Load, Provisional, Request};
+use crate::migration::{Committing, Draft, Load, Provisional, Request, Usage, Writer};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
-use crate::statement::{Prepared, Source};
+use crate::statement::{Binding, Prepared, Source};
 use crate::workspace::{Observed, Purpose, Workspace};
 use crate::writes::is_transient;
 
@@ -58,6 +61,8 @@ pub(super) struct Transaction {
 /// What a transaction has once its snapshot is taken.
 struct Data {
     workspace: Workspace,
+    /// What migrations know of it.
+    writer: Writer,
     pinned: Instant,
     /// How long its statements have taken since, without their sleeps and their waits for the client.
     worked: Duration,
@@ -102,11 +107,25 @@ pub(super) fn depends_on_rows(error: &Error) -> bool {
     !is_transient(error) && error.code != SqlState::QUERY_CANCELED
 }
 
+/// Whether a write that was bound to `known` would be refused for a migration that came before `head`.
+fn cannot_follow(usage: &Usage, known: &Catalog, head: &Step) -> bool {
+    let mut premises = Premises { version: known.version(), used: usage.premises.clone() };
+    let (latest, mut is_renamed) = (&head.state.catalog, false);
+    for table in usage.written.iter().filter_map(|&table| known.table(table)) {
+        is_renamed |= !renamed_destinations(table, latest).is_disjoint(&usage.premises);
+        premises.used.extend(Premise::of_later_columns(table, latest));
+    }
+    is_renamed
+        || (!usage.written.is_empty()
+            && head.state.rivals.forbid(&premises, |rows| usage.written.contains(&rows.table)))
+}
+
 impl Data {
-    fn new(mut workspace: Workspace) -> Data {
+    fn new(mut workspace: Workspace, session: SubmissionId) -> Data {
         workspace.transaction.allow_deferral();
         Data {
             origin: workspace.transaction.savepoint(),
+            writer: workspace.worker().migrations().enroll(session),
             workspace,
             pinned: Instant::now(),
             worked: Duration::ZERO,
@@ -276,14 +295,14 @@ impl Session {
 
     pub(super) fn pin(&mut self, step: Arc<Step>) {
         self.floor = self.floor.max(step.position);
-        let data = Data::new(self.workspace(step, Purpose::Writing));
+        let data = Data::new(self.workspace(step, Purpose::Writing), self.id);
         self.open_implicit().data = Some(data);
     }
 
     /// Opens an implicit transaction that began at `now`, and has made some reads already.
     pub(super) fn resume(&mut self, workspace: Workspace, view_reads: ViewReads, now: i64) {
+        let data = Data { view_reads, may_be_stale: true, ..Data::new(workspace, self.id) };
         let open = self.open_implicit();
-        let data = Data { view_reads, may_be_stale: true, ..Data::new(workspace) };
         (open.data, open.began) = (Some(data), now);
     }
 
@@ -355,6 +374,98 @@ impl Session {
         Ok(data.workspace.observed())
     }
 
+    /// Binds a statement of a transaction that has a snapshot, and has migrations know what it uses. If one
+    /// has just changed that, the transaction moves on to it, so that it need not fail at its commit.
+    pub(super) async fn admit(
+        &mut self,
+        statement: &Prepared,
+        is_first: bool,
+    ) -> Result<Arc<Binding>> {
+        let (guard, since) = (self.guard.clone(), Instant::now());
+        loop {
+            let binding = self.current_binding(statement).await?;
+            let usage = self.with_grants(Usage::of(&binding));
+            // A batch that has only read can be run again.
+            let may_write =
+                self.in_block() || self.data().has_written() || !usage.written.is_empty();
+            if !may_write || (self.is_read_only() && !self.data().has_written()) {
+                return Ok(binding);
+            }
+            let is_admitted = guard.wait(since, self.data().writer.admit(&usage).map(Ok)).await?;
+            let head = self.worker.stream().head();
+            let known = &self.data().workspace.step().state.catalog;
+            let is_behind = known.version() != head.state.catalog.version()
+                && (!is_admitted || is_first || cannot_follow(&usage, known, &head));
+            let has_moved = is_behind && Box::pin(guard.run(self.move_on(head))).await?;
+            if is_admitted && !has_moved {
+                return Ok(binding);
+            }
+        }
+    }
+
+    /// Moves the snapshot on to `step`, if the transaction would have done and seen the same there so far.
+    async fn move_on(&mut self, step: Arc<Step>) -> Result<bool> {
+        let (now, latest) = (self.now(), step.state.catalog.clone());
+        let open = self.transaction.as_mut().expect("a transaction is open");
+        let data = open.data.as_mut().expect("it has a snapshot");
+        let transaction = &data.workspace.transaction;
+        if !open.savepoints.is_empty()
+            || data.draft.is_some()
+            || !data.seen_later.is_empty()
+            || transaction.has_deferred()
+            || transaction.has_open_query()
+        {
+            return Ok(false);
+        }
+        data.account_for_view_reads(now).await.map_err(expired)?;
+        let (transaction, known) = (&data.workspace.transaction, data.catalog());
+        let (altered, added) =
+            (Premise::altered(known, &latest), Constraint::added(known, &latest));
+        let mut constrained = added.iter().flat_map(|constraint| constraint.tables(&latest));
+        if !altered.is_disjoint(&transaction.premises())
+            || !altered.is_disjoint(&open.premises_of_errors)
+            || constrained.any(|table| transaction.has_written(table))
+            || transaction
+                .tables_written()
+                .any(|it| is_redefined(ObjectId::Table(it), known, &latest))
+        {
+            return Ok(false);
+        }
+        let amendments = transaction.amendments_valid_in(&latest);
+        let validation = data.workspace.validation_besides(&amendments);
+        if !validation.reads.is_empty() && self.worker.submit(validation).await.is_err() {
+            return Ok(false);
+        }
+        self.floor = self.floor.max(step.position);
+        // With no savepoint, an error is the end of the transaction.
+        data.workspace.move_to(step, latest, amendments).await.map_err(expired)?;
+        data.origin = data.workspace.transaction.savepoint();
+        Ok(true)
+    }
+
+    /// `usage`, with the grants that the session's role needs for it.
+    fn with_grants(&self, mut usage: Usage) -> Usage {
+        let named = Vec::from_iter(usage.premises.iter().filter_map(|premise| premise.named()));
+        usage.premises.extend(named.into_iter().map(|object| Premise::Grants(self.role, object)));
+        usage
+    }
+
+    /// Has migrations know of `usage`, and of all that the transaction's writes have turned out to use.
+    pub(super) fn note_usage(&mut self, mut usage: Usage) {
+        let open = self.transaction.as_ref().expect("a transaction is open");
+        let data = open.data.as_ref().expect("it has a snapshot");
+        usage.premises.extend(data.workspace.transaction.premises());
+        usage.premises.extend(&open.premises_of_errors);
+        usage.written.extend(data.workspace.transaction.tables_written());
+        usage.changes_schema = data.draft.is_some();
+        data.writer.note(&self.with_grants(usage));
+    }
+
+    /// The transaction's place among the writers, once it has a snapshot.
+    pub(super) fn writer(&self) -> Option<&Writer> {
+        Some(&self.transaction.as_ref()?.data.as_ref()?.writer)
+    }
+
     pub(super) fn keep_load(&mut self, load: Load) {
         self.data().load = Some(Box::new(load));
     }
@@ -366,7 +477,7 @@ impl Session {
     ) -> Result<Rows> {
         let is_first = self.pinned_catalog().is_none();
         self.ensure_snapshot().await?;
-        let binding = self.current_binding(statement).await?;
+        let binding = self.admit(statement, is_first).await?;
         self.check_only_reads(&binding)?;
         let context = Context::new(params, self.now());
         let data = self.data();
@@ -390,7 +501,10 @@ impl Session {
         let Some(step) = self.worker.step_at(position).await? else { return Ok(false) };
         let same_catalog = Arc::ptr_eq(&step.state.catalog, self.data().catalog());
         if same_catalog {
+            let open = self.transaction.as_mut().expect("a transaction is open");
+            let writer = open.data.take().expect("it has a snapshot").writer;
             self.pin(step);
+            self.data().writer = writer;
         }
         Ok(same_catalog)
     }
@@ -401,7 +515,11 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         self.ensure_snapshot().await?;
-        let binding = self.binding_of_write(statement, input).await?;
+        let binding = match input {
+            Input::Params(_) => self.admit(statement, false).await?,
+            // It was admitted when it began.
+            Input::Rows(..) => self.binding_of_write(statement, input).await?,
+        };
         let (guard, now) = (self.guard.clone(), self.now());
         let _at_work = self.losses.at_work();
         let (mut turn, began) = (self.grant.turn_to_write(), Instant::now());
@@ -425,6 +543,7 @@ impl Session {
             }
         };
         let result = guard.run(write).await;
+        self.note_usage(Usage::of(&binding));
         if let Some(start) = start.filter(|_| result.is_ok())
             && Box::pin(self.undo_if_lost(start, began)).await?
         {
@@ -486,7 +605,7 @@ impl Session {
             return Ok(false);
         }
         workspace.transaction.roll_back(&savepoint);
-        workspace.move_to(step.clone(), draft.catalog().clone());
+        workspace.move_to(step.clone(), draft.catalog().clone(), Vec::new()).await?;
         self.data().reads_before_rerun = Some(earlier_reads.reads);
         self.floor = self.floor.max(step.position);
         Ok(true)
@@ -558,6 +677,9 @@ impl Session {
         );
         let staged = guard.run(staging).await;
         let notices = self.confirm(staged).await?;
+        let is_opaque = self.data().draft.as_ref().is_some_and(Draft::has_skipped);
+        let premises = BTreeSet::from_iter(is_opaque.then_some(Premise::Everything));
+        self.note_usage(Usage { premises, ..Usage::default() });
         self.notices.extend(notices);
         Ok(())
     }
@@ -621,12 +743,14 @@ impl Session {
             transaction.rely_on(named.into_iter().map(|object| Premise::Grants(self.role, object)));
         }
         let position = if let Some(load) = data.load {
+            data.writer.may_wait();
             load.commit(guard, data.workspace.observed()).await?
         } else {
             let run = data.run(retry);
             self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
             self.losses.worked = data.worked;
-            let transaction = Committing::new(data.workspace, self.now(), retry);
+            let mut transaction = Committing::new(data.workspace, self.now(), retry);
+            transaction.writer = Some(data.writer);
             let committed = match data.draft {
                 Some(draft) => {
                     self.worker
@@ -720,6 +844,13 @@ impl Transaction {
             let is_violation = error.code.as_str().starts_with("23");
             let premise = if is_violation { Premise::Constraints } else { Premise::Everything };
             self.premises_of_errors.insert(premise);
+        }
+        if let Some(data) = &self.data {
+            let premises = self.premises_of_errors.clone();
+            match self.savepoints.is_empty() {
+                true => data.writer.withdraw(),
+                false => data.writer.note(&Usage { premises, ..Usage::default() }),
+            }
         }
         self.failed = true;
     }

@@ -93,7 +93,7 @@ impl Session {
             let verdict = self.worker.write(job, recency, &mut losses).await;
             if let Verdict::Awaits(id) = verdict {
                 losses.release(self.worker.stream());
-                self.guard.run(self.worker.migrations().outlast(id)).await?;
+                self.guard.wait(Instant::now(), self.worker.migrations().outlast(id)).await?;
             } else if let Some(result) = self.conclude(verdict) {
                 losses.release(self.worker.stream());
                 return result;

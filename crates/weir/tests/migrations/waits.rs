@@ -1,0 +1,298 @@
+//! A migration waits for the open transactions that it would fail, and for no others.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Result, ensure};
+use postgres::NoTls;
+use weir_harness::{Cluster, wait_for};
+
+use crate::transactions::{codes, rows};
+use crate::{cluster, code, connect, number};
+
+const WAITING: &str = "SELECT count(*) FROM weir_migrations WHERE phase = 'waiting'";
+
+/// Statements on a connection of their own.
+pub struct Migrating {
+    /// Whether it `waits` for something, or `passes`.
+    pub conduct: &'static str,
+    outcome: JoinHandle<String>,
+}
+
+impl Migrating {
+    /// Sends `steps` one at a time. Returns once they have ended, or one of them waits.
+    pub fn start(cluster: &Cluster, steps: &[&str]) -> Result<Migrating> {
+        let (mut client, mut watcher) = (connect(cluster, 1)?, connect(cluster, 1)?);
+        let steps = Vec::from_iter(steps.iter().map(|&step| step.to_owned()));
+        let outcome =
+            thread::spawn(move || code(steps.iter().try_for_each(|it| client.batch_execute(it))));
+        let conduct = wait_for("the migration to end or to wait", || {
+            if outcome.is_finished() {
+                return Ok("passes");
+            }
+            ensure!(number(&mut watcher, WAITING)? > 0, "it is running");
+            Ok("waits")
+        })?;
+        Ok(Migrating { conduct, outcome })
+    }
+
+    /// The outcome of the first step that failed.
+    pub fn end(self) -> String {
+        self.outcome.join().unwrap()
+    }
+}
+
+const ORDERS: &str = "DROP TABLE IF EXISTS orders, old, new, archive;
+    CREATE TABLE archive (id int PRIMARY KEY, total int);
+    CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders VALUES (1, 10)";
+const INSERT: &str = "INSERT INTO orders (id, total) VALUES (2, 20)";
+const TOTALS: &str = "SELECT id, total FROM orders ORDER BY id";
+const NEW_TABLE: &[&str] = &[
+    "ALTER TABLE orders RENAME TO old",
+    "CREATE TABLE orders (id int PRIMARY KEY, total bigint)",
+    "INSERT INTO orders SELECT * FROM old",
+];
+const NEW_COLUMN: &[&str] = &[
+    "ALTER TABLE orders RENAME total TO old",
+    "ALTER TABLE orders ADD total bigint",
+    "UPDATE orders SET total = old",
+];
+/// Into a table that is older than the writer, and key by key.
+const IN_ADVANCE: &[&str] = &[
+    "ALTER TABLE orders RENAME TO old",
+    "INSERT INTO archive SELECT * FROM old WHERE id IN (1, 2)",
+    "DROP TABLE old; ALTER TABLE archive RENAME TO orders",
+];
+/// With a backfill, after which it is published.
+const INDEXED: &[&str] = &[
+    "CREATE INDEX ON archive (total); ALTER TABLE orders RENAME TO old",
+    "INSERT INTO archive TABLE old; ALTER TABLE archive RENAME TO orders",
+];
+
+#[test]
+fn an_open_write_is_in_the_table_or_the_column_that_replaces_its_own() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for steps in [NEW_TABLE, NEW_COLUMN, IN_ADVANCE, INDEXED] {
+        for (write, expected) in [
+            (INSERT, "1,10 2,20"),
+            ("INSERT INTO orders VALUES (2, 20)", "1,10 2,20"),
+            ("UPDATE orders SET total = 11", "1,11"),
+        ] {
+            admin.batch_execute(ORDERS)?;
+            writer.batch_execute(&format!("BEGIN; {write}"))?;
+            let migration = Migrating::start(&cluster, steps)?;
+            assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{steps:?}");
+            assert_eq!(rows(&mut admin, TOTALS)?, expected, "{write}, then {steps:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn so_are_the_rows_of_a_copy() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut loader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for steps in [NEW_TABLE, NEW_COLUMN, IN_ADVANCE] {
+        for begin in ["", "BEGIN; SELECT FROM orders WHERE id = 7"] {
+            for mode in ["auto", "staged"] {
+                admin.batch_execute(ORDERS)?;
+                loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
+                loader.batch_execute(begin)?;
+                let mut copy = loader.copy_in("COPY orders (id, total) FROM STDIN")?;
+                let migration = Migrating::start(&cluster, steps)?;
+                writeln!(copy, "2\t20")?;
+                let outcomes = [code(copy.finish()), codes(&mut loader, "COMMIT"), migration.end()];
+                let case = format!("{mode}: {begin}, then {steps:?}");
+                assert_eq!(outcomes, ["ok"; 3], "{case}");
+                assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20", "{case}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_that_comes_to_a_table_after_its_rename_writes_the_new_one() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for steps in [NEW_TABLE, NEW_COLUMN] {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute("BEGIN; INSERT INTO archive VALUES (5, 5)")?;
+        steps.iter().try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, &format!("{INSERT}; COMMIT")), "ok ok");
+        assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
+        assert_eq!(rows(&mut admin, "TABLE archive")?, "5,5");
+    }
+    Ok(())
+}
+
+#[test]
+fn migrations_end_among_transactions_that_always_overlap_and_fail_none() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 1)?;
+    admin.batch_execute(ORDERS)?;
+    let is_over = AtomicBool::new(false);
+    let write = |worker: usize| -> Result<i64> {
+        let (mut client, mut count) = (connect(&cluster, worker)?, 0);
+        while !is_over.load(Ordering::Relaxed) {
+            count += 1;
+            client.batch_execute("BEGIN")?;
+            client.batch_execute(&format!("INSERT INTO orders (id) VALUES ({count}0{worker})"))?;
+            client.batch_execute("SELECT pg_sleep(0.05); COMMIT")?;
+        }
+        Ok(count)
+    };
+    let written = thread::scope(|scope| {
+        let writers = [0, 1, 2].map(|worker| scope.spawn(move || write(worker)));
+        let migrated = (0..3).try_for_each(|n| {
+            admin.batch_execute(&format!(
+                "ALTER TABLE orders ADD c{n} int; UPDATE orders SET c{n} = 1;
+                 ALTER TABLE orders ALTER c{n} SET DEFAULT 2"
+            ))
+        });
+        is_over.store(true, Ordering::Relaxed);
+        let written: Result<i64> = writers.into_iter().map(|it| it.join().unwrap()).sum();
+        migrated.map(|()| written)
+    })??;
+    assert_eq!(number(&mut admin, "SELECT count(c0 + c1 + c2) FROM orders")?, written + 1);
+    Ok(())
+}
+
+#[test]
+fn a_wait_holds_up_nobody_else_and_can_be_stopped() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut idle, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 2)?);
+    admin.batch_execute(ORDERS)?;
+    idle.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    for (limit, expected) in [("lock_timeout", "55P03"), ("statement_timeout", "57014")] {
+        let rename = format!("SET {limit} = 400; {}; RESET {limit}", NEW_TABLE[0]);
+        assert_eq!(codes(&mut admin, &rename), format!("ok {expected} ok"));
+    }
+    wait_for("them to be gone", || {
+        ensure!(number(&mut admin, WAITING)? == 0, "one is left");
+        Ok(())
+    })?;
+    let migration = Migrating::start(&cluster, NEW_TABLE)?;
+    let others = "BEGIN; INSERT INTO orders VALUES (3, 30); COMMIT; TABLE orders";
+    assert_eq!(codes(&mut admin, others), "ok ok ok ok");
+    assert_eq!(rows(&mut admin, "SELECT objects, phase FROM weir_migrations")?, "old,waiting");
+    let id = number(&mut admin, "SELECT id FROM weir_migrations")?;
+    admin.batch_execute(&format!("CALL weir_cancel_migration({id})"))?;
+    assert_eq!([migration.end(), codes(&mut idle, "COMMIT")], ["57014", "ok"]);
+    assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20 3,30");
+    Ok(())
+}
+
+#[test]
+fn a_writer_whose_worker_did_not_answer_is_refused() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let rival = ["TABLE orders; ALTER TABLE orders ALTER total SET DEFAULT 5"];
+    for (write, steps) in [(INSERT, &IN_ADVANCE[..2]), ("INSERT INTO orders VALUES (2)", &rival)] {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        cluster.workers[0].pause()?;
+        let migrated = steps.iter().try_for_each(|step| admin.batch_execute(step));
+        cluster.workers[0].resume()?;
+        migrated?;
+        cluster.wait_healthy()?;
+        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_load_queues_behind_a_change_that_waits_for_another() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 2)?);
+    first.batch_execute(ORDERS)?;
+    let load = |client: &mut postgres::Client, id: u32| {
+        client.batch_execute("SET weir.copy = 'staged'").unwrap();
+        let mut copy = client.copy_in("COPY orders (id) FROM STDIN").unwrap();
+        writeln!(copy, "{id}").unwrap();
+        code(copy.finish())
+    };
+    first.batch_execute("BEGIN")?;
+    assert_eq!(load(&mut first, 2), "ok");
+    let add = "ALTER TABLE orders ADD note text";
+    assert_eq!(codes(&mut second, &format!("SET lock_timeout = 200; {add}")), "ok 55P03");
+    let mut admin = connect(&cluster, 1)?;
+    let token = admin.cancel_token();
+    let cancelled = thread::spawn(move || codes(&mut admin, add));
+    wait_for("the change to wait", || {
+        ensure!(number(&mut second, WAITING)? > 0, "it is not declared");
+        Ok(())
+    })?;
+    assert_eq!(load(&mut second, 3), "55P03");
+    token.cancel_query(NoTls)?;
+    assert_eq!([cancelled.join().unwrap(), codes(&mut first, "COMMIT")], ["57014", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn two_additions_to_a_row_commit_whatever_migration_overlaps_them() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!("{ORDERS}; INSERT INTO orders VALUES (2, 10)"))?;
+    let add = "UPDATE orders SET total = total + 1 WHERE id = 1";
+    for (change, outcome) in [
+        ("ALTER TABLE orders ADD CHECK (total < 0)", "23514"),
+        ("ALTER TABLE orders ADD x int DEFAULT 1 UNIQUE", "23505"),
+        ("SELECT 1", "ok"),
+        ("ALTER TABLE orders ADD x int DEFAULT 1", "ok"),
+        ("CREATE TABLE new (id int PRIMARY KEY REFERENCES orders)", "ok"),
+    ] {
+        writer.batch_execute(&format!("BEGIN; {add}"))?;
+        assert_eq!(codes(&mut admin, &format!("{add}; {change}")), format!("ok {outcome}"));
+        assert_eq!(codes(&mut writer, "COMMIT"), "ok", "{change}");
+    }
+    // What is redone keeps the newer values of other columns, and meets the newer constraints.
+    for (others, outcome, expected) in [
+        (
+            "UPDATE orders SET total = 30, x = 2 WHERE id = 1; COMMENT ON TABLE new IS ''",
+            "ok",
+            "31,2",
+        ),
+        (
+            "UPDATE orders SET total = 9 WHERE id = 1; ALTER TABLE orders ADD UNIQUE (total)",
+            "23505",
+            "9,2",
+        ),
+    ] {
+        writer.batch_execute(&format!("BEGIN; {add}"))?;
+        assert_eq!(codes(&mut admin, others), "ok ok");
+        assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{others}");
+        assert_eq!(rows(&mut admin, "SELECT total, x FROM orders WHERE id = 1")?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_long_default_does_not_make_an_open_write_too_large() -> Result<()> {
+    let cluster = cluster()?;
+    let mut writer = connect(&cluster, 0)?;
+    writer.batch_execute(ORDERS)?;
+    writer.batch_execute("BEGIN; INSERT INTO archive SELECT generate_series(1, 2000)")?;
+    let add = format!("ALTER TABLE archive ADD note text DEFAULT '{}'", "x".repeat(40_000));
+    let migration = Migrating::start(&cluster, &[&add])?;
+    assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_write_outlives_the_other_table_of_a_foreign_key() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (write, dropped) in
+        [("DELETE FROM orders", "new"), ("INSERT INTO new VALUES (1)", "orders")]
+    {
+        admin.batch_execute(ORDERS)?;
+        admin.batch_execute("CREATE TABLE new (id int PRIMARY KEY REFERENCES orders)")?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        admin.batch_execute(&format!("DROP TABLE {dropped} CASCADE"))?;
+        assert_eq!(codes(&mut writer, "COMMIT"), "ok", "{write}");
+    }
+    Ok(())
+}

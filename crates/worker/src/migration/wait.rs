@@ -1,0 +1,284 @@
+//! A change that would fail open transactions waits for them to end, and keeps its place among loads.
+//!
+//! Its gateway asks every worker for its [writers](super::writers), in rounds. In a *closed* round the
+//! workers stop newcomers, and the change goes ahead as soon as none of them has a transaction in its way.
+//! If some outlast that round, an *open* one follows, which stops nobody and lasts until those have ended.
+//! So an idle transaction delays only the change. Each closed round is twice as long as the last, so that
+//! transactions which overlap cannot starve it.
+//!
+//! A worker that is down, or does not answer, is not waited for. Its transactions are refused at their commit.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use weir_cluster::{Command, Migration, SubmissionId, Waiting, WorkerId};
+use weir_net::Request;
+use weir_plan::Edit;
+use weir_types::{Position, Result, SqlState};
+
+use super::commit::{Hold, harmless};
+use super::footprint::reshapes;
+use super::phases::difference;
+use super::writers::Change;
+use super::{Draft, Migrations, concurrent_change, progress};
+use crate::interrupt::Guard;
+
+/// How long the first closed round lasts, and the longest.
+const CLOSED_ROUNDS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
+/// How often the workers are asked in a closed round, and in an open one.
+const CLOSED_POLL: Duration = Duration::from_millis(10);
+const OPEN_POLL: Duration = Duration::from_millis(50);
+/// How long a gate stays closed after each request. That is the time in which a change must be published.
+const GATE_LEASE: Duration = Duration::from_secs(3);
+/// How long a worker that is up may take to answer.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Asks a worker which of its transactions are in the way of a change.
+#[derive(Clone, Serialize, Deserialize)]
+struct FindWriters {
+    gate: SubmissionId,
+    change: Change,
+    closed_for: Option<Duration>,
+    /// What the worker must have seen first. Whoever it lets through a gate then knows what became of the change.
+    after: Position,
+}
+
+impl Request for FindWriters {
+    const METHOD: &'static str = "migration.writers";
+    type Reply = Option<RangeInclusive<u64>>;
+}
+
+enum Round {
+    /// The workers have not been asked, or have been told to open their gates.
+    None,
+    Closed {
+        until: Instant,
+    },
+    /// For each worker, the last of its transactions that outlasted the closed round.
+    Open(BTreeMap<WorkerId, u64>),
+}
+
+/// One statement's wait. It must be [ended](Self::end), whatever becomes of the statement.
+pub(super) struct Wait {
+    migrations: Migrations,
+    gate: SubmissionId,
+    round: Round,
+    closed_for: Duration,
+    /// What `weir_migrations` shows of it, and whether new loads queue behind that.
+    notice: Option<Hold>,
+    stops_loads: bool,
+    /// When it began to be in the way of something, for `lock_timeout`.
+    since: Option<Instant>,
+    /// The change, if it has had to wait for writers.
+    awaited: Option<Change>,
+}
+
+impl Wait {
+    pub fn new(migrations: &Migrations, gate: SubmissionId) -> Wait {
+        Wait {
+            gate,
+            migrations: migrations.clone(),
+            round: Round::None,
+            closed_for: *CLOSED_ROUNDS.start(),
+            notice: None,
+            stops_loads: false,
+            since: None,
+            awaited: None,
+        }
+    }
+
+    /// Whether `change` would fail no open transaction. If so, that stays true for a moment.
+    pub async fn is_clear(&mut self, change: &Change) -> bool {
+        if change.is_harmless() {
+            return true;
+        }
+        let until = match &self.round {
+            Round::None => Instant::now() + self.closed_for,
+            Round::Closed { until } => *until,
+            Round::Open(outlasted) => {
+                let found = self.ask(change, None).await;
+                let remains = |(worker, found): (&WorkerId, &RangeInclusive<u64>)| {
+                    outlasted.get(worker).is_some_and(|last| found.start() <= last)
+                };
+                if found.iter().any(remains) {
+                    return false;
+                }
+                self.closed_for = (2 * self.closed_for).min(*CLOSED_ROUNDS.end());
+                Instant::now() + self.closed_for
+            }
+        };
+        self.round = Round::Closed { until };
+        let found = self.ask(change, Some(GATE_LEASE)).await;
+        if !found.is_empty() && Instant::now() >= until {
+            self.round = Round::Open(found.iter().map(|(&at, found)| (at, *found.end())).collect());
+            self.ask(change, None).await;
+        }
+        found.is_empty()
+    }
+
+    /// Waits until `change`, which is that of `draft`, is clear, or for `at_most`.
+    pub async fn for_writers(
+        &mut self,
+        (draft, change): (&Draft, &Change),
+        at_most: Duration,
+        guard: &Guard,
+    ) -> Result<()> {
+        let (since, until) =
+            (*self.since.get_or_insert_with(Instant::now), Instant::now() + at_most);
+        self.awaited = Some(change.clone());
+        let waiting = async {
+            while Instant::now() < until {
+                let is_open = matches!(self.round, Round::Open(_));
+                if is_open {
+                    self.give_notice(draft, false).await?;
+                }
+                sleep(if is_open { OPEN_POLL } else { CLOSED_POLL }).await;
+                if self.is_clear(change).await {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        guard.wait(since, waiting).await
+    }
+
+    /// Awaits the `end` of a running migration that is in the way of `draft`.
+    pub async fn for_migration(
+        &mut self,
+        draft: &Draft,
+        end: impl Future<Output = Result<()>>,
+        guard: &Guard,
+    ) -> Result<()> {
+        let since = *self.since.get_or_insert_with(Instant::now);
+        let (edits, mut loads) = (edits_of(draft), draft.origin().state.loads());
+        let awaits_load = loads.any(|(_, table)| reshapes(&edits, draft.base(), table));
+        self.open().await;
+        let mut end = std::pin::pin!(end);
+        let waiting = async {
+            loop {
+                if awaits_load {
+                    self.give_notice(draft, true).await?;
+                }
+                tokio::select! {
+                    biased;
+                    ended = &mut end => return ended,
+                    () = sleep(OPEN_POLL) => {}
+                }
+            }
+        };
+        guard.wait(since, waiting).await
+    }
+
+    /// Declares that `draft` is waiting, unless that stands. Fails if it has been cancelled by that name.
+    async fn give_notice(&mut self, draft: &Draft, stops_loads: bool) -> Result<()> {
+        let migrations = &self.migrations;
+        match self.notice.as_ref().map(|hold| hold.check(&migrations.0.stream.head())) {
+            Some(Ok(())) if stops_loads == self.stops_loads => return Ok(()),
+            Some(Err(error)) if error.code == SqlState::QUERY_CANCELED => return Err(error),
+            // One that is dropped is abandoned. So is one whose worker is marked down for a moment.
+            _ => self.notice = None,
+        }
+        let (edits, base) = (edits_of(draft), draft.base());
+        let tables = base.tables().map(|table| table.id);
+        let waiting = Waiting {
+            objects: progress::subjects(&edits).join(", "),
+            tables: tables.filter(|&table| stops_loads && reshapes(&edits, base, table)).collect(),
+        };
+        let (holder, waits) = (Some(migrations.0.endpoint.address().clone()), Some(waiting));
+        let migration = Some(Migration { holder, waits, ..Migration::default() });
+        let step = migrations.latest().await?;
+        let base = step.state.catalog.version();
+        let hold = Hold::new(migrations, weir_cluster::MigrationId::declared_on(base));
+        let declaration = Command::Declare { base, edits: Vec::new(), migration };
+        let declared = migrations.race(declaration, migrations.empty_submission(step.position));
+        if let Some(position) = declared.await.map_err(harmless)? {
+            migrations.reach(position).await.map_err(harmless)?;
+            (self.notice, self.stops_loads) = (Some(hold), stops_loads);
+        }
+        Ok(())
+    }
+
+    /// Lets through whoever has been stopped, before a wait for something else.
+    async fn open(&mut self) {
+        if let Round::Closed { .. } = std::mem::replace(&mut self.round, Round::None) {
+            self.ask(&Change::default(), None).await;
+        }
+    }
+
+    /// Lets everyone go on. The change has been declared or published at `position`, if at all.
+    pub async fn end(&mut self, position: Option<Position>) {
+        if let Round::Closed { .. } = self.round {
+            let (change, after) = (Change::default(), position.unwrap_or_default());
+            let request = FindWriters { gate: self.gate, change, closed_for: None, after };
+            self.migrations.find_writers(request).await;
+        }
+        self.withdraw_notice().await;
+    }
+
+    /// The same, for a transaction that has lost, as to the writers that it waited for. Newcomers stay
+    /// stopped while it is run again, or it would wait for those in turn, and lose to them.
+    pub async fn end_until_rerun(&mut self, time: Duration) {
+        match (&self.round, self.awaited.take()) {
+            (Round::Closed { .. }, Some(change)) => {
+                self.ask(&change, Some(time)).await;
+                self.withdraw_notice().await;
+            }
+            _ => self.end(None).await,
+        }
+    }
+
+    async fn withdraw_notice(&mut self) {
+        // If this fails, it is abandoned a moment later.
+        if let Some(hold) = self.notice.take()
+            && self.migrations.abort(hold.id, concurrent_change()).await.is_ok()
+        {
+            let _ = self.migrations.latest().await;
+        }
+    }
+
+    async fn ask(
+        &self,
+        change: &Change,
+        closed_for: Option<Duration>,
+    ) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
+        let (change, after) = (change.clone(), Position::default());
+        self.migrations
+            .find_writers(FindWriters { gate: self.gate, change, closed_for, after })
+            .await
+    }
+}
+
+fn edits_of(draft: &Draft) -> Vec<Edit> {
+    difference(draft.base(), draft.catalog())
+}
+
+impl Migrations {
+    pub(super) fn serve_writers(&self) {
+        let this = self.clone();
+        self.0.endpoint.serve(move |FindWriters { gate, change, closed_for, after }| {
+            let this = this.clone();
+            async move {
+                let _ = this.reach(after).await;
+                this.0.writers.survey(gate, change, closed_for)
+            }
+        });
+    }
+
+    async fn find_writers(&self, request: FindWriters) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
+        let placement = self.0.stream.head().state.placement.clone();
+        let ask = async |worker: WorkerId| {
+            let call =
+                self.0.endpoint.call(placement.address(worker), request.clone(), ANSWER_PATIENCE);
+            Some((worker, call.await.ok()??))
+        };
+        join_all(placement.up_workers().iter().copied().map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+}
