@@ -1,15 +1,16 @@
 //! What the committed entries wrote, in bounded memory.
 //!
 //! History fades in steps. Recent spans know each key and each verdict. When keys take too much
-//! room the oldest are shed first, so a bulk load cannot push out verdicts. After a minute only
+//! room, the table that has most sheds its oldest. So a bulk write or a build pushes out neither
+//! verdicts nor the keys of other tables. After a minute only
 //! the last write to each table is known, which still lets a long transaction on quiet tables commit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use weir_cluster::{ClusterState, Entry, SubmissionId};
 use weir_plan::Catalog;
-use weir_types::{IndexId, Position};
+use weir_types::{IndexId, Position, TableId};
 
 use super::dropped::Dropped;
 use super::span::Span;
@@ -116,21 +117,17 @@ impl History {
 
     fn is_full(&self, opened: i64, span: &Span) -> bool {
         self.age_micros - opened >= WINDOW_MICROS / SPANS as i64
-            || span.tokens.is_none()
+            || span.has_shed_tokens()
             || span.token_count() >= self.max_tokens / SPANS
             || span.verdicts.len() >= self.max_verdicts / SPANS
     }
 
     fn fade(&mut self, catalog: &Catalog) {
-        let (mut tokens, mut verdicts, mut kept) = (0, 0, 0);
-        for (opened, span) in self.spans.iter_mut().rev() {
-            tokens += span.token_count();
+        let (mut verdicts, mut kept) = (0, 0);
+        for (opened, span) in self.spans.iter().rev() {
             verdicts += span.verdicts.len();
             if self.age_micros - *opened > WINDOW_MICROS || verdicts > self.max_verdicts {
                 break;
-            }
-            if tokens > self.max_tokens {
-                span.tokens = None;
             }
             kept += 1;
         }
@@ -140,6 +137,23 @@ impl History {
         }
         while self.faded_indexes.len() > MAX_FADED_INDEXES {
             self.faded_indexes.pop_first();
+        }
+        self.shed_tokens();
+    }
+
+    fn shed_tokens(&mut self) {
+        let mut counts = BTreeMap::<TableId, usize>::new();
+        for (&table, tokens) in self.spans.iter().flat_map(|(_, span)| &span.tokens) {
+            *counts.entry(table).or_default() += tokens.len();
+        }
+        let mut total: usize = counts.values().sum();
+        let mut largest = BinaryHeap::from_iter(counts.into_iter().map(|(table, n)| (n, table)));
+        while total > self.max_tokens {
+            let (count, table) = largest.pop().expect("some table has them");
+            let oldest = self.spans.iter_mut().find_map(|(_, span)| span.tokens.remove(&table));
+            let shed = oldest.expect("they were counted").len();
+            total -= shed;
+            largest.push((count - shed, table));
         }
     }
 }

@@ -3,8 +3,8 @@
 //! A change writes a token for each leading-column prefix of each index of its table, for the row
 //! before and the row after. A keyed read is one such token, so it meets exactly the changes that
 //! would have altered its result, inserts included. A row that gives up its key in a unique index writes
-//! one more, which is all that a read of the key's presence meets. A span may shed its tokens to save
-//! memory, and then any write to a table meets every read of it.
+//! one more, which is all that a read of the key's presence meets. A span may shed a table's tokens to save
+//! memory, and then any write to that table meets every read of it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -87,27 +87,39 @@ pub struct Span {
     pub upkeep: HashMap<TableId, Position>,
     /// The indexes that were dropped here, from tables that kept their rows or with stored tables.
     pub dropped: Vec<Arc<Dropped>>,
-    /// `None` once they have been shed.
-    pub tokens: Option<HashMap<Token, Position>>,
+    /// For each of `tables`, unless they have been shed.
+    pub tokens: HashMap<TableId, HashMap<Token, Position>>,
     pub verdicts: HashMap<SubmissionId, Verdict>,
 }
 
 impl Span {
     pub fn new(position: Position) -> Self {
-        Self { last: position, tokens: Some(HashMap::default()), ..Self::default() }
+        Self { last: position, ..Self::default() }
     }
 
     pub fn token_count(&self) -> usize {
-        self.tokens.as_ref().map_or(0, HashMap::len)
+        self.tokens.values().map(HashMap::len).sum()
+    }
+
+    pub fn has_shed_tokens(&self) -> bool {
+        self.tokens.len() < self.tables.len()
+    }
+
+    /// Records a write of `table` at the last position, and gives its tokens unless they have been shed.
+    fn touch(&mut self, table: TableId) -> Option<&mut HashMap<Token, Position>> {
+        if self.tables.insert(table, self.last).is_none() {
+            self.tokens.insert(table, HashMap::default());
+        }
+        self.tokens.get_mut(&table)
     }
 
     /// When `token` of `table` was last written, or may have been.
     pub fn written(&self, table: TableId, token: Token) -> Option<Position> {
         let any_row = *self.tables.get(&table)?;
-        self.tokens.as_ref().map_or(Some(any_row), |tokens| tokens.get(&token).copied())
+        self.tokens.get(&table).map_or(Some(any_row), |tokens| tokens.get(&token).copied())
     }
 
-    /// Records changes at the last position, shedding the tokens rather than exceed `max_tokens`.
+    /// Records changes at the last position, shedding a table's tokens rather than exceed `max_tokens`.
     /// They write tokens for the indexes of `catalog`, and for those `dropped` from it.
     pub fn write(
         &mut self,
@@ -125,10 +137,14 @@ impl Span {
             let indexes = catalog.indexes_of(table.id).iter();
             let indexes = indexes.map(|index| (index.id.into(), &index.columns, index.unique));
             let indexes = indexes.chain(dropped.iter().copied());
-            self.tables.insert(table.id, self.last);
+            let own = self.touch(table.id).map_or(0, |tokens| tokens.len());
+            let room = max_tokens.saturating_sub(self.token_count() - own);
             for change in run {
-                self.tokens.take_if(|tokens| tokens.len() > max_tokens);
-                let Some(tokens) = &mut self.tokens else { break };
+                let Some(tokens) = self.tokens.get_mut(&table.id) else { break };
+                if tokens.len() > room {
+                    self.tokens.remove(&table.id);
+                    break;
+                }
                 for (salt, columns, is_unique) in indexes.clone() {
                     let key = |row: &Option<PackedRow>| Some(key_of(row.as_ref()?, table, columns));
                     let after = key(&change.after);
@@ -173,9 +189,9 @@ impl Span {
             }
             // `TRUNCATE` and bulk loads write rows by giving a table a new primary index.
             if new.is_none_or(|new| new.primary != old.primary) {
-                self.tables.insert(old.id, self.last);
-                if let Some(tokens) = &mut self.tokens {
-                    tokens.insert(Token::of_renewal(old.id), self.last);
+                let last = self.last;
+                if let Some(tokens) = self.touch(old.id) {
+                    tokens.insert(Token::of_renewal(old.id), last);
                 }
                 continue;
             }

@@ -311,6 +311,18 @@ fn a_bulk_load_sheds_tokens_and_spares_verdicts_and_other_tables() {
 }
 
 #[test]
+fn a_bulk_write_does_not_make_other_tables_conflict_as_a_whole() {
+    let mut log = Log::new(64 << 10);
+    let readers = [0, 1].map(|id| log.begin(vec![key(OTHER_PRIMARY, &[id])], vec![]));
+    log.write(vec![insert(OTHER, [1, 0, 0])]);
+    for batch in 0..50 {
+        log.write((0..200).map(|n| insert(VOTES, [batch * 200 + n, n, 0])).collect());
+    }
+    assert!(log.submit(&readers[0]).is_ok());
+    assert!(matches!(log.submit(&readers[1]), Err(Refusal::Conflict { .. })));
+}
+
+#[test]
 fn only_edits_that_change_a_writers_duties_refuse_it() {
     let (mut widened, mut child) = (table(VOTES, PRIMARY), table(OTHER, OTHER_PRIMARY));
     widened.columns.push(Column::new("note", Type::Text));
