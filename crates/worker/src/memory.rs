@@ -27,6 +27,8 @@ pub(crate) struct Shares {
     pub pool: Memory,
     /// For the rows of running statements and open transactions.
     pub statements: MemoryGrants,
+    /// For the checks and builds of migrations. Commits that wait for those may have filled `statements`.
+    pub migrations: MemoryGrants,
     /// For connections and their prepared statements.
     pub sessions: Budget,
     /// For the large unnamed statements of idle connections, which must not shut out new ones.
@@ -54,6 +56,7 @@ impl Shares {
             window_bytes,
             script_bytes,
             statements: MemoryGrants::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 8)),
+            migrations: MemoryGrants::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 16)),
             sessions: pool.assured_budget(session_bytes, session_bytes),
             unnamed_statements: pool.assured_budget(pool_bytes / 4, pool_bytes / 32),
             buffers: pool.assured_budget(pool_bytes / 8, pool_bytes / 32),

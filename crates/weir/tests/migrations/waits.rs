@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Result, ensure};
 use postgres::NoTls;
-use weir_harness::{Cluster, wait_for};
+use weir_harness::{Cluster, Options, wait_for};
 
 use crate::transactions::{codes, rows};
 use crate::{cluster, code, connect, number};
@@ -228,6 +228,33 @@ fn a_load_queues_behind_a_change_that_waits_for_another() -> Result<()> {
     assert_eq!(load(&mut second, 3), "55P03");
     token.cancel_query(NoTls)?;
     assert_eq!([cancelled.join().unwrap(), codes(&mut first, "COMMIT")], ["57014", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_check_has_memory_though_open_transactions_hold_all_that_statements_may() -> Result<()> {
+    let options = Options { voters: 1, workers: 1, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let cluster = Cluster::start(Options { memory: "256MiB".into(), ..options })?;
+    let mut admin = connect(&cluster, 0)?;
+    admin.batch_execute(
+        "CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p SELECT generate_series(1, 20000);
+         CREATE TABLE c (id int PRIMARY KEY, p int); CREATE INDEX ON c (p);
+         CREATE TABLE ballast (id int PRIMARY KEY, body text)",
+    )?;
+    admin.batch_execute("INSERT INTO c SELECT id, id FROM p")?;
+    let mut open = Vec::new();
+    for size in [4_000_000, 500_000, 50_000, 5_000] {
+        let fill = format!("BEGIN; INSERT INTO ballast VALUES (1, repeat('x', {size}))");
+        for _ in 0..25 {
+            let writer = open.push_mut(connect(&cluster, 0)?);
+            writer.batch_execute("SET statement_timeout = '1s'")?;
+            if writer.batch_execute(&fill).is_err() {
+                break;
+            }
+        }
+    }
+    let add = "SET statement_timeout = '60s'; ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p";
+    assert_eq!(codes(&mut admin, add), "ok ok");
     Ok(())
 }
 

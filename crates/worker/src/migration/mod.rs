@@ -108,7 +108,7 @@ impl Migrations {
             stream,
             shards,
             pins,
-            grants: shares.statements.clone(),
+            grants: shares.migrations.clone(),
             parsing_bytes: shares.trees.capacity(),
             aside,
             turn,
