@@ -34,8 +34,9 @@ const CLOSED_POLL: Duration = Duration::from_millis(10);
 const OPEN_POLL: Duration = Duration::from_millis(50);
 /// How long a gate stays closed after each request. That is the time in which a change must be published.
 const GATE_LEASE: Duration = Duration::from_secs(3);
-/// How long a worker that is up may take to answer.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a worker that is up may take to answer, about a [severe](Change::is_severe) change and about any other.
+const SEVERE_PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_millis(800);
 
 /// Asks a worker which of its transactions are in the way of a change.
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,9 +112,10 @@ impl Wait {
                 Instant::now() + self.closed_for
             }
         };
-        self.round = Round::Closed { until };
-        let found = self.ask(change, Some(GATE_LEASE)).await;
-        if !found.is_empty() && Instant::now() >= until {
+        let lease = change.is_severe().then_some(GATE_LEASE);
+        self.round = lease.map_or(Round::None, |_| Round::Closed { until });
+        let found = self.ask(change, lease).await;
+        if !found.is_empty() && (lease.is_none() || Instant::now() >= until) {
             self.round = Round::Open(found.iter().map(|(&at, found)| (at, *found.end())).collect());
             self.ask(change, None).await;
         }
@@ -270,9 +272,9 @@ impl Migrations {
 
     async fn find_writers(&self, request: FindWriters) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
         let placement = self.0.stream.head().state.placement.clone();
+        let patience = if request.change.is_severe() { SEVERE_PATIENCE } else { PATIENCE };
         let ask = async |worker: WorkerId| {
-            let call =
-                self.0.endpoint.call(placement.address(worker), request.clone(), ANSWER_PATIENCE);
+            let call = self.0.endpoint.call(placement.address(worker), request.clone(), patience);
             Some((worker, call.await.ok()??))
         };
         join_all(placement.up_workers().iter().copied().map(ask))

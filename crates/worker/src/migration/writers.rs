@@ -138,6 +138,11 @@ impl Change {
         !self.earlier.is_empty()
     }
 
+    /// Whether it could fail a transaction that has no DDL. Few changes can, and only those stop newcomers.
+    pub fn is_severe(&self) -> bool {
+        self.must_follow_writers() || !self.read.is_empty()
+    }
+
     fn harm(&self, usage: &Usage) -> Harm {
         let through = |table: TableId, is_relied_on: bool| match usage.written.contains(&table) {
             true if is_relied_on => Harm::Certain,
@@ -177,6 +182,7 @@ struct Register {
 }
 
 struct Entry {
+    session: SubmissionId,
     usage: Usage,
     last_statement: Instant,
     /// Whether its commit may be waiting for a migration.
@@ -207,6 +213,7 @@ impl Writers {
         closed_for: Option<Duration>,
     ) -> Option<RangeInclusive<u64>> {
         let is_awaited = |entry: &Entry| match change.harm(&entry.usage) {
+            _ if entry.session == gate => false,
             // Two transactions must not wait for each other. A lone statement has nothing to be waited for.
             _ if entry.may_wait && change.in_transaction => false,
             Harm::None => false,
@@ -243,7 +250,7 @@ impl Writer {
                 let mut register = self.writers.0.0.lock();
                 let until = register.closed_until(self, usage);
                 if until.is_none() && !has_waited {
-                    register.entry(self.number).usage.add(usage);
+                    register.entry(self).usage.add(usage);
                 }
                 until
             };
@@ -255,12 +262,12 @@ impl Writer {
 
     /// Notes what a statement has turned out to use.
     pub fn note(&self, usage: &Usage) {
-        self.writers.0.0.lock().entry(self.number).usage.add(usage);
+        self.writers.0.0.lock().entry(self).usage.add(usage);
     }
 
     /// Notes that it may wait for a migration from now on.
     pub fn may_wait(&self) {
-        self.writers.0.0.lock().entry(self.number).may_wait = true;
+        self.writers.0.0.lock().entry(self).may_wait = true;
     }
 
     /// Takes back all that it has noted.
@@ -270,9 +277,9 @@ impl Writer {
 }
 
 impl Register {
-    fn entry(&mut self, number: u64) -> &mut Entry {
+    fn entry(&mut self, &Writer { number, session, .. }: &Writer) -> &mut Entry {
         let last_statement = Instant::now();
-        let new = || Entry { usage: Usage::default(), last_statement, may_wait: false };
+        let new = || Entry { session, usage: Usage::default(), last_statement, may_wait: false };
         let entry = self.open.entry(number).or_insert_with(new);
         entry.last_statement = last_statement;
         entry
@@ -337,6 +344,8 @@ mod tests {
         assert!(!new.admit(&write(1)).await);
         assert_eq!(began.elapsed(), LEASE);
         drop(old);
+        let own = writers.enroll(GATE);
+        own.note(&write(1));
         assert_eq!(writers.survey(GATE, rename(), None), None);
     }
 
