@@ -353,9 +353,10 @@ impl Batch<'_> {
             }
             let (before, after) =
                 (Token::of_read(read, index, &key), Token::of_read(read, source, &key));
-            let written = |token| spans.clone().find_map(|span| span.written(table, token));
+            let written = |(of, token)| spans.clone().find_map(|span| span.written(of, token));
             // A renewal replaces the table's indexes, but not those that it had lost.
-            (table, [before, after, Token::of_renewal(table)].into_iter().filter_map(written).max())
+            let tokens = [(owner, before), (table, after), (table, Token::of_renewal(table))];
+            (table, tokens.into_iter().filter_map(written).max())
         }))
     }
 }
