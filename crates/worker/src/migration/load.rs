@@ -244,7 +244,12 @@ impl Load {
     }
 
     /// Makes the staged rows the table's, if all that its transaction has read is as it was.
-    pub(crate) async fn commit(mut self, guard: Guard, observed: Observed) -> Result<Position> {
+    pub(crate) async fn commit(
+        mut self,
+        guard: Guard,
+        observed: Observed,
+        writer: Writer,
+    ) -> Result<Position> {
         self.premises.used.extend(&observed.premises);
         // A cursor reads as it is fetched from, and so may have gone on since the load began.
         if observed.reads != self.observed.reads {
@@ -253,8 +258,9 @@ impl Load {
         let migrations = self.worker.migrations().clone();
         migrations
             .detached(async move {
-                guard.run(self.take_turn()).await.map_err(harmless)?;
-                let (draft, position) = self.publish(&guard).await?;
+                guard.run(self.take_turn(&writer)).await.map_err(harmless)?;
+                let (draft, position) = self.publish(&writer, &guard).await?;
+                drop(writer);
                 self.worker.migrations().announce(&draft, position, &guard).await;
                 Ok(position)
             })
@@ -262,9 +268,13 @@ impl Load {
     }
 
     /// Waits until no other load into the table is being published.
-    async fn take_turn(&mut self) -> Result<()> {
+    async fn take_turn(&mut self, writer: &Writer) -> Result<()> {
         let (migrations, id) = (self.worker.migrations().clone(), self.hold.id);
         loop {
+            // The other may be waiting for a migration.
+            if !self.worker.stream().head().state.may_close(id) {
+                writer.may_wait();
+            }
             let free = migrations.until(|step| step.state.may_close(id)).await?;
             self.hold.check(&free)?;
             if self.report(true).await? {
@@ -274,13 +284,16 @@ impl Load {
         }
     }
 
-    async fn publish(&mut self, guard: &Guard) -> Result<(Draft, Position)> {
+    async fn publish(&mut self, writer: &Writer, guard: &Guard) -> Result<(Draft, Position)> {
         let (migrations, tables) = (self.worker.migrations().clone(), [self.copy.table]);
         // The first inspection takes long, and its outcome is seldom new enough to be submitted.
         guard.run(self.inspect()).await?;
         let renew = async || {
             // A table can be dropped only once its loads have been aborted.
-            migrations.renewal(&tables, OldRows::Kept, guard).await?.ok_or_else(concurrent_change)
+            migrations
+                .renewal(&tables, OldRows::Kept, Some(writer), guard)
+                .await?
+                .ok_or_else(concurrent_change)
         };
         let (mut draft, mut edits) = renew().await?;
         let mut losses = Losses::default();

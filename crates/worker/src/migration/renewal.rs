@@ -9,7 +9,7 @@ use weir_types::{Position, Result, TableId};
 
 use super::footprint::Footprint;
 use super::phases::{Phases, difference};
-use super::{Draft, Migrations};
+use super::{Draft, Migrations, Writer};
 use crate::interrupt::Guard;
 
 impl Migrations {
@@ -21,7 +21,8 @@ impl Migrations {
         step: &Step,
         guard: &Guard,
     ) -> Result<Option<Position>> {
-        let Some((draft, edits)) = self.renewal(tables, OldRows::Dropped, guard).await? else {
+        let Some((draft, edits)) = self.renewal(tables, OldRows::Dropped, None, guard).await?
+        else {
             return Ok(None);
         };
         if draft.origin().state.catalog.version() != step.state.catalog.version() {
@@ -41,6 +42,7 @@ impl Migrations {
         &self,
         tables: &[TableId],
         rows: OldRows,
+        writer: Option<&Writer>,
         guard: &Guard,
     ) -> Result<Option<(Draft, Vec<Edit>)>> {
         loop {
@@ -56,6 +58,7 @@ impl Migrations {
                 OldRows::Kept => Footprint::rival(&draft, &phases.edits),
             };
             let Some(id) = blocker else { return Ok(Some((draft, phases.edits))) };
+            writer.into_iter().for_each(Writer::may_wait);
             guard.wait(Instant::now(), self.outlast(id)).await?;
         }
     }

@@ -743,8 +743,7 @@ impl Session {
             transaction.rely_on(named.into_iter().map(|object| Premise::Grants(self.role, object)));
         }
         let position = if let Some(load) = data.load {
-            data.writer.may_wait();
-            load.commit(guard, data.workspace.observed()).await?
+            load.commit(guard, data.workspace.observed(), data.writer).await?
         } else {
             let run = data.run(retry);
             self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
