@@ -13,7 +13,7 @@ that has been dropped is forgotten.
 Still open. A transaction gets `40001`, and loses nothing, if
 
 - it used what a migration changes, and wrote the table in question only afterwards: over 5 s after its last statement, or without having named that table before;
-- it comes to the table after the migration and cannot move its snapshot, since it has a savepoint, an open cursor, a deferred check or DDL, or has read the table since; or
+- it comes to the table after the migration and cannot move its snapshot, since it has a savepoint, an open cursor, a deferred check or DDL, or has read `pg_catalog`, or the table since; or
 - it has DDL, and the migration needs a backfill or a check and is published by the cluster.
 
 A delete still gets `23503` from a new foreign key that would have cascaded. A row that is deleted and inserted again gets `42703` for a dropped column that it never named.

@@ -1,6 +1,7 @@
 //! Runs bound statements on the store as of one step of the log, and keeps what they add up to.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -104,6 +105,11 @@ impl Workspace {
             true => Ok(()),
             false => Err(Refusal::Conflict { at }.into()),
         }
+    }
+
+    /// Whether it has read a system table. That is among neither its reads nor its premises.
+    pub(crate) fn has_read_schema(&self) -> bool {
+        self.snapshot.has_shown_schema.load(Ordering::Relaxed)
     }
 
     pub(crate) fn worker(&self) -> &Worker {
@@ -341,13 +347,22 @@ struct StoreAt {
     purpose: Purpose,
     grant: MemoryGrant,
     prefetched: OnceLock<Prefetched>,
+    has_shown_schema: AtomicBool,
     _pin: Pin,
 }
 
 impl StoreAt {
     fn new(worker: &Worker, step: Arc<Step>, purpose: Purpose, grant: MemoryGrant) -> Arc<StoreAt> {
         let (_pin, prefetched) = (worker.pins().pin(step.position), OnceLock::new());
-        Arc::new(StoreAt { worker: worker.clone(), step, purpose, grant, prefetched, _pin })
+        Arc::new(StoreAt {
+            worker: worker.clone(),
+            step,
+            purpose,
+            grant,
+            prefetched,
+            has_shown_schema: AtomicBool::new(false),
+            _pin,
+        })
     }
 
     fn submission(&self) -> Submission {
@@ -403,6 +418,7 @@ impl Snapshot for StoreAt {
     }
 
     async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
+        self.has_shown_schema.store(true, Ordering::Relaxed);
         crate::system::rows(&self.worker, table, &self.step, catalog).await
     }
 

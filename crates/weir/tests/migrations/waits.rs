@@ -129,6 +129,19 @@ fn a_transaction_that_comes_to_a_table_after_its_rename_writes_the_new_one() -> 
 }
 
 #[test]
+fn a_transaction_that_has_read_the_catalog_keeps_seeing_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    let old = "SELECT count(*) FROM pg_class WHERE relname = 'old'";
+    writer.batch_execute(&format!("BEGIN; {old}"))?;
+    NEW_TABLE.iter().try_for_each(|step| admin.batch_execute(step))?;
+    writer.batch_execute(INSERT)?;
+    assert_eq!(number(&mut writer, old)?, 0);
+    Ok(())
+}
+
+#[test]
 fn migrations_end_among_transactions_that_always_overlap_and_fail_none() -> Result<()> {
     let cluster = cluster()?;
     let mut admin = connect(&cluster, 1)?;

@@ -412,6 +412,7 @@ impl Session {
         if !open.savepoints.is_empty()
             || data.draft.is_some()
             || !data.seen_later.is_empty()
+            || data.workspace.has_read_schema()
             || transaction.has_deferred()
             || transaction.has_open_query()
         {
