@@ -6,6 +6,8 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 An entry marked **superseded** is about the first design for serving views, which was replaced after `3a4b18c`. It is kept for its reasons and its
 figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no longer in the code, and that commit's `ARCHITECTURE.md` explains them.
 
+[bugs/](bugs/README.md) has a file for each known bug, fixed or open.
+
 ## The log and the cluster
 
 - [verdicts-in-the-log](verdicts-in-the-log.md): the leader checks conflicts before it proposes, and logs its refusals.
