@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::network::{BRIDGE_ADDRESS, Machine, Network};
 use crate::{Metrics, Options, Ports, connect, http_get, on_cores, wait_for};
@@ -152,9 +152,12 @@ impl Node {
         self.end(Signal::TERM)
     }
 
-    /// Freezes it with SIGSTOP. Its connections stay open.
+    /// Freezes it with SIGSTOP, and returns once every thread has stopped. Its connections stay open.
     pub fn pause(&self) -> Result<()> {
-        self.signal(Signal::STOP)
+        self.signal(Signal::STOP)?;
+        let pid = Pid::from_child(self.process.as_ref().expect("it has just been signalled"));
+        let ends = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        Ok(waitid(WaitId::Pid(pid), ends).map(drop)?)
     }
 
     /// Lets it go on after [`Node::pause`].
