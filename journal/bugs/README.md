@@ -1,0 +1,155 @@
+# Bugs
+
+One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. The numbered ones were found at `22a265a`, worst first
+within each list. Those that are not wholly fixed are also in the [known issues](../../README.md#known-issues), with their expected failures.
+
+## Lost data
+
+- [1.1](1.1-with-limit-differs-between-writes.md): A `WITH` query with a `LIMIT` kept other rows for each write that named it
+- [1.2](1.2-plain-view-limit-differs-between-statements.md): A plain view with a `LIMIT` had other rows in each statement
+- [1.3](1.3-with-deletes-row-that-it-upserted.md): "Upsert these and delete the rest" deleted rows that it had upserted
+- [1.4](1.4-with-delete-runs-after-insert.md): A `DELETE` in `WITH` ran after the `INSERT` that waited for it
+- [1.5](1.5-write-lost-across-a-rename.md): A write committed into a table or a column that had been renamed and copied, and was dropped with it
+- [1.6](1.6-half-a-batch.md): A batch that was run again beside `ADD COLUMN` committed half of its statements
+- [1.7](1.7-log-behind-the-workers.md): Nobody noticed a log that was behind the workers
+- [1.8](1.8-damaged-stores-wiped.md): One flipped bit on each of three workers lost rows
+- [1.9](1.9-drain-drops-replicas.md): `weir drain` dropped replicas that it had nowhere to put
+- [1.10](1.10-flush-behind-the-log.md): A replica counted as durable after the log had been cut past its last flush
+- [1.11](1.11-recovery-copied-a-rolled-back-log.md): Recovery cut an intact log to match a peer that was rolled back meanwhile
+- [1.12](1.12-one-voter-counted-twice.md): One voter could count as two
+- [1.13](1.13-late-step-of-a-restore.md): A late or second step of a restore emptied the tables, and it still said "Restored"
+- [1.14](1.14-check-on-the-clock.md): A backup with a `CHECK` on the clock could not be restored
+- [1.15](1.15-wide-row-in-a-load.md): A backup with a wide row and several indexes could not be restored
+- [1.16](1.16-copy-dropped-rows.md): `COPY` succeeded having dropped or merged rows
+
+## Wrong answers
+
+- [2.1](2.1-commit-in-doubt-called-no-effect.md): A `COPY`, a `setval` or a redone `UPDATE` committed, and was answered `57P03`
+- [2.2](2.2-write-fails-after-its-commit.md): A write committed, and then failed for want of room to send its rows
+- [2.3](2.3-timed-out-migration-called-no-effect.md): A migration that timed out was answered `57P03`, and was then published
+- [2.4](2.4-redone-update-corrupts-a-ranking.md): A stored ranking was wrong for good after the leader redid an update
+- [2.5](2.5-copy-to-with-old-columns.md): `COPY TO` beside a migration exported wrong values, or killed the worker
+- [2.6](2.6-literal-of-an-old-type.md): A literal kept the type that it had under a view that had just been replaced
+- [2.7](2.7-check-added-over-a-bad-row.md): A `CHECK` was added over a row that breaks it
+- [2.8](2.8-failed-migration-reported-complete.md): A migration that failed was reported complete
+- [2.9](2.9-statements-share-an-answer.md): Two statements shared one cached answer
+- [2.10](2.10-one-clock-moves-the-log.md): The leader's clock was a year ahead for a second, and views of `now()` were wrong for a year
+- [2.11](2.11-row-subquery-torn.md): `SET (a, b) = (SELECT ... LIMIT 1)` stored parts of two rows
+- [2.12](2.12-first-value-not-of-first-row.md): `first_value` was not of the row that `row_number` called 1
+- [2.13](2.13-volatile-with-run-per-row.md): A volatile `WITH` query was run again for each outer row
+- [2.14](2.14-lateral-calls-volatile-per-joined-row.md): In `LATERAL`, a volatile function was moved above a join
+- [2.15](2.15-equal-rows-share-a-volatile-subquery.md): Equal outer rows shared one run of a volatile subquery
+- [2.16](2.16-view-loses-order-of-view-beneath.md): A view over a materialized view lost that view's order
+- [2.17](2.17-window-ignores-consistency.md): A stored window ignored the connection's consistency and bound
+- [2.18](2.18-clock-stands-still.md): While the voters could not write, reads counted as fresh by a clock that stood still
+- [2.19](2.19-batch-has-two-clocks.md): A pipelined batch had two values of `now()`
+- [2.20](2.20-suspended-worker.md): A machine that had been suspended served stale reads on waking
+- [2.21](2.21-migration-through-new-worker.md): Workers that were cut off missed a migration or a `REVOKE` that was run through one that had just joined
+- [2.22](2.22-setval-reads-stale-rows.md): `setval(..., max(id))` missed acknowledged rows, so ids repeated
+- [2.23](2.23-dropped-sequence-starts-over.md): A dropped sequence started again at 1 in an open transaction
+- [2.24](2.24-whole-row-view-misses-a-column.md): A view of whole rows missed a column that was added while it was made
+- [2.25](2.25-constraint-changes-its-meaning.md): A change of a column silently weakened a constraint
+- [2.26](2.26-table-hidden-by-system-view.md): A table named like a system view was written, but never read
+- [2.27](2.27-portal-read-too-late.md): A portal read as of its first Execute, and not its Bind
+- [2.28](2.28-portals-ignored-savepoints.md): Portals gave rows that were rolled back, and were destroyed by an error in a later savepoint
+- [2.29](2.29-currval-of-another-row.md): `currval` in an `INSERT` of several rows was of another row
+- [2.30](2.30-alter-table-drops-what-it-adds.md): One `ALTER TABLE` dropped what it added
+- [2.31](2.31-join-loses-order-of-array.md): A join lost the order of an array, a series or `VALUES`
+- [2.32](2.32-copy-before-its-sync.md): A `COPY` committed before its Sync
+- [2.33](2.33-migrate-without-commit.md): `weir migrate` could succeed with nothing applied
+- [2.34](2.34-small-differences-in-queries.md): Small differences from PostgreSQL in queries
+- [2.35](2.35-small-differences-in-writes.md): Small differences from PostgreSQL in volatile calls and chains of writes
+- [2.36](2.36-small-differences-on-the-wire.md): Small things that a driver was given otherwise than by PostgreSQL
+
+## Crashes and ways in
+
+- [3.1](3.1-write-into-many-indexes.md): One accepted write into a table with a dozen indexes took every worker to several times `--memory`
+- [3.2](3.2-long-keys.md): Nothing bounded the key of an index
+- [3.3](3.3-messages-too-long-to-send.md): A role with no grants aborted workers, by a long salt or a wide `COPY`
+- [3.4](3.4-strangers-stop-nodes.md): A stranger with no certificate stopped nodes through the HTTP port
+- [3.5](3.5-load-on-full-disk.md): A full disk at a large `COPY` was a panic, at every restart
+- [3.6](3.6-unreadable-sector.md): A sector that read as EIO was never repaired, and ended in a panic
+- [3.7](3.7-foreign-key-loses-its-index.md): Two drops left a foreign key with no index, and a `COMMIT` stopped the worker
+- [3.8](3.8-data-readable-by-all.md): A node's rows and verifiers could be read by every local user
+- [3.9](3.9-access-outlived-revoke.md): `FETCH` and `COMMIT` went on after `REVOKE` or `DROP ROLE`, and so did a transaction on a worker that was cut off
+- [3.10](3.10-reader-holds-back-all-writers.md): A role that could only read a table held back its writers for as long as it liked
+- [3.11](3.11-deaf-client-froze-a-row.md): A client that stopped reading froze a row for the others, beyond their timeouts
+- [3.12](3.12-abandoned-reads.md): Abandoned reads shut a view on a worker for good
+- [3.13](3.13-endless-refresh.md): Scanning, planning and refreshes in the background could not be cancelled
+- [3.14](3.14-half-sent-message.md): A half-sent message took the room for all large ones
+- [3.15](3.15-short-statement-takes-gigabytes.md): A short statement took gigabytes while it was bound
+- [3.16](3.16-upkeep-unpacks-whole-rows.md): The upkeep of a view took a worker, or the leader, to several times its memory
+- [3.17](3.17-old-catalogs.md): Prepared statements kept old catalogs, uncounted
+- [3.18](3.18-failed-migrations-keep-whole-values.md): Failed migrations kept whole values in every node's state
+- [3.19](3.19-unbounded-catalog.md): Nothing bounded the catalog
+- [3.20](3.20-small-value-blocks-backups.md): One small value made every backup fail
+
+## Migrations and views that fail or starve others
+
+- [4.1](4.1-returning-star-and-add-column.md): `INSERT ... RETURNING *` got `0A000` from a concurrent `ADD COLUMN`
+- [4.2](4.2-migration-on-a-busy-table.md): Everyday migrations never committed on a busy table
+- [4.3](4.3-starved-beneath-a-stored-table.md): Beneath a stored table, a write or a build could lose at the leader for ever
+- [4.4](4.4-moves-starve-a-write.md): Moves of the window time starved a write, with no other client
+- [4.5](4.5-failed-migration-fails-writers.md) (**partly fixed**): A migration that failed, was pending or was Weir's own gave innocent writers 40001
+- [4.6](4.6-migration-fails-a-valid-write.md) (**partly fixed**): A completed migration failed writes that it had not made invalid
+- [4.7](4.7-build-fails-open-transactions.md): A large build failed open transactions on other tables
+- [4.8](4.8-build-stalls-writes.md): A build stopped all writes of its table for over ten seconds
+- [4.9](4.9-rebuild-starved-by-readers.md): A view's readers starved the rebuild that would relieve them
+- [4.10](4.10-view-cannot-be-read.md): A view failed with `53200` while its stored tables were rebuilt, and some could never be read
+- [4.11](4.11-one-window-stops-all.md): One row, one ranking or one burst stopped the window time for the whole cluster
+- [4.12](4.12-stored-table-fails-a-write.md): A stored table failed a write that would have succeeded without it
+- [4.13](4.13-starved-by-the-catalog.md): A large write or migration never committed while unrelated parts of the catalog kept changing
+- [4.14](4.14-loads-starve-a-migration.md): Overlapping loads starved a migration
+- [4.15](4.15-migration-deadlocks-with-writes.md): A migration deadlocked with the writes that waited for it
+- [4.16](4.16-valid-view-cannot-be-read.md): Valid views could not be read, since Weir computed what PostgreSQL never reaches
+- [4.17](4.17-view-breaks-in-another-zone.md): A plain view worked in its maker's time zone, and failed in others
+- [4.18](4.18-failed-migrations-use-up-columns.md) (**partly fixed**): Failed migrations used up a table's 1,600 columns
+- [4.19](4.19-lock-timeout-ignored.md): `lock_timeout` was accepted and ignored
+
+## Clusters that stop, or do not recover
+
+- [5.1](5.1-hot-shard-takes-its-replicas-down.md): An import into one shard got all three of its replicas marked down
+- [5.2](5.2-large-write-stops-all-reads.md): One large write made every worker refuse reads of unrelated views
+- [5.3](5.3-returning-worker-never-catches-up.md): A returning worker never caught up while a bulk insert went on
+- [5.4](5.4-repair-starved-by-scans.md): Scans kept a lost disk from being rebuilt
+- [5.5](5.5-slow-disk-no-election.md): One voter's slow fsync prevented any election
+- [5.6](5.6-deaf-leader.md): A leader that could not be reached went on leading
+- [5.7](5.7-leader-without-a-majority.md): A leader without a majority kept the majority from electing
+- [5.8](5.8-failed-load-freezes-cluster.md): A `COPY` that was too large for the disks froze the cluster after it had failed
+- [5.9](5.9-full-log-never-cut.md): Voters whose disks were full could never cut their log
+- [5.10](5.10-cut-off-worker-stops-migrations.md): One worker that was cut off from the others stopped all migrations
+- [5.11](5.11-stalled-disk-hangs-loads.md): One stalled disk hung every large `COPY`, in a healthy cluster
+- [5.12](5.12-healthy-without-its-index.md): The cluster was healthy while no replica had an index
+- [5.13](5.13-hung-leader.md): A leader with a hung disk was "healthy", and outgrew `--memory`
+- [5.14](5.14-leader-cannot-read-its-log.md): A leader that could not read its log hid it
+- [5.15](5.15-slow-names.md): Slow lookups of names prevented every new connection
+- [5.16](5.16-failed-replacements-stop-repair.md): After three failed replacements a lost worker was never rebuilt
+- [5.17](5.17-old-disk-after-two-replacements.md): An old disk from before two replacements of voters never recovered
+- [5.18](5.18-restart-with-one-away.md) (**open**): With one voter of three away, restarting another stops the cluster
+
+## Other promises
+
+- [6.1](6.1-idle-time-counted.md): No driver's cursor could outlast `statement_timeout`
+- [6.2](6.2-isolation-level-shown.md): A transaction said that it was `read committed`, and kept one snapshot
+- [6.3](6.3-clauses-accepted-and-ignored.md): Clauses were accepted and ignored
+
+## Found while these were being fixed
+
+- [a-select-kept-other-rows-than-its-subquery](new-a-select-kept-other-rows-than-its-subquery.md) (**partly fixed**): A `SELECT` with a `LIMIT` gave other rows than the same query in a `DELETE`
+- [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
+- [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
+- [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
+- [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
+- [finished-portal-fails](new-finished-portal-fails.md): A portal that had given all its rows failed its transaction if it was asked for more
+- [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
+- [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
+- [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
+- [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
+- [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
+- [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
+- [sample-drawn-for-each-row](new-sample-drawn-for-each-row.md): A sample inside `EXISTS` or `LATERAL` was drawn again for each outer row
+- [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another
+- [two-copies-of-xxhash](new-two-copies-of-xxhash.md): `weir` linked or not, by the order of its imports
+- [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
+- [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders
+- [write-larger-than-the-disks](new-write-larger-than-the-disks.md) (**open**): One write that is larger than the room on the disks freezes the cluster until they are grown
