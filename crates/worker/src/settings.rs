@@ -20,6 +20,7 @@ const ENTRY_BYTES: usize = 96;
 const USER: &str = "session_authorization";
 const IS_SUPERUSER: &str = "is_superuser";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+const SYNCHRONOUS_COMMIT: &str = "synchronous_commit";
 pub(crate) const MAX_STALENESS: &str = "weir.max_staleness";
 pub(crate) const MAX_BACKFILL_RATE: &str = "weir.max_backfill_rate";
 pub(crate) const GIVE_UP_AFTER: &str = "weir.give_up_after";
@@ -101,7 +102,6 @@ static DEFINITIONS: &[Definition] = &[
     quiet("jit", "off", Domain::Only(&["false"])),
     quiet("lc_collate", "C", Domain::Fixed),
     quiet("lc_ctype", "C", Domain::Fixed),
-    // No statement waits for a lock, so any limit is met.
     quiet("lock_timeout", "0", Domain::Duration),
     quiet("max_identifier_length", "63", Domain::Fixed),
     quiet("max_index_keys", "32", Domain::Fixed),
@@ -114,7 +114,7 @@ static DEFINITIONS: &[Definition] = &[
     reported("standard_conforming_strings", "on", Domain::Only(&["true"])),
     quiet("statement_timeout", "0", Domain::Duration),
     // Each value permits more than it demands, and every commit is durable on a majority.
-    quiet("synchronous_commit", "on", Domain::Choice(&["on", "off", "local", "remote_write"])),
+    quiet(SYNCHRONOUS_COMMIT, "on", Domain::Choice(&["on", "off", "local", "remote_write"])),
     reported("TimeZone", "UTC", Domain::Zone),
     quiet(ISOLATION, "serializable", LEVELS),
     quiet(READ_ONLY, "off", Domain::Bool),
@@ -172,6 +172,10 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             Ok(on_off(value.is_true()).to_owned())
         }
         Domain::Duration => parse_duration(value).map(show_duration).ok_or_else(invalid),
+        // PostgreSQL's one value that demands more than a commit here gives.
+        Domain::Choice(_) if name == SYNCHRONOUS_COMMIT && squeeze(value) == "remote_apply" => {
+            Err(unsupported().with_hint("Readers can set weir.consistency to 'strict' instead."))
+        }
         Domain::Choice(words) => match words.iter().find(|word| word.eq_ignore_ascii_case(value)) {
             Some(word) => Ok((*word).to_owned()),
             None => Err(invalid().with_hint(format!("Available values: {}.", words.join(", ")))),
@@ -396,6 +400,8 @@ mod tests {
             ("weir.consistency", "eventual", Err("22023")),
             ("weir.typo", "1", Err("42704")),
             ("work_mem", "4MB", Err("0A000")),
+            ("synchronous_commit", "remote_apply", Err("0A000")),
+            ("synchronous_commit", "remotely", Err("22023")),
             ("work_memory", "4MB", Err("42704")),
             ("app.tenant", "7", Ok("7")),
             ("server_version", "9", Err("55P02")),
