@@ -1,4 +1,5 @@
-//! Types the tutorial into a shell and `psql`, and requires the output that it shows.
+//! Types the tutorial into a shell and `psql`, and requires the output that it shows. The example
+//! site, to which it leads, must then fit into the same cluster.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
@@ -10,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use weir_harness::{PATIENCE, Ports};
 
 const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
+const SITE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/site/schema.sql");
 const DONE: &str = "that-was-all";
 
 /// Something to type after a prompt, and the lines that follow. One that ends in `...` may go on.
@@ -90,10 +92,8 @@ fn the_tutorial_shows_what_happens() {
     let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
 
     let mut shell = Terminal::open(Command::new("sh").current_dir(&dir).env("PATH", path), "echo");
-    let connect = || {
-        let target = format!("postgresql://weir@127.0.0.1:{sql}/weir");
-        Terminal::open(Command::new("psql").args(["--no-psqlrc", &target]), "\\echo")
-    };
+    let target = format!("postgresql://weir@127.0.0.1:{sql}/weir");
+    let connect = || Terminal::open(Command::new("psql").args(["--no-psqlrc", &target]), "\\echo");
     let mut psql = None;
     let steps = steps(&tutorial);
     assert!(steps.len() > 20, "the tutorial was not understood");
@@ -102,5 +102,13 @@ fn the_tutorial_shows_what_happens() {
             "$" => shell.play(step),
             _ => psql.get_or_insert_with(connect).play(step),
         }
+    }
+
+    for (typed, shown) in [
+        (format!("weir up --port {sql} &"), vec!["ready: ..."]),
+        (format!("weir migrate '{SITE}' --url {target} >/dev/null 2>&1; echo $?"), vec!["0"]),
+        ("kill $! && wait".to_owned(), vec![]),
+    ] {
+        shell.play(&Step { prompt: "$", typed, shown });
     }
 }
