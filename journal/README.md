@@ -5,25 +5,26 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 
 An entry marked **superseded** is about the first design for serving views, which was replaced after `3a4b18c`. It is kept for its reasons and its
 figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no longer in the code, and that commit's `ARCHITECTURE.md` explains them.
+One that is **partly superseded** says what has changed since. Where [a bug](bugs/) changed it, the top of the entry links to that.
 
 [bugs/](bugs/README.md) has a file for each known bug, fixed or open.
 
 ## The log and the cluster
 
-- [verdicts-in-the-log](verdicts-in-the-log.md): the leader checks conflicts before it proposes, and logs its refusals.
+- [verdicts-in-the-log](verdicts-in-the-log.md): the leader checks conflicts before it proposes, and logs its refusals. **Partly superseded:** admission now counts rows times indexes and goes by every shard, and written keys are forgotten by table.
 - [own-segment-log](own-segment-log.md): why the log's files are ours, and not a library's.
-- [voter-recovery](voter-recovery.md): one command line restarts a voter whose disk is intact, old or empty.
+- [voter-recovery](voter-recovery.md): one command line restarts a voter whose disk is intact, old or empty. **Partly superseded:** when most voters have restarted, they now also hear from the workers.
 - [a-log-that-goes-back](a-log-that-goes-back.md): the log goes on from the workers, and epochs keep two histories apart.
 - [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it. **Partly superseded:** the digests remain; tripwires and links are gone.
 - [replacing-a-voter](replacing-a-voter.md): the seats are fixed, and the log says who holds each.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
-- [placement](placement.md): shards are placed by a table in the log, not by a hash ring.
+- [placement](placement.md): shards are placed by a table in the log, not by a hash ring. **Partly superseded:** a drain no longer lowers the wanted number of replicas, and the log is not cut past a worker that is up and flushing.
 - [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded:** reads are no longer forwarded.
 
 ## The store
 
 - [reading-at-a-position](reading-at-a-position.md): three ways to read rows as of one exact position.
-- [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool.
+- [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool. **Partly superseded:** a damaged store is now rewritten beside itself, and a disk keeps a reserve.
 - [compaction](compaction.md): why RocksDB rewrote indexes that nobody wrote, and the settings that were tried.
 
 ## Dataflow and views
@@ -34,10 +35,10 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 - [three-more-applications](three-more-applications.md): the plans, the caches and the waits that failed when whole applications were run under load.
 - [learning-by-waste](learning-by-waste.md): which wasteful reads are worth a build, in what order, and how a build is paced.
 - [keeping-plans](keeping-plans.md): every step of a migration had each worker plan all its statements again, which set the held rate.
-- [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge.
+- [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge. **Partly superseded:** a window that holds up the others is now suspended, and a read has a floor in time.
 - [the-cost-of-a-fill](the-cost-of-a-fill.md): where a miss's time went, how fills share a thread with hits, and why a site began slowly.
 - [work-aside](work-aside.md): costly rows, large plans and long statements move to threads that serve no client.
-- [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics.
+- [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics. **Partly superseded:** a statement's last `LIMIT` now breaks its ties too, unless it reads a materialized view.
 - [holes-are-data](holes-are-data.md): one protocol for fills and changes, in place of two. **Superseded.**
 - [answers-are-intervals](answers-are-intervals.md): a session never goes back in time, and seldom waits for it. **Partly superseded:** the intervals remain; graphs and homes are gone.
 - [cost-of-a-held-key](cost-of-a-held-key.md): the bytes that a key takes, against the aim. **Superseded.**
@@ -53,8 +54,8 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 
 ## SQL
 
-- [subqueries-as-joins](subqueries-as-joins.md): how correlation is removed.
-- [the-order-of-rows](the-order-of-rows.md): aggregates, limits and results keep the order of arrays and subqueries, and views stay exact.
+- [subqueries-as-joins](subqueries-as-joins.md): how correlation is removed. **Partly superseded:** the binder now gives every top-k an order without ties, so copies agree without a sort by every column.
+- [the-order-of-rows](the-order-of-rows.md): aggregates, limits and results keep the order of arrays and subqueries, and views stay exact. **Partly superseded:** a limit now takes rows by key even where no order was asked for, and a subquery that is not reached fails in fewer cases.
 - [the-order-of-foreign-keys](the-order-of-foreign-keys.md): keys act row by row as in PostgreSQL, and still read in bulk.
 - [what-a-definition-means](what-a-definition-means.md): names are resolved once, whose time zone counts, and why errors show no hidden row.
 - [functions-as-tables](functions-as-tables.md): a function is one line of a table, tested against PostgreSQL.
@@ -69,13 +70,13 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 - [redoing-at-the-leader](redoing-at-the-leader.md): a simple update of a hot row is redone, not refused.
 - [many-writes](many-writes.md): where 50,000 writes a second spent their time, and how far apart entries should be.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
-- [precedence](precedence.md): a transaction that keeps losing holds its rivals back.
+- [precedence](precedence.md): a transaction that keeps losing holds its rivals back. **Partly superseded:** it now also covers migrations, the catalog and the rows that stored tables were derived from, and is short for a role that only reads.
 - [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.
 
 ## Migrations
 
 - [overlapping-schema-changes](overlapping-schema-changes.md): DDL goes on while a migration runs.
-- [migrations-meet-transactions](migrations-meet-transactions.md): pending constraints leave the catalog, and open transactions are carried over.
+- [migrations-meet-transactions](migrations-meet-transactions.md): pending constraints leave the catalog, and open transactions are carried over. **Partly superseded:** a migration now waits for the open writers that it would fail, and so does a rename.
 - [filling-a-new-index](filling-a-new-index.md): moving a table's rows to a new index, under writes and crashes.
 - [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic, and goes straight to its shards.
 
@@ -85,7 +86,7 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 - [one-pool-of-memory](one-pool-of-memory.md): how statements, views and caches share a worker's memory.
 - [taking-turns-at-memory](taking-turns-at-memory.md): a statement that is crowded out waits, and only one that is too large fails.
 - [grants-in-the-catalog](grants-in-the-catalog.md): every statement is checked against its role, at little cost to a read.
-- [backing-up-the-bound-schema](backing-up-the-bound-schema.md): a backup is one transaction, and keeps the catalog rather than SQL for it.
+- [backing-up-the-bound-schema](backing-up-the-bound-schema.md): a backup is one transaction, and keeps the catalog rather than SQL for it. **Partly superseded:** the previous encoding of the schema is still restored, and each run of a restore has a fencing token.
 - [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for. **Partly superseded:** lanes are gone, and a view is charged only for its answers.
 
 ## Speed
@@ -94,7 +95,7 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control. **Partly superseded:** forwarding, lanes and that storm control are gone.
 - [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest. **Partly superseded:** it now applies only to lookups in the store.
 - [faults-on-200-workers](faults-on-200-workers.md): two faults of the driver, and too few cores.
-- [noticing-a-cut-off-worker](noticing-a-cut-off-worker.md): each worker probes the next in a ring.
+- [noticing-a-cut-off-worker](noticing-a-cut-off-worker.md): each worker probes the next in a ring. **Partly superseded:** such a worker is now marked down, unless half of the workers say the same.
 - [what-a-fault-costs](what-a-fault-costs.md): crashes start no builds, workers come back warm, and copies yield. **Partly superseded:** whole views are not built after a crash, and workers come back cold.
 - [a-crash-with-many-whole-views](a-crash-with-many-whole-views.md): an unexplained error, a view that stopped fitting, and builds in turn. **Superseded.**
 

@@ -1,5 +1,7 @@
 # Backing up the bound schema
 
+**Partly superseded:** the previous encoding of the schema is [still restored](bugs/6.3-clauses-accepted-and-ignored.md), and each run of a restore has [a fencing token](bugs/1.13-late-step-of-a-restore.md).
+
 A backup must be of one position, be taken under load, and fit a cluster of another size. The choices were
 argued from the code; only the chosen design was built.
 

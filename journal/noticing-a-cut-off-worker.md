@@ -1,5 +1,7 @@
 # Noticing a worker that is cut off from the others
 
+**Partly superseded:** such a worker is now [marked down](bugs/5.10-cut-off-worker-stops-migrations.md), unless half of the workers say the same.
+
 **Problem.** In an audit on separate machines, a worker lost every other worker and kept the voters. Its clients got nothing, while `weir status`
 said healthy and `/ready` said 200. Both went by the stream and the reports, and a worker that loses its parent takes both straight to the voters.
 The leader's full disk was missed for a like reason: it commits with its followers' disks, and nobody asked about its own.

@@ -1,5 +1,7 @@
 # One evaluator, which reads no further than it must
 
+**Partly superseded:** a statement's last `LIMIT` now [breaks its ties too](bugs/new-a-select-kept-other-rows-than-its-subquery.md), unless it reads a materialized view.
+
 **The problem.** There were seven evaluators of relational operators, and top-k was written six times. None walked an index backwards or stopped early:
 `ORDER BY id DESC LIMIT 20` on 200,000 rows took 170 ms, and 1,380 ms joined to its authors.
 

@@ -1,5 +1,7 @@
 # Placing shards, and homes
 
+**Partly superseded:** a drain [no longer lowers](bugs/1.9-drain-drops-replicas.md) the wanted number of replicas, and the log is [not cut past](bugs/1.10-flush-behind-the-log.md) a worker that is up and flushing.
+
 ## A table in the log, not a hash ring
 
 Consistent or rendezvous hashing needs no table, but with about 15 replicas to a worker it balances only

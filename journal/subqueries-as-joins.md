@@ -1,5 +1,7 @@
 # Subqueries as joins
 
+**Partly superseded:** the binder now gives every top-k [an order without ties](bugs/1.1-with-limit-differs-between-writes.md), so copies agree without a sort by every column.
+
 The dataflow has no operator that runs a plan for each row, and should not have one: a keyed view is
 partial only if its key can be followed through joins on columns to an index. So every correlated
 subquery has to become joins, and the usual ones have to become the joins that a person would write.

@@ -65,10 +65,10 @@ These are single runs, and they flatter it in three ways.
 | A column could not be dropped if its own foreign key also referred to it | Fixed |
 | A write that failed in a table dropped since the snapshot got `40001` | Fixed |
 | A taken constraint name had the wrong code | Fixed |
-| A lone `COPY` fails if its columns are added to, renamed or widened while its rows arrive | Open when this was written |
+| A lone `COPY` fails if its columns are added to, renamed or widened while its rows arrive | Fixed. A `COPY` is bound when it begins, and carried over |
 | An open transaction's insert gets `42P01` once the sequence of a column's default has been dropped | Fixed. The insert was a staged `COPY`, which now keeps the sequences that it was bound to |
 | A constraint that a transaction adds, and drops again with its table, is not checked against rows committed meanwhile | Fixed. Its tables count as read |
-| A transaction is carried over a migration that had read its table, which no serial order allows | Fixed, and the test demands it. If the change and the read were made by two transactions, it is [by design](migrations-meet-transactions.md), and the history is counted as undecided |
+| A transaction is carried over a migration that had read its table, which no serial order allows | Fixed, and the test demands it. If the change and the read were made by two transactions, it is [by design](migrations-meet-transactions.md), and the history is counted as undecided. That lost rows across a rename, which [now waits](bugs/1.5-write-lost-across-a-rename.md) |
 
 The generator avoids one smaller difference: PostgreSQL rejects a constant that is too large even if no row is updated. It once avoided three more, all about
 [the order of foreign keys](the-order-of-foreign-keys.md).

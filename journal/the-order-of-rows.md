@@ -1,5 +1,7 @@
 # The order of rows that nobody ordered
 
+**Partly superseded:** a limit now [takes rows by key](bugs/1.1-with-limit-differs-between-writes.md) even where no order was asked for, and a subquery that is not reached [fails in fewer cases](bugs/4.16-valid-view-cannot-be-read.md).
+
 ## The problem
 
 A view must be a function of its tables, so `array_agg` cannot take rows as they arrive. It used to sort them by value,

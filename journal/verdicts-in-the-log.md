@@ -1,5 +1,7 @@
 # The leader checks conflicts first, and logs its refusals
 
+**Partly superseded:** admission now counts [rows times indexes](bugs/5.2-large-write-stops-all-reads.md) and goes by [every shard](bugs/5.1-hot-shard-takes-its-replicas-down.md), and written keys are forgotten [by table](bugs/4.7-build-fails-open-transactions.md).
+
 **Problem.** Checking a transaction after it commits, at every node, is simple and deterministic, but
 sends refused transactions to every worker and has each keep a window of keys. Checking at the leader
 before proposing avoids that, and makes the leader's memory matter across failovers. All of this was
