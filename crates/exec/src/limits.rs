@@ -48,6 +48,8 @@ pub const ROUND_BYTES: usize = 1 << 20;
 /// The most pages in a round, and the most if each has been a whole shard of under so many bytes.
 pub const MAX_PAGES: usize = 128;
 pub const MAX_TINY_PAGES: usize = 1024;
+/// Groups that take one part in so many of the statements' memory are not split further, since each part costs a pass.
+pub const LEAST_GROUPS_SHARE: usize = 8;
 pub const TINY_PAGE_BYTES: usize = 256;
 
 /// What the build of one shard may hold of groups that are not yet complete, and the pages in its rounds.

@@ -1,7 +1,7 @@
 //! Grouping, of rows or of the partial groups that the store has made. Groups come out in the order
 //! in which they were first seen.
 //!
-//! If they outgrow half of the statement's memory, and the input can be read again, those whose keys hash
+//! If they outgrow half of the memory that the statement can have, and the input can be read again, those whose keys hash
 //! into the upper half of the present range are dropped, and are left to a later pass over the input.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -9,10 +9,11 @@ use std::ops::RangeInclusive;
 
 use weir_expr::{Accumulator, Aggregate};
 use weir_plan::Group;
-use weir_types::{HashMap, Key, Lease, Result, Row, Value};
+use weir_types::{Budget, HashMap, Key, Lease, Result, Row, Value};
 
 use super::pushdown::{PushdownCursor, Sent};
 use super::{BoxCursor, Cursor, Next, Run, give, open, put_back};
+use crate::limits::LEAST_GROUPS_SHARE;
 use crate::step::{Grouping, Step};
 
 pub(super) struct Groups<'a> {
@@ -81,10 +82,10 @@ impl<'a> Groups<'a> {
     }
 
     /// Leaves groups to later passes until the rest fit. No row may be half taken in.
-    fn split_if_large(&mut self) -> Result<()> {
+    fn split_if_large(&mut self, run: &Run) -> Result<()> {
         while let Some(lease) = &mut self.lease
             && self.grouping.may_split
-            && lease.used() > lease.limit() / 2
+            && is_large(lease.used(), &run.scope.shared.budget)
             && self.groups.len() > 1
             && self.hashes.start() < self.hashes.end()
         {
@@ -171,7 +172,7 @@ impl<'a> Groups<'a> {
     fn take_in(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<bool> {
         let Grouping { group, aggregates, sorted_by, .. } = self.grouping;
         if self.updated == 0 {
-            self.split_if_large()?;
+            self.split_if_large(run)?;
         }
         let row = match (self.held_back.take(), self.input.as_mut().expect("it has not ended")) {
             (Some(row), _) => {
@@ -215,6 +216,11 @@ impl<'a> Groups<'a> {
         }
         Ok(true)
     }
+}
+
+/// Whether groups of so many `bytes` have over half of what others, and the size of the process, leave of `budget`.
+fn is_large(bytes: usize, budget: &Budget) -> bool {
+    bytes > budget.limit() / LEAST_GROUPS_SHARE && bytes > budget.available()
 }
 
 fn bytes_of(key: &Key, group: &Group) -> usize {

@@ -184,6 +184,22 @@ fn only_a_statement_that_must_hold_many_rows_runs_out_of_memory() {
 }
 
 #[test]
+fn a_views_groups_are_split_sooner_while_others_hold_much_of_the_memory() {
+    let database = Database::after(
+        "CREATE TABLE t (id int PRIMARY KEY, k int);
+         INSERT INTO t SELECT g, g / 2 FROM generate_series(0, 19999) g;
+         CREATE MATERIALIZED VIEW v AS SELECT k, array_agg(id) AS ids FROM t GROUP BY k",
+    );
+    let budget = Budget::new(2 << 20);
+    let _others = budget.charge(budget.limit() / 8 * 5).unwrap();
+    let (mut open, snapshot) = (database.begin(), Arc::new(database.snapshot.clone()));
+    open.transaction = Transaction::new(snapshot, open.catalog.clone(), budget);
+    // It divides by zero if a row is missed, or is counted twice.
+    open.run("SELECT 1 / (count(*) = 10000 AND sum(cardinality(ids)) = 20000)::int FROM v")
+        .unwrap();
+}
+
+#[test]
 fn an_open_query_pays_for_its_own_constants_and_its_views() {
     const BYTES: usize = 1 << 20;
     let database = Database::after(&format!(
