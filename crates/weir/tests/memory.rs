@@ -348,6 +348,36 @@ fn the_smallest_node_sets_the_limit_on_a_transaction() {
 }
 
 #[test]
+fn a_staged_row_is_no_larger_than_a_transaction_could_delete() {
+    let mut cluster = roomy_cluster();
+    cluster.voters[0].restart_with_memory("128MiB").unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    let table = "CREATE TABLE IF NOT EXISTS notes (id int PRIMARY KEY, body text)";
+    weir_harness::wait_for("a write", || Ok(client.batch_execute(table)?)).unwrap();
+    let large = "TRUNCATE notes; INSERT INTO notes VALUES (0, repeat('x', 20 << 20))";
+    let refusal = || code_of(&mut client, large).filter(is_over_limit).context("not yet");
+    weir_harness::wait_for("the limit to change", refusal).unwrap();
+    client.batch_execute("SET weir.copy = 'staged'").unwrap();
+    let load = |client: &mut Client, line: String| {
+        let mut copy = client.copy_in("COPY notes FROM STDIN").unwrap();
+        writeln!(copy, "{line}").unwrap();
+        copy.finish().map_err(|error| error.code().expect("the server's").clone())
+    };
+    let [large, fitting, added] = [40, 38, 1].map(|halves| "x".repeat(halves << 19));
+    assert_eq!(load(&mut client, format!("1\t{large}")), Err(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    assert_eq!(load(&mut client, format!("1\t{fitting}")), Ok(1));
+    assert_eq!(client.execute("DELETE FROM notes WHERE id = 1", &[]).unwrap(), 1);
+
+    // A row that has grown by an added column can still be restored.
+    client.batch_execute(&format!("ALTER TABLE notes ADD more text DEFAULT '{added}'")).unwrap();
+    assert_eq!(load(&mut client, format!("2\t{fitting}\t{added}")), Ok(1));
+}
+
+fn is_over_limit(code: &SqlState) -> bool {
+    *code == SqlState::PROGRAM_LIMIT_EXCEEDED
+}
+
+#[test]
 fn a_transaction_may_index_only_so_many_long_numbers() {
     let mut site = Site::start();
     site.run("CREATE TABLE bids (id int PRIMARY KEY, amount numeric, note numeric, doc jsonb)");

@@ -21,6 +21,7 @@ use weir_types::{Error, Position, Result, Row, SqlState, TableId};
 use super::commit::{Hold, MAX_ATTEMPTS, harmless};
 use super::footprint::reshapes;
 use super::phases::Phases;
+use super::size::check_staged;
 use super::{Draft, Migrations, Writer, concurrent_change, cut_off};
 use crate::Worker;
 use crate::grant::MemoryGrant;
@@ -185,7 +186,9 @@ impl Load {
     async fn stage(&mut self, lines: &[Row]) -> Result<()> {
         let head = self.worker.stream().head();
         self.hold.check(&head)?;
-        let rows = self.rows_of(lines, head).await?;
+        let rows = self.rows_of(lines, head.clone()).await?;
+        let table = head.state.catalog.table(self.copy.table).ok_or_else(concurrent_change)?;
+        rows.iter().try_for_each(|row| check_staged(row, table, &head.state.placement))?;
         self.shipment.add(&rows).await?;
         if self.reported.0.elapsed() >= REPORT_INTERVAL {
             self.report(false).await?;

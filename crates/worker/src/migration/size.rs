@@ -1,16 +1,34 @@
 //! Whether every node could take in a submission, in its memory and without holding up the log.
 
-use weir_cluster::ClusterState;
+use weir_cluster::{ClusterState, Placement};
 use weir_exec::{Consequences, submitted_bytes};
 use weir_log::SubmissionSize;
-use weir_plan::{Catalog, Read};
-use weir_types::{Change, Error, Json, Numeric, Result, SqlState, Value, aside};
+use weir_plan::{Catalog, Read, Table};
+use weir_types::{Change, Error, Json, Numeric, PackedRow, Result, Row, SqlState, Value, aside};
 
 /// A number that takes more than this is long: about 5,000 digits, which is as far as PostgreSQL's indexes go.
 const SHORT_NUMBER_BYTES: usize = 2 << 10;
 /// A key spells a number in decimal, which takes milliseconds for the longest. The leader and each replica do that
 /// for each index, while all other writes wait. So many bytes of long numbers take them a fraction of a second.
 const MAX_SPELLED_BYTES: usize = 2 << 20;
+/// A row that takes less memory than this fits in any transaction.
+const SMALL_ROW_BYTES: usize = 1 << 20;
+
+/// Fails if a row that bypasses the log is too large to go through it, as it must to be deleted. The defaults
+/// of added columns do not count, so that a row which has grown by them can still be restored.
+pub(super) fn check_staged(row: &Row, table: &Table, placement: &Placement) -> Result<()> {
+    if row.heap_size() < SMALL_ROW_BYTES {
+        return Ok(());
+    }
+    let own = row.iter().zip(&table.columns).filter(|(value, column)| **value != column.missing);
+    let bytes =
+        PackedRow::pack(&Row::from_iter(own.map(|(value, _)| value.clone()))).as_bytes().len();
+    SubmissionSize { bytes, rows: 1, reads: 0 }.check(placement).map_err(|error| {
+        Error::new(error.code, "a row is too large for a transaction to delete")
+            .with_detail(error.detail.clone().unwrap_or_default())
+            .with_hint("Use shorter values, or raise the smallest --memory.")
+    })
+}
 
 /// Whether these changes and reads may go to the log with their `consequences` for stored tables.
 pub(super) async fn fits(
