@@ -137,19 +137,27 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 
 - [a-select-kept-other-rows-than-its-subquery](new-a-select-kept-other-rows-than-its-subquery.md) (**partly fixed**): A `SELECT` with a `LIMIT` gave other rows than the same query in a `DELETE`
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
+- [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md) (**open**): Without the voters, a raised staleness bound serves lone reads but not blocks
+- [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**open**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
 - [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
 - [finished-portal-fails](new-finished-portal-fails.md): A portal that had given all its rows failed its transaction if it was asked for more
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
+- [large-row-passes-small-worker](new-large-row-passes-small-worker.md) (**open**): Rows within the limit on a transaction take a small worker past `--memory`
+- [largest-row-not-restored](new-largest-row-not-restored.md) (**open**): The largest row that small nodes accept cannot be restored into nodes of that size
+- [long-numbers-in-later-indexes](new-long-numbers-in-later-indexes.md) (**open**): The limit on long numbers does not bind the build of an index
 - [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
+- [remote-apply-called-invalid](new-remote-apply-called-invalid.md): `synchronous_commit = remote_apply` was called an invalid value
 - [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
 - [sample-drawn-for-each-row](new-sample-drawn-for-each-row.md): A sample inside `EXISTS` or `LATERAL` was drawn again for each outer row
+- [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another
 - [two-copies-of-xxhash](new-two-copies-of-xxhash.md): `weir` linked or not, by the order of its imports
 - [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
+- [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md) (**open**): A migration that is waiting for open writers is undone if its worker dies
 - [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders
 - [write-larger-than-the-disks](new-write-larger-than-the-disks.md) (**open**): One write that is larger than the room on the disks freezes the cluster until they are grown
