@@ -23,7 +23,8 @@ use weir_plan::{Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
 use weir_types::{
-    Error, IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, Value, aside,
+    Error, IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, TableId, Value,
+    aside,
 };
 
 use crate::answers::{Cached, Name};
@@ -45,13 +46,23 @@ type Computed = (Result<Option<PackedRows>>, Used);
 struct Recorder {
     views: Views,
     reader: ReaderId,
+    readers: Arc<[ReaderId]>,
     step: Arc<Step>,
     used: Mutex<Used>,
     scan_turn: OnceCell<ScanTurn>,
 }
 
 impl Recorder {
-    /// Fails if a stored table has been built meanwhile, which may make the scan needless.
+    /// The stored tables that its views would read, but are out of use.
+    fn missing_tables(&self) -> impl Iterator<Item = TableId> {
+        let catalog = &self.step.state.catalog;
+        let readers = self.readers.iter().filter_map(|&id| catalog.reader(id));
+        let indexes = readers.flat_map(|(_, reader)| &reader.indexes);
+        let tables = indexes.filter_map(|&id| Some(catalog.index(id)?.table));
+        tables.filter(|&table| !catalog.is_exact(table))
+    }
+
+    /// Fails if a missing table has been built meanwhile, which may make the scan needless.
     async fn wait_to_scan(&self) -> Result<ScanTurn> {
         let parts = &self.views.0;
         let mut turn = pin!(parts.scans.turn(self.reader));
@@ -62,8 +73,8 @@ impl Recorder {
             }
         };
         let latest = parts.cells.reach(Position(0)).await;
-        let is_built = |&table| latest.state.catalog.is_exact(table);
-        if self.step.state.catalog.stale().keys().any(is_built) {
+        let is_built = |table| latest.state.catalog.is_exact(table);
+        if self.missing_tables().any(is_built) {
             self.used.lock().is_abandoned = true;
             return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, "the view has a better plan now"));
         }
@@ -82,7 +93,7 @@ struct Used {
     is_outdated: bool,
     /// Whether the fill was given up, to be planned again.
     is_abandoned: bool,
-    /// Whether it scanned while a stored table was out of use.
+    /// Whether it scanned while one of its stored tables was out of use.
     had_scan_turn: bool,
     /// The indexes that were read once the dependencies had become too many, or from end to end.
     whole: BTreeSet<IndexId>,
@@ -152,7 +163,7 @@ impl Snapshot for Recorder {
         }
         if lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_))) {
             priority = Priority::Scan;
-            if !self.step.state.catalog.stale().is_empty() {
+            if self.missing_tables().next().is_some() {
                 self.scan_turn.get_or_try_init(|| self.wait_to_scan()).await?;
             }
         }
@@ -299,6 +310,7 @@ impl Views {
         let recorder = Arc::new(Recorder {
             views: self.clone(),
             reader: query.reader,
+            readers: query.readers.clone(),
             step,
             used,
             scan_turn: OnceCell::new(),

@@ -19,7 +19,9 @@ pub struct ViewQuery {
     pub program: Program,
     /// The way of reading its first view that fits it best. Its turns and its figures are that reader's.
     pub reader: ReaderId,
-    /// What it gives for each column of that reader's key, if it gives one value for each.
+    /// That reader, and those of its other views.
+    pub(crate) readers: Arc<[ReaderId]>,
+    /// What it gives for each column of the first reader's key, if it gives one value for each.
     key: Vec<Expr>,
     /// What that reader could learn from it, should it prove wasteful.
     pub(crate) lesson: Option<Lesson>,
@@ -58,9 +60,15 @@ impl ViewQuery {
         let lesson = pattern_of(&query.plan)
             .filter(|pattern| fit(reader).is_some() && pattern.operators().any(is_of_view))
             .and_then(|pattern| Some((reader.id, reader.to_learn(pattern)?)));
+        let others = query.plan.operators().filter_map(|plan| match plan {
+            Plan::View { id, .. } if *id != view => catalog.view(*id),
+            _ => None,
+        });
+        let readers = others.flat_map(|other| &other.readers).chain([reader]);
         Some(ViewQuery {
             program,
             reader: reader.id,
+            readers: readers.map(|reader| reader.id).collect(),
             key,
             lesson,
             usual_fuel: AtomicU64::new(FILL_FUEL),
@@ -72,6 +80,7 @@ impl ViewQuery {
         Some(ViewQuery {
             program: self.program.carried_to(catalog)?,
             reader: self.reader,
+            readers: self.readers.clone(),
             key: self.key.clone(),
             lesson: self.lesson.clone(),
             usual_fuel: self.usual_fuel.load(Relaxed).into(),

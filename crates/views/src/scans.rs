@@ -1,4 +1,4 @@
-//! Makes a view's fills take turns at scanning, while some stored table is out of use.
+//! Makes a view's fills take turns at scanning, while one of its stored tables is out of use.
 //!
 //! A view without its stored table may read a whole table for each miss. Hundreds of such scans at once
 //! would all end late, starve the build that is to replace them, and go on long after it. So only a few

@@ -523,3 +523,26 @@ fn a_build_whose_batch_goes_by_more_rows_than_fit_makes_it_smaller() -> Result<(
     assert_eq!(number(&mut client, "SELECT total FROM totals WHERE author = 1")?, 80_200);
     Ok(())
 }
+
+/// The fills that take turns at scanning are also those that count as wasted, which can be seen without a clock.
+#[test]
+fn only_the_view_that_lacks_its_stored_table_takes_turns_at_scanning() -> Result<()> {
+    let (cluster, mut client) = site()?;
+    client.batch_execute(
+        "CREATE MATERIALIZED VIEW shares WITH (key = 'share') AS SELECT 100 / karma AS share, id
+           FROM authors WHERE id > 0;
+         CREATE TABLE ranks (least int PRIMARY KEY);
+         INSERT INTO ranks VALUES (1), (2);
+         CREATE MATERIALIZED VIEW ranked WITH (key = 'id') AS
+           SELECT id, ranks.least FROM posts JOIN ranks ON topic >= ranks.least;
+         INSERT INTO authors VALUES (21, 0)",
+    )?;
+    wait_for_state(&mut client, "shares", "suspended")?;
+    let wasted = || cluster.metrics()?.get("weir_view_wasted_fuel_total");
+    let before = wasted()?;
+    ensure!(client.query("SELECT * FROM ranked WHERE id = 3", &[])?.len() == 2);
+    ensure!(wasted()? == before, "a healthy view waited for a turn");
+    ensure!(code(client.batch_execute("SELECT * FROM shares WHERE share = 5")) == "22012");
+    ensure!(wasted()? > before, "the suspended view took no turn");
+    Ok(())
+}
