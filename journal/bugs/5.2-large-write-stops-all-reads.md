@@ -8,8 +8,8 @@
 
 **Fix.** An entry's *work* is its rows times its indexes (`Entry::work`), and admission counts that. A replica that is applying entries says so, for as long as their work
 could take at 2 MB/s, and a read's patience does not run while a live replica does (`store/src/fetch.rs`). One whose disk has hung stops saying so. Replicas that are all
-busy with one entry are not marked down (5.1).
+busy with one entry are not marked down (5.1). Nor is a miss shed while its worker's reads wait so (`views/src/scheduler.rs`): an independent audit saw 514 shed, with 900 readers of one view.
 
-**Test.** `store/tests/cluster/main.rs`, `a_read_waits_for_replicas_that_are_applying_a_large_entry`.
+**Test.** `store/tests/cluster/main.rs`, `a_read_waits_for_replicas_that_are_applying_a_large_entry`; `views/src/scheduler.rs`, `a_read_is_not_shed_until_a_large_write_has_been_applied`.
 
-**Cost.** Misses wait for as long as the entry takes to apply, and a view with more than 256 of them waiting on one worker may still shed the rest. Stores have a new reply, `Applying`.
+**Cost.** Misses wait for as long as the entry takes to apply, and meanwhile a storm of them is queued rather than shed. Stores have a new reply, `Applying`.

@@ -48,6 +48,7 @@ pub struct Shared {
     pub next_request: AtomicU64,
     pub remote_requests: Counter,
     pub hedges: Counter,
+    pub held_by_writes: Counter,
 }
 
 impl Shards {
@@ -72,12 +73,21 @@ impl Shards {
                 .metric("store_remote_requests", "Batches of lookups sent to other workers"),
             hedges: host
                 .metric("store_hedges", "Batches that were slow, and went to another replica too"),
+            held_by_writes: host.metric(
+                "store_held_by_writes",
+                "Batches that had to wait for a replica that was applying a large entry",
+            ),
         }))
     }
 
     /// How far this worker's own store has followed the stream.
     pub fn applied(&self) -> Position {
         self.0.local.history.applied()
+    }
+
+    /// A count that rises about twice a second while some read waits for a large entry to be applied.
+    pub fn held_by_writes(&self) -> u64 {
+        self.0.held_by_writes.get()
     }
 
     /// This worker's part in filling new indexes.

@@ -265,6 +265,7 @@ impl<'a> Fetch<'a> {
         }
         if for_all == Some(Declined::Applying) && self.waits_for(worker, &tokens) {
             self.last_progress = Instant::now();
+            self.shared.held_by_writes.inc();
         }
         let mut answers = answers.into_iter();
         for token in tokens {

@@ -221,13 +221,12 @@ impl Views {
         let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
         let Some((turn, place)) = self.0.scheduler.ask(work, fuel) else { return Ok(false) };
         // A pool of connections can only wait, and refusing it would not help. A storm makes a long queue.
-        timeout(if place > SHORT_QUEUE { MAX_QUEUE_AGE } else { MAX_SHORT_QUEUE_AGE }, turn)
-            .await
-            .map(|_| true)
-            .map_err(|_| {
-                self.0.metrics.shed.inc();
-                ReadError::Shed
-            })
+        let patience = if place > SHORT_QUEUE { MAX_QUEUE_AGE } else { MAX_SHORT_QUEUE_AGE };
+        if scheduler::comes_in_time(turn, patience, || self.0.shards.held_by_writes()).await {
+            return Ok(true);
+        }
+        self.0.metrics.shed.inc();
+        Err(ReadError::Shed)
     }
 
     fn judge(&self, name: &[u8], floor: Position) -> Verdict {

@@ -9,9 +9,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
 use weir_types::{HashMap, ReaderId};
 
 use crate::limits::{MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, ROUND_FUEL};
@@ -178,6 +180,24 @@ impl Scheduler {
     }
 }
 
+/// Waits for `turn`, and gives up after a period of `patience` in which `held_by_writes` has not risen.
+/// A queue that stands still behind a large write is no sign of too many reads.
+pub async fn comes_in_time(
+    mut turn: oneshot::Receiver<()>,
+    patience: Duration,
+    held_by_writes: impl Fn() -> u64,
+) -> bool {
+    loop {
+        let before = held_by_writes();
+        if timeout(patience, &mut turn).await.is_ok() {
+            return true;
+        }
+        if held_by_writes() == before {
+            return false;
+        }
+    }
+}
+
 impl Drop for InFlight {
     fn drop(&mut self) {
         let mut queue = self.0.queue.lock();
@@ -211,6 +231,14 @@ mod tests {
         fn has_left(&self) -> bool {
             *self == "gone"
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_is_not_shed_until_a_large_write_has_been_applied() {
+        let (began, second) = (tokio::time::Instant::now(), Duration::from_secs(1));
+        let (_sender, turn) = oneshot::channel();
+        assert!(!comes_in_time(turn, second, || began.elapsed().as_secs().min(5)).await);
+        assert_eq!(began.elapsed(), 6 * second);
     }
 
     /// Law 12: however many reads of one view are waiting, a round is short and another view's is next.

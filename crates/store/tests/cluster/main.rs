@@ -111,6 +111,7 @@ fn a_read_waits_for_replicas_that_are_applying_a_large_entry() {
     });
     assert_eq!(found.unwrap()[0].rows, expected);
     assert!(waited > 3 * SECOND, "{waited:?} is within a read's patience");
+    assert!(world.counter(0, "store_held_by_writes") > waited.as_secs());
 }
 
 #[test]
