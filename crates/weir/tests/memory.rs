@@ -354,8 +354,11 @@ fn a_staged_row_is_no_larger_than_a_transaction_could_delete() {
     let mut client = cluster.workers[0].connect().unwrap();
     let table = "CREATE TABLE IF NOT EXISTS notes (id int PRIMARY KEY, body text)";
     weir_harness::wait_for("a write", || Ok(client.batch_execute(table)?)).unwrap();
-    let large = "TRUNCATE notes; INSERT INTO notes VALUES (0, repeat('x', 20 << 20))";
-    let refusal = || code_of(&mut client, large).filter(is_over_limit).context("not yet");
+    let large = "INSERT INTO notes VALUES (0, repeat('x', 20 << 20))";
+    let refusal = || {
+        client.batch_execute("TRUNCATE notes")?;
+        code_of(&mut client, large).filter(is_over_limit).context("not yet")
+    };
     weir_harness::wait_for("the limit to change", refusal).unwrap();
     client.batch_execute("SET weir.copy = 'staged'").unwrap();
     let load = |client: &mut Client, line: String| {
