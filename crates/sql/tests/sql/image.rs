@@ -79,6 +79,30 @@ fn assert_restores_the_schema(path: &str) {
 }
 
 #[test]
+fn an_image_keeps_the_clauses_of_indexes() {
+    let (mut made, mut restored) = (Database::default(), Database::default());
+    for statement in [
+        "CREATE TABLE t (id int PRIMARY KEY, a text, b int, UNIQUE (a) INCLUDE (b))",
+        "CREATE MATERIALIZED VIEW v AS SELECT b, a, id FROM t",
+        "CREATE INDEX ON t (b DESC NULLS LAST, a text_pattern_ops) INCLUDE (id)",
+        "CREATE INDEX ON v (b DESC NULLS LAST, a text_pattern_ops) INCLUDE (id)",
+        "CREATE INDEX ON t USING hash (b)",
+        "CREATE INDEX ON v USING hash (b)",
+    ] {
+        made.run(statement).unwrap();
+    }
+    let image = weir_sql::ddl::image(made.catalog()).unwrap();
+    for (call, runs) in [("weir_begin_restore", "1, 0"), ("weir_finish_restore", "1")] {
+        restored.run(&format!("CALL {call}('{image}', {runs})")).unwrap();
+    }
+    let indexes = "SELECT indexdef FROM pg_indexes ORDER BY indexname";
+    let shown = restored.run(indexes).unwrap();
+    assert_eq!(shown, made.run(indexes).unwrap());
+    let count = |clause| format!("{shown:?}").matches(clause).count();
+    assert_eq!(["DESC NULLS LAST", "pattern_ops", "INCLUDE", "hash"].map(count), [2, 2, 3, 2]);
+}
+
+#[test]
 fn an_image_that_is_nested_without_end_is_refused() {
     let bytes_with_check = |check: &str| {
         let mut database = Database::default();
