@@ -36,6 +36,8 @@ pub const LOOKAHEAD_BYTES: usize = 2 << 20;
 
 /// The most rows that are sorted without letting other tasks run.
 pub const SORTED_RUN_ROWS: usize = 4096;
+/// A sort under a large limit looks at one row in so many, to find those that it can drop.
+pub const SAMPLED_RUN_ROWS: usize = 32;
 
 /// The most first rows that the store is asked to keep.
 pub const MAX_FIRST_ROWS: usize = 10_000;

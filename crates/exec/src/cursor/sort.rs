@@ -1,8 +1,8 @@
 //! Sorting, and keeping the first rows of each partition.
 //!
 //! A sort under a limit holds about twice that many rows of each partition, however many pass through
-//! it. One with no limit sorts short runs as they fill and merges them as they are read, so that it
-//! never works for long at a time.
+//! it. One with a large limit or none sorts short runs as they fill and merges them as they are read, so
+//! that it never works for long at a time.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use weir_plan::{Numbering, total_order};
 use weir_types::{Error, Key, Lease, Result, Row, SqlState, Value, fuel};
 
 use super::{BoxCursor, Cursor, Next, Run, give, open, pull};
-use crate::limits::{ROW_FUEL, SORTED_RUN_ROWS};
+use crate::limits::{ROW_FUEL, SAMPLED_RUN_ROWS, SORTED_RUN_ROWS};
 use crate::step::{Limit, Sort};
 
 impl Limit {
@@ -88,7 +88,12 @@ impl<'a> Sorter<'a> {
             Some(end) if partition.rows.len() / 2 > end.max(partition.kept) => {
                 lease.release(&partition.prune(limit, end));
             }
-            None if partition.rows.len() == SORTED_RUN_ROWS => partition.end_run(limit),
+            None if partition.rows.len() == SORTED_RUN_ROWS => {
+                partition.end_run(limit);
+                if let Some(end) = self.end.flatten() {
+                    partition.prune_runs(limit, end, lease);
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -121,6 +126,34 @@ impl Partition {
         }
         self.kept = self.rows.len();
         rest
+    }
+
+    /// Once the runs have twice the `end` rows that are wanted, drops most of those that cannot be among them.
+    fn prune_runs(&mut self, limit: &Limit, end: usize, lease: &mut Lease) {
+        let count = |runs: &[Vec<Row>]| runs.iter().map(Vec::len).sum::<usize>();
+        if count(&self.sorted_runs) / 2 <= end.max(self.kept) {
+            return;
+        }
+        // Each sample is the last of so many rows, so at least `end` rows come no later than the bound.
+        let pieces = self.sorted_runs.iter().flat_map(|run| run.chunks_exact(SAMPLED_RUN_ROWS));
+        let mut samples = pieces.filter_map(<[Row]>::last).collect_vec();
+        let nth = end / SAMPLED_RUN_ROWS;
+        if nth >= samples.len() {
+            return;
+        }
+        fuel::count(samples.len() as u64 * ROW_FUEL);
+        samples.select_nth_unstable_by(nth, |a, b| total_order(&limit.order, a, b));
+        let bound = samples[nth].clone();
+        let may_be_kept = |row: &Row| match limit.with_ties {
+            true => compare_rows(&limit.order, row, &bound).is_le(),
+            false => total_order(&limit.order, row, &bound).is_le(),
+        };
+        for run in &mut self.sorted_runs {
+            lease.release(&run.split_off(run.partition_point(may_be_kept)));
+            run.shrink_to_fit();
+        }
+        self.sorted_runs.retain(|run| !run.is_empty());
+        self.kept = count(&self.sorted_runs);
     }
 
     fn end_run(&mut self, limit: &Limit) {

@@ -60,6 +60,9 @@ impl Planner<'_> {
         let ordered = limit.meets(&want.order, input.width(), varies);
         let lazily = want.rows.filter(|_| ordered > 0 || want.order.is_empty());
         let rows = count.into_iter().chain(lazily).reduce(f64::min).map(|rows| rows + skipped);
+        // The rows after a bare offset might not fit in memory, so an index should give their order.
+        let streams = limit.offset.is_some() && !limit.order.is_empty() && self.advisor.is_none();
+        let rows = rows.or(streams.then_some(skipped + PAGE_ROWS));
         let is_reduced = count.is_some() && !limit.with_ties && !limit.order.is_empty();
         let wanted = Want { order: limit.order.clone(), rows, is_reduced };
         let mut planned = self.plan(input, below, &wanted)?;
