@@ -86,29 +86,48 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Binding> {
-        let Bound { statement, params, zone, reads_settings, needs, premises } =
+        let Bound { statement, for_writer, params, zone, reads_settings, needs, premises } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
-        let (query, earlier) = (query_of(&statement), self.latest.lock().clone());
-        let earlier = earlier.filter(|earlier| query_of(&earlier.statement) == query);
-        let carried = earlier.and_then(|earlier| {
-            earlier.view_read.as_ref().or(earlier.timed_read.as_ref())?.carried_to(&catalog)
+        let binding_of =
+            |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, premises| {
+                let query = query_of(&statement);
+                let earlier = earlier.filter(|earlier| query_of(&earlier.statement) == query);
+                let carried = earlier.and_then(|earlier| {
+                    earlier.view_read.as_ref().or(earlier.timed_read.as_ref())?.carried_to(&catalog)
+                });
+                let mut view_read =
+                    carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new);
+                Binding {
+                    bytes: footprint::of_statement(&statement, &catalog),
+                    lease: None,
+                    for_writer: None,
+                    timed_read: view_read.take_if(|read| read.program.calls_now()),
+                    view_read,
+                    reads_data: reads_data(&statement, &needs),
+                    catalog: catalog.clone(),
+                    since,
+                    zone: zone.clone(),
+                    reads_settings,
+                    statement,
+                    params,
+                    needs,
+                    premises,
+                }
+            };
+        let earlier = self.latest.lock().clone();
+        let for_writer = for_writer.map(|statement| {
+            let earlier = earlier.as_ref().and_then(|earlier| earlier.for_writer.clone());
+            Arc::new(binding_of(
+                statement,
+                earlier,
+                params.clone(),
+                needs.clone(),
+                premises.clone(),
+            ))
         });
-        let mut view_read = carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new);
-        Ok(Binding {
-            bytes: footprint::of_statement(&statement, &catalog),
-            lease: None,
-            timed_read: view_read.take_if(|read| read.program.calls_now()),
-            view_read,
-            reads_data: reads_data(&statement, &needs),
-            catalog,
-            since,
-            zone,
-            reads_settings,
-            statement,
-            params,
-            needs,
-            premises,
-        })
+        let binding = binding_of(statement, earlier, params, needs, premises);
+        let bytes = binding.bytes + for_writer.as_ref().map_or(0, |other| other.bytes);
+        Ok(Binding { bytes, for_writer, ..binding })
     }
 }
 
@@ -132,6 +151,8 @@ pub(crate) struct Binding {
     pub view_read: Option<Arc<ViewQuery>>,
     /// Present instead if it would be, but that it calls `now()`.
     pub timed_read: Option<Arc<ViewQuery>>,
+    /// What a transaction that may write runs instead. See [`Bound::for_writer`].
+    pub for_writer: Option<Arc<Binding>>,
     /// About what it takes.
     pub bytes: usize,
     /// For those bytes, if they are too many for the cache and far more than its text would suggest.
@@ -156,6 +177,7 @@ impl Binding {
             premises: BTreeSet::new(),
             view_read: None,
             timed_read: None,
+            for_writer: None,
             lease: self.lease.clone(),
             ..*self
         }
@@ -201,6 +223,7 @@ impl Binding {
             needs: self.needs.clone(),
             view_read: None,
             timed_read: None,
+            for_writer: None,
             lease: None,
             ..*self
         }

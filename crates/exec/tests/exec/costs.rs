@@ -252,3 +252,39 @@ fn a_keyset_with_two_values_for_one_column_starts_at_the_farther() {
         assert!(rows < 100 || first == "1000", "{rows} rows for {read}");
     }
 }
+
+#[test]
+fn a_limit_or_an_offset_holds_no_more_rows_than_it_must() {
+    let database = Database::after(
+        "CREATE TABLE t (id int PRIMARY KEY, pad text);
+         INSERT INTO t SELECT g, repeat('x', 100) FROM generate_series(1, 60000) g",
+    );
+    let run = |sql: &str| {
+        let (mut open, snapshot) = (database.begin(), Arc::new(database.snapshot.clone()));
+        open.transaction = Transaction::new(snapshot, open.catalog.clone(), Budget::new(4 << 20));
+        open.run(sql).map_err(|error| error.code)
+    };
+    for (sql, plain) in [
+        ("SELECT * FROM t OFFSET 59998", "SELECT * FROM t WHERE id > 59998 ORDER BY id"),
+        ("SELECT * FROM t ORDER BY -id LIMIT 1 OFFSET 3000", "SELECT * FROM t WHERE id = 57000"),
+        (
+            "SELECT * FROM t ORDER BY id % 10 LIMIT 1 OFFSET 3000",
+            "SELECT * FROM t WHERE id = 30010",
+        ),
+        (
+            "SELECT count(*) FROM (TABLE t ORDER BY id % 20 FETCH FIRST 3001 ROWS WITH TIES) s",
+            "SELECT 6000::bigint",
+        ),
+    ] {
+        assert_eq!(run(sql), Ok(run(plain).unwrap()), "{sql}");
+    }
+}
+
+#[test]
+fn a_probe_stops_at_the_first_rows_of_any_index() {
+    let mut database = stories();
+    database.run("UPDATE stories SET score = -score").unwrap();
+    database.run("CREATE INDEX ON stories (score)").unwrap();
+    let (_, rows) = cost(&mut database, "SELECT 1 FROM stories WHERE score < -250 LIMIT 1");
+    assert!(rows <= 100, "{rows}");
+}

@@ -74,7 +74,7 @@ impl Binder<'_> {
     fn step(&mut self, node: &NodeEnum, later_rows: &[Arc<str>]) -> Result<Statement> {
         Ok(match node {
             NodeEnum::SelectStmt(select) => {
-                let rows = self.query_with(select, Ties::OpenOverViews)?;
+                let rows = self.query_with(select, Ties::Last)?;
                 let rows = self.with_names_for_oids(rows)?;
                 let query = self.finish(rows)?;
                 Statement::Query { query, shared: Vec::new(), locking: self.locking }

@@ -102,8 +102,9 @@ pub fn bind(
     params: &[Type],
     environment: &dyn Environment,
 ) -> Result<Bound> {
-    let attempt = |sharing| {
-        let mut binder = Binder { sharing, ..Binder::new(catalog, Some(environment)) };
+    let attempt = |sharing, is_for_writer| {
+        let mut binder =
+            Binder { sharing, is_for_writer, ..Binder::new(catalog, Some(environment)) };
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
         binder.resolver.literal_zone = environment.literal_zone();
         let statement = match parsed.node.as_deref() {
@@ -113,14 +114,23 @@ pub fn bind(
         };
         (binder, statement)
     };
-    let (mut binder, mut statement) = attempt(Sharing::default());
-    if statement.as_ref().is_err_and(|error| binder.sharing.would_mend(error)) {
-        (binder, statement) = attempt(Sharing::on());
-    }
-    let statement = statement.or_else(|error| {
+    let best_attempt = |is_for_writer| match attempt(Sharing::default(), is_for_writer) {
+        (binder, Err(error)) if binder.sharing.would_mend(&error) => {
+            attempt(Sharing::on(), is_for_writer)
+        }
+        first => first,
+    };
+    let (binder, statement) = best_attempt(false);
+    let mut statement = statement.or_else(|error| {
         Needs::only(binder.needed_first.take()).check(environment.role(), catalog)?;
         Err(error)
     })?;
+    let mut for_writer = None;
+    match statement {
+        Statement::Query { .. } if binder.has_left_ties => for_writer = Some(best_attempt(true).1?),
+        Statement::Chain { .. } if binder.has_left_ties => statement = best_attempt(true).1?,
+        _ => {}
+    }
     let params = binder.resolver.params;
     if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
         bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
@@ -129,7 +139,8 @@ pub fn bind(
     let needs = Needs::of(&statement, &binder.uses);
     let mut premises = Premise::of_views(&binder.uses, catalog);
     premises.append(&mut binder.premises.take());
-    Ok(Bound { statement, params, zone, reads_settings: binder.reads_settings, needs, premises })
+    let reads_settings = binder.reads_settings;
+    Ok(Bound { statement, for_writer, params, zone, reads_settings, needs, premises })
 }
 
 /// The state of binding one statement.
@@ -172,6 +183,10 @@ struct Binder<'a> {
     /// that lacks one is told that instead. Most statements have theirs checked only once they are bound.
     needed_first: RefCell<Vec<(ObjectId, Privilege)>>,
     locking: bool,
+    /// Whether a query is bound for a transaction that may write.
+    is_for_writer: bool,
+    /// Whether its last limit may keep other rows than it would if it were.
+    has_left_ties: bool,
     reads_settings: bool,
 }
 
@@ -200,6 +215,8 @@ impl<'a> Binder<'a> {
             premises: RefCell::default(),
             needed_first: RefCell::default(),
             locking: false,
+            is_for_writer: false,
+            has_left_ties: false,
             reads_settings: false,
         }
     }

@@ -42,6 +42,12 @@ impl Rows {
         Rows { plan, order: Order::arbitrary(0..columns.len()), columns }
     }
 
+    /// Whether no visible column can differ from one row to the next.
+    fn are_all_alike(&self) -> bool {
+        matches!(&self.plan, Plan::Project { exprs, .. }
+            if exprs[..self.columns.len()].iter().all(Expr::is_constant))
+    }
+
     /// Each visible column, as an expression over the plan.
     pub fn values(&self) -> Vec<Typed> {
         let value = |(column, output): (usize, &Output)| {
@@ -68,9 +74,9 @@ pub(super) struct Cte {
 pub(super) enum Ties {
     /// The same ones in every plan and every statement.
     Broken,
-    /// Any if they come from a materialized view, whose indexes give no more of an order than was asked for.
-    /// This is only for the last limit of a `SELECT`.
-    OpenOverViews,
+    /// Any, where the client could not tell or [cannot act on it](Binder::may_leave_ties). This is only for the
+    /// last limit of a `SELECT`.
+    Last,
 }
 
 impl Binder<'_> {
@@ -153,7 +159,7 @@ impl Binder<'_> {
             Plan::TopK { input, top }
                 if top.partition.is_empty()
                     && top.order == rows.order.expected()
-                    && (rows.order.is_by_position() || self.is_read_of_view(input)) =>
+                    && (rows.order.is_by_position() || self.may_leave_ties(input)) =>
             {
                 top.order = self.keys_to_sort(input, &rows.order)?;
                 top.order.clone()
@@ -367,8 +373,14 @@ impl Binder<'_> {
             return Ok(rows);
         }
         let order = match ties {
-            Ties::OpenOverViews if self.is_read_of_view(&rows.plan) => rows.order.expected(),
-            Ties::OpenOverViews | Ties::Broken => rows.order.decisive(),
+            // A probe such as `SELECT 1` can stop at the first row of any index.
+            Ties::Last if rows.are_all_alike() => rows.order.expected(),
+            Ties::Last if self.may_leave_ties(&rows.plan) => {
+                let written = Vec::from_iter(rows.order.written().iter().map(|key| key.column));
+                self.has_left_ties = !weir_plan::is_unique(&rows.plan, &written, self.catalog);
+                rows.order.expected()
+            }
+            Ties::Last | Ties::Broken => rows.order.decisive(),
         };
         let (mut plan, mut top) = (rows.plan, Top { order, offset, limit, ..Top::default() });
         if select.limit_option() == LimitOption::WithTies {
@@ -380,9 +392,10 @@ impl Binder<'_> {
         Ok(Rows { plan: plan.top_k(top), ..rows })
     }
 
-    /// Whether `plan` may be answered from a materialized view's indexes. Rows that are locked never are.
-    fn is_read_of_view(&self, plan: &Plan) -> bool {
-        !self.locking && self.reads_materialized_view(plan)
+    /// Whether `plan` may be answered from a materialized view's indexes, which give no more of an order than was
+    /// asked for. Rows that are locked never are, nor those that their transaction may go on to write.
+    fn may_leave_ties(&self, plan: &Plan) -> bool {
+        !self.locking && !self.is_for_writer && self.reads_materialized_view(plan)
     }
 
     fn row_count(&mut self, node: Option<&Node>, clause: &str) -> Result<Option<Expr>> {

@@ -230,6 +230,7 @@ fn a_client_deletes_the_batch_that_it_has_read() {
     let (_cluster, mut a, _) = counters();
     a.must("CREATE TABLE jobs (id int PRIMARY KEY, day int, payload text)");
     a.must("INSERT INTO jobs SELECT g, g % 2, md5(g::text) FROM generate_series(1, 400) g");
+    a.must("CREATE MATERIALIZED VIEW listed AS SELECT payload, day, id FROM jobs");
     for batch in [
         "jobs WHERE day = 1 LIMIT 20",
         "jobs ORDER BY day LIMIT 20",
@@ -237,6 +238,10 @@ fn a_client_deletes_the_batch_that_it_has_read() {
         "jobs WHERE day < (SELECT n + 2 FROM total) ORDER BY day LIMIT 20 FOR UPDATE",
         "jobs LIMIT 20 OFFSET 40",
         "jobs, unnest(ARRAY[day]) LIMIT 20",
+        "listed LIMIT 20",
+        "listed ORDER BY day LIMIT 20",
+        "listed WHERE day = 1 LIMIT 20 OFFSET 40",
+        "listed, unnest(ARRAY[day]) LIMIT 20",
     ] {
         let mut rows = |sql: String| {
             let reply = a.ask(&sql);
