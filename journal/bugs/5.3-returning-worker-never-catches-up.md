@@ -13,3 +13,4 @@ of the writers' speed, is not waited for.
 
 **Cost.** Bulk writes run at about half speed meanwhile, and at an eighth beside the slowest worker that counts. Any write may then wait up to 3 s behind a large one.
 A load of under 4 MB of work a second is never slowed.
+A worker that keeps a third of the others' speed goes down and up again in turn, and bulk writes swing between a quarter of their speed and all of it.
