@@ -7,3 +7,5 @@
 **Cause.** Not traced. The limit of [3.1](3.1-write-into-many-indexes.md) allows for one entry at a time. A replica also holds such a row whole, and on no lease, while it stages, serves and compacts it.
 
 **Fix.** None yet. One row probably needs a lower limit than a transaction of many.
+
+**Test.** Expected to fail: `tests/known-bugs/large_row_passes_small_worker.py`.

@@ -8,3 +8,5 @@ and a delete of the row then gets `54000`. A view grouped by an array of 50 numb
 **Cause.** A key spells a number in decimal, which is slow. The fix of [3.2](3.2-long-keys.md) bounds that for each transaction, over all indexes, and not for a backfill.
 
 **Fix.** None yet. If a key took a long number without spelling it, no limit would be needed.
+
+**Test.** Expected to fail: `tests/known-bugs/long_numbers_in_later_indexes.py`.

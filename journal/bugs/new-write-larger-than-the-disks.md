@@ -13,4 +13,4 @@ The cluster serves from the rest, and `weir status` names those workers until th
 **Fix.** None yet. Workers should report how much room they have, coarsely, and a write should be refused if its rows times their indexes exceed that on every live replica of some shard.
 The leader would have to count the entries that a report does not yet cover.
 
-**Test.** An expected failure in `tests/known-bugs/`.
+**Test.** Expected to fail: `tests/known-bugs/write_larger_than_the_disks.py`.

@@ -2,7 +2,6 @@
 DROP TABLE helps. It mounts small disks, and so needs root."""
 import os, shutil, subprocess, sys, time
 
-sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from lab import attempt, eventually, main, run
 
 
