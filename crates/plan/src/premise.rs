@@ -26,7 +26,7 @@ pub enum Premise {
     ColumnName(TableId, u16),
     /// The whole list of a table's columns, as for `*`.
     Columns(TableId),
-    /// That a column to which it gave a value exists, and how it rounds that value.
+    /// That a column exists to which it gave a value, or by which a foreign key acted, and how it rounds.
     Assigned(TableId, usize),
     /// The default of a column to which it gave no value. Having no default counts as one.
     Default(TableId, usize),
@@ -174,12 +174,23 @@ impl Premise {
 /// writer that came after that would be lost with the original. So such a writer must come before the rename.
 pub fn renamed_destinations(table: &Table, latest: &Catalog) -> BTreeSet<Premise> {
     let Some(now) = latest.table(table.id) else { return BTreeSet::new() };
-    let is_renamed = |(number, old): &(usize, &Column)| {
-        now.columns.get(*number).is_some_and(|new| !new.dropped && new.name != old.name)
-    };
-    let columns = table.visible_columns().filter(is_renamed);
-    let own = (now.name != table.name).then_some(Premise::Name(ObjectId::Table(table.id)));
-    columns.map(|(number, _)| Premise::Assigned(table.id, number)).chain(own).collect()
+    let (mut premises, has_moved) = (BTreeSet::new(), now.name != table.name);
+    if has_moved {
+        // A foreign key's action, or `TRUNCATE ... CASCADE`, writes a table without naming it.
+        premises.extend([Premise::Name(ObjectId::Table(table.id)), Premise::Referrers(table.id)]);
+    }
+    for (number, old) in table.visible_columns() {
+        let new = now.columns.get(number);
+        let is_renamed = has_moved || new.is_some_and(|new| !new.dropped && new.name != old.name);
+        premises.extend(is_renamed.then_some(Premise::Assigned(table.id, number)));
+        // A writer that took its default did not name it, and so can come second until it has a successor.
+        let has_successor = now.column_named(&old.name).is_some_and(|other| other != number)
+            || (is_renamed && Premise::of_later_columns(table, latest).next().is_some());
+        if old.default.is_some() && has_successor {
+            premises.insert(Premise::Default(table.id, number));
+        }
+    }
+    premises
 }
 
 /// Whether a `table` of `old` has some constraint that it lacks in `new`.

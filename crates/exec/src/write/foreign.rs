@@ -244,7 +244,8 @@ impl Writer<'_> {
 
         let mut effects = Vec::new();
         if !made.is_empty() {
-            self.transaction.rely_on([Premise::Referrers(parent.id)]);
+            let columns = key.columns.iter().map(|&column| Premise::Assigned(child.id, column));
+            self.transaction.rely_on(columns.chain([Premise::Referrers(parent.id)]));
             effects.push(Effect::Store(Batch { table: child.clone(), edits: made }));
         }
         // An action too can leave a row at the lost key: by a default, or by rounding the new key.

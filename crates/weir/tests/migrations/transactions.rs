@@ -55,11 +55,14 @@ fn an_open_transaction_is_carried_over_a_migration() -> Result<()> {
             "BEGIN; INSERT INTO t (id, a, b) VALUES ({id}, 1, {id});
              UPDATE t SET a = (a + 1) % 50 WHERE id = {id} % 50; SELECT FROM t WHERE b = {id}"
         ))?;
-        admin.batch_execute(change)?;
+        // It has taken the default of the column that is renamed, which may be copied next.
+        let migration = Migrating::start(&cluster, &[change])?;
+        assert_eq!(migration.conduct == "waits", change.contains("RENAME"), "{change}");
         // A write to another row shows that the transaction has not come to depend on the whole table.
         admin.batch_execute("UPDATE t SET a = (a + 1) % 50 WHERE id = 98")?;
         let end = "SAVEPOINT s; INSERT INTO p VALUES (1); ROLLBACK TO s; COMMIT";
         assert_eq!(codes(&mut writer, end), "ok 23505 ok ok", "{change}");
+        assert_eq!(migration.end(), "ok", "{change}");
     }
     assert_index_is_exact(&mut admin)?;
     let by_default =

@@ -117,15 +117,120 @@ fn so_are_the_rows_of_a_copy() -> Result<()> {
 fn a_transaction_that_comes_to_a_table_after_its_rename_writes_the_new_one() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    for steps in [NEW_TABLE, NEW_COLUMN] {
+    let (drop_table, drop_column) = ("DROP TABLE old", "ALTER TABLE orders DROP old");
+    for (steps, last) in
+        [(NEW_TABLE, ""), (NEW_COLUMN, ""), (NEW_TABLE, drop_table), (NEW_COLUMN, drop_column)]
+    {
         admin.batch_execute(ORDERS)?;
         writer.batch_execute("BEGIN; INSERT INTO archive VALUES (5, 5)")?;
-        steps.iter().try_for_each(|step| admin.batch_execute(step))?;
+        steps.iter().chain([&last]).try_for_each(|step| admin.batch_execute(step))?;
         assert_eq!(codes(&mut writer, &format!("{INSERT}; COMMIT")), "ok ok");
         assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
         assert_eq!(rows(&mut admin, "TABLE archive")?, "5,5");
     }
     Ok(())
+}
+
+#[test]
+fn what_a_default_or_a_foreign_key_wrote_is_not_left_behind_by_a_copy() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let schema = format!(
+        "DROP TABLE IF EXISTS totals CASCADE; {ORDERS};
+         CREATE TABLE totals (n int PRIMARY KEY); INSERT INTO totals VALUES (10), (20);
+         ALTER TABLE orders ALTER total SET DEFAULT 20,
+           ADD FOREIGN KEY (total) REFERENCES totals ON UPDATE CASCADE ON DELETE CASCADE"
+    );
+    for (write, steps, expected) in [
+        ("INSERT INTO orders (id) VALUES (2)", NEW_COLUMN, "1,10 2,20"),
+        ("UPDATE totals SET n = 11 WHERE n = 10", NEW_COLUMN, "1,11"),
+        ("DELETE FROM totals", NEW_TABLE, ""),
+        ("TRUNCATE totals CASCADE", NEW_TABLE, ""),
+    ] {
+        let case = format!("{write}, then {steps:?}");
+        admin.batch_execute(&schema)?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        let migration = Migrating::start(&cluster, steps)?;
+        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{case}");
+        assert_eq!(rows(&mut admin, TOTALS)?, expected, "{case}");
+        // A savepoint keeps it from moving past the rename, which could not know to wait for it.
+        admin.batch_execute(&schema)?;
+        writer.batch_execute("BEGIN; SAVEPOINT s; TABLE archive")?;
+        steps[..2].iter().try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, &format!("{write}; COMMIT")), "ok 40001", "{case}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_default_is_not_lost_with_a_column_that_has_been_replaced_and_dropped() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let set = "ALTER TABLE orders ALTER total SET DEFAULT 20";
+    for (begin, outcome, expected) in
+        [("BEGIN", "ok ok", "1,10 2,20"), ("BEGIN; SAVEPOINT s", "ok 40001", "1,10")]
+    {
+        admin.batch_execute(&format!("{ORDERS}; {set}"))?;
+        writer.batch_execute(&format!("{begin}; TABLE archive"))?;
+        let mut steps = NEW_COLUMN.iter().copied().chain([set, "ALTER TABLE orders DROP old"]);
+        steps.try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, "INSERT INTO orders (id) VALUES (2); COMMIT"), outcome);
+        assert_eq!(rows(&mut admin, TOTALS)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_that_cascades_into_a_table_after_its_rename_commits() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    admin.batch_execute(
+        "CREATE TABLE lines (id int PRIMARY KEY REFERENCES orders ON DELETE CASCADE);
+         INSERT INTO lines VALUES (1)",
+    )?;
+    writer.batch_execute("BEGIN; TABLE archive")?;
+    admin.batch_execute("ALTER TABLE lines RENAME TO items")?;
+    assert_eq!(codes(&mut writer, "DELETE FROM orders; COMMIT"), "ok ok");
+    assert_eq!(rows(&mut admin, "TABLE items")?, "");
+    Ok(())
+}
+
+#[test]
+fn a_transaction_does_not_move_past_the_revocation_of_what_it_used() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 1)?;
+    let mut web = as_new_role(&cluster)?;
+    web.batch_execute("BEGIN; TABLE archive")?;
+    admin.batch_execute(
+        "TABLE orders; REVOKE ALL ON archive FROM web; ALTER TABLE orders RENAME total TO sum",
+    )?;
+    assert_eq!(codes(&mut web, "INSERT INTO orders VALUES (2, 20); COMMIT"), "ok 40001");
+    Ok(())
+}
+
+#[test]
+fn a_role_holds_up_no_change_by_setting_its_own_password() -> Result<()> {
+    let cluster = cluster()?;
+    let mut web = as_new_role(&cluster)?;
+    let work = format!(
+        "BEGIN; ALTER ROLE web PASSWORD 'x'; SAVEPOINT s; SELECT nothing; ROLLBACK TO s; {INSERT}"
+    );
+    assert_eq!(codes(&mut web, &work), "ok ok ok 42703 ok ok");
+    for change in ["CREATE TABLE new (id int PRIMARY KEY)", "REVOKE ALL ON orders FROM web"] {
+        let migration = Migrating::start(&cluster, &[change])?;
+        assert_eq!(migration.conduct, "passes", "{change}");
+        assert_eq!(migration.end(), "ok");
+    }
+    Ok(())
+}
+
+/// A connection of the role `web`, which may use the tables of [`ORDERS`] and is no superuser.
+fn as_new_role(cluster: &Cluster) -> Result<postgres::Client> {
+    let grant = "CREATE ROLE web LOGIN; GRANT ALL ON orders, archive TO web";
+    connect(cluster, 0)?.batch_execute(&format!("{ORDERS}; {grant}"))?;
+    let address = cluster.workers[0].sql();
+    Ok(postgres::Client::connect(&format!("postgresql://web@{address}/weir"), NoTls)?)
 }
 
 #[test]

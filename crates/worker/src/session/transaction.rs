@@ -19,7 +19,8 @@ use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{
-    Catalog, Constraint, ObjectId, Premise, Premises, Read, is_redefined, renamed_destinations,
+    Catalog, Column, Constraint, ObjectId, Premise, Premises, Read, Table, is_redefined,
+    renamed_destinations,
 };
 use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 
@@ -107,17 +108,30 @@ pub(super) fn depends_on_rows(error: &Error) -> bool {
     !is_transient(error) && error.code != SqlState::QUERY_CANCELED
 }
 
-/// Whether a write that was bound to `known` would be refused for a migration that came before `head`.
+/// Whether a write that was bound to `known` could be refused for a migration that came before `head`.
 fn cannot_follow(usage: &Usage, known: &Catalog, head: &Step) -> bool {
     let mut premises = Premises { version: known.version(), used: usage.premises.clone() };
-    let (latest, mut is_renamed) = (&head.state.catalog, false);
+    let (latest, mut is_gone) = (&head.state.catalog, false);
+    let is_renamed = |table: &Table| !renamed_destinations(table, latest).is_empty();
+    // What a foreign key will write shows only once the statement has run.
+    let may_cascade = || known.foreign_keys().any(|(child, _)| is_renamed(child));
     for table in usage.written.iter().filter_map(|&table| known.table(table)) {
-        is_renamed |= !renamed_destinations(table, latest).is_disjoint(&usage.premises);
+        // After a rebuild the old table or column is gone, and another has its name.
+        let successor = latest.table_named(&table.name);
+        let is_replaced = |(number, old): (usize, &Column)| {
+            let other = successor.and_then(|now| now.column_named(&old.name));
+            other.is_some_and(|other| other != number)
+                && usage.premises.contains(&Premise::Assigned(table.id, number))
+        };
+        is_gone |= successor.is_some_and(|now| now.id != table.id)
+            || table.visible_columns().any(is_replaced)
+            || !renamed_destinations(table, latest).is_disjoint(&usage.premises);
         premises.used.extend(Premise::of_later_columns(table, latest));
     }
-    is_renamed
-        || (!usage.written.is_empty()
-            && head.state.rivals.forbid(&premises, |rows| usage.written.contains(&rows.table)))
+    !usage.written.is_empty()
+        && (is_gone
+            || may_cascade()
+            || head.state.rivals.forbid(&premises, |rows| usage.written.contains(&rows.table)))
 }
 
 impl Data {
@@ -423,7 +437,10 @@ impl Session {
         let (altered, added) =
             (Premise::altered(known, &latest), Constraint::added(known, &latest));
         let mut constrained = added.iter().flat_map(|constraint| constraint.tables(&latest));
-        if !altered.is_disjoint(&transaction.premises())
+        let used = transaction.premises();
+        let mut named = used.iter().filter_map(|premise| premise.named());
+        if !altered.is_disjoint(&used)
+            || named.any(|object| altered.contains(&Premise::Grants(self.role, object)))
             || !altered.is_disjoint(&open.premises_of_errors)
             || constrained.any(|table| transaction.has_written(table))
             || transaction
@@ -458,7 +475,9 @@ impl Session {
         usage.premises.extend(data.workspace.transaction.premises());
         usage.premises.extend(&open.premises_of_errors);
         usage.written.extend(data.workspace.transaction.tables_written());
-        usage.changes_schema = data.draft.is_some();
+        // Any role may set its own password, and must not be able to hold up every change, its own removal too.
+        let is_superuser = data.catalog().roles().get(self.role).is_some_and(|role| role.superuser);
+        usage.changes_schema = data.draft.is_some() && is_superuser;
         data.writer.note(&self.with_grants(usage));
     }
 
