@@ -145,6 +145,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [finished-portal-fails](new-finished-portal-fails.md): A portal that had given all its rows failed its transaction if it was asked for more
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
 - [large-row-passes-small-worker](new-large-row-passes-small-worker.md) (**open**): Rows within the limit on a transaction take a small worker past `--memory`
+- [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md) (**open**): A write within the limit on a transaction takes voters past `--memory`
 - [largest-row-not-restored](new-largest-row-not-restored.md) (**open**): The largest row that small nodes accept cannot be restored into nodes of that size
 - [long-numbers-in-later-indexes](new-long-numbers-in-later-indexes.md) (**open**): The limit on long numbers does not bind the build of an index
 - [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
