@@ -19,6 +19,10 @@ Still open. A transaction gets `40001`, and loses nothing, if
 A delete still gets `23503` from a new foreign key that would have cascaded. A row that is deleted and inserted again gets `42703` for a dropped column that it never named.
 A read of a view whose stored table is dropped conflicts with more writes than it did.
 
+The history fuzzer excuses a `40001` across any rename of a write's target (`renames_its_target` in `tools/fuzzer/src/history/record.rs`). That is wider
+than its excuse was before, and must go with this bug. Two suspicions have not been tried: that a `REVOKE` in a block that also reads the table waits for the
+role that it revokes, and that writers which always overlap and last over 8 s keep a rename waiting.
+
 **Test.** `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and
 `a_writer_relies_on_the_names_that_it_used`. `waits.rs`: `migrations_end_among_transactions_that_always_overlap_and_fail_none`, `a_write_outlives_the_other_table_of_a_foreign_key` and
 `a_long_default_does_not_make_an_open_write_too_large`. `crates/cluster/src/rivals.rs`: `a_rival_that_is_forgotten_still_forbids_what_it_did`.
