@@ -1,6 +1,6 @@
 # 3.2 Nothing bounded the key of an index
 
-**Status:** fixed. One case remains, as a bug of its own: [long numbers in a later index](new-long-numbers-in-later-indexes.md).
+**Status:** partly fixed. One case remains, as a bug of its own: [long numbers in a later index](new-long-numbers-in-later-indexes.md).
 
 **How it showed.** Values of 100 kB with a long common start, in an indexed column, made a worker's memory grow with the data. Two values of 54 MiB made their shard
 impossible to copy, since a page had a key, its row and the next key. Numbers of 131,072 digits in an index stalled all writes.

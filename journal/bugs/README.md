@@ -63,8 +63,8 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 
 ## Crashes and ways in
 
-- [3.1](3.1-write-into-many-indexes.md): One accepted write into a table with a dozen indexes took every worker to several times `--memory`
-- [3.2](3.2-long-keys.md): Nothing bounded the key of an index
+- [3.1](3.1-write-into-many-indexes.md) (**partly fixed**): One accepted write into a table with a dozen indexes took every worker to several times `--memory`
+- [3.2](3.2-long-keys.md) (**partly fixed**): Nothing bounded the key of an index
 - [3.3](3.3-messages-too-long-to-send.md): A role with no grants aborted workers, by a long salt or a wide `COPY`
 - [3.4](3.4-strangers-stop-nodes.md): A stranger with no certificate stopped nodes through the HTTP port
 - [3.5](3.5-load-on-full-disk.md): A full disk at a large `COPY` was a panic, at every restart
@@ -115,7 +115,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [5.5](5.5-slow-disk-no-election.md): One voter's slow fsync prevented any election
 - [5.6](5.6-deaf-leader.md): A leader that could not be reached went on leading
 - [5.7](5.7-leader-without-a-majority.md): A leader without a majority kept the majority from electing
-- [5.8](5.8-failed-load-freezes-cluster.md): A `COPY` that was too large for the disks froze the cluster after it had failed
+- [5.8](5.8-failed-load-freezes-cluster.md) (**partly fixed**): A `COPY` that was too large for the disks froze the cluster after it had failed
 - [5.9](5.9-full-log-never-cut.md): Voters whose disks were full could never cut their log
 - [5.10](5.10-cut-off-worker-stops-migrations.md): One worker that was cut off from the others stopped all migrations
 - [5.11](5.11-stalled-disk-hangs-loads.md): One stalled disk hung every large `COPY`, in a healthy cluster
@@ -154,7 +154,9 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [remote-apply-called-invalid](new-remote-apply-called-invalid.md): `synchronous_commit = remote_apply` was called an invalid value
 - [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
+- [role-holds-up-every-migration](new-role-holds-up-every-migration.md): A role with no privileges but to write could hold up every change of the schema
 - [sample-drawn-for-each-row](new-sample-drawn-for-each-row.md): A sample inside `EXISTS` or `LATERAL` was drawn again for each outer row
+- [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another
 - [two-copies-of-xxhash](new-two-copies-of-xxhash.md): `weir` linked or not, by the order of its imports
@@ -162,3 +164,4 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md) (**open**): A migration that is waiting for open writers is undone if its worker dies
 - [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders
 - [write-larger-than-the-disks](new-write-larger-than-the-disks.md) (**open**): One write that is larger than the room on the disks freezes the cluster until they are grown
+- [writes-that-a-rename-missed](new-writes-that-a-rename-missed.md): A value that a default or a foreign key wrote was lost across a rename
