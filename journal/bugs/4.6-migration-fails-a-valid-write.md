@@ -28,4 +28,5 @@ role that it revokes, and that writers which always overlap and last over 8 s ke
 `a_long_default_does_not_make_an_open_write_too_large`. `crates/cluster/src/rivals.rs`: `a_rival_that_is_forgotten_still_forbids_what_it_did`.
 
 **Cost.** That of [1.5](1.5-write-lost-across-a-rename.md). A migration in a block that has read rows which the writer changes now gets the `40001`.
+If it renames, that is so even for a writer that only might have written what it renames, where both used to commit.
 Blocks that are new to a table are stopped while a migration takes its turn, even at a read. The cluster's state has a new field.

@@ -7,6 +7,7 @@
 **Cause.** Of the three replicas of the writer's shard, one had restarted and two were cut off, so the writer lost its snapshot, which is allowed. Its control read that shard later, got its answer
 15 s after, once one of the two was back, and committed. The checker took that for proof that there had been no fault. And the error said that no replica had the position, which was not so.
 
-**Fix.** The error says when replicas are down, and the checker excuses that one `40001`. No migration marks a worker down, so it is as strict with migrations as before.
+**Fix.** The error says when replicas are down, and the checker excuses that one `40001`, if the control was itself held up for a second or more.
+The error alone would not do, since one replica that is down is enough for it. A migration's `40001` is still missed if an outage holds up its control at that moment.
 
-**Test.** `crates/store/tests/cluster/main.rs`: `a_position_that_only_a_replica_which_is_down_may_have_is_said_to_be_so`. The checker's `a_conflict_is_excused_only_by_an_outage_or_if_the_control_failed_too`.
+**Test.** `crates/store/tests/cluster/main.rs`: `a_position_that_only_a_replica_which_is_down_may_have_is_said_to_be_so`. The checker's `a_conflict_is_excused_only_if_the_control_failed_too_or_waited_out_an_outage`.

@@ -154,6 +154,7 @@ fn a_rename_and_a_copy_refuse_no_writer_and_leave_no_history_undecided() {
         let tally = tester.replay(&script.parse().unwrap()).unwrap();
         assert!(tally.failures.is_empty(), "{tally}");
         assert_eq!(tally.errors.get("40001").copied().unwrap_or(0), refusals, "{tally}");
+        assert_eq!(tally.migrations, 3 - refusals, "only the rename may be refused: {tally}");
         assert_eq!(tally.undecided.values().sum::<usize>(), 0, "{tally}");
     }
 }

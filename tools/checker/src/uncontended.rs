@@ -4,7 +4,7 @@
 //! its snapshot, and that is `40001` too. So each has a control: a transaction on the same worker and on
 //! a table that nobody alters, which begins earlier, ends later and reads every shard. If the control
 //! commits, one fault alone can excuse the other: that the replicas which had its snapshot were down,
-//! since they may be back by the time that the control reads.
+//! and the control had to wait for them to come back. What Weir says of that is not enough.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -23,6 +23,8 @@ pub const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS controls (id bigint PRIMARY
 
 /// How long a transaction stays open for a change that may be waiting for it.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A control that takes this long has been held up by a fault.
+const HELD_UP: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 
 /// Each is some changes that are made in turn to a new table `_T`. None makes a write invalid.
@@ -96,10 +98,12 @@ async fn commit_across<C: Connect>(
             sleep(POLL).await;
         }
         let outcome = send_all(&writer, &[&insert(2 * turn + 1), "COMMIT"]).await;
-        (outcome, send_all(&control, &["SELECT count(*) FROM controls", "COMMIT"]).await)
+        let began = Instant::now();
+        let controlled = send_all(&control, &["SELECT count(*) FROM controls", "COMMIT"]).await;
+        (outcome, controlled, began.elapsed())
     };
-    let (applied, (outcome, controlled)) = join(changing, writing).await;
-    if !is_allowed(&outcome, &controlled) {
+    let (applied, (outcome, controlled, took)) = join(changing, writing).await;
+    if !is_allowed(&outcome, &controlled, took) {
         let detail = format!("{outcome:?} for a transaction with no rival, across {change}");
         run.violated(Kind::FailedWrite, detail);
     }
@@ -126,18 +130,24 @@ async fn send_all(connection: &Connection, statements: &[&str]) -> Outcome {
     outcome
 }
 
-fn is_allowed(outcome: &Outcome, controlled: &Outcome) -> bool {
+fn is_allowed(outcome: &Outcome, controlled: &Outcome, control_took: Duration) -> bool {
     match outcome {
         Ok(Reply::Rows(_)) | Err(Failure::Refused(_) | Failure::Unknown) => true,
-        Err(Failure::Conflict { is_outage }) => *is_outage || controlled.is_err(),
+        Err(Failure::Conflict { is_outage }) => {
+            controlled.is_err() || (*is_outage && control_took >= HELD_UP)
+        }
         _ => false,
     }
 }
 
 #[test]
-fn a_conflict_is_excused_only_by_an_outage_or_if_the_control_failed_too() {
+fn a_conflict_is_excused_only_if_the_control_failed_too_or_waited_out_an_outage() {
     let (done, conflict) = (Ok(Reply::count(0)), Err(Failure::Conflict { is_outage: false }));
-    assert!(is_allowed(&done, &done) && is_allowed(&conflict, &conflict));
-    assert!(!is_allowed(&conflict, &done) && !is_allowed(&Ok(Reply::Duplicate), &conflict));
-    assert!(is_allowed(&Err(Failure::Conflict { is_outage: true }), &done));
+    assert!(is_allowed(&done, &done, POLL) && is_allowed(&conflict, &conflict, POLL));
+    assert!(
+        !is_allowed(&conflict, &done, HELD_UP)
+            && !is_allowed(&Ok(Reply::Duplicate), &conflict, POLL)
+    );
+    let outage = Err(Failure::Conflict { is_outage: true });
+    assert!(is_allowed(&outage, &done, HELD_UP) && !is_allowed(&outage, &done, POLL));
 }

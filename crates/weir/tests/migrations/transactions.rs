@@ -130,6 +130,11 @@ const RIVALS_SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o CASCADE;
     CREATE VIEW v AS SELECT id FROM u; CREATE VIEW unused AS SELECT id FROM u;
     CREATE MATERIALIZED VIEW m AS SELECT id FROM v";
 
+// What a migration does about an open transaction, and how it ends if it is in a block, which Weir cannot run again.
+const PASSES: (&str, &str) = ("passes", "ok");
+const WAITS: (&str, &str) = ("waits", "ok");
+const YIELDS: (&str, &str) = ("waits", "40001");
+
 #[test]
 fn a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second() -> Result<()> {
     let cluster = cluster()?;
@@ -139,43 +144,48 @@ fn a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second() ->
     let replace = "CREATE OR REPLACE MATERIALIZED VIEW m AS SELECT id + 1 AS id FROM v";
     let beneath = "CREATE OR REPLACE VIEW v AS SELECT id + 1 AS id FROM u";
     let (set, add) = ("ALTER TABLE t ALTER x SET DEFAULT 2", "ALTER TABLE t ADD z int DEFAULT 3");
-    for (work, read, change, expected) in [
-        (reader, counts, replace, "waits"),
-        (reader, "DELETE FROM t WHERE x = 2", beneath, "waits"),
-        (reader, counts, "DROP MATERIALIZED VIEW m", "waits"),
-        (reader, counts, &format!("{replace}; CREATE INDEX ON t (x)"), "waits"),
-        (&format!("{reader}; CREATE INDEX ON o (id)"), counts, replace, "waits"),
-        ("INSERT INTO t SELECT 2, count(*), 2 FROM v", counts, beneath, "waits"),
-        (omits, counts, set, "waits"),
-        (omits, counts, "ALTER TABLE t ALTER x DROP DEFAULT", "waits"),
-        ("INSERT INTO t VALUES (2, DEFAULT, 2)", counts, set, "waits"),
-        ("INSERT INTO t SELECT 2, 2", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "waits"),
-        ("UPDATE t SET y = DEFAULT", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "waits"),
-        (omits, counts, &format!("{add}; ALTER TABLE t ALTER z SET DEFAULT 4"), "waits"),
-        (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", "waits"),
+    for (work, read, change, (conduct, of_block)) in [
+        (reader, counts, replace, YIELDS),
+        (reader, "DELETE FROM t WHERE x = 2", beneath, YIELDS),
+        (reader, counts, "DROP MATERIALIZED VIEW m", YIELDS),
+        (reader, counts, &format!("{replace}; CREATE INDEX ON t (x)"), YIELDS),
+        (&format!("{reader}; CREATE INDEX ON o (id)"), counts, replace, YIELDS),
+        ("INSERT INTO t SELECT 2, count(*), 2 FROM v", counts, beneath, YIELDS),
+        (omits, counts, set, YIELDS),
+        (omits, counts, "ALTER TABLE t ALTER x DROP DEFAULT", YIELDS),
+        ("INSERT INTO t VALUES (2, DEFAULT, 2)", counts, set, YIELDS),
+        ("INSERT INTO t SELECT 2, 2", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", YIELDS),
+        ("UPDATE t SET y = DEFAULT", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", YIELDS),
+        (omits, counts, &format!("{add}; ALTER TABLE t ALTER z SET DEFAULT 4"), YIELDS),
+        (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", YIELDS),
         // The migration read nothing that the transaction writes, and so can come second.
-        (reader, "", replace, "passes"),
-        (reader, "SELECT FROM o", replace, "passes"),
-        (omits, "INSERT INTO o VALUES (1)", set, "passes"),
-        ("SELECT FROM m; INSERT INTO o VALUES (1)", counts, replace, "passes"),
-        ("SET TRANSACTION READ ONLY; SELECT FROM m, t", counts, replace, "passes"),
+        (reader, "", replace, PASSES),
+        (reader, "SELECT FROM o", replace, PASSES),
+        (omits, "INSERT INTO o VALUES (1)", set, PASSES),
+        ("SELECT FROM m; INSERT INTO o VALUES (1)", counts, replace, PASSES),
+        ("SET TRANSACTION READ ONLY; SELECT FROM m, t", counts, replace, PASSES),
+        // It has not written yet, but may.
+        ("SELECT FROM m, t", counts, replace, WAITS),
         // The transaction used nothing that the migration changed, and so can come second.
-        (reader, counts, "DROP VIEW unused", "passes"),
-        (reader, counts, "ALTER TABLE u ALTER id TYPE bigint, ADD w int", "passes"),
-        (reader, counts, set, "passes"),
-        (omits, counts, replace, "passes"),
-        (omits, counts, "ALTER TABLE t ALTER y SET DEFAULT 2, ALTER x TYPE bigint", "passes"),
-        (omits, counts, add, "passes"),
-        ("UPDATE t SET y = 2", counts, set, "passes"),
+        (reader, counts, "DROP VIEW unused", PASSES),
+        (reader, counts, "ALTER TABLE u ALTER id TYPE bigint, ADD w int", PASSES),
+        (reader, counts, set, PASSES),
+        (omits, counts, replace, PASSES),
+        (omits, counts, "ALTER TABLE t ALTER y SET DEFAULT 2, ALTER x TYPE bigint", PASSES),
+        (omits, counts, add, PASSES),
+        ("UPDATE t SET y = 2", counts, set, PASSES),
     ] {
-        admin.batch_execute(RIVALS_SCHEMA)?;
-        writer.batch_execute(&format!("BEGIN; {work}"))?;
-        let before = rows(&mut admin, "SELECT id, x, y FROM t")?;
-        let migration = Migrating::start(&cluster, &[&format!("{read}; {change}")])?;
-        let case = format!("{work}, then {read}; {change}");
-        assert_eq!(migration.conduct, expected, "{case}");
-        assert_eq!(rows(&mut admin, "SELECT id, x, y FROM t")?, before, "{case}");
-        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{case}");
+        for (begin, end, outcome) in [("", "", "ok"), ("BEGIN;", "; COMMIT", of_block)] {
+            admin.batch_execute(RIVALS_SCHEMA)?;
+            writer.batch_execute(&format!("BEGIN; {work}"))?;
+            let before = rows(&mut admin, "SELECT id, x, y FROM t")?;
+            let migration =
+                Migrating::start(&cluster, &[&format!("{begin} {read}; {change}{end}")])?;
+            let case = format!("{work}, then {begin} {read}; {change}");
+            assert_eq!(migration.conduct, conduct, "{case}");
+            assert_eq!(rows(&mut admin, "SELECT id, x, y FROM t")?, before, "{case}");
+            assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", outcome], "{case}");
+        }
     }
     // A transaction that begins after such a migration is not held to it.
     admin.batch_execute(&format!("{counts}; {beneath}"))?;
@@ -210,55 +220,61 @@ fn a_writer_relies_on_the_names_that_it_used() -> Result<()> {
             "INSERT INTO t VALUES (2), (3), (4) ON CONFLICT DO NOTHING; INSERT INTO t VALUES (6, {x}) ON CONFLICT DO NOTHING"
         )
     };
-    for (work, read, change, expected) in [
-        (insert, counts, rename, "waits"),
-        (insert, "SELECT FROM t WHERE id = 2", rename, "waits"),
+    for (work, read, change, (conduct, of_block)) in [
+        (insert, counts, rename, YIELDS),
+        (insert, "SELECT FROM t WHERE id = 2", rename, YIELDS),
         (
             "UPDATE t SET x = 7 WHERE id = 1",
             "SELECT FROM t WHERE x = 7",
             "ALTER TABLE t RENAME x TO z",
-            "waits",
+            YIELDS,
         ),
         (
             &after("SELECT FROM u"),
             counts,
             "ALTER TABLE u RENAME TO gone; DROP TABLE o; ALTER TABLE gone RENAME TO o",
-            "waits",
+            YIELDS,
         ),
-        (&after("SELECT w FROM u"), counts, rename_w, "waits"),
-        (&after("SELECT u.w FROM u"), counts, "ALTER TABLE u DROP w", "waits"),
-        (&after("SELECT * FROM u"), counts, add, "waits"),
-        (&after("SELECT FROM u a JOIN u b USING (w)"), counts, rename_w, "waits"),
-        (&after("SELECT FROM t WHERE EXISTS (SELECT FROM u WHERE y = 1)"), counts, add, "waits"),
-        ("UPDATE t SET n = 1.25 WHERE id = 1", counts, widen, "waits"),
-        (&skips(1), counts, unkey, "waits"),
-        ("DELETE FROM t WHERE id = 1", counts, unlink, "waits"),
-        (&failing("SELECT y FROM u"), counts, add, "waits"),
-        (&failing("INSERT INTO t VALUES (3, 1)"), counts, unkey, "waits"),
-        (&failing("ALTER TABLE u ADD y int"), counts, add, "waits"),
+        (&after("SELECT w FROM u"), counts, rename_w, YIELDS),
+        (&after("SELECT u.w FROM u"), counts, "ALTER TABLE u DROP w", YIELDS),
+        (&after("SELECT * FROM u"), counts, add, YIELDS),
+        (&after("SELECT FROM u a JOIN u b USING (w)"), counts, rename_w, YIELDS),
+        (&after("SELECT FROM t WHERE EXISTS (SELECT FROM u WHERE y = 1)"), counts, add, YIELDS),
+        ("UPDATE t SET n = 1.25 WHERE id = 1", counts, widen, YIELDS),
+        (&skips(1), counts, unkey, YIELDS),
+        ("DELETE FROM t WHERE id = 1", counts, unlink, YIELDS),
+        (&failing("SELECT y FROM u"), counts, add, YIELDS),
+        (&failing("INSERT INTO t VALUES (3, 1)"), counts, unkey, YIELDS),
+        (&failing("ALTER TABLE u ADD y int"), counts, add, YIELDS),
         // What is renamed may be copied next, whatever the migration itself has read.
-        (insert, "SELECT FROM t WHERE id = 3", rename, "waits"),
-        (insert, "INSERT INTO t VALUES (3, 3)", rename, "waits"),
-        ("UPDATE t SET y = 7 WHERE id = 1", "INSERT INTO c VALUES (2, 1)", rename, "waits"),
-        ("INSERT INTO t VALUES (2, 2, 2)", counts, rename, "waits"),
+        (insert, "SELECT FROM t WHERE id = 3", rename, WAITS),
+        (insert, "INSERT INTO t VALUES (3, 3)", rename, WAITS),
+        ("UPDATE t SET y = 7 WHERE id = 1", "INSERT INTO c VALUES (2, 1)", rename, WAITS),
+        ("INSERT INTO t VALUES (2, 2, 2)", counts, rename, YIELDS),
+        // It may yet write what is renamed.
+        (insert, counts, "ALTER TABLE t RENAME x TO z; ALTER TABLE t DROP n, ADD m int", YIELDS),
+        (&after("SELECT id FROM u"), counts, &format!("{rename_w}; {add}"), YIELDS),
         // The writer would have done the same after it.
-        (insert, counts, "ALTER TABLE t DROP n, ADD m int", "passes"),
-        (&after("SELECT id FROM u"), counts, add, "passes"),
-        (&after("SELECT t.y FROM t, u"), counts, add, "passes"),
-        (&after("SELECT FROM v"), counts, rename_w, "passes"),
-        (&after("SELECT n FROM t"), counts, widen, "passes"),
-        (&skips(6), counts, unkey, "passes"),
-        ("DELETE FROM t WHERE id = 5", counts, unlink, "passes"),
-        (&failing("INSERT INTO t VALUES (3, 1)"), counts, add, "passes"),
-        (insert, counts, "REVOKE ALL ON t FROM web", "passes"),
+        (insert, counts, "ALTER TABLE t DROP n, ADD m int", PASSES),
+        (&after("SELECT id FROM u"), counts, add, PASSES),
+        (&after("SELECT t.y FROM t, u"), counts, add, PASSES),
+        (&after("SELECT FROM v"), counts, rename_w, PASSES),
+        (&after("SELECT n FROM t"), counts, widen, PASSES),
+        (&skips(6), counts, unkey, PASSES),
+        ("DELETE FROM t WHERE id = 5", counts, unlink, PASSES),
+        (&failing("INSERT INTO t VALUES (3, 1)"), counts, add, PASSES),
+        (insert, counts, "REVOKE ALL ON t FROM web", PASSES),
     ] {
-        admin.batch_execute(PREMISES_SCHEMA)?;
-        codes(&mut writer, &format!("BEGIN; {work}"));
-        let migration = Migrating::start(&cluster, &[&format!("{read}; {change}")])?;
-        let case = format!("{work}, then {read}; {change}");
-        assert_eq!(migration.conduct, expected, "{case}");
-        let outcomes = [codes(&mut writer, "SELECT 1; COMMIT"), migration.end()];
-        assert_eq!(outcomes, ["ok ok", "ok"], "{case}");
+        for (begin, end, outcome) in [("", "", "ok"), ("BEGIN;", "; COMMIT", of_block)] {
+            admin.batch_execute(PREMISES_SCHEMA)?;
+            codes(&mut writer, &format!("BEGIN; {work}"));
+            let migration =
+                Migrating::start(&cluster, &[&format!("{begin} {read}; {change}{end}")])?;
+            let case = format!("{work}, then {begin} {read}; {change}");
+            assert_eq!(migration.conduct, conduct, "{case}");
+            let outcomes = [codes(&mut writer, "SELECT 1; COMMIT"), migration.end()];
+            assert_eq!(outcomes, ["ok ok", outcome], "{case}");
+        }
     }
     for (table, expected) in [("t", "waits"), ("u", "passes")] {
         admin.batch_execute(PREMISES_SCHEMA)?;
@@ -313,10 +329,11 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
     let view =
         "CREATE MATERIALIZED VIEW m WITH (key = 'y') AS SELECT y, count(*) FROM t GROUP BY y";
     for (work, change, expected) in [
-        // One that has written rows is waited for.
-        (&*insert, "ALTER TABLE t ALTER y SET DEFAULT 2", "ok"),
-        (&insert, "ALTER TABLE t DROP CONSTRAINT one", "ok"),
-        (&insert, "ALTER TABLE t ADD z int", "ok"),
+        // One that has written rows is waited for, and so is one that may write what is renamed.
+        (&*insert, "ALTER TABLE t ALTER y SET DEFAULT 2", "waits"),
+        (&insert, "ALTER TABLE t DROP CONSTRAINT one", "waits"),
+        (&insert, "ALTER TABLE t ADD z int", "waits"),
+        (&with("SELECT FROM u"), rename, "waits"),
         (&with("SELECT FROM v"), "CREATE OR REPLACE VIEW v AS SELECT w AS id FROM u", "40001"),
         (&with("SELECT FROM u"), "ALTER TABLE u ADD z int", "40001"),
         ("CREATE INDEX ON u (w)", rename, "40001"),
@@ -362,8 +379,9 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
         second.batch_execute(PREMISES_SCHEMA)?;
         first.batch_execute(&format!("BEGIN; {work}"))?;
         let migration = Migrating::start(&cluster, &[change])?;
+        assert_eq!(migration.conduct == "waits", expected == "waits", "{work}, then {change}");
         let outcomes = [codes(&mut first, "COMMIT"), migration.end()];
-        assert_eq!(outcomes, [expected, "ok"], "{work}, then {change}");
+        assert_eq!(outcomes, [&expected.replace("waits", "ok"), "ok"], "{work}, then {change}");
     }
     Ok(())
 }
@@ -425,15 +443,15 @@ fn a_copy_is_waited_for_or_takes_the_new_default_if_a_migration_has_read_its_tab
     let replace = "CREATE OR REPLACE VIEW v AS SELECT id + 1 AS id FROM u";
     for mode in ["auto", "staged"] {
         loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
-        for (begin, read, change, outcome, expected) in [
-            ("", "t", set, "ok ok", "2"),
-            ("", "t", &format!("{set}; ALTER TABLE t ALTER id TYPE bigint"), "ok ok", "2"),
-            ("", "t", rename, "ok ok", "1"),
-            ("", "o", rename, "ok ok", "1"),
-            ("", "o", set, "ok ok", "1"),
-            ("BEGIN; SELECT FROM m", "t", set, "ok ok", "1"),
-            ("BEGIN; SELECT FROM m", "t", replace, "ok ok", "1"),
-            ("BEGIN; SELECT FROM m", "o", replace, "ok ok", "1"),
+        for (begin, read, change, conduct, expected) in [
+            ("", "t", set, "passes", "2"),
+            ("", "t", &format!("{set}; ALTER TABLE t ALTER id TYPE bigint"), "passes", "2"),
+            ("", "t", rename, "waits", "1"),
+            ("", "o", rename, "waits", "1"),
+            ("", "o", set, "passes", "1"),
+            ("BEGIN; SELECT FROM m", "t", set, "waits", "1"),
+            ("BEGIN; SELECT FROM m", "t", replace, "waits", "1"),
+            ("BEGIN; SELECT FROM m", "o", replace, "passes", "1"),
         ] {
             let case = format!("{mode}: {begin}, then {read}; {change}");
             admin.batch_execute(RIVALS_SCHEMA)?;
@@ -441,9 +459,10 @@ fn a_copy_is_waited_for_or_takes_the_new_default_if_a_migration_has_read_its_tab
             let mut copy = loader.copy_in("COPY t (id) FROM STDIN")?;
             let change = format!("SELECT count(*) FROM {read}; {change}");
             let migration = Migrating::start(&cluster, &[&change])?;
+            assert_eq!(migration.conduct, conduct, "{case}");
             writeln!(copy, "2")?;
             let copied = code(copy.finish());
-            assert_eq!(format!("{copied} {}", codes(&mut loader, "COMMIT")), outcome, "{case}");
+            assert_eq!(format!("{copied} {}", codes(&mut loader, "COMMIT")), "ok ok", "{case}");
             assert_eq!(migration.end(), "ok", "{case}");
             assert_eq!(rows(&mut admin, "SELECT x FROM t WHERE y IS NULL")?, expected, "{case}");
         }
@@ -813,6 +832,7 @@ fn a_copy_that_is_receiving_rows_is_carried_over_a_migration() -> Result<()> {
             loader.batch_execute(begin)?;
             let mut copy = loader.copy_in("COPY t FROM STDIN")?;
             let migration = Migrating::start(&cluster, &[&format!("ALTER TABLE t {change}")])?;
+            assert_eq!(migration.conduct == "waits", change.contains("RENAME"), "{change}");
             writeln!(copy, "1\t2\t\\N")?;
             assert_eq!(code(copy.finish()), outcome, "{mode} {begin} {change}");
             loader.batch_execute(end)?;
