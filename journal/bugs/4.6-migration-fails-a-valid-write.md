@@ -16,7 +16,7 @@ Still open. A transaction gets `40001`, and loses nothing, if
 - it comes to the table after the migration and cannot move its snapshot, since it has a savepoint, an open cursor, a deferred check or DDL, or has read `pg_catalog`, or the table since; or
 - it has DDL, and the migration needs a backfill or a check and is published by the cluster.
 
-A delete still gets `23503` from a new foreign key that would have cascaded. A row that is deleted and inserted again gets `42703` for a dropped column that it never named.
+A block whose delete cascades into a table gets `40001` from a rename of that table or its key, and `42P01` if it has been rebuilt. A delete still gets `23503` from a new foreign key that would have cascaded. A row that is deleted and inserted again gets `42703` for a dropped column that it never named.
 A read of a view whose stored table is dropped conflicts with more writes than it did.
 
 The history fuzzer excuses a `40001` across any rename of a write's target (`renames_its_target` in `tools/fuzzer/src/history/record.rs`). That is wider

@@ -139,6 +139,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
 - [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md) (**open**): Without the voters, a raised staleness bound serves lone reads but not blocks
 - [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**open**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
+- [default-lost-with-its-column](new-default-lost-with-its-column.md) (**open**): A default that an open transaction took can still be lost when its column is copied and dropped
 - [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
@@ -156,6 +157,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
 - [role-holds-up-every-migration](new-role-holds-up-every-migration.md): A role with no privileges but to write could hold up every change of the schema
 - [sample-drawn-for-each-row](new-sample-drawn-for-each-row.md): A sample inside `EXISTS` or `LATERAL` was drawn again for each outer row
+- [set-to-default-lost-across-a-rename](new-set-to-default-lost-across-a-rename.md): `SET c = DEFAULT` was lost across a rename of a column with no default
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another

@@ -183,9 +183,10 @@ pub fn renamed_destinations(table: &Table, latest: &Catalog) -> BTreeSet<Premise
         let new = now.columns.get(number);
         let is_renamed = has_moved || new.is_some_and(|new| !new.dropped && new.name != old.name);
         premises.extend(is_renamed.then_some(Premise::Assigned(table.id, number)));
-        // A writer that took its default did not name it, so would not notice that it has been replaced and dropped.
-        let has_lost_name = now.column_named(&old.name).is_some_and(|other| other != number);
-        if old.default.is_some() && (is_renamed || has_lost_name) {
+        // A writer that took its default did not name it, and so can come second until it has a successor.
+        let has_successor = now.column_named(&old.name).is_some_and(|other| other != number)
+            || (is_renamed && Premise::of_later_columns(table, latest).next().is_some());
+        if old.default.is_some() && has_successor {
             premises.insert(Premise::Default(table.id, number));
         }
     }

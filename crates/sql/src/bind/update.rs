@@ -81,6 +81,7 @@ impl Binder<'_> {
                 }
                 _ => self.unless_default(node)?,
             };
+            self.rely_on([Premise::Assigned(table.id, number)]);
             let value = match value {
                 None => {
                     self.rely_on([Premise::Default(table.id, number)]);
@@ -89,10 +90,7 @@ impl Binder<'_> {
                 Some(_) if column.identity == Some(Identity::Always) => {
                     bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
                 }
-                Some(value) => {
-                    self.rely_on([Premise::Assigned(table.id, number)]);
-                    self.assign(value, column)?
-                }
+                Some(value) => self.assign(value, column)?,
             };
             // PostgreSQL converts a constant when it plans, and so fails even if no row is updated.
             if let Expr::Cast(_, operand) = &value

@@ -205,9 +205,7 @@ const PREMISES_SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o, c CASCADE;
 fn a_writer_relies_on_the_names_that_it_used() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    admin.batch_execute("CREATE ROLE web LOGIN")?;
-    let mut web =
-        Client::connect(&format!("postgresql://web@{}/weir", cluster.workers[2].sql()), NoTls)?;
+    admin.batch_execute("CREATE ROLE web")?;
     let (insert, counts) = ("INSERT INTO t (id, y) VALUES (2, 2)", "SELECT count(*) FROM t");
     let after = |read: &str| format!("{read}; {insert}");
     let failing = |sql: &str| after(&format!("SAVEPOINT s; {sql}; ROLLBACK TO s"));
@@ -276,6 +274,17 @@ fn a_writer_relies_on_the_names_that_it_used() -> Result<()> {
             assert_eq!(outcomes, ["ok ok", outcome], "{case}");
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_writer_relies_on_the_privileges_that_it_used() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 1)?;
+    admin.batch_execute("CREATE ROLE web LOGIN")?;
+    let mut web =
+        Client::connect(&format!("postgresql://web@{}/weir", cluster.workers[2].sql()), NoTls)?;
+    let (insert, counts) = ("INSERT INTO t (id, y) VALUES (2, 2)", "SELECT count(*) FROM t");
     for (table, expected) in [("t", "waits"), ("u", "passes")] {
         admin.batch_execute(PREMISES_SCHEMA)?;
         web.batch_execute("SET weir.consistency = 'strict'")?;

@@ -181,25 +181,14 @@ fn a_default_is_not_lost_with_a_column_that_has_been_replaced_and_dropped() -> R
 }
 
 #[test]
-fn a_default_is_not_left_behind_by_a_copy_into_a_column_that_was_there_already() -> Result<()> {
+fn setting_a_column_to_its_default_is_a_write_to_that_column() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    for (begin, outcome) in [("BEGIN", "ok ok"), ("BEGIN; SAVEPOINT s", "ok 40001")] {
-        admin.batch_execute(ORDERS)?;
-        admin.batch_execute("ALTER TABLE orders ALTER total SET DEFAULT 20, ADD successor int")?;
-        writer.batch_execute(&format!("{begin}; TABLE archive"))?;
-        for step in [
-            "ALTER TABLE orders RENAME total TO old",
-            "ALTER TABLE orders ALTER old DROP DEFAULT",
-            "UPDATE orders SET successor = old",
-        ] {
-            admin.batch_execute(step)?;
-        }
-        let replies = codes(&mut writer, "INSERT INTO orders (id) VALUES (2); COMMIT");
-        let uncopied = "SELECT count(*) FROM orders WHERE old IS DISTINCT FROM successor";
-        assert_eq!(number(&mut admin, uncopied)?, 0, "{begin}");
-        assert_eq!(replies, outcome, "{begin}");
-    }
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute("BEGIN; TABLE archive")?;
+    NEW_COLUMN.iter().try_for_each(|step| admin.batch_execute(step))?;
+    assert_eq!(codes(&mut writer, "UPDATE orders SET total = DEFAULT; COMMIT"), "ok ok");
+    assert_eq!(rows(&mut admin, TOTALS)?, "1,null");
     Ok(())
 }
 

@@ -108,6 +108,14 @@ impl Change {
         }
         for table in old.tables() {
             let mut earlier = renamed_destinations(table, new);
+            // Whoever took a renamed column's default is refused once its successor has come, which may be next.
+            for (number, column) in table.visible_columns() {
+                if column.default.is_some()
+                    && earlier.contains(&Premise::Assigned(table.id, number))
+                {
+                    earlier.insert(Premise::Default(table.id, number));
+                }
+            }
             let added =
                 new.table(table.id).map_or(&[][..], |it| &it.columns[table.columns.len()..]);
             if added.iter().any(|column| column.missing.heap_size() > MAX_CARRIED_DEFAULT_BYTES) {
