@@ -139,7 +139,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
 - [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md) (**open**): Without the voters, a raised staleness bound serves lone reads but not blocks
 - [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**open**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
-- [default-lost-with-its-column](new-default-lost-with-its-column.md) (**open**): A default that an open transaction took can still be lost when its column is copied and dropped
+- [default-lost-with-its-column](new-default-lost-with-its-column.md): What an open transaction put in a column missed that column's copy, and was dropped with it
 - [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead

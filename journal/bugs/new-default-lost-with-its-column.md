@@ -1,16 +1,20 @@
-# A default that an open transaction took can still be lost when its column is copied and dropped
+# What an open transaction put in a column missed that column's copy, and was dropped with it
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** An independent audit found three ways in which a row commits whose default, serial or identity is not in the column's successor.
+**How it showed.** Independent audits held an insert open while its column was replaced: `ADD d`, `UPDATE t SET d = c`, `DROP c`. The insert committed, and `d` was NULL.
+That was so for a default or a serial whenever it committed, and for any value if it committed before the drop. PostgreSQL keeps the value, since the `ADD` waits for the writer.
+A default also committed under a name from before a rename, though the column had lost that default and been copied.
 
-- The column is renamed and copied into one that was there already. The writer's snapshot is from before the rename, and a savepoint or a read of `pg_catalog` holds it there.
-- The column is renamed, copied to a new one of another name, and dropped, before such a writer commits.
-- Any open insert takes the default, and a new column is added, filled and the old one dropped, with no rename.
+**Cause.** A writer is carried over `ADD COLUMN`, so nothing made the copy come after it. And `renamed_destinations` refused a default only if it could recognize the column's successor.
 
-**Cause.** `renamed_destinations` compares only the writer's catalog with the latest. It refuses a default only if the column has a successor that it can recognize, and a drop hides a rename.
+**Fix.** An `UPDATE` that computes one column from another first waits for the open writers of its table that know another definition of either (`worker/migration/copies.rs`).
+A default is also refused if its column has both another name and another default. Refusing every default from before a rename was tried first, and failed a valid write under faults (`simulate 11`).
 
-**Fix.** None yet. Refusing every default that was taken before a rename mended the first, but failed a valid write under faults (`simulate 11`), and was undone.
-Left to try: keep in the catalog where a column was last renamed, and refuse only if the table has been read by a write since. A `DROP COLUMN` could wait for those who took its default.
+Two writers are not waited for: one whose worker does not answer, and one whose column a client copies by reading it and sending the values back. Each then has the effect that it would have had
+if it had begun after the copy, which is a serial order, and gets `42703` if it named a column that is gone by its commit.
 
-**Test.** `tests/known-bugs/default_left_behind_by_a_copy.py` and `default_lost_with_renamed_and_dropped_column.py`, which are expected to fail. The third way has no script.
+**Test.** `crates/weir/tests/migrations/waits.rs`: `the_copy_of_a_column_waits_for_the_writers_that_did_not_know_its_successor`, `only_a_copy_waits_for_an_older_writer_and_it_heeds_the_lock_timeout`,
+`two_copies_in_transactions_do_not_wait_for_each_other` and `a_default_does_not_commit_once_its_column_has_another_name_and_another_default`.
+
+**Cost.** Such an `UPDATE` waits for as long as an older writer stays open. The first one that a worker runs on a column asks every worker, and waits 2 s for one that is silent and not yet marked down. The node protocol has a new call.

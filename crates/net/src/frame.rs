@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// The protocol's name and version. The version changes with any message's encoding.
-pub const GREETING: &[u8; 8] = b"weir/013";
+pub const GREETING: &[u8; 8] = b"weir/014";
 
 /// No request or reply may be longer than this.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;

@@ -183,10 +183,12 @@ pub fn renamed_destinations(table: &Table, latest: &Catalog) -> BTreeSet<Premise
         let new = now.columns.get(number);
         let is_renamed = has_moved || new.is_some_and(|new| !new.dropped && new.name != old.name);
         premises.extend(is_renamed.then_some(Premise::Assigned(table.id, number)));
-        // A writer that took its default did not name it, and so can come second until it has a successor.
+        // A writer that took its default did not name it. So it can come second, for as long as it would do
+        // the same there: until the column has a successor or another default.
         let has_successor = now.column_named(&old.name).is_some_and(|other| other != number)
             || (is_renamed && Premise::of_later_columns(table, latest).next().is_some());
-        if old.default.is_some() && has_successor {
+        let is_changed = is_renamed && new.is_some_and(|new| has_other_default(Some(old), new));
+        if old.default.is_some() && (has_successor || is_changed) {
             premises.insert(Premise::Default(table.id, number));
         }
     }

@@ -57,6 +57,8 @@ pub struct Update {
     pub source: Plan,
     /// What to return, computed from each source row that counted.
     pub returning: Option<Returning>,
+    /// The table's columns that it computes from other columns, and those of the others that are the table's too.
+    pub copied: Vec<usize>,
 }
 
 /// `DELETE`.

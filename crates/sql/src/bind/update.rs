@@ -1,5 +1,7 @@
 //! `UPDATE`, `DELETE` and `TRUNCATE`, and the `RETURNING` of all writes.
 
+use std::collections::BTreeSet;
+
 use pg_query::protobuf::{
     DeleteStmt, DropBehavior, RangeVar, ReturningClause, TruncateStmt, UpdateStmt,
 };
@@ -28,10 +30,11 @@ impl Binder<'_> {
             let new = binder.assignments(table, &update.target_list)?;
             new.iter().try_for_each(|expr| binder.require_per_row(expr, "UPDATE"))?;
             let new = binder.realize_all(&mut stage, new)?;
+            let copied = copied_columns(&new);
             let row = [columns(0..new.len()), new].concat();
             let source =
                 binder.optimize(source_plan(stage.plan, row, table, returning.as_mut()))?;
-            Ok(Update { table: table.id, source, returning })
+            Ok(Update { table: table.id, source, returning, copied })
         })
     }
 
@@ -212,4 +215,16 @@ pub(super) fn read_draws_with(row: &mut Vec<Expr>, returning: &mut Returning) {
             }
         });
     }
+}
+
+/// [`Update::copied`], if the `new` row is computed from columns of which the old row's come first.
+fn copied_columns(new: &[Expr]) -> Vec<usize> {
+    let mut copied = BTreeSet::new();
+    for (number, value) in new.iter().enumerate() {
+        let sources = value.columns();
+        if sources.iter().any(|&source| source != number) {
+            copied.extend(sources.range(..new.len()).chain([&number]));
+        }
+    }
+    Vec::from_iter(copied)
 }

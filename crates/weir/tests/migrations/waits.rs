@@ -181,6 +181,108 @@ fn a_default_is_not_lost_with_a_column_that_has_been_replaced_and_dropped() -> R
 }
 
 #[test]
+fn the_copy_of_a_column_waits_for_the_writers_that_did_not_know_its_successor() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (add, drop) = ("ALTER TABLE orders ADD sum bigint", "ALTER TABLE orders DROP total");
+    let copy = "UPDATE orders SET sum = total";
+    let looked_up = "UPDATE orders SET sum = (SELECT total FROM orders o WHERE o.id = orders.id)";
+    let (chained, batch) = (format!("WITH u AS ({copy}) SELECT"), [add, copy, drop].join("; "));
+    let recipes: [&[&str]; 6] = [
+        &[add, copy, drop],
+        &[add, looked_up, drop],
+        &[add, &chained, drop],
+        &[add, "BEGIN", copy, "COMMIT", drop],
+        &["BEGIN", add, copy, drop, "COMMIT"],
+        &[&batch],
+    ];
+    for steps in recipes {
+        for (write, expected) in [
+            ("INSERT INTO orders (id) VALUES (2)", "1,10 2,20"),
+            (INSERT, "1,10 2,20"),
+            ("UPDATE orders SET total = total + 1 WHERE id = 1", "1,11"),
+        ] {
+            let case = format!("{write}, then {steps:?}");
+            admin.batch_execute(&format!(
+                "{ORDERS}; ALTER TABLE orders ALTER total SET DEFAULT 20"
+            ))?;
+            writer.batch_execute(&format!("BEGIN; {write}"))?;
+            let migration = Migrating::start(&cluster, steps)?;
+            assert_eq!(migration.conduct, "waits", "{case}");
+            assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{case}");
+            assert_eq!(
+                rows(&mut admin, "SELECT id, sum FROM orders ORDER BY id")?,
+                expected,
+                "{case}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_copy_waits_for_an_older_writer_and_it_heeds_the_lock_timeout() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    admin.batch_execute("ALTER TABLE orders ADD sum bigint")?;
+    // It is an older writer still, whatever it does after the change.
+    writer.batch_execute("INSERT INTO orders (id, total) VALUES (3, 30)")?;
+    let others = [
+        "UPDATE orders SET sum = 0",
+        "UPDATE orders SET sum = sum + 1, total = total + id WHERE id = 1",
+        "UPDATE archive SET total = id",
+    ];
+    let migration = Migrating::start(&cluster, &others)?;
+    assert_eq!([migration.conduct, &migration.end()], ["passes", "ok"]);
+    admin.batch_execute("SET lock_timeout = 200")?;
+    assert_eq!(codes(&mut admin, "UPDATE orders SET sum = total"), "55P03");
+    assert_eq!(
+        codes(&mut writer, &format!("COMMIT; BEGIN; {}", INSERT.replace('2', "4"))),
+        "ok ok ok"
+    );
+    let migration = Migrating::start(&cluster, &["UPDATE orders SET sum = total"])?;
+    assert_eq!(migration.end(), "ok", "it waits for no writer that knows the column");
+    Ok(())
+}
+
+#[test]
+fn two_copies_in_transactions_do_not_wait_for_each_other() -> Result<()> {
+    let cluster = cluster()?;
+    let mut second = connect(&cluster, 0)?;
+    second.batch_execute(ORDERS)?;
+    second.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    let copy = "UPDATE orders SET a = total";
+    let first =
+        Migrating::start(&cluster, &["BEGIN; ALTER TABLE orders ADD a int", copy, "ROLLBACK"])?;
+    assert_eq!(first.conduct, "waits");
+    assert_eq!(
+        codes(&mut second, &format!("ALTER TABLE orders ADD a int; {copy}; ROLLBACK")),
+        "ok ok ok"
+    );
+    assert_eq!(first.end(), "ok");
+    Ok(())
+}
+
+#[test]
+fn a_default_does_not_commit_once_its_column_has_another_name_and_another_default() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!(
+        "{ORDERS}; ALTER TABLE orders ALTER total SET DEFAULT 20, ADD sum int"
+    ))?;
+    // What it has seen of the catalog keeps it from moving past the changes.
+    writer.batch_execute("BEGIN; SELECT count(*) FROM pg_attribute; TABLE archive")?;
+    admin.batch_execute("ALTER TABLE orders RENAME total TO old")?;
+    admin.batch_execute("ALTER TABLE orders ALTER old DROP DEFAULT")?;
+    admin.batch_execute("UPDATE orders SET sum = old")?;
+    codes(&mut writer, "INSERT INTO orders (id) VALUES (2); COMMIT");
+    assert_eq!(rows(&mut admin, "SELECT id FROM orders WHERE sum IS DISTINCT FROM old")?, "");
+    Ok(())
+}
+
+#[test]
 fn setting_a_column_to_its_default_is_a_write_to_that_column() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

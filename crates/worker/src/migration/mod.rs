@@ -15,6 +15,7 @@ mod carry;
 mod check;
 mod commit;
 mod conclude;
+mod copies;
 mod draft;
 mod driver;
 mod fan_out;
@@ -86,6 +87,7 @@ struct Parts {
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
     writers: Writers,
+    copied: Mutex<copies::Copied>,
     rebuilds: Mutex<build::Rebuilds>,
     fan_out: Mutex<fan_out::FanOut>,
     /// How many lessons are being learned.
@@ -114,6 +116,7 @@ impl Migrations {
             turn,
             held,
             writers: Writers::default(),
+            copied: Mutex::default(),
             rebuilds,
             fan_out,
             learning,
@@ -121,6 +124,7 @@ impl Migrations {
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
         migrations.serve_writers();
+        migrations.serve_older_writers();
         tokio::spawn(migrations.clone().drive());
         migrations
     }

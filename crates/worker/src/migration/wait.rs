@@ -31,11 +31,11 @@ use crate::interrupt::Guard;
 const CLOSED_ROUNDS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
 /// How often the workers are asked in a closed round, and in an open one.
 const CLOSED_POLL: Duration = Duration::from_millis(10);
-const OPEN_POLL: Duration = Duration::from_millis(50);
+pub(super) const OPEN_POLL: Duration = Duration::from_millis(50);
 /// How long a gate stays closed after each request. That is the time in which a change must be published.
 const GATE_LEASE: Duration = Duration::from_secs(3);
 /// How long a worker that is up may take to answer, about a [severe](Change::is_severe) change and about any other.
-const SEVERE_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const SEVERE_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_millis(800);
 
 /// Asks a worker which of its transactions are in the way of a change.
@@ -175,8 +175,21 @@ impl Wait {
         guard.wait(since, waiting).await
     }
 
-    /// Declares that `draft` is waiting, unless that stands. Fails if it has been cancelled by that name.
+    /// Declares that `draft` is waiting.
     async fn give_notice(&mut self, draft: &Draft, stops_loads: bool) -> Result<()> {
+        let waiting = || {
+            let (edits, base) = (edits_of(draft), draft.base());
+            let tables = base.tables().map(|table| table.id);
+            Waiting {
+                objects: progress::subjects(&edits).join(", "),
+                tables: tables.filter(|&it| stops_loads && reshapes(&edits, base, it)).collect(),
+            }
+        };
+        self.show(waiting, stops_loads).await
+    }
+
+    /// Declares what is `waiting`, unless that stands. Fails if it has been cancelled by that name.
+    pub async fn show(&mut self, waiting: impl Fn() -> Waiting, stops_loads: bool) -> Result<()> {
         let migrations = &self.migrations;
         match self.notice.as_ref().map(|hold| hold.check(&migrations.0.stream.head())) {
             Some(Ok(())) if stops_loads == self.stops_loads => return Ok(()),
@@ -184,13 +197,7 @@ impl Wait {
             // One that is dropped is abandoned. So is one whose worker is marked down for a moment.
             _ => self.notice = None,
         }
-        let (edits, base) = (edits_of(draft), draft.base());
-        let tables = base.tables().map(|table| table.id);
-        let waiting = Waiting {
-            objects: progress::subjects(&edits).join(", "),
-            tables: tables.filter(|&table| stops_loads && reshapes(&edits, base, table)).collect(),
-        };
-        let (holder, waits) = (Some(migrations.0.endpoint.address().clone()), Some(waiting));
+        let (holder, waits) = (Some(migrations.0.endpoint.address().clone()), Some(waiting()));
         let migration = Some(Migration { holder, waits, ..Migration::default() });
         let step = migrations.latest().await?;
         let base = step.state.catalog.version();
@@ -271,16 +278,22 @@ impl Migrations {
     }
 
     async fn find_writers(&self, request: FindWriters) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
-        let placement = self.0.stream.head().state.placement.clone();
         let patience = if request.change.is_severe() { SEVERE_PATIENCE } else { PATIENCE };
+        let found = self.ask_workers(&request, patience).await;
+        found.filter_map(|(worker, found)| Some((worker, found?))).collect()
+    }
+
+    /// The replies of the workers that are up, and answer within `patience`.
+    pub(super) async fn ask_workers<R: Request + Clone>(
+        &self,
+        request: &R,
+        patience: Duration,
+    ) -> impl Iterator<Item = (WorkerId, R::Reply)> + use<R> {
+        let placement = self.0.stream.head().state.placement.clone();
         let ask = async |worker: WorkerId| {
             let call = self.0.endpoint.call(placement.address(worker), request.clone(), patience);
-            Some((worker, call.await.ok()??))
+            Some((worker, call.await.ok()?))
         };
-        join_all(placement.up_workers().iter().copied().map(ask))
-            .await
-            .into_iter()
-            .flatten()
-            .collect()
+        join_all(placement.up_workers().iter().copied().map(ask)).await.into_iter().flatten()
     }
 }

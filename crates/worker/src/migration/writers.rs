@@ -42,12 +42,15 @@ pub(crate) struct Usage {
     pub premises: BTreeSet<Premise>,
     pub written: BTreeSet<TableId>,
     pub changes_schema: bool,
+    /// The catalog that the first of them to write was bound to.
+    pub written_by: Option<Arc<Catalog>>,
 }
 
 impl Usage {
     pub fn of(binding: &Binding) -> Usage {
         let mut usage = Usage { premises: binding.premises.clone(), ..Usage::default() };
         usage.write(&binding.statement);
+        usage.written_by = (!usage.written.is_empty()).then(|| binding.catalog.clone());
         usage
     }
 
@@ -70,6 +73,7 @@ impl Usage {
         self.premises.extend(&more.premises);
         self.written.extend(&more.written);
         self.changes_schema |= more.changes_schema;
+        self.written_by = self.written_by.take().or_else(|| more.written_by.clone());
     }
 
     fn names(&self, table: TableId) -> bool {
@@ -241,6 +245,21 @@ impl Writers {
         }
         first.map(|first| first..=last.unwrap_or(first))
     }
+
+    /// The numbers of the transactions that have written what `is_older` says. If a transaction of `session`
+    /// is to wait for them, that leaves out its own, and those that may be waiting for it.
+    pub(super) fn older(
+        &self,
+        session: Option<SubmissionId>,
+        is_older: impl Fn(&BTreeSet<TableId>, &Catalog) -> bool,
+    ) -> BTreeSet<u64> {
+        let is_awaited = |Entry { session: own, usage, may_wait, .. }: &Entry| {
+            !session.is_some_and(|session| session == *own || *may_wait)
+                && usage.written_by.as_ref().is_some_and(|known| is_older(&usage.written, known))
+        };
+        let register = self.0.0.lock();
+        register.open.iter().filter(|(_, it)| is_awaited(it)).map(|(&number, _)| number).collect()
+    }
 }
 
 impl Writer {
@@ -336,7 +355,7 @@ mod tests {
     }
 
     fn write(table: u32) -> Usage {
-        Usage { premises: name(table), written: [TableId(table)].into(), changes_schema: false }
+        Usage { premises: name(table), written: [TableId(table)].into(), ..Usage::default() }
     }
 
     #[tokio::test(start_paused = true)]

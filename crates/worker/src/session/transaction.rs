@@ -417,6 +417,24 @@ impl Session {
         }
     }
 
+    /// Likewise for a write. One that copies a column comes after the writers that it would leave behind.
+    async fn admit_write(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
+        let binding = self.admit(statement, false).await?;
+        let (worker, guard) = (self.worker.clone(), self.guard.clone());
+        // Those that its precedence holds back could not end, and came after its first run.
+        if self.losses.has_asked() || !worker.migrations().may_leave_writers_behind(&binding) {
+            return Ok(binding);
+        }
+        let writer = Some(&self.data().writer);
+        if !Box::pin(worker.migrations().outlast_older_writers(&binding, writer, &guard)).await? {
+            return Ok(binding);
+        }
+        // Their rows are not in its snapshot.
+        let step = guard.run(worker.latest()).await?;
+        Box::pin(guard.run(self.move_on(step))).await?;
+        self.admit(statement, false).await
+    }
+
     /// Moves the snapshot on to `step`, if the transaction would have done and seen the same there so far.
     async fn move_on(&mut self, step: Arc<Step>) -> Result<bool> {
         let (now, latest) = (self.now(), step.state.catalog.clone());
@@ -538,7 +556,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.ensure_snapshot().await?;
         let binding = match input {
-            Input::Params(_) => self.admit(statement, false).await?,
+            Input::Params(_) => self.admit_write(statement).await?,
             // It was admitted when it began.
             Input::Rows(..) => self.binding_of_write(statement, input).await?,
         };

@@ -83,6 +83,10 @@ impl Session {
                 |step: Arc<Step>| (self.worker.pins().pin(step.position), step, Instant::now());
             let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
             let binding = self.binding_of_write(statement, input).await?;
+            let migrations = self.worker.migrations();
+            if migrations.may_leave_writers_behind(&binding) {
+                Box::pin(migrations.outlast_older_writers(&binding, None, &self.guard)).await?;
+            }
             let recency = match &bound {
                 Some((_, step, began)) if Arc::ptr_eq(&step.state.catalog, &binding.catalog) => {
                     Recency::Bound(step.clone(), began.elapsed())
@@ -110,6 +114,7 @@ impl Session {
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.batching.apart == 0
+            && !self.worker.migrations().may_leave_writers_behind(&binding)
             && !self.is_read_only()
     }
 
