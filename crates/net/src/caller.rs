@@ -3,6 +3,10 @@
 //! Every call ends: with its reply, or with an error once the connection fails. A peer that owes
 //! replies and says nothing is pinged and then hung up on, because TCP can take minutes to notice
 //! a lost peer or a healed partition. An idle connection sends nothing, and wakes no timer.
+//!
+//! A name may lead to another node for a while, as when machines have swapped their addresses. That
+//! node answers, so the connection would never fail. It is *retired* instead: its calls end as they
+//! would have, and later ones look the name up again.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
@@ -24,6 +28,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// that a pause of this process is not blamed on the peer.
 const PING_AFTER: u32 = 2;
 const HANG_UP_AFTER: u32 = 6;
+/// How long a connection to a node of another name is used. The name may be only another spelling.
+const RETIRE_AFTER: Duration = Duration::from_secs(2);
 
 type Outcome = Result<Bytes, CallError>;
 
@@ -31,6 +37,7 @@ pub struct Caller {
     outbox: Outbox,
     calls: Mutex<Calls>,
     called: Notify,
+    misdirected: Notify,
 }
 
 #[derive(Default)]
@@ -40,6 +47,9 @@ struct Calls {
     /// Whether a request has gone out since the peer was last heard.
     unanswered: bool,
     silent_intervals: u32,
+    /// How long large frames have been on their way, in either direction.
+    transit: Duration,
+    is_retired: bool,
     closed: bool,
 }
 
@@ -54,14 +64,21 @@ impl Drop for Abandon<'_> {
 
 impl Caller {
     /// A connection that takes calls at once. They leave when [`Caller::run`] has connected.
-    pub fn new() -> Self {
+    pub fn new(peer: &Address) -> Self {
         let outbox = Outbox::default();
         outbox.push(GREETING.to_vec());
-        Self { outbox, calls: Mutex::default(), called: Notify::new() }
+        outbox.push(frame::encode(&Header::Seeking { node: peer.checksum() }, &()));
+        Self { outbox, calls: Mutex::default(), called: Notify::new(), misdirected: Notify::new() }
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.calls.lock().closed
+    pub fn takes_calls(&self) -> bool {
+        let calls = self.calls.lock();
+        !calls.closed && !calls.is_retired
+    }
+
+    /// How long large frames have been on their way, since the connection began.
+    pub fn transit(&self) -> Duration {
+        self.calls.lock().transit
     }
 
     pub async fn call<R: Request>(&self, to: Addressee, request: R, traffic: &Traffic) -> Outcome {
@@ -99,6 +116,7 @@ impl Caller {
                     },
                     error = self.outbox.drain(writer, host.traffic()) => CallError::Lost(error.to_string()),
                     () = self.silence() => CallError::Lost("the peer fell silent".into()),
+                    () = self.retirement() => CallError::Lost("the name leads to another node".into()),
                 }
             }
         };
@@ -116,20 +134,40 @@ impl Caller {
         let mut frames = Frames::default();
         loop {
             frames.fill(&mut socket).await?;
-            self.calls.lock().heard();
+            self.calls.lock().heard(frames.take_transit());
             while let Some((header, body)) = frames.next()? {
                 let (call, outcome) = match header {
                     Header::Reply { call } => (call, Ok(body)),
                     Header::Refused { call } => (call, Err(CallError::Refused(reason(&body)))),
                     Header::Unwelcome => return Ok(reason(&body)),
-                    Header::Pong => continue,
-                    Header::Request { .. } | Header::Ping => {
+                    Header::Pong => {
+                        self.calls.lock().heard(postcard::from_bytes(&body).unwrap_or_default());
+                        continue;
+                    }
+                    Header::Elsewhere => {
+                        self.misdirected.notify_one();
+                        continue;
+                    }
+                    Header::Request { .. } | Header::Ping | Header::Seeking { .. } => {
                         return Err(frame::damaged("a server sent a request"));
                     }
                 };
                 if let Some(sender) = self.calls.lock().waiting.remove(&call) {
                     let _ = sender.send(outcome);
                 }
+            }
+        }
+    }
+
+    /// Returns once the connection has been retired, and its last call has ended.
+    async fn retirement(&self) {
+        self.misdirected.notified().await;
+        sleep(RETIRE_AFTER).await;
+        self.calls.lock().is_retired = true;
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            if self.calls.lock().waiting.is_empty() {
+                return;
             }
         }
     }
@@ -176,7 +214,8 @@ impl Calls {
         self.unanswered || !self.waiting.is_empty()
     }
 
-    fn heard(&mut self) {
+    fn heard(&mut self, transit: Duration) {
+        self.transit = self.transit.saturating_add(transit);
         self.unanswered = false;
         self.silent_intervals = 0;
     }

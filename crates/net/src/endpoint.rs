@@ -3,6 +3,7 @@
 //! A request is delivered at most once: nothing here retries. A connection is opened by the first
 //! call that needs it, so a node is connected only to the peers that it has business with.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{collections::BTreeMap, io, time::Duration};
@@ -12,6 +13,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use weir_types::decode;
 
 use crate::{Address, Host, caller::Caller, frame::Addressee, server::Server};
+
+/// The most that large frames add to a call's time. The largest takes this long at about 400 KiB a second.
+const MAX_TRANSIT: Duration = Duration::from_secs(600);
 
 /// A message that one node sends to another, and the reply that it gets.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
@@ -180,6 +184,9 @@ impl Endpoint {
     }
 
     /// Sends `request` to `peer` and waits for the reply. Dropping the future abandons the call.
+    ///
+    /// The `timeout` does not run while a large frame is on its way, be it this call's or one that it is behind.
+    /// On a slow link such a frame would otherwise be sent again and again, and never be waited for.
     pub async fn call<R: Request>(
         &self,
         peer: &Address,
@@ -188,8 +195,18 @@ impl Endpoint {
     ) -> Result<R::Reply, CallError> {
         let caller = self.caller(peer, R::CONTROL);
         let to = self.addressee(peer, R::ANY_NODE);
-        let reply = tokio::time::timeout(timeout, caller.call(to, request, self.0.host.traffic()));
-        let body = reply.await.map_err(|_| CallError::TimedOut)??;
+        let mut reply = pin!(caller.call(to, request, self.0.host.traffic()));
+        let (before, mut granted, mut left) = (caller.transit(), Duration::ZERO, timeout);
+        let body = loop {
+            if let Ok(body) = tokio::time::timeout(left, &mut reply).await {
+                break body?;
+            }
+            left = (caller.transit() - before).min(MAX_TRANSIT) - granted;
+            if left.is_zero() {
+                return Err(CallError::TimedOut);
+            }
+            granted += left;
+        };
         if to.epoch.is_some() && to.epoch != self.0.server.epoch.get() {
             return Err(CallError::Lost("this node has entered another epoch".into()));
         }
@@ -199,10 +216,10 @@ impl Endpoint {
     fn caller(&self, peer: &Address, control: bool) -> Arc<Caller> {
         let key = (peer.clone(), control);
         let mut callers = self.0.callers.lock();
-        if let Some(caller) = callers.get(&key).filter(|caller| !caller.is_closed()) {
+        if let Some(caller) = callers.get(&key).filter(|caller| caller.takes_calls()) {
             return caller.clone();
         }
-        let caller = Arc::new(Caller::new());
+        let caller = Arc::new(Caller::new(peer));
         callers.insert(key, caller.clone());
         let (running, host, peer) = (caller.clone(), self.0.host.clone(), peer.clone());
         tokio::spawn(async move { running.run(&host, &peer).await });

@@ -8,11 +8,12 @@
 //!
 //! The length is checked by itself, since the wait for a frame that is falsely long might never end.
 
-use std::io;
+use std::{io, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::Instant;
 
 /// The protocol's name and version. The version changes with any message's encoding.
 pub const GREETING: &[u8; 8] = b"weir/014";
@@ -22,6 +23,8 @@ pub const MAX_FRAME_BYTES: usize = 256 << 20;
 
 const PREFIX_BYTES: usize = 12;
 const READ_BYTES: usize = 16 << 10;
+/// The time that a longer frame takes to arrive says more of the link than of the peer.
+const BULKY_BYTES: u32 = 1 << 20;
 
 /// What a frame is. `call` pairs a reply with its request.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -37,8 +40,12 @@ pub enum Header {
     Refused { call: u64 },
     /// Asks for a sign of life.
     Ping,
-    /// A sign of life.
+    /// A sign of life. The body, if any, is the [transit](Frames::take_transit) since the last that had one.
     Pong,
+    /// The checksum of the name by which the caller has connected.
+    Seeking { node: u32 },
+    /// That is not this node's name.
+    Elsewhere,
 }
 
 /// Whom a request is for. A name may lead to another node than it did, so a node checks this before it acts.
@@ -75,21 +82,33 @@ pub fn body_bytes(frame: &[u8]) -> usize {
 /// Cuts a byte stream into frames. Its buffer grows with what has arrived, never with what a
 /// length field claims.
 #[derive(Default)]
-pub struct Frames(BytesMut);
+pub struct Frames {
+    buffer: BytesMut,
+    transit: Duration,
+}
 
 impl Frames {
     /// Waits for more bytes. Safe to cancel.
     pub async fn fill(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
-        self.0.reserve(READ_BYTES);
-        match socket.read_buf(&mut self.0).await? {
+        self.buffer.reserve(READ_BYTES);
+        let began =
+            self.awaited_bytes().filter(|&bytes| bytes > BULKY_BYTES).map(|_| Instant::now());
+        let read = socket.read_buf(&mut self.buffer).await?;
+        self.transit += began.map_or(Duration::ZERO, |began| began.elapsed());
+        match read {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
             _ => Ok(()),
         }
     }
 
+    /// The time since the last call that was spent waiting for the rest of large frames.
+    pub fn take_transit(&mut self) -> Duration {
+        std::mem::take(&mut self.transit)
+    }
+
     /// The next frame, if all of it has arrived.
     pub fn next(&mut self) -> io::Result<Option<(Header, Bytes)>> {
-        let Some(mut prefix) = self.0.get(..PREFIX_BYTES) else { return Ok(None) };
+        let Some(mut prefix) = self.buffer.get(..PREFIX_BYTES) else { return Ok(None) };
         let [length, inverse, checksum] = std::array::from_fn(|_| prefix.get_u32_le());
         if length != !inverse {
             return Err(damaged("a frame's length is damaged"));
@@ -98,14 +117,14 @@ impl Frames {
         if length > MAX_FRAME_BYTES {
             return Err(damaged("a frame is too long"));
         }
-        if self.0.len() < PREFIX_BYTES + length {
+        if self.buffer.len() < PREFIX_BYTES + length {
             return Ok(None);
         }
-        self.0.advance(PREFIX_BYTES);
-        let content = self.0.split_to(length).freeze();
+        self.buffer.advance(PREFIX_BYTES);
+        let content = self.buffer.split_to(length).freeze();
         if length > READ_BYTES {
             // Let the large allocation go with the frame.
-            self.0 = BytesMut::from(&self.0[..]);
+            self.buffer = BytesMut::from(&self.buffer[..]);
         }
         if crc32fast::hash(&content) != checksum {
             return Err(damaged("a frame failed its checksum"));
@@ -117,12 +136,12 @@ impl Frames {
 
     /// The length of the frame that [`next`](Self::next) has just found to be incomplete, if it is known.
     pub fn awaited_bytes(&self) -> Option<u32> {
-        self.0.get(..PREFIX_BYTES).map(|mut prefix| prefix.get_u32_le())
+        self.buffer.get(..PREFIX_BYTES).map(|mut prefix| prefix.get_u32_le())
     }
 
     /// Whether part of a frame has arrived.
     pub fn is_mid_frame(&self) -> bool {
-        !self.0.is_empty()
+        !self.buffer.is_empty()
     }
 }
 
@@ -140,7 +159,7 @@ mod tests {
         let mut frames = Frames::default();
         for byte in encode(&Header::Reply { call: 7 }, &"answer") {
             assert!(frames.next().unwrap().is_none());
-            frames.0.extend([byte]);
+            frames.buffer.extend([byte]);
         }
         let (header, body) = frames.next().unwrap().unwrap();
         assert_eq!(
@@ -153,8 +172,8 @@ mod tests {
     fn any_flipped_bit_is_noticed_without_more_bytes() {
         let frame = encode(&Header::Reply { call: 7 }, &"answer");
         for bit in 0..frame.len() * 8 {
-            let mut frames = Frames(BytesMut::from(&frame[..]));
-            frames.0[bit / 8] ^= 1 << (bit % 8);
+            let mut frames = Frames { buffer: BytesMut::from(&frame[..]), ..Frames::default() };
+            frames.buffer[bit / 8] ^= 1 << (bit % 8);
             assert!(frames.next().is_err(), "bit {bit}");
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A lookup can take many seconds, as when the first nameserver is down. So a connection waits for one only
 //! if nothing is known, and otherwise goes by the last answer. That may be out of date, which costs only time:
-//! a request says whom it is for.
+//! a request says whom it is for, and a connection to the wrong node is soon retired.
 
 use std::{collections::BTreeMap, io, net::SocketAddr, time::Duration};
 

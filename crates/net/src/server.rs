@@ -195,6 +195,10 @@ impl Server {
                 let mut reply = match header {
                     Header::Request { call, method, to } => self.start(call, method, to, &body),
                     Header::Ping => std::future::ready(frame::encode(&Header::Pong, &())).boxed(),
+                    Header::Seeking { node } if node == self.address.checksum() => continue,
+                    Header::Seeking { .. } => {
+                        std::future::ready(frame::encode(&Header::Elsewhere, &())).boxed()
+                    }
                     _ => return Err(frame::damaged("a caller sent a reply")),
                 };
                 // Most requests never wait, and then need no task.
@@ -210,7 +214,7 @@ impl Server {
                 });
             }
             if frames.is_mid_frame() && last_pong.elapsed() > PONG_INTERVAL {
-                outbox.push(frame::encode(&Header::Pong, &()));
+                outbox.push(frame::encode(&Header::Pong, &frames.take_transit()));
                 last_pong = Instant::now();
             }
         }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
+use turmoil::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use turmoil::net::{TcpListener, TcpStream};
 use weir_net::{Address, CallError, Endpoint, GREETING, Request, sim};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -121,6 +123,92 @@ fn a_request_that_reaches_another_node_than_it_is_for_is_refused() {
         assert!(!error.may_have_arrived());
         assert!(error.to_string().contains("leads to another node, server:1"), "{error}");
     });
+}
+
+/// Says which node it is.
+#[derive(Serialize, Deserialize)]
+struct Who;
+
+impl Request for Who {
+    const METHOD: &'static str = "test.who";
+    const ANY_NODE: bool = true;
+    type Reply = Address;
+}
+
+/// Runs `client` against the node `front:1`, which can be reached only through a relay. That takes its
+/// `nth` connection to `route(nth)`, and passes on so many bytes every 10 ms.
+fn simulate_relayed(
+    route: fn(usize) -> &'static str,
+    bytes: usize,
+    client: impl AsyncFnOnce(Endpoint) + 'static,
+) {
+    async fn pass(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, bytes: usize) {
+        let mut buffer = vec![0; bytes];
+        while let Ok(length @ 1..) = from.read(&mut buffer).await
+            && to.write_all(&buffer[..length]).await.is_ok()
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+    let mut simulation = turmoil::Builder::new();
+    let mut simulation = simulation.simulation_duration(PATIENCE * 4).tcp_capacity(1 << 16).build();
+    for (host, name) in [("back", "front:1"), ("other", "other:1")] {
+        simulation.host(host, move || async move {
+            let endpoint = Endpoint::bind(sim::host(1), &name.into(), name.into()).await?;
+            endpoint.serve(move |Who| std::future::ready(name.into()));
+            endpoint.serve(async |echo: Echo| {
+                tokio::time::sleep(Duration::from_millis(echo.delay_ms)).await;
+                echo.payload
+            });
+            std::future::pending().await
+        });
+    }
+    simulation.host("front", move || async move {
+        let listener = TcpListener::bind("0.0.0.0:1").await?;
+        for nth in 0.. {
+            let near = listener.accept().await?.0.into_split();
+            let far = TcpStream::connect(route(nth)).await?.into_split();
+            tokio::spawn(pass(near.0, far.1, bytes));
+            tokio::spawn(pass(far.0, near.1, bytes));
+        }
+        Ok(())
+    });
+    simulation.client("client", async {
+        client(Endpoint::client(sim::host(2))).await;
+        Ok(())
+    });
+    simulation.run().unwrap();
+}
+
+#[test]
+fn a_name_that_has_led_to_another_node_is_tried_anew() {
+    let route = |nth| if nth < 2 { "other:1" } else { "back:1" };
+    simulate_relayed(route, 1 << 10, async |endpoint| {
+        let (front, began) = ("front:1".into(), Instant::now());
+        // The name may only be another spelling, so no call that is under way may fail.
+        while endpoint.call(&front, Who, PATIENCE).await.unwrap() != front {
+            assert!(began.elapsed() < PATIENCE, "it keeps to the wrong node");
+        }
+    });
+}
+
+#[test]
+fn a_call_is_given_the_time_that_large_frames_take() {
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    // Each way takes over five seconds.
+    simulate_relayed(
+        |_| "back:1",
+        4 << 10,
+        async |endpoint| {
+            let front = "front:1".into();
+            let call = |delay_ms, bytes| {
+                endpoint.call(&front, Echo { delay_ms, payload: vec![7; bytes] }, TIMEOUT)
+            };
+            let (large, behind_it) = tokio::join!(biased; call(0, 2 << 20), call(0, 1));
+            assert_eq!((large.map(|it| it.len()), behind_it), (Ok(2 << 20), Ok(vec![7])));
+            assert_eq!(call(4000, 2 << 20).await.map(drop), Err(CallError::TimedOut));
+        },
+    );
 }
 
 #[test]
