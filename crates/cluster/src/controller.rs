@@ -177,7 +177,7 @@ impl Controller {
             .map(|(&worker, _)| worker)
             .collect();
         // When most are away the cause is common and will pass; the rest could not hold it all.
-        // Members that died before they held anything are no sign of that.
+        // Members that died before they held their share are no sign of that.
         let placement = &state.placement;
         let has_lost_most_replicas = || {
             let wanted = placement.attained_replication();
@@ -187,7 +187,20 @@ impl Controller {
             });
             left.sum::<usize>() * 2 < wanted * usize::from(placement.shard_count())
         };
-        let is_common = lost.len() * 2 > workers.len() && has_lost_most_replicas();
+        let has_lost_most_workers = || {
+            let mut served: BTreeMap<WorkerId, usize> = BTreeMap::new();
+            let replicas = placement.shards().flat_map(|(_, replicas)| replicas);
+            replicas.filter(|r| r.serving).for_each(|r| *served.entry(r.worker).or_default() += 1);
+            let all: usize = served.values().sum();
+            // Until there are shards, nobody has less than its share.
+            let has_share = |worker: &&WorkerId| {
+                served.get(worker).copied().unwrap_or(0) * served.len() * 2 >= all
+            };
+            lost.iter().filter(has_share).count() > workers.len() - lost.len()
+        };
+        // The first test follows from the second, and spares a look at every shard.
+        let is_common =
+            lost.len() * 2 > workers.len() && has_lost_most_workers() && has_lost_most_replicas();
         if is_common { BTreeSet::new() } else { lost }
     }
 

@@ -117,6 +117,22 @@ fn replacements_that_die_early_do_not_stop_the_repair() {
 }
 
 #[test]
+fn replacements_that_die_early_do_not_leave_a_last_replica_alone() {
+    let mut rig = impatient(3);
+    (1..3).for_each(|number| rig.worker(number).silent = true);
+    for number in 3..7 {
+        rig.run_ms(4000);
+        rig.start("a");
+        rig.run_ms(1000);
+        rig.worker(number).silent = true;
+    }
+    rig.run_ms(4000);
+    (0..2).for_each(|_| rig.start("a"));
+    rig.settle();
+    assert_eq!(rig.loads(), [32; 3]);
+}
+
+#[test]
 fn a_worker_that_is_cut_off_is_down_unless_most_are() {
     let mut rig = Rig::new(&["a"; 3]);
     rig.worker(0).connectivity = Connectivity::CutOff;
