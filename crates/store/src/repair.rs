@@ -229,7 +229,7 @@ async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     let is_left_behind = writer.is_left_behind();
     let shards = Vec::from_iter(writer.holdings().whole());
     drop(writer);
-    let holders = Vec::from_iter(shards.into_iter().map(|shard| (shard, peers(replica, shard))));
+    let holders = Vec::from_iter(shards.into_iter().map(|shard| (shard, keepers(replica, shard))));
     let are_vouched_for = async || {
         let all: BTreeSet<&Address> = holders.iter().flat_map(|(_, peers)| peers).collect();
         let ask = async |peer| {
@@ -287,6 +287,18 @@ async fn reads_through(
         }
     }
     true
+}
+
+/// The other replicas of a shard, but for those that are down and have been replaced. Such a one is removed
+/// only once this replica is sound, so to wait for it could be to wait for ever.
+fn keepers(replica: &Replica, shard: ShardId) -> Vec<Address> {
+    let head = replica.stream.head();
+    let placement = &head.state.placement;
+    let replicas = placement.replicas(shard);
+    let is_replaced = replicas.iter().filter(|r| !r.leaving).count() >= placement.replication();
+    let kept = replicas.iter().filter(|r| !(is_replaced && r.leaving) || placement.is_up(r.worker));
+    let addresses = kept.map(|r| placement.address(r.worker).clone());
+    addresses.filter(|address| address != replica.endpoint.address()).collect()
 }
 
 /// The other replicas of a shard, the likeliest to have it first.

@@ -12,7 +12,7 @@ use weir_types::ShardId;
 
 use crate::SECOND;
 use crate::model::BY_ID;
-use crate::world::{World, rows_on};
+use crate::world::{GIVE_UP_AFTER, World, rows_on};
 
 /// Makes every third row of the table's first shard unreadable: other rows on each of three workers.
 fn damage(world: &mut World, workers: &[usize]) {
@@ -79,6 +79,26 @@ fn a_damaged_store_with_no_room_is_emptied_only_once_all_its_peers_are_sound() {
     world.machines[0].disk.borrow().set_room(Room::Ample);
     world.audit();
     assert_eq!(rebuilds(&mut world), [1; 3]);
+}
+
+#[test]
+fn a_damaged_store_with_no_room_does_not_wait_for_a_peer_that_has_been_replaced() {
+    let mut world = World::new(3, 25);
+    world.crash(2);
+    world.machines[1].disk.borrow().set_room(Room::Tight);
+    damage(&mut world, &[1]);
+    world.until("the damage is found", |world| {
+        let (at, target) = (world.position(), Target::Shard(ShardId(0)));
+        let lookup = Lookup { index: BY_ID, target, selection: Arc::default() };
+        world.on(1, async move |node| {
+            drop(node.shards.page(at, lookup, None, Priority::Scan).await)
+        });
+        world.status().is_some_and(|status| status.workers.iter().any(|worker| worker.unsound))
+    });
+    world.run_for(3 * GIVE_UP_AFTER);
+    assert_eq!(world.counter(1, "store_rebuilds"), 0, "it left a single copy");
+    world.add_worker();
+    world.until_healthy();
 }
 
 #[test]
