@@ -23,7 +23,7 @@ It runs its program anew, since its caches and sessions are keyed by positions a
 Epochs are ordered by the clock, which may have been wrong. So without a running majority, recovery gives up nothing that was committed for a log or a head
 that is merely greater: that one must have been through the same epochs. If it has not, the operator chooses.
 
-`weir init` may create a cluster on blank voters before the workers have revived them. That loses nothing: it has another id, so the old workers take nothing from it,
+`weir init` creates no cluster on blank voters while most of the workers that speak have one. It does if no worker is running. That loses nothing: it has another id, so the old workers take nothing from it,
 and emptying the voters again brings the old one back.
 
 **What is left.** If no position has every shard, as when the voters' disks are old *and* all workers lost power at different positions, there is no

@@ -243,7 +243,7 @@ fn describe(
 /// Creates the cluster unless it exists, and waits, without limit, until its shards are served.
 ///
 /// A cluster is created only when every voter answers that its disk is blank. If any has a log,
-/// the blank ones have lost theirs, and are left to recover.
+/// the blank ones have lost theirs, and are left to recover. So are they all, if the workers have a cluster.
 pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Result<()> {
     let invalid = |message: String| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
     let founding = Roster::founding(voters);

@@ -3,7 +3,7 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
-use crate::voter::{NEEDS_WORKERS, TWO_HISTORIES};
+use crate::voter::{LOG_IS_GONE, NEEDS_WORKERS, TWO_HISTORIES};
 use crate::{LogStatus, VoterRole};
 
 /// A longer list of addresses is cut short.
@@ -77,6 +77,12 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
         advice.push(
             "Start the workers, with their folders. Only if some shard has none left, run `weir \
              force-recovery` on the voters that wait for them: read docs/operations.md first."
+                .into(),
+        );
+    } else if status.problems.iter().any(|problem| problem.contains(LOG_IS_GONE)) {
+        advice.push(
+            "Start every worker, and the log goes on from them. If one is lost, run `weir \
+             force-recovery` on the voters. For a new cluster, empty the workers' folders instead."
                 .into(),
         );
     } else if recovering.len() == status.voters.len() && status.voters.iter().all(|v| v.term == 0) {

@@ -40,7 +40,7 @@ use leadership::Leadership;
 use ledger::Ledger;
 use peers::Peers;
 use rollback::Heads;
-pub(crate) use rollback::{NEEDS_WORKERS, TWO_HISTORIES};
+pub(crate) use rollback::{LOG_IS_GONE, NEEDS_WORKERS, TWO_HISTORIES};
 use storage::Storage;
 use types::{LeaderId, Raft, Runtime};
 
@@ -140,7 +140,7 @@ impl Voter {
         endpoint.limit_arriving(memory_bytes / ARRIVING_DIVISOR);
         let storage = Storage::open(disk).await?;
         storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
-        let heads = Heads::new(storage.contents().base.is_some().then(Instant::now)).into();
+        let heads = Heads::new(Instant::now(), storage.contents().base.is_none()).into();
         let shared = Arc::new(Shared {
             host,
             endpoint,

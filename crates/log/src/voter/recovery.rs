@@ -42,7 +42,7 @@ use weir_planted::Bug;
 use super::Shared;
 use super::peers::CANDIDACY_LIFETIME;
 use super::record::Record;
-use super::rollback::{REPLACE_FOLDER, TWO_HISTORIES};
+use super::rollback::{LOG_IS_GONE, REPLACE_FOLDER, TWO_HISTORIES};
 use super::standing::{Inquire, Standing};
 use super::types::{Checkpoint, LogId, RaftEntry, stamp};
 
@@ -133,6 +133,7 @@ impl Shared {
         let Some(cluster) = clusters.next() else {
             return Err(match self.revive().await {
                 Some(()) => "it has just learned who the voters are".into(),
+                None if self.heads.lock().show_a_cluster(Instant::now()) => LOG_IS_GONE.into(),
                 None => "the cluster has not been created: run `weir init`".into(),
             });
         };

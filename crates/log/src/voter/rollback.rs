@@ -40,6 +40,7 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub const NEEDS_WORKERS: &str =
     "to be sure that the workers are not ahead of its log, it needs a replica of every shard";
+pub const LOG_IS_GONE: &str = "it has no log, but the workers have a cluster";
 pub const TWO_HISTORIES: &str = "two histories";
 pub const REPLACE_FOLDER: &str = "move its folder aside, and start it empty";
 
@@ -49,8 +50,9 @@ pub struct Heads {
     latest: BTreeMap<Address, (CompareHead, Instant)>,
     /// The start of the present unbroken run of words.
     heard_since: Option<Instant>,
-    /// When the voter started, unless that was on a blank disk.
-    restarted: Option<Instant>,
+    /// When the voter started, and whether that was on a blank disk.
+    started: Option<Instant>,
+    was_blank: bool,
     /// The last placement looked up in the log, and the log's end then.
     placement: Option<(LogId, Arc<Placement>)>,
     /// Whether it waits for workers that have not spoken, and whether it has been told not to.
@@ -66,8 +68,24 @@ enum Start {
 }
 
 impl Heads {
-    pub fn new(restarted: Option<Instant>) -> Self {
-        Self { restarted, ..Self::default() }
+    pub fn new(started: Instant, was_blank: bool) -> Self {
+        Self { started: Some(started), was_blank, ..Self::default() }
+    }
+
+    /// Whether running workers may have yet to notice that there is no leader, and to speak.
+    fn has_just_started(&self, now: Instant) -> bool {
+        self.started.is_some_and(|at| now - at < LISTENING)
+    }
+
+    /// Whether most of the workers that speak are of a cluster. A stray folder is not enough.
+    pub fn show_a_cluster(&mut self, now: Instant) -> bool {
+        self.forget_silent(now);
+        self.latest.values().filter(|(head, _)| head.shards > 0).count() * 2 > self.latest.len()
+    }
+
+    /// Whether a blank voter may found a cluster. If the workers have one, that would shut them all out.
+    pub fn allow_founding(&mut self, now: Instant) -> bool {
+        !self.show_a_cluster(now) && (!self.latest.is_empty() || !self.has_just_started(now))
     }
 
     fn hear(&mut self, head: CompareHead, now: Instant) {
@@ -97,7 +115,7 @@ impl Heads {
         let listened = self.heard_since.map_or(Duration::ZERO, |since| now - since);
         let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_parted);
         let shards = heads().map(|head| head.shards).fold(placement.shards().count(), usize::max);
-        if shards == 0 && self.restarted.is_some_and(|at| now - at < LISTENING) {
+        if shards == 0 && !self.was_blank && self.has_just_started(now) {
             return Err("its log has no shards yet, but the workers may know better".into());
         }
         let covers = |held: BTreeSet<&ShardId>| held.len() >= shards;

@@ -4,6 +4,7 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use weir_cluster::{Roster, Status};
 use weir_net::{Address, Request};
 use weir_types::Position;
@@ -61,7 +62,8 @@ impl Request for Inspect {
 }
 
 /// Gives a blank voter position zero of a new cluster, which the others then copy as they recover.
-/// Any real log is more up to date, so even a stray one of these can overwrite nothing.
+/// Any real log is more up to date, so even a stray one of these can overwrite nothing. It is ignored
+/// while the workers have a cluster, or may have, since the log can go on from them.
 #[derive(Serialize, Deserialize)]
 pub struct Found {
     pub cluster: u64,
@@ -93,7 +95,8 @@ impl Shared {
         });
         self.serve(|voter, Found { cluster }| async move {
             let _one_at_a_time = voter.founding.lock();
-            if voter.storage.contents().base.is_none() {
+            let is_blank = voter.storage.contents().base.is_none();
+            if is_blank && voter.heads.lock().allow_founding(Instant::now()) {
                 voter.storage.start_from(&Checkpoint::founding(cluster, voter.listed.clone()));
             }
         });

@@ -231,6 +231,37 @@ fn a_cluster_that_is_created_over_lost_disks_takes_nothing_from_the_old_workers(
     }
 }
 
+/// As a script would that starts the nodes and runs `weir init`, whatever has become of them.
+#[test]
+fn init_creates_no_cluster_while_the_workers_have_one() {
+    for voters in [1, 3] {
+        let mut cluster = Cluster::running(30, voters, 3);
+        let id = |cluster: &mut Cluster| cluster.status().cluster.unwrap().cluster;
+        let before = id(&mut cluster);
+        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+        cluster.voters().iter().for_each(|voter| cluster.disk(voter).wipe());
+        cluster.mend();
+        let init = async |endpoint, voters: Vec<_>| weir_log::init(&endpoint, &voters, 3).await;
+        cluster.operate(init).unwrap();
+        assert_eq!(id(&mut cluster), before);
+        cluster.converge();
+    }
+}
+
+#[test]
+fn init_waits_for_a_worker_that_is_missing_from_a_cluster_with_no_log() {
+    let mut cluster = Cluster::running(31, 1, 3);
+    ["v0", "w2"].iter().for_each(|node| cluster.crash(node));
+    cluster.disk("v0").wipe();
+    cluster.restart("v0");
+    cluster.operate(async |endpoint, voters: Vec<_>| {
+        drop(tokio::time::timeout(5 * SECOND, weir_log::init(&endpoint, &voters, 3)).await);
+    });
+    let advice = cluster.status().advice;
+    assert!(advice.len() == 1 && advice[0].starts_with("Start every worker"), "{advice:?}");
+    cluster.converge();
+}
+
 #[derive(Serialize, Deserialize)]
 struct AskForRows;
 
