@@ -228,6 +228,37 @@ fn a_backup_is_of_one_position_whatever_happens_while_it_is_read() -> Result<()>
     Ok(())
 }
 
+#[test]
+fn a_backup_outlasts_a_restart_of_every_other_worker() -> Result<()> {
+    let (mut source, dir) = (cluster(5)?, tempfile::tempdir()?);
+    let mut client = source.workers[0].connect()?;
+    run_all(&mut client, &BANK[..4]);
+    add_ballast(&mut client)?;
+    let (backup, resume) = held_midway("backup", dir.path(), source.workers[0].sql())?;
+    // A worker starts from its last flush, and has no earlier position.
+    run_all(&mut client, &["INSERT INTO transfers (payer) VALUES (1)"]);
+    let position = source.status()?["cluster"]["position"].as_u64();
+    wait_for("the flushes", || {
+        let status = source.status()?;
+        let mut workers = status["cluster"]["workers"].as_array().into_iter().flatten();
+        ensure!(position.is_some() && workers.all(|it| it["durable"].as_u64() >= position));
+        Ok(())
+    })?;
+    for worker in 1..5 {
+        source.workers[worker].kill()?;
+        source.workers[worker].start()?;
+        source.wait_healthy()?;
+    }
+    drop(resume);
+    succeeds(backup.wait_with_output());
+    let expected = contents(&mut client)?;
+    drop((client, source));
+
+    let target = cluster(1)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    assert_holds(&mut target.workers[0].connect()?, &expected)
+}
+
 /// What a restored [`SITE`] must do, beyond holding the same.
 fn assert_goes_on(client: &mut Client) {
     assert_eq!(value(client, "SELECT nextval('fresh')"), "5");

@@ -103,10 +103,16 @@ impl Archive {
 
     /// Begins the `number`-th part.
     pub fn write(&self, number: usize, table: &str) -> Result<PartWriter> {
-        let (table, file) = (table.to_owned(), format!("{number:06}.copy"));
+        let (table, file) = (table.to_owned(), file_of(number));
         let output = BufWriter::with_capacity(CHUNK_BYTES, self.new_file(&file)?);
         let part = Part { table, file, rows: 0, bytes: 0, sha256: String::new() };
         Ok(PartWriter { part, output, digest: Sha256::new() })
+    }
+
+    /// Removes those of the first `count` parts that have been begun.
+    pub fn discard(&self, count: usize) -> Result<()> {
+        let paths = (0..count).map(|number| self.0.join(file_of(number)));
+        Ok(paths.filter(|path| path.exists()).try_for_each(fs::remove_file)?)
     }
 
     /// Makes the folder a backup, for good.
@@ -147,6 +153,10 @@ impl Archive {
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
         file.with_context(|| format!("cannot make {}", path.display()))
     }
+}
+
+fn file_of(part: usize) -> String {
+    format!("{part:06}.copy")
 }
 
 /// A part that is being written.

@@ -1,12 +1,14 @@
 //! `weir backup` and `weir restore`, which are ordinary clients.
 //!
 //! A backup is one read-only transaction, so its schema, sequences and rows are all of one position
-//! whatever happens meanwhile. If that position can no longer be read, it fails. It holds no more
-//! than a few rows at a time, and the stores give its scans their lowest priority.
+//! whatever happens meanwhile. A worker that restarts has no earlier positions, so that one may be lost,
+//! and the backup then begins again. It holds no more than a few rows at a time, and the stores give
+//! its scans their lowest priority.
 
 mod archive;
 mod restore;
 
+use std::fmt;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -18,6 +20,7 @@ use futures::TryStreamExt;
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep_until};
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use self::archive::{Archive, Manifest, Part};
 pub use self::restore::Restore;
@@ -29,6 +32,9 @@ const SNAPSHOT: &str = "SELECT position, image, tables, statements FROM pg_catal
 const PART_BYTES: u64 = 256 << 20;
 /// How much is read between two looks at the clock.
 const STRIDE_BYTES: u64 = 64 << 10;
+/// How often a backup is begun. One that has outlasted what a snapshot is kept for would do so again.
+const MAX_ATTEMPTS: u32 = 10;
+const SNAPSHOT_LIFE: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -49,23 +55,48 @@ pub struct Backup {
 impl Backup {
     pub async fn run(self) -> Result<()> {
         let client = Gateway::new(&self.url, self.certs.as_deref())?.connect().await?;
-        client.batch_execute("BEGIN READ ONLY").await.map_err(explain)?;
-        let manifest = describe(&client).await?;
-        // A backup that could not be restored must not seem to succeed.
-        weir_sql::parse(&restore::begin(&manifest, i64::MAX, i64::MAX))
-            .context("the schema is too large to be restored")?;
+        let manifest = begin(&client).await?;
         let archive = Archive::create(&self.dir)?;
         let dir = self.dir.display();
         let failed = || format!("{dir} is not a backup; remove it, and run this again");
-        unless_stopped(self.fill(&client, archive, manifest)).await.with_context(failed)
+        unless_stopped(self.complete(&client, archive, manifest)).await.with_context(failed)
     }
 
-    async fn fill(&self, client: &Client, archive: Archive, mut manifest: Manifest) -> Result<()> {
+    /// Fills and seals the archive, at the manifest's position or else at a later one.
+    async fn complete(
+        &self,
+        client: &Client,
+        archive: Archive,
+        mut manifest: Manifest,
+    ) -> Result<()> {
+        let (mut attempts, mut began) = (1..MAX_ATTEMPTS, Instant::now());
+        while let Err(error) = self.fill(client, &archive, &mut manifest).await {
+            let is_lost = error.is::<PositionLost>() && began.elapsed() < SNAPSHOT_LIFE;
+            if !is_lost || attempts.next().is_none() {
+                return Err(error);
+            }
+            out!("Position {} can no longer be read; beginning again", manifest.position)?;
+            archive.discard(manifest.parts.len() + 1)?;
+            client.batch_execute("ROLLBACK").await.map_err(explain)?;
+            (manifest, began) = (begin(client).await?, Instant::now());
+        }
+        let summary = summary(&manifest);
+        archive.seal(manifest)?;
+        out!("Backed up {summary}")?;
+        Ok(())
+    }
+
+    async fn fill(
+        &self,
+        client: &Client,
+        archive: &Archive,
+        manifest: &mut Manifest,
+    ) -> Result<()> {
         let (position, count) = (manifest.position, manifest.tables.len());
         out!("Backing up {count} tables at position {position}")?;
         let mut reader = Reader {
             client,
-            archive: &archive,
+            archive,
             bar: bar(None, "{prefix:.bold} {bytes}, {bytes_per_sec}"),
             max_rate: self.max_rate.and_then(|rate| NonZeroU64::new(rate.as_u64())),
             paced: Instant::now(),
@@ -80,11 +111,37 @@ impl Backup {
         reader.bar.finish_and_clear();
         // A pooler between here and the worker could have spread the statements over sessions.
         ensure!(describe(client).await?.position == position, "the transaction did not last");
-        let summary = summary(&manifest);
-        archive.seal(manifest)?;
-        out!("Backed up {summary}")?;
         Ok(())
     }
+}
+
+/// Marks the error of a scan that no replica could serve at the backup's position.
+#[derive(Debug)]
+struct PositionLost;
+
+impl fmt::Display for PositionLost {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("its position was lost")
+    }
+}
+
+/// Like [`explain`], and marks the error if a later position might do.
+fn explain_scan(error: tokio_postgres::Error) -> anyhow::Error {
+    match error.code() {
+        // A transaction that only reads can lose nothing but its snapshot.
+        Some(&SqlState::T_R_SERIALIZATION_FAILURE) => explain(error).context(PositionLost),
+        _ => explain(error),
+    }
+}
+
+/// Begins the transaction, and gives its manifest, but for the parts.
+async fn begin(client: &Client) -> Result<Manifest> {
+    client.batch_execute("BEGIN READ ONLY").await.map_err(explain)?;
+    let manifest = describe(client).await?;
+    // A backup that could not be restored must not seem to succeed.
+    weir_sql::parse(&restore::begin(&manifest, i64::MAX, i64::MAX))
+        .context("the schema is too large to be restored")?;
+    Ok(manifest)
 }
 
 /// The manifest, but for its parts.
@@ -115,9 +172,9 @@ impl Reader<'_> {
     async fn copy(&mut self, table: &str, parts: &mut Vec<Part>) -> Result<u64> {
         let copy = format!("COPY {table} TO STDOUT");
         // The protocol gives each row a message of its own.
-        let mut rows = pin!(self.client.copy_out(&copy).await.map_err(explain)?);
+        let mut rows = pin!(self.client.copy_out(&copy).await.map_err(explain_scan)?);
         let (first, mut writer) = (parts.len(), self.archive.write(parts.len(), table)?);
-        while let Some(row) = rows.try_next().await.map_err(explain)? {
+        while let Some(row) = rows.try_next().await.map_err(explain_scan)? {
             if writer.push(&row)? >= PART_BYTES {
                 parts.push(writer.finish()?);
                 writer = self.archive.write(parts.len(), table)?;
