@@ -39,9 +39,37 @@ const MAX_HOLD: Duration = Duration::from_millis(250);
 /// A table that has been suspended is built again after a pause, which doubles for as long as it keeps
 /// being suspended.
 const PAUSES: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(600);
+/// The pause halves again for each such time that the table has been of use. Otherwise one that a job
+/// suspends every quarter of an hour would come to be out of use for most of it.
+const PAUSE_HALF_LIFE: Duration = Duration::from_secs(60);
 
-/// For each table that has been resumed lately: when, and after how long a pause.
-pub(super) type Rebuilds = BTreeMap<TableId, (Instant, Duration)>;
+/// The tables that have been resumed lately.
+#[derive(Default)]
+pub(super) struct Rebuilds(BTreeMap<TableId, Rebuild>);
+
+struct Rebuild {
+    resumed: Instant,
+    pause: Duration,
+    built: Option<Instant>,
+}
+
+impl Rebuilds {
+    /// How long a table that has just been suspended is to wait.
+    fn pause(&mut self, table: TableId, now: Instant) -> Duration {
+        self.0.retain(|_, last| now - last.resumed < 2 * PAUSES.end);
+        let pause = self.0.get(&table).map_or(PAUSES.start, |last| {
+            let served = last.built.map_or(Duration::ZERO, |built| now - built);
+            let halvings = (served.as_secs() / PAUSE_HALF_LIFE.as_secs()) as u32;
+            (2 * last.pause / 2_u32.saturating_pow(halvings)).clamp(PAUSES.start, PAUSES.end)
+        });
+        self.0.insert(table, Rebuild { resumed: now, pause, built: None });
+        pause
+    }
+
+    fn note_built(&mut self, table: TableId, now: Instant) {
+        self.0.entry(table).and_modify(|last| _ = last.built.get_or_insert(now));
+    }
+}
 
 /// Puts the `consequences` of its changes into `submission`. Gives the lease on their memory.
 pub(super) fn attach(submission: &mut Submission, consequences: Consequences) -> Lease {
@@ -78,14 +106,7 @@ impl Migrations {
     }
 
     pub(super) async fn resume(&self, table: TableId) -> Result<()> {
-        let pause = {
-            let mut rebuilds = self.0.rebuilds.lock();
-            rebuilds.retain(|_, (at, _)| at.elapsed() < 2 * PAUSES.end);
-            let pause =
-                rebuilds.get(&table).map_or(PAUSES.start, |(_, last)| PAUSES.end.min(2 * *last));
-            rebuilds.insert(table, (Instant::now(), pause));
-            pause
-        };
+        let pause = self.0.rebuilds.lock().pause(table, Instant::now());
         tracing::warn!(
             table = table.0,
             ?pause,
@@ -109,7 +130,10 @@ impl Migrations {
 
     pub(super) async fn build(&self, table: TableId, began: u64) -> Result<()> {
         let end = match self.for_each_shard(Task::Build(table, began)).await {
-            Ok(()) => Upkeep::Built(began),
+            Ok(()) => {
+                self.0.rebuilds.lock().note_built(table, Instant::now());
+                Upkeep::Built(began)
+            }
             Err(error) => {
                 tracing::warn!(table = table.0, %error, "a stored table cannot be built, so its views are computed on each miss");
                 Upkeep::Suspend

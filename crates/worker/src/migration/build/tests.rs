@@ -1,11 +1,14 @@
 //! A build's passes, on a database in memory that is written between any two of their pages.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::Instant;
 use weir_exec::{Budget, MemorySnapshot, Snapshot, Transaction};
 use weir_plan::{Catalog, Corrections, Edit, Index, ObjectId, Upkeep};
 use weir_types::{Change, IndexId, PackedRow, Position, ShardId, TableId, Value};
 
+use super::{PAUSES, Rebuilds};
 use crate::migration::tests::statements;
 
 const STORIES: i64 = 12;
@@ -199,4 +202,20 @@ async fn a_write_leases_the_old_rows_that_it_looks_up_or_else_suspends_their_tab
     assert!(consequences.unfit.is_empty() && plenty.leased() > 100 * new.len());
     assert_eq!(within(&none, &new).await.unfit, [build.counts]);
     assert_eq!(within(&none, &new[..10]).await.unfit, []);
+}
+
+#[test]
+fn the_pause_before_a_rebuild_grows_only_while_the_table_does_not_last() {
+    let longest_pause = |served: Duration| {
+        let (mut rebuilds, mut now) = (Rebuilds::default(), Instant::now());
+        let pauses = (0..20).map(|_| {
+            let pause = rebuilds.pause(TableId(1), now);
+            rebuilds.note_built(TableId(1), now + pause);
+            now += pause + served;
+            pause
+        });
+        pauses.fold(Duration::ZERO, Duration::max)
+    };
+    assert_eq!(longest_pause(Duration::from_secs(5)), PAUSES.end);
+    assert_eq!(longest_pause(Duration::from_secs(300)), PAUSES.start);
 }
