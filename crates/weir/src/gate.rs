@@ -3,14 +3,18 @@
 //! With certificates, `/ready` is open to all, with or without TLS, for load balancers. Every other path,
 //! whatever routes there are, takes TLS and either a certificate of the cluster or a superuser's password.
 //! A connection stays [`Pending`] until it has shown one of those, and so for good on a node that asks for neither.
+//!
+//! A node that relies on loopback alone answers only by names that no other site can have. A page could
+//! otherwise point its own name at loopback, and a browser would let it read the answers (DNS rebinding).
 
 use std::convert::Infallible;
 use std::io;
+use std::net::Ipv4Addr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, HOST, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::serve::Listener;
@@ -22,7 +26,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, Semaphore};
-use weir_net::{Host, Pending, PendingConnections, Socket, Tls, Trust};
+use weir_net::{Address, Host, Pending, PendingConnections, Socket, Tls, Trust};
 use weir_scram::Verifier;
 
 use crate::node::Role;
@@ -33,10 +37,17 @@ const MAX_PENDING: usize = 256;
 const MAX_HEAD_BYTES: usize = 32 << 10;
 const PASSWORD_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Serves `routes`, behind the checks if the `host` has certificates.
-pub async fn serve(mut port: TcpListener, routes: Router, host: Host, role: Arc<OnceLock<Role>>) {
+/// Serves `routes`, behind the checks if the `host` has certificates. A node that relies on loopback
+/// gives its address there.
+pub async fn serve(
+    mut port: TcpListener,
+    routes: Router,
+    host: Host,
+    role: Arc<OnceLock<Role>>,
+    loopback: Option<Address>,
+) {
     let (routes, tls) = (TowerToHyperService::new(routes), host.tls().cloned());
-    let gate = Arc::new(Gate { routes, tls, role, hashing: Semaphore::new(1) });
+    let gate = Arc::new(Gate { routes, tls, role, loopback, hashing: Semaphore::new(1) });
     let unproven = PendingConnections::new(host.max_pending().div_ceil(4).min(MAX_PENDING));
     loop {
         // This waits out a failure, such as a lack of descriptors.
@@ -54,6 +65,7 @@ struct Gate {
     routes: TowerToHyperService<Router>,
     tls: Option<Tls>,
     role: Arc<OnceLock<Role>>,
+    loopback: Option<Address>,
     /// Checking a password is slow by design, and strangers must not take every thread for it.
     hashing: Semaphore,
 }
@@ -108,7 +120,12 @@ impl Gate {
         progress.requested.notify_one();
         match trust {
             Trust::Certified => progress.proved.notify_one(),
-            _ if self.tls.is_none() || request.uri().path() == "/ready" => {}
+            _ if request.uri().path() == "/ready" => {}
+            _ if self.is_for_another_site(request.headers()) => {
+                let text = "ask for localhost, or start the node with --certs or --insecure\n";
+                return Ok((StatusCode::FORBIDDEN, text).into_response());
+            }
+            _ if self.tls.is_none() => {}
             Trust::Plain => return Ok((StatusCode::FORBIDDEN, "use https\n").into_response()),
             Trust::Encrypted => {
                 let check = tokio::time::timeout(PASSWORD_PATIENCE, self.admits(request.headers()));
@@ -121,6 +138,17 @@ impl Gate {
             }
         }
         self.routes.call(request).await
+    }
+
+    /// Whether the request is by a name that somebody else could have registered.
+    fn is_for_another_site(&self, headers: &HeaderMap) -> bool {
+        let (Some(own), Some(host)) = (&self.loopback, headers.get(HOST)) else { return false };
+        let without_port = |at: &str| at.split(':').next().unwrap_or_default().to_lowercase();
+        let name = without_port(&String::from_utf8_lossy(host.as_bytes()));
+        name.contains('.')
+            && name.parse::<Ipv4Addr>().is_err()
+            && !name.ends_with(".localhost")
+            && name != without_port(own.as_str())
     }
 
     /// Whether the headers have a superuser's password, if they have any and this node can tell.

@@ -130,7 +130,8 @@ impl Node {
         let voters = self.voters.all()?.to_vec();
         let pages =
             Pages { host: host.clone(), endpoint: endpoint.clone(), voters, role: role.clone() };
-        tokio::spawn(pages.serve(http));
+        let loopback = self.voters.security.relies_on_loopback().then(|| self.http.clone());
+        tokio::spawn(pages.serve(http, loopback));
 
         let run = async {
             let started = self.start(host, endpoint, folder, memory).await?;

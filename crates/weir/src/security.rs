@@ -19,9 +19,14 @@ pub struct Security {
 }
 
 impl Security {
+    /// Whether nothing keeps strangers out but that they cannot connect.
+    pub fn relies_on_loopback(&self) -> bool {
+        !self.insecure && self.certs.is_none()
+    }
+
     /// Fails if one of the addresses given by `flag` would be exposed by accident.
     pub fn check(&self, flag: &str, addresses: &[Address]) -> Result<()> {
-        for address in addresses.iter().filter(|_| !self.insecure && self.certs.is_none()) {
+        for address in addresses.iter().filter(|_| self.relies_on_loopback()) {
             let resolved = resolve(address);
             ensure!(
                 !resolved.is_empty() && resolved.iter().all(|at| at.ip().is_loopback()),

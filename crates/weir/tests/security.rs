@@ -476,6 +476,27 @@ async fn a_broken_constraint_shows_its_row_only_to_those_who_may_read_it() {
     assert_eq!(detail().await.unwrap(), "Failing row contains (hidden, null).");
 }
 
+/// A page can point its own name at loopback, and a browser then lets it read what is served there.
+#[test]
+fn a_node_on_loopback_answers_no_page_of_another_site() {
+    use std::io::{Read, Write};
+    let cluster = Cluster::start(small()).unwrap();
+    let at = cluster.workers[0].http();
+    let status = |host: &str, path: &str| {
+        let (mut socket, mut line) = (std::net::TcpStream::connect(at).unwrap(), [0; 12]);
+        write!(socket, "GET {path} HTTP/1.1\r\nHost: {host}\r\n\r\n").unwrap();
+        socket.read_exact(&mut line).unwrap();
+        String::from_utf8_lossy(&line[9..]).into_owned()
+    };
+    for host in ["example.com", "localhost.example.com:80", "127.0.0.1.example.com"] {
+        assert_eq!(status(host, "/metrics"), "403", "{host}");
+        assert_ne!(status(host, "/ready"), "403", "{host}");
+    }
+    for host in [&at.to_string(), "localhost:80", "weir.localhost", "[::1]:80"] {
+        assert_eq!(status(host, "/metrics"), "200", "{host}");
+    }
+}
+
 #[test]
 fn connections_and_idle_transactions_are_limited() {
     let options = Options { workers: 1, max_connections: Some(1), ..small() };

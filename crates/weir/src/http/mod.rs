@@ -27,13 +27,13 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub async fn serve(self, listener: TcpListener) {
+    pub async fn serve(self, listener: TcpListener, loopback: Option<Address>) {
         let routes = dashboard::routes()
             .route("/metrics", get(metrics))
             .route("/metrics/cluster", get(cluster_metrics))
             .route("/ready", get(ready));
         let (host, role) = (self.host.clone(), self.role.clone());
-        crate::gate::serve(listener, routes.with_state(self), host, role).await;
+        crate::gate::serve(listener, routes.with_state(self), host, role, loopback).await;
     }
 
     fn readiness(&self) -> (StatusCode, &'static str) {
