@@ -1,6 +1,6 @@
 # 5.8 A `COPY` that was too large for the disks froze the cluster after it had failed
 
-**Status:** partly fixed. One case remains, as a bug of its own: [a write that is larger than the disks](new-write-larger-than-the-disks.md).
+**Status:** fixed. The rule for ordinary writes has since been replaced: see [a write that is larger than the disks](new-write-larger-than-the-disks.md).
 
 **How it showed.** The `COPY` was cancelled, but every worker stayed full, and no table could be read or written.
 

@@ -240,7 +240,7 @@ impl Controller {
                 && placement.shards_of(worker).next().is_none()
             {
                 adjustments.push(Adjustment::Remove(worker));
-            } else if report.is_some_and(|report| report.disk_full != member.disk_full) {
+            } else if report.is_some_and(|report| report.room.is_full() != member.disk_full) {
                 adjustments.push(Adjustment::DiskFull(worker, !member.disk_full));
             }
             known.insert((&member.address, &member.zone));

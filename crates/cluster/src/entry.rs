@@ -132,11 +132,14 @@ impl Submission {
             && self.commands.iter().all(is_held)
     }
 
-    /// Whether it writes rows, and does not take away more than it adds.
+    /// Whether it writes rows, and does not take away more than it adds. Stored tables count only in their
+    /// builds: what follows for them from a deletion, or from a move of the windows, cannot be helped.
     pub fn needs_room(&self) -> bool {
+        let is_build = self.derived.corrections.is_some();
+        let changes = if is_build { &self.derived.changes } else { &self.changes };
         let size = |row: &Option<PackedRow>| row.as_ref().map_or(0, |row| row.as_bytes().len());
-        let added: usize = self.changes.iter().map(|change| size(&change.after)).sum();
-        added > 0 && added >= self.changes.iter().map(|change| size(&change.before)).sum()
+        let added: usize = changes.iter().map(|change| size(&change.after)).sum();
+        added > 0 && added >= changes.iter().map(|change| size(&change.before)).sum()
     }
 
     /// Whether it leaves every row and the cluster's state as they are, whatever the leader makes of it.

@@ -26,7 +26,7 @@ pub use migration::{
     Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting, abridged,
 };
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
-pub use report::{Connectivity, Progress, Report};
+pub use report::{Connectivity, Progress, Report, Room};
 pub use rivals::{Rival, Rivals};
 pub use roster::Roster;
 pub use state::{ClusterState, Setting, Settings};

@@ -199,20 +199,15 @@ impl Placement {
         self.shards().filter_map(of_shard).min()
     }
 
-    /// Fails if some shard has no live replica with room for more rows.
-    ///
-    /// A worker applies entries in order, so one that had no room for a write could never get to the
-    /// entry that frees some. The reserve is kept for that entry.
-    pub fn check_room(&self) -> Result<()> {
-        if !self.workers.values().any(|member| member.disk_full) {
-            return Ok(());
-        }
-        let has_room = |worker| !self.workers[&worker].disk_full;
-        let mut full = self.shards().filter(|&(shard, _)| !self.live_replicas(shard).any(has_room));
-        let Some(worker) = full.find_map(|(shard, _)| self.shard_home(shard)) else {
-            return Ok(());
-        };
-        Err(Error::new(SqlState::DISK_FULL, "the workers' disks are full")
+    /// Fails if half the live replicas of some shard have full disks, so that no backfill can end.
+    pub fn check_room_for_backfill(&self) -> Result<()> {
+        let culprit = self.shards().find_map(|(shard, _)| {
+            let (full, rest): (Vec<_>, Vec<_>) =
+                self.live_replicas(shard).partition(|worker| self.workers[worker].disk_full);
+            full.first().copied().filter(|_| full.len() >= rest.len())
+        });
+        let Some(worker) = culprit else { return Ok(()) };
+        Err(Error::new(SqlState::DISK_FULL, "the workers' disks have no room for a new index")
             .with_detail(format!("Worker {} is one of those with no room.", self.address(worker)))
             .with_hint("Drop or truncate a table, grow the disks, or add workers."))
     }

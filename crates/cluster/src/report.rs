@@ -29,8 +29,8 @@ pub struct Report {
     pub stopping: bool,
     /// It has been drained in this life, and must get no shards if it has to join again.
     pub drained: bool,
-    /// Its disk has only its reserve left, or its store is waiting for space.
-    pub disk_full: bool,
+    /// What its disk can still take.
+    pub room: Room,
     /// A flush of its store has taken far too long, and has not ended.
     pub disk_stalled: bool,
     /// The largest submission that its memory can hold: see [`Placement::least_capacity`].
@@ -39,6 +39,28 @@ pub struct Report {
     pub connectivity: Connectivity,
     /// How far its store has come.
     pub progress: Progress,
+}
+
+/// How many more bytes a worker's disk can take of the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// The entries up to here have had their share.
+    pub as_of: Position,
+    /// For writes that add rows. They leave the reserve alone.
+    pub for_rows: u64,
+    /// For writes that take away more than they add. They may use most of the reserve.
+    pub for_deletes: u64,
+}
+
+impl Room {
+    /// That of a worker which keeps nothing.
+    pub const UNLIMITED: Self =
+        Self { as_of: Position(u64::MAX), for_rows: u64::MAX, for_deletes: u64::MAX };
+
+    /// Whether only the reserve is left, or the store is waiting for space.
+    pub fn is_full(&self) -> bool {
+        self.for_rows == 0
+    }
 }
 
 /// What a worker has found by probing other workers. A report cannot show this by arriving, since

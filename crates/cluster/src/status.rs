@@ -205,7 +205,7 @@ fn workers(placement: &Placement, reports: &Reports, now: Duration) -> Vec<Worke
             zone: member.zone.clone(),
             up: member.up,
             draining: member.draining,
-            disk_full: recent.is_some_and(|report| report.disk_full),
+            disk_full: recent.is_some_and(|report| report.room.is_full()),
             disk_stalled: recent.is_some_and(|report| report.disk_stalled),
             unsound: recent.is_some_and(|report| report.progress.unsound),
             indexing: recent.map_or(0, |report| report.progress.lacking.len()),

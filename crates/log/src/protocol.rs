@@ -36,8 +36,8 @@ pub enum Refusal {
     Unavailable,
     /// It may have taken effect, or may yet.
     Unknown,
-    /// It has no verdict yet, since another has precedence. A [`Stream`](crate::Stream) never gives
-    /// this out, but sends the submission again.
+    /// It has no verdict yet, since another has precedence, or the room on the disks is in doubt. A
+    /// [`Stream`](crate::Stream) never gives this out, but sends the submission again.
     Deferred,
 }
 

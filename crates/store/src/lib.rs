@@ -24,6 +24,7 @@ mod repair;
 mod routing;
 mod runs;
 mod server;
+mod space;
 mod staging;
 mod store;
 mod writer;

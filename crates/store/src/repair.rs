@@ -22,7 +22,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_cluster::Progress;
 use weir_net::Address;
-use weir_types::{IndexId, ShardId};
+use weir_types::{IndexId, Position, ShardId};
 
 use crate::engine::EngineError;
 use crate::holdings::Holding;
@@ -92,7 +92,7 @@ async fn copy(replica: &Replica, shard: ShardId, backfills: &Backfills) {
     let mut failures = 0;
     for peer in peers.iter().cycle() {
         while failures < 2 * peers.len() {
-            if replica.is_short_of_room().await {
+            if !replica.has_spare_room().await {
                 return;
             }
             let began = Instant::now();
@@ -230,29 +230,7 @@ async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     let shards = Vec::from_iter(writer.holdings().whole());
     drop(writer);
     let holders = Vec::from_iter(shards.into_iter().map(|shard| (shard, keepers(replica, shard))));
-    let are_vouched_for = async || {
-        let all: BTreeSet<&Address> = holders.iter().flat_map(|(_, peers)| peers).collect();
-        let ask = async |peer| {
-            Some((peer, replica.endpoint.call(peer, Inventory, CALL_TIMEOUT).await.ok()?))
-        };
-        let inventories =
-            BTreeMap::from_iter(join_all(all.into_iter().map(ask)).await.into_iter().flatten());
-        holders.iter().all(|(shard, peers)| {
-            // An unsound store says that it has saved nothing, so two of them cannot each rely on the
-            // other. One that is far behind does not count, since the log may have left it behind too.
-            let mut saved = peers.iter().map(|peer| {
-                inventories.get(peer).filter(|it| it.applied >= since && it.saved.contains(shard))
-            });
-            match is_left_behind {
-                true => saved.any(|progress| progress.is_some()),
-                false => {
-                    let is_full =
-                        |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
-                    !peers.is_empty() && saved.all(|progress| progress.is_some_and(is_full))
-                }
-            }
-        })
-    };
+    let are_vouched_for = async || are_vouched_for(replica, &holders, since, is_left_behind).await;
     if !are_vouched_for().await {
         return false;
     }
@@ -263,6 +241,42 @@ async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
         }
     }
     is_left_behind || are_vouched_for().await
+}
+
+/// Whether all the other replicas of this worker's shards are sound, and have saved more than `position`.
+/// It does not wait for the writer.
+pub async fn others_are_ahead(replica: &Replica, position: Position) -> bool {
+    let shards = replica.history.latest().1.shards.clone();
+    let holders = Vec::from_iter(shards.iter().map(|&shard| (shard, keepers(replica, shard))));
+    are_vouched_for(replica, &holders, position.next(), false).await
+}
+
+/// Whether the `holders` of each shard say that they have it as of `since`: all of them, unless `one_will_do`.
+async fn are_vouched_for(
+    replica: &Replica,
+    holders: &[(ShardId, Vec<Address>)],
+    since: Position,
+    one_will_do: bool,
+) -> bool {
+    let all: BTreeSet<&Address> = holders.iter().flat_map(|(_, peers)| peers).collect();
+    let ask =
+        async |peer| Some((peer, replica.endpoint.call(peer, Inventory, CALL_TIMEOUT).await.ok()?));
+    let inventories =
+        BTreeMap::from_iter(join_all(all.into_iter().map(ask)).await.into_iter().flatten());
+    holders.iter().all(|(shard, peers)| {
+        // An unsound store says that it has saved nothing, so two of them cannot each rely on the
+        // other. One that is far behind does not count, since the log may have left it behind too.
+        let mut saved = peers.iter().map(|peer| {
+            inventories.get(peer).filter(|it| it.applied >= since && it.saved.contains(shard))
+        });
+        match one_will_do {
+            true => saved.any(|progress| progress.is_some()),
+            false => {
+                let is_full = |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
+                !peers.is_empty() && saved.all(|progress| progress.is_some_and(is_full))
+            }
+        }
+    })
 }
 
 async fn reads_through(

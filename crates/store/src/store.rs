@@ -18,6 +18,7 @@ use crate::history::History;
 use crate::messages::{Ask, CopyPage, Inventory, Keep, Withdraw};
 use crate::records::Records;
 use crate::server::Server;
+use crate::space::Promises;
 use crate::staging::Depot;
 use crate::writer::{Condition, Writer};
 use crate::{Backfills, Shards, repair};
@@ -28,7 +29,7 @@ const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
 /// A disk whose flush has not ended after this long is reported as stalled.
 const STALLED_FLUSH: Duration = Duration::from_secs(15);
 
-const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
+pub const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A scrub reads 1 MiB a second, which is a terabyte in under two weeks.
 const SCRUB_STEP_BYTES: usize = 256 << 10;
@@ -89,6 +90,7 @@ impl Store {
             writer: Arc::new(tokio::sync::Mutex::new(writer)),
             flushing: tokio::sync::Mutex::default(),
             is_stalled: AtomicBool::default(),
+            promises: parking_lot::Mutex::default(),
             rows_copied: host.metric("store_rows_copied", "Rows copied here from other replicas"),
             rebuilds: host
                 .metric("store_rebuilds", "Times that a stale or damaged store was replaced"),
@@ -96,12 +98,14 @@ impl Store {
             endpoint: endpoint.clone(),
             stream: stream.clone(),
         });
+        replica.report_space(replica.history.applied(), replica.engine.space());
         serve(&endpoint, &server, &replica);
         tokio::spawn(replica.clone().follow(follower));
         tokio::spawn(replica.clone().keep_durable());
         tokio::spawn(replica.clone().expire_history());
         tokio::spawn(replica.clone().reclaim_disk());
-        tokio::spawn(replica.clone().report_disk_space());
+        tokio::spawn(replica.clone().watch_space());
+        tokio::spawn(replica.clone().escape_full_disk());
         tokio::spawn(replica.clone().tend_engine());
         tokio::spawn(replica.clone().scrub(server.clone()));
         let backfills = Backfills::start(replica.clone(), server.clone());
@@ -144,6 +148,7 @@ pub struct Replica {
     pub flushing: tokio::sync::Mutex<()>,
     /// Whether a flush has taken far too long, and has not ended.
     pub is_stalled: AtomicBool,
+    pub promises: parking_lot::Mutex<Promises>,
     pub rows_copied: Counter,
     pub rows_backfilled: Counter,
     pub rebuilds: Counter,
@@ -246,20 +251,6 @@ impl Replica {
             }
             Err(error) => self.write(move |writer| writer.suffer(&error, Condition::Stale)).await,
         }
-    }
-
-    /// A task of its own, since on a full disk the writer and the flushes stand still.
-    async fn report_disk_space(self: Arc<Self>) {
-        loop {
-            sleep(UPKEEP_INTERVAL).await;
-            self.stream.report_disk_full(self.is_short_of_room().await);
-        }
-    }
-
-    /// Whether the disk has only its reserve left. Then nothing is written that could wait.
-    pub async fn is_short_of_room(&self) -> bool {
-        let engine = self.engine.clone();
-        self.engine.is_full() || !self.host.blocking(move || engine.has_room_for(&[])).await
     }
 
     async fn tend_engine(self: Arc<Self>) {

@@ -63,7 +63,8 @@ impl SmallDisk {
     }
 
     fn fill(&self) {
-        let mut ballast = fs::File::create(self.0.join("ballast")).unwrap();
+        let ballast = fs::File::options().create(true).append(true).open(self.0.join("ballast"));
+        let mut ballast = ballast.unwrap();
         let error = std::io::copy(&mut std::io::repeat(1), &mut ballast).unwrap_err();
         assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
     }
@@ -92,14 +93,20 @@ fn full_disks_lose_nothing_and_heal_when_space_returns() {
     client.batch_execute(NOTES).unwrap();
     client.batch_execute(&insert(1, 2000)).unwrap();
 
-    // Most replicas are full, and one of them starts that way. Writes go on.
-    disks[2..].iter().for_each(SmallDisk::fill);
+    // Writes go on while one replica is full. Then most are, with that write still in memory, and one of
+    // them starts that way.
+    disks[3].fill();
     client.batch_execute(&insert(2001, 4000)).unwrap();
+    disks[2].fill();
     cluster.workers[2].kill().unwrap();
+    disks[3].fill();
     cluster.workers[2].start().unwrap();
-    cluster.workers[1..].iter().for_each(|worker| wait_for_log(worker, "disk is full"));
+    cluster.workers[1..].iter().for_each(|worker| wait_for_log(worker, "No space"));
 
-    // Most voters are full too. A write now waits, or its outcome is unknown.
+    // Most replicas have room again, but most voters are full. A write now waits, or its outcome is unknown.
+    disks[2].free();
+    let no_change = "UPDATE notes SET body = body WHERE id = 1";
+    wait_for("room on most replicas", || Ok(client.batch_execute(no_change)?)).unwrap();
     disks[..2].iter().for_each(SmallDisk::fill);
     let writer = std::thread::spawn(move || {
         let again = format!("{} ON CONFLICT DO NOTHING", insert(4001, 6000));
@@ -108,7 +115,7 @@ fn full_disks_lose_nothing_and_heal_when_space_returns() {
     cluster.voters[..2].iter().for_each(|voter| wait_for_log(voter, "disk is full"));
     assert!(!writer.is_finished(), "a write was acknowledged that no majority could hold");
 
-    disks.iter().for_each(SmallDisk::free);
+    [0, 1, 3].iter().for_each(|&disk| disks[disk].free());
     writer.join().unwrap();
     cluster.wait_healthy().unwrap();
     cluster.check_alive().unwrap();
@@ -240,6 +247,103 @@ fn a_disk_that_inserts_have_filled_is_freed_by_dropping_the_table() {
     })
     .unwrap();
     assert_notes(&cluster.workers[0], 10);
+}
+
+/// A cluster whose last `small` workers have 64 MiB free, with the notes and an empty table `noise`.
+fn cramped(workers: usize, small: usize) -> Option<(Cluster, Vec<SmallDisk>)> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("not run: only root can mount a small disk");
+        return None;
+    }
+    let mut cluster = Cluster::launch(Options { workers, ..Options::new(WEIR) }).unwrap();
+    let disks = Vec::from_iter(cluster.workers[workers - small..].iter_mut().map(SmallDisk::mount));
+    disks.iter().for_each(|disk| fs::write(disk.0.join("ballast"), vec![1; 64 << 20]).unwrap());
+    cluster.init().unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+    client.batch_execute("CREATE TABLE noise (id serial PRIMARY KEY, n int, body bytea)").unwrap();
+    Some((cluster, disks))
+}
+
+/// Adds about so many MB that cannot be compressed, by one statement.
+fn add_noise(client: &mut postgres::Client, mb: usize) -> Result<u64, postgres::Error> {
+    let mut rows = vec![vec![0u8; 100_000]; mb * 10];
+    rows.iter_mut().for_each(|row| rand::fill(&mut row[..]));
+    client.execute("INSERT INTO noise (body) SELECT unnest($1::bytea[])", &[&rows])
+}
+
+fn assert_disk_full<T: std::fmt::Debug>(outcome: Result<T, postgres::Error>) {
+    let error = outcome.unwrap_err();
+    assert_eq!(error.code().map(|code| code.code()), Some("53100"), "{error:?}");
+}
+
+/// Waits until the cluster is healthy, and the last worker has a new write.
+fn assert_freed(cluster: &mut Cluster) {
+    let (worker, again) = (&cluster.workers[0], insert(1, 10) + " ON CONFLICT DO NOTHING");
+    wait_for("room", || Ok(worker.connect()?.batch_execute(&again)?)).unwrap();
+    cluster.wait_healthy().unwrap();
+    assert_notes(cluster.workers.last().unwrap(), 10);
+}
+
+#[test]
+fn no_write_and_no_burst_takes_more_room_than_most_replicas_have() {
+    let Some((mut cluster, _disks)) = cramped(3, 2) else { return };
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(&"CREATE INDEX ON noise (n);".repeat(7)).unwrap();
+    assert_disk_full(add_noise(&mut client, 10));
+    std::thread::scope(|scope| {
+        for mut client in (0..8).map(|_| cluster.workers[0].connect().unwrap()) {
+            scope.spawn(move || {
+                assert_disk_full((0..10).try_for_each(|_| add_noise(&mut client, 1).map(drop)));
+            });
+        }
+    });
+    client.batch_execute("TRUNCATE noise").unwrap();
+    wait_for("room for more", || Ok(add_noise(&mut client, 2)?)).unwrap();
+    assert_freed(&mut cluster);
+}
+
+#[test]
+fn a_disk_that_another_program_fills_after_a_write_is_freed_by_deleting_rows() {
+    let Some((mut cluster, disks)) = cramped(1, 1) else { return };
+    let mut client = cluster.workers[0].connect().unwrap();
+    (0..8).for_each(|_| assert_eq!(add_noise(&mut client, 4).unwrap(), 40));
+    wait_for("the room to be claimed", || {
+        let disk = rustix::fs::statvfs(&disks[0].0)?;
+        ensure!(disk.f_bavail * disk.f_frsize < 30 << 20);
+        Ok(())
+    })
+    .unwrap();
+    disks[0].fill();
+    wait_for_log(&cluster.workers[0], "disk is full");
+    for n in 0..4 {
+        let delete = format!("DELETE FROM noise WHERE id <= {}", 80 * (n + 1));
+        wait_for("a deletion", || Ok(client.batch_execute(&delete)?)).unwrap();
+    }
+    wait_for("room for more", || Ok(add_noise(&mut client, 4)?)).unwrap();
+    assert_freed(&mut cluster);
+}
+
+#[test]
+fn one_small_disk_stops_no_write_and_is_freed_by_a_drop_that_it_could_not_reach() {
+    let Some((mut cluster, _disks)) = cramped(3, 1) else { return };
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute("ALTER SYSTEM SET weir.give_up_after = '5s'").unwrap();
+    (0..30).for_each(|_| assert_eq!(add_noise(&mut client, 4).unwrap(), 40));
+    wait_for_log(&cluster.workers[2], "No space");
+    client.batch_execute("DROP TABLE noise").unwrap();
+    assert_freed(&mut cluster);
+}
+
+#[test]
+fn an_index_that_is_too_large_for_the_disks_fails() {
+    let Some((mut cluster, _disks)) = cramped(1, 1) else { return };
+    let mut client = cluster.workers[0].connect().unwrap();
+    (0..8).for_each(|_| assert_eq!(add_noise(&mut client, 4).unwrap(), 40));
+    client.batch_execute("SET statement_timeout = '100s'").unwrap();
+    assert_disk_full(client.batch_execute("CREATE INDEX ON noise (n)"));
+    client.batch_execute("DROP TABLE noise").unwrap();
+    assert_freed(&mut cluster);
 }
 
 /// To open a named pipe for writing waits for a reader, as a disk that has hung would.

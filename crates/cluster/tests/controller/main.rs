@@ -258,7 +258,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         stopping: false,
         drained: false,
         capacity_bytes: 64 << 20,
-        disk_full: false,
+        room: weir_cluster::Room::UNLIMITED,
         disk_stalled: false,
         connectivity: Default::default(),
         progress,

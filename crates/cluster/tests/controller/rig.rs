@@ -152,7 +152,7 @@ impl Rig {
                     incarnation: worker.incarnation,
                     stopping: worker.stopping,
                     drained: worker.drained,
-                    disk_full: false,
+                    room: weir_cluster::Room::UNLIMITED,
                     capacity_bytes: if worker.is_small { 20 << 20 } else { 64 << 20 },
                     disk_stalled: worker.stalled,
                     connectivity: worker.connectivity.clone(),

@@ -18,6 +18,7 @@ use super::History;
 use super::dropped::Dropped;
 use super::latest::LatestRows;
 use super::reservations::Reservations;
+use super::space::{Rooms, Space};
 use super::span::{Span, Token};
 use super::stored::{Builds, Coalesced, Known, with_all_above};
 use super::windows::Recent;
@@ -53,6 +54,7 @@ pub struct Checker {
     latest: LatestRows,
     builds: Builds,
     recent: Recent,
+    space: Space,
     last_work: u64,
 }
 
@@ -81,8 +83,14 @@ impl Checker {
             latest: LatestRows::default(),
             builds: Builds::new(position),
             recent: Recent::new(position),
+            space: Space::new(position),
             last_work: 0,
         }
+    }
+
+    /// Takes in what the workers say of their disks.
+    pub fn observe(&mut self, rooms: Rooms) {
+        self.space.observe(rooms, &self.state.placement);
     }
 
     /// The [work](Entry::work) of the entry that was proposed last.
@@ -179,7 +187,7 @@ impl Batch<'_> {
         if conflict.is_none() {
             conflict = self.rederive(&mut submission, is_amended).err();
         }
-        let Checker { reservations, state, position, .. } = &mut *self.checker;
+        let Checker { reservations, state, position, space, .. } = &mut *self.checker;
         if conflict.is_some()
             || reservations.obstruct(&submission, born, &state.catalog, self.history.max_tokens())
         {
@@ -199,7 +207,11 @@ impl Batch<'_> {
             }
             Arc::make_mut(&mut state).apply_command(command);
         }
-        reservations.settle(&submission, self.wall_clock_micros);
+        let room = space.admit(&submission, &state, (born, *position));
+        if room != Err(Refusal::Deferred) {
+            reservations.settle(&submission, self.wall_clock_micros);
+        }
+        room?;
         self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
         let mut derived = submission.derived;

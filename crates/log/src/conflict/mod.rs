@@ -12,6 +12,7 @@ mod dropped;
 mod history;
 mod latest;
 mod reservations;
+mod space;
 mod span;
 mod stored;
 #[cfg(test)]
@@ -20,3 +21,4 @@ mod windows;
 
 pub use checker::{Checker, Proposal};
 pub use history::History;
+pub use space::Rooms;

@@ -1,5 +1,6 @@
 //! The conflict check, against a log that is only a list.
 
+mod space;
 mod stored;
 
 use std::{sync::Arc, time::Duration};

@@ -20,8 +20,8 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{
-    ClusterState, Command, Connectivity, Placement, Progress, Report, Submission, SubmissionId,
-    WorkerId,
+    ClusterState, Command, Connectivity, Placement, Progress, Report, Room, Submission,
+    SubmissionId, WorkerId,
 };
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result};
@@ -136,7 +136,7 @@ impl Stream {
             incarnation,
             stopping: false,
             drained: false,
-            disk_full: false,
+            room: Room::UNLIMITED,
             disk_stalled: false,
             capacity_bytes: capacity_of(config.memory_bytes),
             connectivity: Connectivity::Good,
@@ -328,9 +328,9 @@ impl Stream {
         self.0.news.lock().own.progress = progress;
     }
 
-    /// Sets whether the leader is told that this worker's disk is full, or nearly.
-    pub fn report_disk_full(&self, is_full: bool) {
-        self.0.news.lock().own.disk_full = is_full;
+    /// Sets what the leader is told of the room on this worker's disk.
+    pub fn report_room(&self, room: Room) {
+        self.0.news.lock().own.room = room;
     }
 
     /// Sets whether the leader is told that a flush of this worker's store does not end.
@@ -388,11 +388,6 @@ impl Stream {
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
         let shared = &self.0;
-        if let Err(full) = self.head().state.placement.check_room()
-            && submission.needs_room()
-        {
-            return Err(Refusal::Rejected(full));
-        }
         if !shared.proofs.any_within(IN_TOUCH) {
             timeout(PATIENCE, shared.proofs.next()).await.map_err(|_| Refusal::Unavailable)?;
         }

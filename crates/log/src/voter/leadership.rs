@@ -9,7 +9,7 @@ use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use weir_cluster::{Controller, Roster, Status, Submission, SubmissionId};
+use weir_cluster::{Controller, Room, Roster, Status, Submission, SubmissionId};
 use weir_net::{Address, Endpoint, Host};
 use weir_types::Position;
 
@@ -20,6 +20,7 @@ use super::peers::TellTime;
 use super::sequencer::{Queues, Sequencer};
 use super::types::{LeaderId, term};
 use crate::clock::{ClusterClock, Reading};
+use crate::conflict::Rooms;
 use crate::freshness::{Moment, Proof, Proofs, SPREAD};
 use crate::pace;
 use crate::protocol::{
@@ -49,6 +50,7 @@ struct Heard {
     received: Position,
     applied: Position,
     busy: f32,
+    room: Room,
 }
 
 /// What the controller asks of the sequencer.
@@ -72,6 +74,7 @@ pub struct Leadership {
     elected: Instant,
     controller: Mutex<Controller>,
     policy: Mutex<Policy>,
+    rooms: Mutex<Rooms>,
     heard: Mutex<BTreeMap<Address, Heard>>,
     /// The workers that have entries which the log has lost: how far each has come, and when it said so.
     parted: Mutex<BTreeMap<Address, (Position, Instant)>>,
@@ -103,6 +106,7 @@ impl Leadership {
             elected: Instant::now(),
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
+            rooms: Mutex::default(),
             heard: Mutex::default(),
             parted: Mutex::default(),
             placed: Mutex::new((0, Instant::now())),
@@ -169,6 +173,10 @@ impl Leadership {
         *self.policy.lock()
     }
 
+    pub fn rooms(&self) -> Rooms {
+        self.rooms.lock().clone()
+    }
+
     pub fn limit_bytes(&self, last_byte: u64) {
         self.last_byte.store(last_byte, Relaxed);
     }
@@ -201,7 +209,8 @@ impl Leadership {
         let is_current = lineage.term() == term(self.id);
         for beat in request.beats.into_iter().filter(|b| is_current && lineage.has(b.received)) {
             let (received, applied) = (beat.received.position, beat.report.progress.applied);
-            let heard = Heard { at: Instant::now(), received, applied, busy: beat.busy };
+            let (busy, room) = (beat.busy, beat.report.room);
+            let heard = Heard { at: Instant::now(), received, applied, busy, room };
             self.heard.lock().insert(beat.report.address.clone(), heard);
             self.controller.lock().observe(beat.report, self.elected.elapsed());
         }
@@ -306,10 +315,19 @@ impl Leadership {
         self.admission.lock().observe(&state.placement, applied, Instant::now());
     }
 
+    /// Gathers what each member last said of its disk, however long ago.
+    fn take_rooms(&self) {
+        let (state, heard) = (self.member.ledger.applied().state, self.heard.lock());
+        let members = state.placement.workers.iter();
+        let rooms = members.filter_map(|(&id, it)| Some((id, heard.get(&it.address)?.room)));
+        *self.rooms.lock() = Arc::new(rooms.collect());
+    }
+
     async fn control(&self) {
         loop {
             sleep(CONTROL_INTERVAL).await;
             self.take_pace();
+            self.take_rooms();
             // The verdict is of no interest: a command is given again until it shows in the state.
             if let Some(submission) = self.tick()
                 && self.proofs.any_within(IN_TOUCH)

@@ -116,6 +116,7 @@ impl<'a> Sequencer<'a> {
         let bytes = envelopes.iter().map(|envelope| envelope.submission.size()).sum();
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let now = self.leadership.now();
+        checker.lock().observe(self.leadership.rooms());
         let check = move || checker.lock().propose(&history, &envelopes, now, floor);
         let (proposal, verdicts) = process(host, bytes, check).await;
 

@@ -90,7 +90,7 @@ impl Pass<'_> {
         for ticket in tickets {
             let mut failures = 0;
             loop {
-                while replica.is_short_of_room().await {
+                while !replica.has_spare_room().await {
                     sleep(RETRY_AFTER).await;
                 }
                 let next = replica.writer.lock().await.intake().next_page(ticket);

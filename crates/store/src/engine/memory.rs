@@ -7,7 +7,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
-use super::{Batch, Engine, EngineError, Parcel, Snapshot, Visitor, Write};
+use super::{Batch, Engine, EngineError, Parcel, Snapshot, Space, Visitor, Write};
 
 type Map = OrdMap<Arc<[u8]>, Arc<[u8]>>;
 
@@ -109,6 +109,11 @@ impl Engine for MemoryEngine {
         let mut disk = self.0.lock();
         disk.flushed = disk.written.clone();
         Ok(())
+    }
+
+    fn space(&self) -> Space {
+        let for_rows = if self.0.lock().room == Room::Reserve { 0 } else { u64::MAX };
+        Space { for_rows, for_deletes: u64::MAX }
     }
 
     fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {

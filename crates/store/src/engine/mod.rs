@@ -32,6 +32,15 @@ impl EngineError {
     }
 }
 
+/// How many more bytes a disk can take, besides those that are yet to be flushed.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    /// Without touching its reserve. There are none while a write is waiting for space.
+    pub for_rows: u64,
+    /// Leaving only what a compaction needs, to give back the room of what has been deleted.
+    pub for_deletes: u64,
+}
+
 /// An ordered map of bytes that survives a crash up to its last flush.
 pub trait Engine: Send + Sync {
     /// Applies all of `batch` or none of it. It waits while the disk is full, or refuses writes.
@@ -50,10 +59,17 @@ pub trait Engine: Send + Sync {
     fn is_full(&self) -> bool {
         false
     }
+    /// The room on the disk. It may block.
+    fn space(&self) -> Space;
+    /// Sets whether writes and flushes wait for space, as they do at first, or fail. It holds for those that are waiting.
+    fn wait_for_space(&self, _waits: bool) {}
     /// Whether the disk has room for another copy of what is under `prefixes`, and a reserve beyond.
     fn has_room_for(&self, prefixes: &[&[u8]]) -> bool;
     /// Blocks for a while before something that failed is tried again, and meanwhile tells of a full disk.
-    fn pause_after(&self, _error: &EngineError) {}
+    /// It gives the error back if nothing is to [wait for space](Self::wait_for_space).
+    fn pause_after(&self, _error: EngineError) -> Result<(), EngineError> {
+        Ok(())
+    }
     /// Gives, once, the damage that the engine has met in its own work.
     fn take_damage(&self) -> Option<EngineError> {
         None
@@ -65,7 +81,8 @@ pub trait Engine: Send + Sync {
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.
     fn flush(&self) -> Result<(), EngineError>;
-    /// Gives back the room of deleted prefixes that no snapshot has any more. It may take long.
+    /// Gives back the room of deleted prefixes that no snapshot has any more, and on a disk that is
+    /// nearly full that of deleted keys too. It may take long.
     fn reclaim(&self) {}
     /// Reads about `bytes` of the disk, from the key `from` on, only to see that they are sound.
     /// Gives the key to go on from, unless that was all.

@@ -109,7 +109,7 @@ impl Writer {
         loop {
             match pack(self) {
                 Err(error @ (EngineError::Full(_) | EngineError::Failed(_))) => {
-                    self.engine.pause_after(&error);
+                    self.engine.pause_after(error)?;
                 }
                 packed => return packed,
             }

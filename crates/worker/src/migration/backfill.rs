@@ -13,12 +13,26 @@ use super::Migrations;
 /// A survey returns at once when a shard has no live replica.
 const SURVEY_PAUSE: Duration = Duration::from_millis(50);
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
+/// A backfill fails once it has had no room for this long. A flush may yet make some, and each store flushes sooner.
+const ROOM_WAIT: Duration = Duration::from_secs(20);
 
 impl Migrations {
     pub(super) async fn watch_backfill(&self, index: IndexId) -> Result<()> {
         let Some(mut last) = self.0.stream.head().state.backfill(index) else { return Ok(()) };
-        let mut recorded = Instant::now();
+        let (mut recorded, mut had_room) = (Instant::now(), Instant::now());
         while !last.done {
+            // It would wait for ever, and with it whatever would drop or truncate its table.
+            let state = self.0.stream.head().state.clone();
+            let mut running = state.migrations.iter();
+            match (state.placement.check_room_for_backfill(), had_room.elapsed() > ROOM_WAIT) {
+                (Ok(()), _) => had_room = Instant::now(),
+                (Err(_), false) => {}
+                (Err(full), true) => {
+                    let own = running.find(|(_, running)| running.backfills.contains_key(&index));
+                    let Some((&id, _)) = own else { return Ok(()) };
+                    return self.submit(Command::Abort(id, full)).await;
+                }
+            }
             let survey = self.0.shards.backfills().survey(index).await;
             if !survey.done && recorded.elapsed() < RECORD_INTERVAL {
                 sleep(SURVEY_PAUSE).await;

@@ -18,9 +18,10 @@ use rust_rocksdb::event_listener::{
 };
 use rust_rocksdb::{DB, Options, Range, ReadOptions, WriteBatch, properties};
 
+use super::ballast::{Ballast, LAST_RESORT_BYTES};
 use super::parcel::PARCELS;
 use super::{MAX_DELETED, MIB, RocksSnapshot, end_of, manifest};
-use crate::engine::{EngineError, Snapshot};
+use crate::engine::{EngineError, Snapshot, Space};
 use crate::keys;
 
 const UNFINISHED: &str = "unfinished-";
@@ -31,10 +32,12 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A disk may fail a read once. A store is set aside only if it cannot be opened so many times.
 const OPEN_ATTEMPTS: u32 = 3;
 
-/// Work in bulk leaves a fiftieth of the disk free, within these bounds, for the stream's writes.
+/// New rows leave a fiftieth of the disk free, within these bounds, for deletions and compactions.
 /// But never more than an eighth.
 const MIN_RESERVE: u64 = 16 * MIB;
 const MAX_RESERVE: u64 = 256 * MIB;
+/// The ballast holds this much of the reserve, and half the size of the store besides.
+const MIN_HELD_RESERVE: u64 = 3 * MIB;
 
 /// How long there are no compactions after one has failed. Each would fill the disk again for a moment.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(60);
@@ -51,12 +54,28 @@ pub struct Generations {
     writing: RwLock<()>,
     /// How many calls are waiting for space on the disk.
     space_waiters: AtomicU64,
+    /// Whether they are to fail instead.
+    pub gives_up: AtomicBool,
+    ballast: Ballast,
+}
+
+/// A measure of the disk.
+struct Usage {
+    /// What is free or in the ballast, less what is yet to be flushed.
+    spare: u64,
+    reserve: u64,
+    /// The part of the reserve that the ballast is to hold.
+    held_reserve: u64,
 }
 
 pub struct Generation {
     pub db: DB,
     /// Prefixes that may still take room, oldest first, each with the number of its deletion.
     pub deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
+    /// The number of the last write that deleted anything.
+    pub last_tombstone: AtomicU64,
+    /// The one up to which tombstones have been compacted for room, and when that was last tried.
+    pub tombstones_compacted: Mutex<(u64, Instant)>,
     /// How many files of parcels there have been.
     pub parcel_files: AtomicU64,
     faults: Arc<Faults>,
@@ -170,7 +189,9 @@ impl Generations {
                 opened => break opened?,
             }
         };
-        Ok(Self {
+        let generations = Self {
+            ballast: Ballast::new(&root),
+            gives_up: AtomicBool::new(false),
             root,
             options,
             current: RwLock::new(current),
@@ -178,7 +199,9 @@ impl Generations {
             next_number: next_number.into(),
             writing: RwLock::default(),
             space_waiters: AtomicU64::new(0),
-        })
+        };
+        generations.hold_room();
+        Ok(generations)
     }
 
     pub fn current(&self) -> Arc<Generation> {
@@ -190,7 +213,11 @@ impl Generations {
     }
 
     pub fn begin_successor(&self) -> Result<(), EngineError> {
-        let successor = self.create()?;
+        let successor = self.create().inspect_err(|error| {
+            if matches!(error, EngineError::Full(_)) {
+                self.ballast.release_to(0);
+            }
+        })?;
         *self.successor.lock() = Some(successor);
         Ok(())
     }
@@ -230,7 +257,7 @@ impl Generations {
             };
             match outcome {
                 Err(error) if generation.faults.is_stopped.load(Ordering::SeqCst) => {
-                    self.pause_after(&error);
+                    self.pause_or_give_up(error.clone())?;
                     match self.revive(&generation) {
                         Ok(true) => {}
                         Ok(false) => return Err(error),
@@ -240,7 +267,7 @@ impl Generations {
                 }
                 Ok(()) | Err(EngineError::Corrupt(_)) => return outcome,
                 Err(error) => {
-                    self.pause_after(&error);
+                    self.pause_or_give_up(error)?;
                     // If this fails, the next attempt says why.
                     let _ = generation.db.resume();
                 }
@@ -248,10 +275,19 @@ impl Generations {
         }
     }
 
-    pub fn pause_after(&self, error: &EngineError) {
+    pub fn pause_or_give_up(&self, error: EngineError) -> Result<(), EngineError> {
+        self.pause_after(&error);
+        if self.gives_up.load(Ordering::SeqCst) { Err(error) } else { Ok(()) }
+    }
+
+    fn pause_after(&self, error: &EngineError) {
         let is_full = u64::from(matches!(error, EngineError::Full(_)));
         self.space_waiters.fetch_add(is_full, Ordering::Relaxed);
         pause(error);
+        // At the last moment, since whatever has filled the disk may still be at it.
+        if is_full > 0 {
+            self.release_room();
+        }
         self.space_waiters.fetch_sub(is_full, Ordering::Relaxed);
     }
 
@@ -269,11 +305,45 @@ impl Generations {
 
     /// Whether so many bytes could be written, besides what is yet to be flushed.
     fn has_room(&self, bytes: u64) -> bool {
-        let Ok(disk) = rustix::fs::statvfs(&self.root) else { return true };
-        let size = disk.f_blocks * disk.f_frsize;
-        let reserve = (size / 50).clamp(MIN_RESERVE, MAX_RESERVE).min(size / 8);
+        self.usage().is_none_or(|usage| usage.spare >= usage.reserve + bytes)
+    }
+
+    pub fn space(&self) -> Space {
+        let (for_rows, for_deletes) = self.usage().map_or((u64::MAX, u64::MAX), |usage| {
+            let left_after = |bytes| usage.spare.saturating_sub(bytes);
+            (left_after(usage.reserve), left_after(usage.held_reserve / 2))
+        });
+        Space { for_rows: if self.is_full() { 0 } else { for_rows }, for_deletes }
+    }
+
+    /// Whether so little room is left that writes are refused, or soon will be.
+    pub fn is_tight(&self) -> bool {
+        self.usage().is_some_and(|usage| usage.spare < 2 * usage.reserve)
+    }
+
+    /// Has the ballast cover what is yet to be flushed, and some of the reserve. What has been released is
+    /// taken back only once the disk is no longer full.
+    pub fn hold_room(&self) {
+        if let Some(usage) = self.usage().filter(|it| it.spare > it.reserve && !self.is_full()) {
+            self.ballast.hold(self.bytes_in_memory() + usage.held_reserve);
+        }
+    }
+
+    pub fn release_room(&self) {
+        self.ballast.release_to(LAST_RESORT_BYTES);
+    }
+
+    fn usage(&self) -> Option<Usage> {
+        let held = self.ballast.bytes();
         // Some file systems give no size at all.
-        size == 0 || disk.f_bavail * disk.f_frsize >= reserve + self.bytes_in_memory() + bytes
+        let disk = rustix::fs::statvfs(&self.root).ok().filter(|disk| disk.f_blocks > 0)?;
+        let (size, free) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
+        let reserve = (size / 50).clamp(MIN_RESERVE, MAX_RESERVE).min(size / 8);
+        let stored = self.current().property(properties::LIVE_SST_FILES_SIZE);
+        let in_memory = self.bytes_in_memory();
+        // A disk with nothing free is full, however large the ballast still is.
+        let spare = (free + held.min(in_memory + reserve)).saturating_sub(in_memory);
+        Some(Usage { spare, reserve, held_reserve: reserve.min(MIN_HELD_RESERVE + stored / 2) })
     }
 
     fn bytes_in_memory(&self) -> u64 {
@@ -403,13 +473,32 @@ impl Generation {
         }
         directory.sync_root()?;
         let (deleted, parcel_files, compactions_paused_at) = Default::default();
-        let generation =
-            Arc::new(Self { db, deleted, parcel_files, faults, compactions_paused_at, directory });
+        let generation = Arc::new(Self {
+            last_tombstone: db.latest_sequence_number().into(),
+            tombstones_compacted: Mutex::new((0, Instant::now())),
+            db,
+            deleted,
+            parcel_files,
+            faults,
+            compactions_paused_at,
+            directory,
+        });
         let snapshot =
             RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
         snapshot.get(keys::FORMAT)?;
         snapshot.scan(keys::RECORDS, keys::RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
         Ok(generation)
+    }
+
+    pub fn note_tombstones(&self) {
+        self.last_tombstone.store(self.db.latest_sequence_number(), Ordering::Relaxed);
+    }
+
+    /// Whether no snapshot is from before the write with this number.
+    pub fn is_unseen(&self, write: u64) -> bool {
+        let number = |property: &str| self.db.property_int_value(property).ok().flatten();
+        number("rocksdb.num-snapshots") == Some(0)
+            || number("rocksdb.oldest-snapshot-sequence") >= Some(write)
     }
 
     pub fn note_deleted(&self, prefix: &[u8]) {

@@ -3,6 +3,7 @@
 //! Everything is in one column family, whose memtables reach the disk in order and hold whole
 //! batches, so a crash leaves a prefix of the batches.
 
+mod ballast;
 mod generations;
 mod manifest;
 mod parcel;
@@ -10,7 +11,8 @@ mod parcel;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{
@@ -22,7 +24,7 @@ use rustix::process::{Resource, getrlimit};
 
 use self::generations::{Generation, Generations};
 use self::parcel::RocksParcel;
-use super::{Batch, Engine, EngineError, Parcel, Snapshot, Visitor, Write};
+use super::{Batch, Engine, EngineError, Parcel, Snapshot, Space, Visitor, Write};
 use crate::keys;
 
 const MIB: u64 = 1 << 20;
@@ -45,6 +47,10 @@ const OBSOLETE_ROWS_DELAY: Duration = Duration::from_secs(600);
 /// Smaller deletions, and any beyond this many, are left to the compactions that writes bring about.
 const WORTH_RECLAIMING: u64 = MIB;
 const MAX_DELETED: usize = 4096;
+/// How often a disk that is nearly full compacts tombstones that snapshots, or a failure, have kept.
+const TOMBSTONE_INTERVAL: Duration = Duration::from_secs(60);
+/// How many levels RocksDB's tree has.
+const LEVELS: usize = 7;
 /// How many of its first rows a backward scan reads forwards, unless so many deleted ones are in the way.
 const ROWS_READ_FORWARDS: usize = 4;
 const MAX_SKIPPED_FORWARDS: u64 = 64;
@@ -68,6 +74,49 @@ impl RocksEngine {
 
     fn generation(&self) -> Arc<Generation> {
         self.generations.current()
+    }
+
+    /// Writes bring about the compactions that apply deletions, and a full disk gets no writes. This also
+    /// frees a dropped index that a restart has forgotten, or whose own compaction failed.
+    fn compact_tombstones(&self, generation: &Generation) {
+        let latest = generation.last_tombstone.load(Ordering::Relaxed);
+        {
+            let (covered, at) = &mut *generation.tombstones_compacted.lock();
+            let is_news = *covered != latest && generation.is_unseen(latest);
+            if !is_news && at.elapsed() < TOMBSTONE_INTERVAL {
+                return;
+            }
+            (*covered, *at) = (if is_news { latest } else { *covered }, Instant::now());
+        }
+        let files = || generation.db.live_files().unwrap_or_default().into_iter();
+        for level in 0..LEVELS as i32 {
+            let Some(last) = files().map(|file| file.level).max() else { return };
+            for file in files().filter(|file| file.level == level && file.num_deletions > 0) {
+                // Of the last level, only the files that have tombstones, or that get some, are rewritten.
+                let bottom = match level == last {
+                    true => BottommostLevelCompaction::ForceOptimized,
+                    false => BottommostLevelCompaction::Skip,
+                };
+                if files().any(|live| live.name == file.name) {
+                    self.compact(generation, (file.start_key, file.end_key), bottom);
+                }
+            }
+        }
+    }
+
+    fn compact(
+        &self,
+        generation: &Generation,
+        (start, end): (Option<Vec<u8>>, Option<Vec<u8>>),
+        bottom: BottommostLevelCompaction,
+    ) {
+        // A compaction takes room before it gives any back.
+        if self.space().for_rows == 0 {
+            self.generations.release_room();
+        }
+        let mut options = CompactOptions::default();
+        options.set_bottommost_level_compaction(bottom);
+        generation.db.compact_range_opt(start, end, &options);
     }
 }
 
@@ -158,8 +207,12 @@ fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
             }
         }
     }
+    let deletes = batch.iter().any(|write| !matches!(write, Write::Put(..)));
     move |generation| {
         generation.db.write_without_wal(&writes)?;
+        if deletes {
+            generation.note_tombstones();
+        }
         prefixes.iter().for_each(|prefix| generation.note_deleted(prefix));
         Ok(())
     }
@@ -210,8 +263,16 @@ impl Engine for RocksEngine {
         self.generations.has_room_for(prefixes)
     }
 
-    fn pause_after(&self, error: &EngineError) {
-        self.generations.pause_after(error);
+    fn space(&self) -> Space {
+        self.generations.space()
+    }
+
+    fn wait_for_space(&self, waits: bool) {
+        self.generations.gives_up.store(!waits, Ordering::SeqCst);
+    }
+
+    fn pause_after(&self, error: EngineError) -> Result<(), EngineError> {
+        self.generations.pause_or_give_up(error)
     }
 
     fn take_damage(&self) -> Option<EngineError> {
@@ -220,6 +281,7 @@ impl Engine for RocksEngine {
 
     fn tend(&self) {
         self.generation().pace_compactions();
+        self.generations.hold_room();
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {
@@ -231,20 +293,19 @@ impl Engine for RocksEngine {
     }
 
     fn reclaim(&self) {
-        let Generation { db, deleted, .. } = &*self.generation();
-        let number = |property: &str| db.property_int_value(property).ok().flatten();
-        let is_unseen = |(_, deletion): &mut (Vec<u8>, u64)| {
-            number("rocksdb.num-snapshots") == Some(0)
-                || number("rocksdb.oldest-snapshot-sequence") >= Some(*deletion)
-        };
-        let mut options = CompactOptions::default();
-        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        let generation = self.generation();
+        let Generation { db, deleted, .. } = &*generation;
+        let is_unseen = |(_, deletion): &mut (Vec<u8>, u64)| generation.is_unseen(*deletion);
         for (prefix, _) in std::iter::from_fn(|| deleted.lock().pop_front_if(is_unseen)) {
             let end = end_of(&prefix);
             let sizes = db.get_approximate_sizes(&[Range::new(&prefix, &end)]);
             if sizes.is_ok_and(|sizes| sizes[0] >= WORTH_RECLAIMING) {
-                db.compact_range_opt(Some(prefix), Some(end), &options);
+                let span = (Some(prefix), Some(end));
+                self.compact(&generation, span, BottommostLevelCompaction::ForceOptimized);
             }
+        }
+        if self.generations.is_tight() {
+            self.compact_tombstones(&generation);
         }
     }
 

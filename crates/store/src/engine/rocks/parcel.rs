@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
 
-use super::{Generation, Generations, MIB, end_of};
+use super::{Generation, Generations, LEVELS, MIB, end_of};
 use crate::engine::{Batch, EngineError, Parcel, Write};
 
 /// The folder for the files, inside the database's. It is emptied at every start.
@@ -18,8 +18,6 @@ pub const PARCELS: &str = "parcels";
 /// level 0, where too many would slow writes.
 const FILE_BYTES: u64 = 256 * MIB;
 
-/// How many levels RocksDB's tree has.
-const LEVELS: usize = 7;
 /// A key that is above all those that are used.
 const UNUSED_KEY: &[u8] = &[u8::MAX; 4];
 
@@ -107,6 +105,7 @@ impl RocksParcel {
         // The files are durable at once, and a crash must leave a prefix of the batches.
         generation.db.flush()?;
         generation.db.ingest_external_file_opts(&options, files)?;
+        generation.note_tombstones();
         for write in batch.iter() {
             if let Write::DeletePrefix(prefix) = write {
                 generation.note_deleted(prefix);

@@ -1,0 +1,126 @@
+//! Shares out the room on a worker's disk, and finds a way on when there is none.
+//!
+//! The leader admits writes by the room that workers report, so a report is a promise for as long as the leader
+//! may go by it. Backfills and copies take only what has not been promised.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_cluster::Room;
+
+use crate::engine::Space;
+use crate::repair;
+use crate::store::{Replica, UPKEEP_INTERVAL};
+use crate::writer::Condition;
+
+/// How long it may take until all that was admitted on a report has been applied.
+const PROMISE_LIFETIME: Duration = Duration::from_secs(1);
+/// With this much room, work in bulk cannot take a part that matters in that time.
+const AMPLE_BYTES: u64 = 1 << 30;
+/// The least and the most that a store waits for space before it may be emptied. In between it waits for as long
+/// as the cluster would for a silent worker, and the log would keep its entries.
+const SPACE_WAIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
+
+#[derive(Default)]
+pub struct Promises {
+    recent: VecDeque<(Instant, u64)>,
+    /// When work in bulk last asked for room.
+    asked_at: Option<Instant>,
+}
+
+impl Promises {
+    /// How much of `room` the stream may count on: half, while there is work in bulk.
+    fn promise(&mut self, room: u64, now: Instant) -> u64 {
+        let is_shared = self.asked_at.is_some_and(|at| now < at + 2 * PROMISE_LIFETIME);
+        let promised = if is_shared && room < AMPLE_BYTES { room / 2 } else { room };
+        while self.recent.pop_front_if(|(at, _)| *at + PROMISE_LIFETIME <= now).is_some() {}
+        self.recent.push_back((now, promised));
+        promised
+    }
+
+    /// Whether any of `room` is left for work in bulk.
+    fn ask(&mut self, room: u64, now: Instant) -> bool {
+        self.asked_at = Some(now);
+        room >= AMPLE_BYTES || self.recent.iter().all(|&(_, promised)| room > promised)
+    }
+}
+
+impl Replica {
+    async fn space(&self) -> Space {
+        let engine = self.engine.clone();
+        self.host.blocking(move || engine.space()).await
+    }
+
+    /// Whether the disk has only its reserve left.
+    pub async fn is_short_of_room(&self) -> bool {
+        self.space().await.for_rows == 0
+    }
+
+    /// Whether a page of a backfill or of a copy may be stored now.
+    pub async fn has_spare_room(&self) -> bool {
+        let room = self.space().await.for_rows;
+        self.promises.lock().ask(room, Instant::now())
+    }
+
+    /// Tells the leader of `space`, which was measured no earlier than the position `as_of`.
+    pub fn report_space(
+        &self,
+        as_of: weir_types::Position,
+        Space { for_rows, for_deletes }: Space,
+    ) {
+        let for_rows = self.promises.lock().promise(for_rows, Instant::now());
+        self.stream.report_room(Room { as_of, for_rows, for_deletes });
+    }
+
+    /// A task of its own, since on a full disk the writer and the flushes stand still.
+    pub async fn watch_space(self: Arc<Self>) {
+        let mut had_room = true;
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            let (as_of, space) = (self.history.applied(), self.space().await);
+            if std::mem::replace(&mut had_room, space.for_rows > 0) && !had_room {
+                tracing::error!("the disk is full; waiting for space");
+            }
+            self.report_space(as_of, space);
+        }
+    }
+
+    /// Writes go on while a minority of a shard's replicas have no room. Such a store could never get to the entry
+    /// that frees some, so in the end it gives up following, to be emptied and copied anew like any that is stale.
+    pub async fn escape_full_disk(self: Arc<Self>) {
+        let (mut position, mut since) = (self.history.applied(), Instant::now());
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            if position != self.history.applied() {
+                (position, since) = (self.history.applied(), Instant::now());
+            }
+            let patience = self.stream.head().state.settings.give_up_after;
+            if since.elapsed() < patience.clamp(SPACE_WAIT.0, SPACE_WAIT.1)
+                || !self.engine.is_full()
+                || !repair::others_are_ahead(&self, position).await
+            {
+                continue;
+            }
+            self.engine.wait_for_space(false);
+            if self.writer.lock().await.condition() == Condition::Stale {
+                // A flush may be waiting too.
+                drop(self.flushing.lock().await);
+            }
+            self.engine.wait_for_space(true);
+        }
+    }
+}
+
+#[test]
+fn work_in_bulk_takes_no_room_that_has_been_promised() {
+    let (mut promises, start) = (Promises::default(), Instant::now());
+    assert_eq!(promises.promise(100, start), 100);
+    assert!(!promises.ask(100, start));
+    let later = start + PROMISE_LIFETIME;
+    assert_eq!(promises.promise(100, later), 50);
+    assert!(promises.ask(51, later) && !promises.ask(50, later));
+    assert!(promises.ask(AMPLE_BYTES, later));
+    assert_eq!(promises.promise(50, later + 2 * PROMISE_LIFETIME), 50);
+}
