@@ -2,6 +2,7 @@
 //! stopped by itself, the cluster healed after every fault, and enough was done to mean something.
 
 mod clients;
+mod disk;
 mod isolation;
 mod schedule;
 mod stage;
@@ -77,6 +78,9 @@ struct Run {
     /// Injects only these kinds of fault
     #[arg(long, value_delimiter = ',')]
     only: Vec<Kind>,
+    /// Also injects the kinds that leave a node half alive, under each of which all the others must serve
+    #[arg(long, conflicts_with = "only")]
+    half_alive: bool,
     /// Fails a run with fewer faults than this
     #[arg(long, default_value_t = 1)]
     min_faults: usize,
@@ -143,6 +147,11 @@ fn inject_faults(run: &Run) -> Result<()> {
     let config = run.load.config()?;
     let seed = config.seed;
     let beside = std::env::current_exe()?.with_file_name("weir");
+    let schedule = Schedule::new(seed, (&run.only, run.half_alive), namespaces)?;
+    let (mut weir, scripts) = (run.weir.clone().unwrap_or(beside), tempfile::tempdir()?);
+    if schedule.harms_disks() {
+        weir = disk::wrap(&weir, scripts.path())?;
+    }
     let cluster = Cluster::start(Options {
         voters: run.voters.into(),
         workers: run.workers.into(),
@@ -151,9 +160,8 @@ fn inject_faults(run: &Run) -> Result<()> {
         threads: run.threads,
         zones: 3,
         namespaces,
-        ..Options::new(run.weir.clone().unwrap_or(beside))
+        ..Options::new(weir)
     })?;
-    let schedule = Schedule::new(seed, &run.only, namespaces)?;
     let mut stage = Stage::new(cluster)?;
     play(run, config, schedule, &mut stage).inspect_err(|_| {
         let logs = run.logs.join(seed.to_string());

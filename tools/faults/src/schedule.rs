@@ -50,11 +50,26 @@ pub enum Kind {
     Drain,
     /// The oldest worker never returns, and a new one joins
     Destroy,
+    /// Each sync of a node's disk takes up to a second
+    SlowDisk,
+    /// None ends
+    HungDisk,
+    /// A node's disk refuses every write
+    FullDisk,
+    /// No node can connect to one, though its own connections work
+    NoWayIn,
+    /// A node can make no connection, though others can connect to it
+    NoWayOut,
 }
 
 impl Kind {
     fn needs_namespaces(self) -> bool {
-        (Kind::Isolate..=Kind::Lossy).contains(&self)
+        (Kind::Isolate..=Kind::Lossy).contains(&self) || self >= Kind::NoWayIn
+    }
+
+    /// These are drawn only on request, so that a seed keeps the faults that it had before there were any.
+    fn leaves_half_alive(self) -> bool {
+        self >= Kind::SlowDisk
     }
 
     fn needs_whole_cluster(self) -> bool {
@@ -72,17 +87,26 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(seed: u64, only: &[Kind], namespaces: bool) -> Result<Schedule> {
+    pub fn new(
+        seed: u64,
+        (only, half_alive): (&[Kind], bool),
+        namespaces: bool,
+    ) -> Result<Schedule> {
         let possible = |kind: &Kind| namespaces || !kind.needs_namespaces();
         ensure!(only.iter().all(possible), "partitions need root, iproute2 and nftables");
         let kinds = if only.is_empty() { Kind::value_variants() } else { only };
+        let is_wanted = |kind: &Kind| half_alive || !only.is_empty() || !kind.leaves_half_alive();
         Ok(Schedule {
             rng: StdRng::seed_from_u64(seed),
-            kinds: kinds.iter().copied().filter(possible).collect(),
+            kinds: kinds.iter().copied().filter(possible).filter(is_wanted).collect(),
             deck: Vec::new(),
             leader: None,
             injected: BTreeMap::new(),
         })
+    }
+
+    pub fn harms_disks(&self) -> bool {
+        self.kinds.iter().any(|kind| (Kind::SlowDisk..=Kind::FullDisk).contains(kind))
     }
 
     pub fn injected(&self) -> &BTreeMap<Kind, usize> {
@@ -117,6 +141,16 @@ impl Schedule {
             let led = self.leader.filter(|leader| victims.contains(leader));
             say(&format!("{kind:?} {victims:?}{}", led.map_or("", |_| ", with the leader")));
             self.wait(0..1500);
+            if kind.leaves_half_alive() {
+                // Long enough for a leader to give up, and for a worker to have to flush.
+                self.wait(6000..16_000);
+                stage.serve_without(victims[0])?;
+                say("the others serve");
+            }
+            // Beside other faults, a full store is a reason to refuse writes, which the clients never excuse.
+            if kind == Kind::FullDisk && matches!(victims[0], Id::Worker(_)) {
+                break;
+            }
         }
         // Some outlast every staleness bound, and the cluster's patience with a silent worker.
         let longest_ms =
@@ -168,6 +202,10 @@ impl Schedule {
                 self.wait(1500..2000);
                 stage.read_through_outage()?;
             }
+            Kind::SlowDisk => stage.harm_disk(victim, "slow")?,
+            Kind::HungDisk => stage.harm_disk(victim, "hung")?,
+            Kind::FullDisk => stage.harm_disk(victim, "full")?,
+            Kind::NoWayIn | Kind::NoWayOut => stage.bar(victim, kind == Kind::NoWayIn)?,
             Kind::Pause => stage.pause(victim)?,
             Kind::Terminate => stage.terminate(victim)?,
             Kind::Isolate | Kind::OneWay | Kind::Split | Kind::Partial | Kind::Lossy => {

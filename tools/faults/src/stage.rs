@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -26,6 +26,8 @@ pub struct Stage {
     members: Workers,
     paused: BTreeSet<Id>,
     deaf: BTreeSet<Id>,
+    /// The files by which disks are being harmed.
+    harms: Vec<PathBuf>,
 }
 
 impl Stage {
@@ -34,7 +36,13 @@ impl Stage {
             Ok(cluster.workers[0].connect()?.batch_execute(GIVE_UP_AFTER)?)
         })?;
         let members = Workers::new(cluster.workers.iter().map(Node::sql));
-        Ok(Stage { cluster, members, paused: BTreeSet::new(), deaf: BTreeSet::new() })
+        Ok(Stage {
+            cluster,
+            members,
+            paused: BTreeSet::new(),
+            deaf: BTreeSet::new(),
+            harms: Vec::new(),
+        })
     }
 
     pub fn workers(&self) -> Workers {
@@ -105,6 +113,37 @@ impl Stage {
         }
         self.deaf.extend(senders.keys());
         side_by_side(senders, |(to, senders)| self.node(to).lose_packets_from(&senders, percent))
+    }
+
+    /// Cuts the connections that other nodes make to this one, or else those that it makes.
+    pub fn bar(&mut self, id: Id, inward: bool) -> Result<()> {
+        self.deaf.insert(id);
+        self.node(id).lose_connections(inward)
+    }
+
+    /// Makes a node's disk `slow`, `hung` or `full`: see [`disk`](crate::disk).
+    pub fn harm_disk(&mut self, id: Id, harm: &str) -> Result<()> {
+        let file = self.node(id).dir().with_extension(harm);
+        Ok(fs::write(self.harms.push_mut(file), "")?)
+    }
+
+    /// Demands that every other worker change the schema, write, and read what it wrote.
+    pub fn serve_without(&self, sick: Id) -> Result<()> {
+        for id in self.nodes().into_iter().filter(|&id| matches!(id, Id::Worker(_)) && id != sick) {
+            wait_for(&format!("{id:?} to serve without {sick:?}"), || {
+                let mut client = self.node(id).connect()?;
+                [
+                    "SET statement_timeout = '20s'; SET weir.consistency = 'strict'",
+                    "DROP TABLE IF EXISTS probes",
+                    "CREATE TABLE probes (id int PRIMARY KEY)",
+                    "INSERT INTO probes SELECT generate_series(1, 200)",
+                    "SELECT 1 / (count(*) = 200)::int FROM probes",
+                ]
+                .iter()
+                .try_for_each(|text| Ok(client.batch_execute(text)?))
+            })?;
+        }
+        Ok(())
     }
 
     /// Kills a node, and leaves its disk empty.
@@ -183,6 +222,7 @@ impl Stage {
     /// Ends every fault: links are whole again, and every member runs.
     pub fn mend(&mut self) -> Result<()> {
         self.check_alive()?;
+        self.harms.drain(..).try_for_each(fs::remove_file)?;
         side_by_side(std::mem::take(&mut self.deaf), |id| self.node(id).hear_everyone())?;
         for id in std::mem::take(&mut self.paused) {
             self.node(id).resume()?;

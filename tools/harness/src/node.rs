@@ -175,6 +175,16 @@ impl Node {
         ))
     }
 
+    /// Drops what reaches it on the connections that other nodes have made, if `inward`, or else on those that it
+    /// has made. This needs [`Options::namespaces`], and ends like [`Node::lose_packets_from`].
+    pub fn lose_connections(&self, inward: bool) -> Result<()> {
+        let (test, port) = (if inward { "==" } else { "!=" }, self.listen().port());
+        self.machine()?.filter(&format!(
+            "add table ip faults; add chain ip faults in {{ type filter hook input priority 0; }}; \
+             add rule ip faults in iif eth0 ip saddr != {BRIDGE_ADDRESS} tcp dport {test} {port} drop"
+        ))
+    }
+
     /// The address from which this process and its commands reach it, for
     /// [`Node::lose_packets_from`]. This needs [`Options::namespaces`].
     pub fn operator(&self) -> Result<SocketAddr> {

@@ -17,6 +17,7 @@ use tokio::task::JoinHandle;
 use tracing::info;
 use weir_store::Engine;
 
+use crate::ailments::Ailment;
 use crate::network::{Millis, Name};
 use crate::node::Disk;
 use crate::shape::one_of;
@@ -31,7 +32,7 @@ const MIN_WORKERS: usize = 3;
 /// A status asked for this long after a loss owes nothing to reports from before it.
 const REPORTS_EXPIRE: Millis = 3000;
 
-type Remedy = Box<dyn FnOnce(&mut World)>;
+pub type Remedy = Box<dyn FnOnce(&mut World)>;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Fault {
@@ -58,6 +59,9 @@ pub enum Fault {
     DrainAWorker,
     OutrunAndRollBack,
     BuildAnIndex,
+    /// No seed draws it by itself, so that each keeps the faults that it had before there was this one.
+    #[value(skip)]
+    Ail,
 }
 
 pub struct Nemesis {
@@ -98,6 +102,11 @@ impl Nemesis {
             indexes: 0,
             faults: 0,
         }
+    }
+
+    /// Makes about a third of the faults [ailments](Ailment).
+    pub fn add_ailments(&mut self) {
+        self.mix.extend(vec![Fault::Ail; self.mix.len().div_ceil(2)]);
     }
 
     /// Runs the world under faults, for the length of its storm.
@@ -252,6 +261,7 @@ impl Nemesis {
             Fault::AddAWorker => self.add_a_worker(world),
             Fault::DrainAWorker => self.drain_a_worker(world),
             Fault::BuildAnIndex => self.build_an_index(world),
+            Fault::Ail => self.ail(world),
             Fault::OutrunAndRollBack => self.outrun_and_roll_back(world),
         }
     }
@@ -359,6 +369,17 @@ impl Nemesis {
         if let Disk::Log(disk) = world.node(name).disk.clone() {
             disk.set_fault(Some(io::ErrorKind::StorageFull));
             self.later(world, duration, move |_| disk.set_fault(None));
+        }
+    }
+
+    fn ail(&mut self, world: &mut World) {
+        let (name, ailment) = (victim(world), Ailment::draw(world));
+        // Beside other faults, a full store is a reason to refuse writes, which the clients never excuse.
+        if ailment != Ailment::FullDisk || matches!(name, Name::Voter(_)) {
+            let duration = 2 * Self::duration(world);
+            info!("{name} has {ailment:?} for {duration} ms");
+            let remedy = ailment.inflict(world, name);
+            self.later(world, duration, remedy);
         }
     }
 
@@ -558,6 +579,6 @@ fn worker(world: &mut World) -> Name {
     top.filter(|_| world.random.random_ratio(1, 5)).unwrap_or(any)
 }
 
-fn victim(world: &mut World) -> Name {
+pub fn victim(world: &mut World) -> Name {
     if world.random.random_ratio(1, 3) { voter(world) } else { worker(world) }
 }

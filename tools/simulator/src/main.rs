@@ -7,6 +7,7 @@
 // See `weir_worker`, on the order of the link.
 extern crate weir_store;
 
+mod ailments;
 mod convergence;
 mod drill;
 mod editions;
@@ -58,6 +59,10 @@ struct Flags {
     /// Does only these faults, rather than a mix drawn from the seed.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Also has nodes be half alive, with disks that are slow, hung or full, or connections that fail in one
+    /// direction: first one at a time, while the others must serve, and then among the other faults.
+    #[arg(long, conflicts_with_all = ["drill", "workers", "scene"])]
+    half_alive: bool,
     /// Forces one way of keeping keys on all of them: streamed, fetched, coarse, costly or suspended.
     #[arg(long, default_value = "usual", conflicts_with_all = ["drill", "workers", "scene"])]
     keeping: Keeping,
@@ -119,7 +124,7 @@ impl Flags {
         } else if self.drill {
             drill::run(seed)
         } else {
-            run::run(seed, &self.faults, self.keeping, self.checker_only)
+            run::run(seed, (&self.faults, self.half_alive), self.keeping, self.checker_only)
         }?;
         println!("seed {seed}: {summary}");
         Ok(())
@@ -130,6 +135,7 @@ impl Flags {
         let faults = self.faults.iter().filter_map(Fault::to_possible_value);
         let flags = faults.map(|fault| format!("--faults={}", fault.get_name()));
         let flags = flags.chain(self.checker_only.then(|| "--checker-only".into()));
+        let flags = flags.chain(self.half_alive.then(|| "--half-alive".into()));
         let flags = flags.chain(self.drill.then(|| "--drill".into()));
         let forced = Keeping::ALL[1..].iter().filter(|(_, way)| *way == self.keeping);
         let flags = flags.chain(forced.map(|(name, _)| format!("--keeping={name}")));

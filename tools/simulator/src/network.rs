@@ -78,6 +78,7 @@ struct Wires {
     cuts: Vec<(Name, Name)>,
     unpowered: BTreeSet<Name>,
     deaf: BTreeSet<Name>,
+    confined: BTreeSet<Name>,
     congestion: BTreeMap<Name, Millis>,
     garbling: BTreeSet<Name>,
     seen_outside: Xxh3,
@@ -117,6 +118,7 @@ impl Network {
             cuts: Vec::new(),
             unpowered: BTreeSet::new(),
             deaf: BTreeSet::new(),
+            confined: BTreeSet::new(),
             congestion: BTreeMap::new(),
             garbling: BTreeSet::new(),
             seen_outside: Xxh3::new(),
@@ -165,7 +167,8 @@ impl Network {
         let mut wires = self.0.lock();
         let port = wires.ports.get(address).ok_or(io::ErrorKind::ConnectionRefused)?;
         let to = port.owner;
-        if wires.is_cut(from, to) || wires.is_cut(to, from) || wires.deaf.contains(&to) {
+        let is_barred = wires.deaf.contains(&to) || (wires.confined.contains(&from) && from != to);
+        if wires.is_cut(from, to) || wires.is_cut(to, from) || is_barred {
             return Ok(None);
         }
         let backlog = port.backlog.clone().ok_or(io::ErrorKind::ConnectionRefused)?;
@@ -198,6 +201,19 @@ impl Network {
     pub fn deafen(&self, name: Name) {
         self.0.lock().deaf.insert(name);
         self.reset(name);
+    }
+
+    /// From now on a machine can make no connection, though others can connect to it.
+    pub fn confine(&self, name: Name) {
+        self.0.lock().confined.insert(name);
+        self.reset(name);
+    }
+
+    /// Undoes [`deafen`](Self::deafen) and [`confine`](Self::confine).
+    pub fn let_connect(&self, name: Name) {
+        let wires = &mut *self.0.lock();
+        wires.deaf.remove(&name);
+        wires.confined.remove(&name);
     }
 
     pub fn power_on(&self, name: Name) {

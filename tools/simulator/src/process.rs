@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::{io, time::Duration};
 
 use async_trait::async_trait;
@@ -40,6 +40,8 @@ pub struct Quirks {
     pub suspended_ms: AtomicU64,
     /// The longest that a piece of blocking work takes.
     pub blocking_ms: AtomicU64,
+    /// Whether no such work ends at all.
+    pub is_hung: AtomicBool,
 }
 
 pub struct Process {
@@ -135,6 +137,9 @@ impl Machine for Simulated {
     }
 
     async fn mimic_thread(&self) {
+        while self.quirks.is_hung.load(Relaxed) {
+            tokio::time::sleep(10 * MILLISECOND).await;
+        }
         let delay_ms = self.random.lock().random_range(0..=self.quirks.blocking_ms.load(Relaxed));
         match delay_ms {
             0 => tokio::task::yield_now().await,

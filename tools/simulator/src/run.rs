@@ -24,7 +24,7 @@ const ROUND_MS: Millis = 5000;
 /// Runs a seed, and describes what it did. The description ends in a digest of all that clients saw.
 pub fn run(
     seed: u64,
-    faults: &[Fault],
+    faults: (&[Fault], bool),
     keeping: weir_worker::Keeping,
     checker_only: bool,
 ) -> Result<String> {
@@ -49,13 +49,21 @@ pub fn run(
     bail!("{error:#}{}", String::from_iter(later.map(|violation| format!("\n{violation}"))))
 }
 
-fn play(world: &mut World, workload: &Rc<Workload<Gateways>>, faults: &[Fault]) -> Result<String> {
+fn play(
+    world: &mut World,
+    workload: &Rc<Workload<Gateways>>,
+    (faults, half_alive): (&[Fault], bool),
+) -> Result<String> {
     let stop = Rc::new(Cell::new(false));
     let clients = world.outside.spawn({
         let (workload, stop) = (workload.clone(), stop.clone());
         async move { workload.run(|| stop.get()).await }
     });
     let mut nemesis = Nemesis::new(world, faults);
+    if half_alive {
+        crate::ailments::one_at_a_time(world)?;
+        nemesis.add_ailments();
+    }
     nemesis.rage(world)?;
     let faults = nemesis.faults;
     nemesis.relent(world)?;

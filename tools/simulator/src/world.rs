@@ -110,6 +110,7 @@ impl World {
             drift_ppm: self.random.random_range(-MAX_DRIFT_PPM..=MAX_DRIFT_PPM),
             suspended_ms: 0.into(),
             blocking_ms: self.shape.max_blocking.into(),
+            is_hung: false.into(),
         };
         self.nodes.insert(name, Node::new(name, &self.network, quirks, self.random.random()));
         self.start(name);

@@ -30,6 +30,11 @@ fn a_sample_passes_with_each_way_of_keeping_keys_forced() {
 }
 
 #[test]
+fn a_sample_passes_with_nodes_that_are_half_alive() {
+    simulate(&["0..6", "--half-alive"]);
+}
+
+#[test]
 fn a_sample_of_the_migration_drills_passes() {
     simulate(&["--drill", "0..55"]);
     // In these, a backfill once stayed at its least share.

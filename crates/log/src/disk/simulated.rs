@@ -25,6 +25,7 @@ struct Contents {
     random: StdRng,
     fault: Option<io::ErrorKind>,
     delay: Duration,
+    is_hung: bool,
     capacity: Option<usize>,
 }
 
@@ -41,8 +42,8 @@ impl SimulatedDisk {
     }
 
     fn sound(segments: BTreeMap<u64, Vec<u8>>, random: StdRng) -> Self {
-        let contents =
-            Contents { segments, random, fault: None, delay: Duration::ZERO, capacity: None };
+        let (fault, delay, is_hung, capacity) = Default::default();
+        let contents = Contents { segments, random, fault, delay, is_hung, capacity };
         Self(Arc::new(Mutex::new(contents)))
     }
 
@@ -71,6 +72,11 @@ impl SimulatedDisk {
     /// Makes each append take this much longer.
     pub fn set_delay(&self, delay: Duration) {
         self.0.lock().delay = delay;
+    }
+
+    /// Keeps every append from ending, or lets them end.
+    pub fn set_hung(&self, is_hung: bool) {
+        self.0.lock().is_hung = is_hung;
     }
 
     /// Makes it full at this many bytes.
@@ -120,6 +126,9 @@ impl LogDisk for SimulatedDisk {
             contents.delay + Duration::from_millis(contents.random.random_range(SYNC_MS))
         };
         tokio::time::sleep(delay).await;
+        while self.0.lock().is_hung {
+            tokio::time::sleep(Duration::from_millis(SYNC_MS.end)).await;
+        }
         let mut contents = self.0.lock();
         let file = contents.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
         file.truncate(end as usize);
