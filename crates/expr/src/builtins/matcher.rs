@@ -11,15 +11,17 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use regex::{Regex, RegexBuilder};
+use regex_automata::hybrid::LazyStateID;
 use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson::{self, pikevm::PikeVM};
+use regex_automata::nfa::thompson;
 use regex_automata::{Anchored, Input, MatchKind};
 use weir_types::{Error, HashMap, Result, fuel};
 
+use super::dissection::{Dissector, PartCaches};
 use super::regexp::Translation;
 
 const MAX_PATTERN_BYTES: usize = 64 << 10;
-const MAX_COMPILED_BYTES: usize = 1 << 20;
+pub(super) const MAX_COMPILED_BYTES: usize = 1 << 20;
 /// A search keeps the bounds of every group for every state.
 const MAX_STATES_TIMES_GROUPS: usize = 1 << 16;
 /// What the library may keep of its own lazy DFA.
@@ -34,7 +36,7 @@ const STEP_FUEL: u64 = 4;
 /// The fuel for starting a search.
 const SEARCH_FUEL: u64 = 64;
 /// The fuel for compiling a byte of a pattern, or a state.
-const COMPILE_FUEL: u64 = 1 << 10;
+pub(super) const COMPILE_FUEL: u64 = 1 << 10;
 /// A worst case of up to this much is paid without a walk.
 const SHORT_FUEL: u64 = 1 << 16;
 
@@ -50,6 +52,7 @@ pub(super) struct Matcher {
     /// Present if the library's match may not be the longest.
     longest: Option<Longest>,
     mixes_preferences: bool,
+    captures: usize,
     /// What compiling it cost.
     compile_fuel: u64,
 }
@@ -57,7 +60,14 @@ pub(super) struct Matcher {
 /// The same pattern, for searches that go on past a match.
 struct Longest {
     dfa: DFA,
-    groups: PikeVM,
+    groups: Dissector,
+}
+
+/// What is wanted of a match. It can take much more to know its groups than where it ends.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Wanted {
+    Whole,
+    Groups,
 }
 
 /// A match, and what each of its groups matched.
@@ -80,11 +90,12 @@ impl<'a> Found<'a> {
     }
 }
 
-/// The tables of the two DFAs, which the searches of one text share.
+/// The tables of the DFAs, which the searches of one text share.
 #[derive(Default)]
 struct Caches {
     first: Option<Cache>,
     longest: Option<Cache>,
+    parts: PartCaches,
 }
 
 /// What a walk through a DFA found.
@@ -122,8 +133,9 @@ impl Matcher {
     }
 
     /// Compiles a pattern. It asks the library for no folding of case, which can take long.
-    pub fn new(translation: &Translation) -> Result<Matcher> {
-        let Translation { ref pattern, mixes_preferences, may_match_more } = *translation;
+    pub fn new(translation: Translation) -> Result<Matcher> {
+        let Translation { ref pattern, mixes_preferences, may_match_more, captures, .. } =
+            translation;
         let meter = fuel::Meter::start();
         fuel::spend(COMPILE_FUEL * pattern.len() as u64)?;
         // One that turns out to be too large has taken its time too, and `OR` goes on to the next.
@@ -142,8 +154,15 @@ impl Matcher {
         if states * regex.captures_len() > MAX_STATES_TIMES_GROUPS {
             return Err(too_complex());
         }
-        let longest = may_match_more.then(|| Longest::new(pattern, &dfa)).transpose()?;
-        Ok(Matcher { regex, dfa, longest, mixes_preferences, compile_fuel: meter.spent() })
+        let longest = may_match_more.then(|| Longest::new(translation, &dfa)).transpose()?;
+        Ok(Matcher {
+            regex,
+            dfa,
+            longest,
+            mixes_preferences,
+            captures,
+            compile_fuel: meter.spent(),
+        })
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
@@ -156,15 +175,19 @@ impl Matcher {
         Ok(self.regex.is_match(text))
     }
 
-    pub fn first<'a>(&self, text: &'a str) -> Result<Option<Found<'a>>> {
-        self.search(&mut Caches::default(), text, 0)
+    pub fn first<'a>(&self, text: &'a str, wanted: Wanted) -> Result<Option<Found<'a>>> {
+        self.search(&mut Caches::default(), text, 0, wanted)
     }
 
     /// The matches that do not overlap, from left to right. An empty one may touch the one before.
-    pub fn all<'a>(&self, text: &'a str) -> impl Iterator<Item = Result<Found<'a>>> {
+    pub fn all<'a>(
+        &self,
+        text: &'a str,
+        wanted: Wanted,
+    ) -> impl Iterator<Item = Result<Found<'a>>> {
         let (mut caches, mut from) = (Caches::default(), Some(0));
         std::iter::from_fn(move || {
-            let found = self.search(&mut caches, text, from.take()?).transpose()?;
+            let found = self.search(&mut caches, text, from.take()?, wanted).transpose()?;
             from = found.as_ref().ok().and_then(|Found { whole: found, .. }| {
                 let skipped =
                     if found.is_empty() { text[found.end..].chars().next()?.len_utf8() } else { 0 };
@@ -180,6 +203,7 @@ impl Matcher {
         caches: &mut Caches,
         text: &'a str,
         from: usize,
+        wanted: Wanted,
     ) -> Result<Option<Found<'a>>> {
         let mut bytes = text.len() - from;
         if caches.first.is_some() || self.worst_case(bytes) > SHORT_FUEL {
@@ -197,23 +221,18 @@ impl Matcher {
             )
             .with_hint("Write [^x]* in place of .*? before x."));
         }
-        let groups = found.iter().skip(1).map(|group| Some(group?.range())).collect();
-        let found = Found { text, whole: found.get_match().range(), groups };
-        self.lengthened(caches, found).map(Some)
-    }
-
-    /// The longest match that starts where `found` does.
-    fn lengthened<'a>(&self, caches: &mut Caches, found: Found<'a>) -> Result<Found<'a>> {
-        let Some(Longest { dfa, groups }) = &self.longest else { return Ok(found) };
-        let (text, start) = (found.text, found.whole.start);
-        let input = Input::new(text).range(start..).anchored(Anchored::Yes);
-        let walk = self.walk(dfa, &mut caches.longest, &input)?.ok_or_else(too_complex)?;
-        let Some(end) = walk.end.filter(|&end| end > found.whole.end) else { return Ok(found) };
-        self.pay_for_groups(end - start)?;
-        let mut spans = groups.create_captures();
-        groups.search(&mut groups.create_cache(), &input.range(start..end), &mut spans);
-        let groups = spans.iter().skip(1).map(|span| Some(span?.range())).collect();
-        Ok(Found { text, whole: start..end, groups })
+        let mut whole = found.get_match().range();
+        let mut groups = Vec::from_iter((1..=self.captures).map(|at| Some(found.get(at)?.range())));
+        if let Some(longest) = &self.longest {
+            let input = Input::new(text).range(whole.start..).anchored(Anchored::Yes);
+            let walk = self.walk(&longest.dfa, &mut caches.longest, &input)?;
+            whole.end = walk.and_then(|walk| walk.end).ok_or_else(too_complex)?;
+            groups.fill(None);
+            if wanted == Wanted::Groups {
+                longest.groups.dissect(&mut caches.parts, (text, whole.clone()), &mut groups)?;
+            }
+        }
+        Ok(Some(Found { text, whole, groups }))
     }
 
     /// Following a state also copies the bounds of the groups.
@@ -227,14 +246,7 @@ impl Matcher {
         let Ok(mut state) = dfa.start_state_forward(cache, input) else { return Ok(None) };
         let (text, from, mut end) = (input.haystack(), input.start(), None);
         for (at, &byte) in text[from..].iter().enumerate() {
-            // A step that is not yet in the table follows every state. From a tagged state, such as
-            // a match, the table cannot be asked beforehand, but a new step reads as growth.
-            let is_new =
-                !state.is_tagged() && dfa.next_state_untagged(cache, state, byte).is_unknown();
-            let size = state.is_tagged().then(|| cache.memory_usage());
-            let Ok(next) = dfa.next_state(cache, state, byte) else { return Ok(None) };
-            let is_new = is_new || size.is_some_and(|size| size != cache.memory_usage());
-            fuel::spend(if is_new { 4 * self.worst_case(1) } else { STEP_FUEL })?;
+            let Some(next) = step(dfa, cache, state, byte)? else { return Ok(None) };
             state = next;
             // A match shows one byte late.
             end = state.is_match().then_some(from + at).or(end);
@@ -261,23 +273,34 @@ impl Matcher {
 }
 
 impl Longest {
-    fn new(pattern: &str, first: &DFA) -> Result<Longest> {
-        fuel::spend(COMPILE_FUEL * first.get_nfa().states().len() as u64)?;
+    fn new(translation: Translation, first: &DFA) -> Result<Longest> {
         let dfa = DFA::builder()
             .configure(DFA::config().skip_cache_capacity_check(true).match_kind(MatchKind::All))
-            .build_from_nfa(first.get_nfa().clone());
-        let groups = PikeVM::builder()
-            .thompson(thompson::Config::new().nfa_size_limit(Some(2 * MAX_COMPILED_BYTES)))
-            .configure(PikeVM::config().match_kind(MatchKind::All))
-            .build(pattern);
-        dfa.ok()
-            .zip(groups.ok())
-            .map(|(dfa, groups)| Longest { dfa, groups })
-            .ok_or_else(too_complex)
+            .build_from_nfa(first.get_nfa().clone())
+            .map_err(|_| too_complex())?;
+        Ok(Longest { dfa, groups: Dissector::new(translation) })
     }
 }
 
-fn too_complex() -> Error {
+/// The state that follows a byte, unless the DFA gives up.
+pub(super) fn step(
+    dfa: &DFA,
+    cache: &mut Cache,
+    state: LazyStateID,
+    byte: u8,
+) -> Result<Option<LazyStateID>> {
+    // A step that is not yet in the table follows every state. From a tagged state, such as
+    // a match, the table cannot be asked beforehand, but a new step reads as growth.
+    let is_new = !state.is_tagged() && dfa.next_state_untagged(cache, state, byte).is_unknown();
+    let size = state.is_tagged().then(|| cache.memory_usage());
+    let next = dfa.next_state(cache, state, byte).ok();
+    let is_new = is_new || size.is_some_and(|size| size != cache.memory_usage());
+    let states = dfa.get_nfa().states().len() as u64;
+    fuel::spend(if is_new { 4 * (SEARCH_FUEL + STATE_FUEL * states) } else { STEP_FUEL })?;
+    Ok(next)
+}
+
+pub(super) fn too_complex() -> Error {
     Error::unsupported("so complex a regular expression")
 }
 
@@ -285,8 +308,8 @@ fn too_complex() -> Error {
 fn a_walk_finds_the_matches_that_the_library_does() {
     let text = "ab é  aab\nb ".repeat(2000);
     for pattern in ["a+", r"\s+", "^b|b$", r"\ya", "", "é", "x", "(a|ab)(b?) $", "(?n)^"] {
-        let matcher = Matcher::new(&super::regexp::translate(pattern, "").unwrap()).unwrap();
-        let ours = matcher.all(&text).map(|found| found.unwrap().whole);
+        let matcher = Matcher::new(super::regexp::translate(pattern, "").unwrap()).unwrap();
+        let ours = matcher.all(&text, Wanted::Whole).map(|found| found.unwrap().whole);
         assert!(ours.eq(matcher.regex.find_iter(&text).map(|found| found.range())), "{pattern}");
         assert_eq!(matcher.is_match(&text), Ok(matcher.regex.is_match(&text)), "{pattern}");
     }

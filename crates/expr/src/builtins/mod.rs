@@ -9,6 +9,7 @@ mod array;
 mod calendar;
 mod catalog;
 mod datetime;
+mod dissection;
 mod json;
 mod json_text;
 mod lacking;

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use weir_types::{Error, Result, SqlState, Value, check_size, fuel};
 
 use super::array::collect;
-use super::matcher::{Found, Matcher};
+use super::matcher::{Found, Matcher, Wanted};
 use super::regexp::translate;
 use super::{Args, count, ok};
 use crate::function::{Builtin, lenient, strict};
@@ -34,10 +34,10 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("~*(text, text) -> bool", |a| ok(regex(a, "i")?.is_match(a.text(0))?)),
     strict("!~*(text, text) -> bool", |a| ok(!regex(a, "i")?.is_match(a.text(0))?)),
     strict("regexp_like(text, text, text?) -> bool", |a| ok(flagged(a)?.is_match(a.text(0))?)),
-    strict("regexp_count(text, text) -> int4", |a| count(regex(a, "")?.all(a.text(0)).try_fold(0, |count, found| found.map(|_| count + 1))?)),
-    strict("regexp_substr(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0))?.and_then(|found| found.group(0)))),
-    strict("regexp_match(text, text, text?) -> text[]", |a| flagged(a)?.first(a.text(0))?.map_or(Ok(Value::Null), |found| collect(groups(&found)))),
-    strict("substring(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0))?.and_then(|found| groups(&found).next()))),
+    strict("regexp_count(text, text) -> int4", |a| count(regex(a, "")?.all(a.text(0), Wanted::Whole).try_fold(0, |count, found| found.map(|_| count + 1))?)),
+    strict("regexp_substr(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0), Wanted::Whole)?.and_then(|found| found.group(0)))),
+    strict("regexp_match(text, text, text?) -> text[]", |a| flagged(a)?.first(a.text(0), Wanted::Groups)?.map_or(Ok(Value::Null), |found| collect(groups(&found)))),
+    strict("substring(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0), Wanted::Groups)?.and_then(|found| groups(&found).next()))),
     strict("regexp_replace(text, text, text, text?) -> text", regexp_replace),
     strict("regexp_split_to_array(text, text, text?) -> text[]", regexp_split),
     strict("rows of regexp_split_to_table(text, text, text?) -> text[]", regexp_split),
@@ -213,7 +213,7 @@ fn flagged(a: Args) -> Result<Rc<Matcher>> {
 
 /// The expression in the second argument.
 fn regex(a: Args, flags: &str) -> Result<Rc<Matcher>> {
-    Matcher::cached(a.text(1), flags, || Matcher::new(&translate(a.text(1), flags)?))
+    Matcher::cached(a.text(1), flags, || Matcher::new(translate(a.text(1), flags)?))
 }
 
 /// What the groups matched, or the whole match if there are none.
@@ -226,7 +226,13 @@ fn regexp_replace(a: Args) -> Result<Value> {
     let (text, flags) = (a.text(0), a.maybe_text(3).unwrap_or(""));
     let limit = if flags.contains('g') { usize::MAX } else { 1 };
     let (mut out, mut copied) = (String::new(), 0);
-    for found in regex(a, &flags.replace('g', ""))?.all(text).take(limit) {
+    let names_group = |pair: &[u8]| matches!(pair, [b'\\', b'1'..=b'9']);
+    let wanted = if a.text(2).as_bytes().windows(2).any(names_group) {
+        Wanted::Groups
+    } else {
+        Wanted::Whole
+    };
+    for found in regex(a, &flags.replace('g', ""))?.all(text, wanted).take(limit) {
         let found = found?;
         fuel::spend(4 * a.text(2).len() as u64)?;
         out.push_str(&text[copied..found.whole.start]);
@@ -250,7 +256,7 @@ fn regexp_replace(a: Args) -> Result<Value> {
 fn regexp_split(a: Args) -> Result<Value> {
     let (text, regex) = (a.text(0), flagged(a)?);
     let (mut delimiters, mut last_end) = (Vec::new(), 0);
-    for found in regex.all(text) {
+    for found in regex.all(text, Wanted::Whole) {
         let at = found?.whole;
         check_size(delimiters.len() * size_of::<Value>())?;
         // An empty match parts nothing at either end of the text, or just after another match.

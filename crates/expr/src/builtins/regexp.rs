@@ -5,6 +5,7 @@
 //! Classes and case are those of collation C, which knows only ASCII.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use weir_types::{Error, Result, SqlState, is_space};
 
@@ -27,7 +28,31 @@ pub(super) struct Translation {
     /// Whether it is greedy, and has alternatives or a repeated group. The library takes the first choice
     /// that matches, where PostgreSQL takes the one that matches most.
     pub may_match_more: bool,
+    /// How many of its groups capture. The library does not count those at the end that are repeated `{0}` times.
+    pub captures: usize,
+    pub branches: Vec<Branch>,
 }
+
+/// One of the alternatives of a pattern or of a group.
+pub(super) struct Branch {
+    /// Where it is in the translated pattern.
+    pub text: Range<usize>,
+    /// Those of its groups that capture, or hold one that does.
+    pub groups: Vec<Group>,
+}
+
+pub(super) struct Group {
+    /// Its place among the groups that capture, from zero, if it is one.
+    pub number: Option<usize>,
+    /// Where it is in the translated pattern, and where its quantifier ends.
+    pub text: Range<usize>,
+    pub end: usize,
+    pub counts: Counts,
+    pub branches: Vec<Branch>,
+}
+
+/// How often something is repeated, at the least and at the most.
+pub(super) type Counts = (u32, Option<u32>);
 
 #[derive(Default)]
 struct Flags {
@@ -72,6 +97,17 @@ fn spelled(c: char) -> String {
     if c.is_alphanumeric() { c.to_string() } else { format!(r"\x{{{:x}}}", u32::from(c)) }
 }
 
+/// A greedy quantifier in the library's syntax.
+pub(super) fn quantifier(counts: Counts) -> String {
+    match counts {
+        (0, None) => "*".into(),
+        (1, None) => "+".into(),
+        (0, Some(1)) => "?".into(),
+        (least, None) => format!("{{{least},}}"),
+        (least, Some(most)) => format!("{{{least},{most}}}"),
+    }
+}
+
 /// What a backslash, or a place between brackets, stands for.
 enum Item {
     Char(char),
@@ -89,6 +125,7 @@ struct Translator<'a> {
     prefers_long: bool,
     prefers_short: bool,
     has_choices: bool,
+    captures: usize,
 }
 
 /// Translates a pattern under the option letters that a function was given.
@@ -99,14 +136,16 @@ pub(super) fn translate(pattern: &str, options: &str) -> Result<Translation> {
         translator.flags.set(letter)?.ok_or_else(unknown)?;
     }
     translator.prefix()?;
-    if translator.flags.is_literal {
+    let branches = if translator.flags.is_literal {
         translator.rest.chars().for_each(|c| translator.literal(c));
+        Vec::new()
     } else {
-        translator.alternatives(0)?;
-    }
+        translator.alternatives(0)?
+    };
     let mixes_preferences = translator.prefers_long && translator.prefers_short;
     let may_match_more = translator.has_choices && !translator.prefers_short;
-    Ok(Translation { pattern: translator.out, mixes_preferences, may_match_more })
+    let Translator { out: pattern, captures, .. } = translator;
+    Ok(Translation { pattern, mixes_preferences, may_match_more, captures, branches })
 }
 
 impl Translator<'_> {
@@ -156,10 +195,25 @@ impl Translator<'_> {
     }
 
     /// Reads to the end of a group, or at depth zero to the end of the pattern.
-    fn alternatives(&mut self, depth: usize) -> Result<()> {
+    fn alternatives(&mut self, depth: usize) -> Result<Vec<Branch>> {
         if depth > MAX_DEPTH {
             return Err(refused("such deep nesting"));
         }
+        let mut branches = vec![self.branch(depth)?];
+        while self.eat("|") {
+            (self.prefers_long, self.has_choices) = (true, true);
+            self.out += "|";
+            branches.push(self.branch(depth)?);
+        }
+        if self.eat(")") != (depth > 0) {
+            return Err(malformed("parentheses () not balanced"));
+        }
+        Ok(branches)
+    }
+
+    /// Reads up to the next alternative, or to the end of the last.
+    fn branch(&mut self, depth: usize) -> Result<Branch> {
+        let (start, mut groups) = (self.out.len(), Vec::new());
         loop {
             if self.quantifier()?.is_some() {
                 return Err(malformed("quantifier operand invalid"));
@@ -170,14 +224,9 @@ impl Translator<'_> {
                 self.out += r"(?-u:\b{end})";
                 continue;
             }
-            let item = match self.next() {
-                None if depth == 0 => return Ok(()),
-                Some(')') if depth > 0 => return Ok(()),
-                None | Some(')') => return Err(malformed("parentheses () not balanced")),
-                Some('|') => {
-                    (self.prefers_long, self.has_choices) = (true, true);
-                    Item::Anchor("|")
-                }
+            let next = if self.rest.starts_with(['|', ')']) { None } else { self.next() };
+            let item = match next {
+                None => return Ok(Branch { text: start..self.out.len(), groups }),
                 Some('^') => {
                     Item::Anchor(if self.flags.anchors_at_newline { "(?m:^)" } else { r"\A" })
                 }
@@ -190,20 +239,11 @@ impl Translator<'_> {
                 Some('[') => Item::Class(self.brackets()?),
                 Some('\\') => self.escape()?,
                 Some('(') => {
-                    if ["?=", "?!", "?<=", "?<!", "?#"]
-                        .iter()
-                        .any(|mark| self.rest.starts_with(mark))
-                    {
-                        return Err(refused("lookahead, lookbehind or a comment"));
-                    }
-                    let opening = if self.eat("?:") { "(?:" } else { "(" };
-                    self.out += opening;
-                    self.alternatives(depth + 1)?;
-                    Item::Class(")".into())
+                    groups.extend(self.group(depth + 1)?);
+                    continue;
                 }
                 Some(c) => Item::Char(c),
             };
-            let is_group = matches!(&item, Item::Class(text) if text == ")");
             match item {
                 // No quantifier may follow, which the top of the loop sees to.
                 Item::Anchor(text) => {
@@ -213,10 +253,25 @@ impl Translator<'_> {
                 Item::Class(text) => self.out += &text,
                 Item::Char(c) => self.literal(c),
             }
-            let quantifier = self.quantifier()?;
-            self.has_choices |= quantifier.is_some() && is_group;
-            self.out.extend(quantifier);
+            self.quantifier()?;
         }
+    }
+
+    /// Reads what follows `(`, with its quantifier. Gives the group unless nothing in it captures.
+    fn group(&mut self, depth: usize) -> Result<Option<Group>> {
+        if ["?=", "?!", "?<=", "?<!", "?#"].iter().any(|mark| self.rest.starts_with(mark)) {
+            return Err(refused("lookahead, lookbehind or a comment"));
+        }
+        let (start, earlier) = (self.out.len(), self.captures);
+        let number = (!self.eat("?:")).then_some(earlier);
+        self.captures += usize::from(number.is_some());
+        self.out += if number.is_some() { "(" } else { "(?:" };
+        let branches = self.alternatives(depth)?;
+        self.out += ")";
+        let (text, counts) = (start..self.out.len(), self.quantifier()?);
+        self.has_choices |= counts.is_some();
+        let (end, counts) = (self.out.len(), counts.unwrap_or((1, Some(1))));
+        Ok((self.captures > earlier).then_some(Group { number, text, end, counts, branches }))
     }
 
     fn literal(&mut self, c: char) {
@@ -233,27 +288,31 @@ impl Translator<'_> {
         text
     }
 
-    fn quantifier(&mut self) -> Result<Option<String>> {
+    /// Reads and writes out a quantifier, if one is next.
+    fn quantifier(&mut self) -> Result<Option<Counts>> {
         self.skip_space();
-        let (mut text, is_exact) = match self.rest.as_bytes() {
-            [b'*' | b'+' | b'?', ..] => (self.next().into_iter().collect(), false),
+        let (counts, is_exact) = match self.rest.as_bytes() {
+            _ if self.eat("*") => ((0, None), false),
+            _ if self.eat("+") => ((1, None), false),
+            _ if self.eat("?") => ((0, Some(1)), false),
             [b'{', b'0'..=b'9', ..] => self.bounds()?,
             [b'{', b'#' | ..=b' ', ..] if self.flags.is_expanded => {
                 return Err(refused("space after a brace"));
             }
             _ => return Ok(None),
         };
+        self.out += &quantifier(counts);
         let is_lazy = self.eat("?");
         if !is_exact {
             self.prefers_short |= is_lazy;
             self.prefers_long |= !is_lazy;
-            text.extend(is_lazy.then_some('?'));
+            self.out.extend(is_lazy.then_some('?'));
         }
-        Ok(Some(text))
+        Ok(Some(counts))
     }
 
     /// Reads `{m}`, `{m,}` or `{m,n}`, and says whether it was the first.
-    fn bounds(&mut self) -> Result<(String, bool)> {
+    fn bounds(&mut self) -> Result<(Counts, bool)> {
         let bad = || malformed("invalid repetition count(s)");
         let (inside, rest) = self.rest[1..].split_once('}').ok_or_else(bad)?;
         if self.flags.is_expanded && inside.contains(|c| c == '#' || is_space(c)) {
@@ -265,10 +324,10 @@ impl Translator<'_> {
             count.filter(|&count: &u32| count <= MAX_REPETITIONS).ok_or_else(bad)
         };
         Ok(match inside.split_once(',') {
-            None => (format!("{{{}}}", count(inside)?), true),
-            Some((least, "")) => (format!("{{{},}}", count(least)?), false),
+            None => ((count(inside)?, Some(count(inside)?)), true),
+            Some((least, "")) => ((count(least)?, None), false),
             Some((least, most)) if count(least)? > count(most)? => return Err(bad()),
-            Some((least, most)) => (format!("{{{},{}}}", count(least)?, count(most)?), false),
+            Some((least, most)) => ((count(least)?, Some(count(most)?)), false),
         })
     }
 

@@ -13,12 +13,11 @@ pub fn differs_as_documented(subject: &str, sql: &str, ours: &str, theirs: &str)
 }
 
 /// A pattern with alternatives or a repeated group can match in several ways from one place.
-/// That shows only in what its groups take, or if one is not greedy. Whether it matches at all is never a choice.
+/// That shows only if a part of it is not greedy. Whether it matches at all is never a choice.
 fn is_choice_of_match(subject: &str, sql: &str, ty: &str) -> bool {
     let offers_choice = ["|", ")*", ")+", ")?", "){"].iter().any(|mark| sql.contains(mark));
-    let shows = matches!(subject, "regexp_match" | "regexp_replace" | "substring")
-        || subject.contains("regexp")
-            && ["*?", "+?", "??", "}?"].iter().any(|lazy| sql.contains(lazy));
+    let shows = (subject == "substring" || subject.contains("regexp"))
+        && ["*?", "+?", "??", "}?"].iter().any(|lazy| sql.contains(lazy));
     shows && ty != "boolean" && offers_choice
 }
 

@@ -16,3 +16,7 @@ SELECT unnest('{1}');
 -- Of the matches that start at one place, the longest wins.
 SELECT substring('1234.56' from '\d+|\d+\.\d+'), regexp_replace('http https', 'http|https', 'x', 'g'), regexp_count('abab', 'a|ab|b');
 SELECT regexp_match('abcd é', '(a|ab)(c|bcd)?'), regexp_match('xabc', 'a?(abc)?'), regexp_split_to_array('a<=b<c', '<|<='), regexp_substr('aé b', 'a|aé\Y|aé b\y');
+-- Each group, from left to right, takes the most that leaves a match for the rest.
+SELECT regexp_replace('Mrs Smith', '^(Mr|Mrs)\s*(.*)', '\2'), regexp_match('12 mins', '(\d+) (m|min|mins)(.*)'), substring('https://é' from '^(http|https).*');
+SELECT regexp_match('abcd', '(?:a|ab)(?:c|bcd)?(.*)'), regexp_match('aab', '(a*)(ab)?(b*)'), regexp_match('ab b', '((a)|(a|ab)\M)(.*)'), regexp_replace('ab ab', '(a|ab)(b?)', '<\1>', 'g');
+SELECT regexp_match('abab', '(a|b|ab)*'), regexp_match('abab', '(a|b|ab)+'), regexp_match('abcd', '(a|ab|c|d|bcd){0,2}'), regexp_match('b', '(a*)*(b)(c)?'), regexp_match('ab', '((a)|b)*'), regexp_match('ab', 'a(b){0}');
