@@ -198,6 +198,7 @@ impl Binder<'_> {
         if aggregate.function.is_ordered() {
             aggregate.order = order;
         }
+        self.guard_by_filter(&aggregate, &mut args, call.over.is_some())?;
         Ok((aggregate, args, ty))
     }
 

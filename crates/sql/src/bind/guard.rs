@@ -5,7 +5,7 @@
 //! each such expression depend on the outer row, as `CASE WHEN reached THEN 1 / y END`. It is then
 //! correlated, and decorrelation computes it only where an outer row and an inner row have met.
 
-use weir_expr::{AggregateFunction, Cast, Comparison, Expr};
+use weir_expr::{Aggregate, AggregateFunction, Cast, Comparison, Expr};
 use weir_plan::{Plan, Top};
 use weir_types::Result;
 
@@ -75,6 +75,26 @@ impl Binder<'_> {
             let reached = level.value(index).not_distinct(level.value(index));
             Guard::apply(plan, level, reached, Reach::Uncorrelated);
         }
+    }
+
+    /// Keeps the `args` of an aggregate from failing on rows that its `FILTER` drops. It evaluates its operands only
+    /// after that, but its sort keys are columns that are computed beforehand, and so is all that a window is given.
+    pub(super) fn guard_by_filter(
+        &mut self,
+        aggregate: &Aggregate,
+        args: &mut [Expr],
+        is_window: bool,
+    ) -> Result<()> {
+        let filter = aggregate.filter.as_ref().map(|filter| filter.substitute(args));
+        let Some(filter) = filter.filter(|filter| !filter.is_volatile()) else { return Ok(()) };
+        let operands = aggregate.args.iter().filter_map(Expr::as_column).filter(|_| is_window);
+        for at in operands.chain(aggregate.order.iter().map(|key| key.column)) {
+            if may_fail(&args[at]) {
+                args[at] =
+                    Expr::when(self.budget.repeat_expr(&filter)?, args[at].clone(), Expr::NULL);
+            }
+        }
+        Ok(())
     }
 
     /// A guard may need the outer rows a second time, and what is volatile cannot be repeated.

@@ -58,3 +58,8 @@ SELECT * FROM busy;
 SELECT id FROM events WHERE kind = 9 AND id = (SELECT 1 / count(*) FROM bids) + 0 * kind;
 SELECT lot FROM bids GROUP BY lot HAVING lot = (SELECT 1 / count(*) FROM bids) ORDER BY lot LIMIT 1;
 SELECT id FROM events WHERE id = (SELECT 1 / count(*) FROM bids);
+-- A FILTER shields the keys that its aggregate sorts by, and the operands of one over a window.
+SELECT k, string_agg(word, ',' ORDER BY 10 / y) FILTER (WHERE y <> 0), jsonb_agg(DISTINCT 10 / y) FILTER (WHERE y <> 0) FROM b GROUP BY k;
+SELECT id, sum(10 / y) FILTER (WHERE y <> 0) OVER (PARTITION BY k), count(word::int) FILTER (WHERE word < 'a') OVER () FROM b;
+CREATE MATERIALIZED VIEW shares AS SELECT k, array_agg(DISTINCT 10 / y ORDER BY 10 / y) FILTER (WHERE y <> 0) FROM b GROUP BY k;
+SELECT * FROM shares;
