@@ -130,10 +130,15 @@ impl Editor {
 
 /// `parts` and `label` joined, shortened to fit, and numbered until the result is not `taken`.
 pub(super) fn choose_name(parts: &[&str], label: &str, taken: impl Fn(&str) -> bool) -> String {
-    let stem = parts.join("_");
+    let (table, columns) = (parts[0], parts[1..].join("_"));
     let numbered = |number: u32| {
         let suffix = if number == 0 { format!("_{label}") } else { format!("_{label}{number}") };
-        format!("{}{suffix}", &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix.len())])
+        let separator = if columns.is_empty() { "" } else { "_" };
+        let room = MAX_NAME_BYTES - suffix.len() - separator.len();
+        // Later statements name it as PostgreSQL would have, which takes bytes from whichever half is longer.
+        let of_columns = columns.len().min((room / 2).max(room.saturating_sub(table.len())));
+        let table = &table[..table.floor_char_boundary(room - of_columns)];
+        format!("{table}{separator}{}{suffix}", &columns[..columns.floor_char_boundary(of_columns)])
     };
     (0..).map(numbered).find(|name| !taken(name)).expect("a catalog is finite")
 }

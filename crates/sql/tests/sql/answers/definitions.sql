@@ -69,3 +69,11 @@ CREATE INDEX ON covered (id) INCLUDE (b);
 ALTER TABLE covered DROP b;
 SELECT indexname FROM pg_indexes WHERE tablename = 'covered';
 INSERT INTO covered VALUES (1, 1), (2, 1);
+-- A name that is too long is shortened as PostgreSQL does it, or a later statement would miss it.
+CREATE TABLE organization_membership_invitation_settings (identifier_of_the_setting serial PRIMARY KEY, notification_email_address text UNIQUE, é int UNIQUE);
+ALTER TABLE organization_membership_invitation_settings DROP CONSTRAINT IF EXISTS organization_membership_invitati_notification_email_address_key;
+INSERT INTO organization_membership_invitation_settings (notification_email_address) VALUES ('a'), ('a');
+CREATE TABLE short (id int PRIMARY KEY, éééééééééééééééééééééééééééééé int UNIQUE, organization_membership_invitation_settings_identifier_number serial UNIQUE);
+CREATE TABLE a_table_whose_name_takes_nearly_all_the_room_that_a_name_has (id serial PRIMARY KEY, and_a_column_that_has_a_rather_long_name_too int UNIQUE);
+CREATE INDEX ON a_table_whose_name_takes_nearly_all_the_room_that_a_name_has (id, and_a_column_that_has_a_rather_long_name_too);
+SELECT relname FROM pg_class WHERE relname ~ '^(organization_|short_|a_table_)';
