@@ -42,8 +42,11 @@ impl Editor {
         // `a = '0.1'` would be another comparison, and sums and casts to text would have other digits.
         let changes_answers = (from, &to) == (&Type::Float4, &Type::Float8);
         refuse(changes_answers && !views.is_empty(), "widening a real column that a view uses")?;
+        if changes_answers || from.is_string() && from.base() != to.base() {
+            self.check_conditions_keep_meaning(table, &after)?;
+        }
         if changes_answers {
-            self.keep_real_constants(table, number, &after)?;
+            self.keep_real_default(table, number)?;
         }
         self.change_beneath(&views, true, |editor| {
             editor.edit_table(table.id, |table| table.columns[number].ty = to);
@@ -54,9 +57,9 @@ impl Editor {
         self.retype_identity(table.id, number)
     }
 
-    /// PostgreSQL keeps a constant `real` that became so from the column beside it. Here its text would
-    /// be read again in the catalog `after` the change, as another number.
-    fn keep_real_constants(&mut self, table: &Table, number: usize, after: &Catalog) -> Result<()> {
+    /// PostgreSQL keeps the conversions that a column's old type called for: of a constant beside it to `real`,
+    /// or of itself to `character`. Here the text would be read again in the catalog `after` the change, without them.
+    fn check_conditions_keep_meaning(&self, table: &Table, after: &Catalog) -> Result<()> {
         let wider = after.table(table.id).expect("the table is in the catalog");
         let checks = table.checks.iter().map(|check| (&check.name, &check.expr, &check.definition));
         let predicates = self.catalog.indexes_of(table.id).iter().filter_map(|index| {
@@ -64,15 +67,19 @@ impl Editor {
         });
         for (name, old, definition) in checks.chain(predicates) {
             let (new, _) = bind::check(Text::Kept(definition), wider, after)?;
-            if rounded_operands(old) != rounded_operands(&new) {
+            if converted_operands(old) != converted_operands(&new) {
                 return Err(Error::unsupported(
-                    "widening a real column that a constraint compares",
+                    "this widening of a column that a constraint compares",
                 )
                 .with_detail(format!("The condition of {name} would change."))
-                .with_hint("Drop that first, or cast its constants to real."));
+                .with_hint("Drop that first, or write out its casts."));
             }
         }
-        // Of a default, only a bare string takes the column's type.
+        Ok(())
+    }
+
+    /// Of a default, only a bare string takes the column's type.
+    fn keep_real_default(&mut self, table: &Table, number: usize) -> Result<()> {
         if let Some(default) = &table.columns[number].default_definition
             && bind::is_untyped(default)?
         {
@@ -158,12 +165,13 @@ impl Editor {
     }
 }
 
-/// The constants of `expr`, and how many other values it rounds to `real`.
-fn rounded_operands(expr: &Expr) -> (Vec<&Value>, usize) {
+/// The constants of `expr`, and how many other values it rounds to `real` or strips of their padding.
+fn converted_operands(expr: &Expr) -> (Vec<&Value>, usize) {
     let (mut constants, mut casts) = (Vec::new(), 0);
     expr.visit(&mut |node| match node {
         Expr::Literal(value) => constants.push(value),
         Expr::Cast(cast, _) if cast.to == Type::Float4 && cast.from != Type::Float8 => casts += 1,
+        Expr::Cast(cast, _) if matches!(cast.from, Type::Bpchar(None)) => casts += 1,
         _ => {}
     });
     (constants, casts)

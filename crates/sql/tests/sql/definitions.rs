@@ -65,6 +65,23 @@ fn a_real_column_is_not_widened_if_that_changes_the_constants_beside_it() {
 }
 
 #[test]
+fn a_string_column_is_not_widened_if_that_changes_whether_padding_counts() {
+    for (constraint, expected) in [
+        ("ALTER TABLE t ADD CHECK (code <> name)", "0A000"),
+        ("CREATE UNIQUE INDEX ON t (k) WHERE code = name", "0A000"),
+        ("ALTER TABLE t ADD CHECK (code::text <> name AND code <> '')", "ok"),
+        (
+            "ALTER TABLE t ADD CHECK (name IN ('a ', 'b') OR name LIKE 'c%' OR name::int > length(name))",
+            "ok",
+        ),
+    ] {
+        let table = "CREATE TABLE t (id int PRIMARY KEY, k int, code char(3), name varchar(5))";
+        let db = &mut database(&[table, constraint]);
+        assert_eq!(code(db, "ALTER TABLE t ALTER name TYPE text"), expected, "{constraint}");
+    }
+}
+
+#[test]
 fn a_catalog_hides_a_table_of_its_name_from_writes_as_from_reads() {
     let db = &mut database(&["CREATE TABLE pg_type (id int PRIMARY KEY)"]);
     for sql in ["INSERT INTO pg_type VALUES (1)", "TRUNCATE pg_type", "DROP TABLE pg_type"] {
