@@ -847,6 +847,8 @@ impl Session {
     pub(super) fn release(&mut self, name: &str) -> Result<()> {
         let open = self.block("RELEASE SAVEPOINT")?;
         let depth = open.find_savepoint(name)?;
+        // Unlike a setting, `READ ONLY` ends with the savepoint that it was set in.
+        open.read_only = open.savepoints[depth].read_only;
         open.savepoints.truncate(depth);
         self.portals.release_to(depth);
         Ok(())
