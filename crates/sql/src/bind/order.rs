@@ -12,12 +12,12 @@
 
 use weir_expr::{Aggregate, Expr, SortKey};
 pub(super) use weir_plan::KeyOrigin as Origin;
-use weir_plan::{Catalog, JoinKind, Numbering, Plan, Top, is_unique};
+use weir_plan::{Numbering, Plan, Top, is_unique};
 use weir_types::{HashSet, Result, Type};
 
 use super::Binder;
 use crate::algebra::extend;
-use crate::optimize::{has_at_most_one_row, with_join_keys};
+use crate::optimize::with_join_keys;
 
 /// Keys that leave no tie between rows that differ.
 #[derive(Clone, Debug, Default)]
@@ -296,7 +296,7 @@ impl Binder<'_> {
         }
         let positions = order.keys.iter().filter(|(_, origin)| *origin == Origin::Position);
         let positions: Vec<usize> = positions.map(|(key, _)| key.column).collect();
-        let streams = streams_in_order(&self.optimize(plan.clone())?, &positions, self.catalog);
+        let streams = streams_in_order(&self.optimize(plan.clone())?, &positions);
         Ok(if streams { Vec::new() } else { expected })
     }
 
@@ -312,8 +312,7 @@ impl Binder<'_> {
 }
 
 /// Whether the executor yields the rows of `plan` in the order of these columns of positions.
-fn streams_in_order(plan: &Plan, positions: &[usize], catalog: &Catalog) -> bool {
-    let streams_in_order = |plan, positions: &[usize]| streams_in_order(plan, positions, catalog);
+fn streams_in_order(plan: &Plan, positions: &[usize]) -> bool {
     match plan {
         _ if positions.is_empty() => true,
         Plan::Constant { .. } => true,
@@ -329,15 +328,9 @@ fn streams_in_order(plan: &Plan, positions: &[usize], catalog: &Catalog) -> bool
             let is_number = |&column: &usize| function.ordinality && column + 1 == function.width();
             own.is_some_and(|own| own.iter().all(is_number)) && streams_in_order(input, below)
         }
-        Plan::Join { kind, left, right, on, .. } => {
-            // The planner starts an inner join from either side. That does not show if one is a lone row.
-            let left_drives = matches!(kind, JoinKind::Left | JoinKind::Anti)
-                || on.is_empty() && [left, right].iter().any(|s| has_at_most_one_row(s, catalog));
-            let (of_left, of_right) = split_at_column(positions, left.width());
-            left_drives
-                && streams_in_order(left, of_left)
-                && of_right.is_some_and(|of_right| streams_in_order(right, &of_right))
-        }
+        // The planner takes the sources of joins in any order, outer ones too, and may add a list to start from.
+        // So it is asked for the order, and sorts only as far as its choice makes that necessary.
+        Plan::Join { .. } => false,
         Plan::Table { .. } | Plan::View { .. } | Plan::Aggregate { .. } | Plan::TopK { .. } => {
             false
         }

@@ -55,3 +55,5 @@ SELECT name, nextval('numbered_id_seq') FROM p ORDER BY name;
 -- An array keeps its order through a join, though the other side is the smaller.
 SELECT x FROM unnest(ARRAY[9, 3, 7, 1, 8, 2, 6, 4, 5]) x JOIN (VALUES (1), (2), (3)) known (id) ON id = x;
 SELECT x FROM unnest(ARRAY[9, 3, 7, 1, 8, 2, 6, 4, 5]) x JOIN (VALUES (1), (2), (3)) known (id) ON id = x LIMIT 2;
+-- And through several outer joins, though a later one is the cheapest.
+SELECT a, b, c FROM unnest(ARRAY[4, 3]) a LEFT JOIN unnest(ARRAY[9, 3, 7, 1, 8, 2, 6, 4, 5]) b ON true LEFT JOIN unnest(ARRAY[2, 1]) c ON true LIMIT 3;
