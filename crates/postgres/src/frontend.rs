@@ -47,7 +47,7 @@ pub(crate) fn announced_length(input: &[u8]) -> Result<Option<usize>> {
 }
 
 /// The messages that have arrived whole and sound at the start of `input`.
-pub(crate) fn arrived(mut input: &[u8]) -> impl Iterator<Item = Message<'_>> {
+pub(crate) fn arrived(mut input: &[u8]) -> impl Iterator<Item = Message<'_>> + Clone {
     std::iter::from_fn(move || {
         let (frame, rest) = input.split_at(frame_length(input).ok()??);
         input = rest;

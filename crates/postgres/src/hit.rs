@@ -52,7 +52,14 @@ impl Connection {
     /// The company of a read whose Execute has just been taken. Unlike a write, a read need not wait to
     /// learn that a Sync follows.
     pub(crate) fn company_of_read(&self) -> Company {
-        if self.wire.input.starts_with(SYNC) { Company::Alone } else { Company::Pipeline }
+        if self.is_sync_next() { Company::Alone } else { Company::Pipeline }
+    }
+
+    /// Whether the end of the batch has arrived, with no statement before it.
+    pub(crate) fn is_sync_next(&self) -> bool {
+        let mut input = &self.wire.input[..];
+        while frame(&mut input, b'H').or_else(|| frame(&mut input, b'C')).is_some() {}
+        input.starts_with(SYNC)
     }
 
     pub(crate) fn take_hit(&mut self) -> Option<Hit> {
@@ -90,7 +97,7 @@ impl Connection {
         let company = if is_last { Company::Alone } else { Company::Pipeline };
         let rows = match self.session.try_execute(&statement, &params, company) {
             Some(rows) => Ok(rows),
-            None => Err(self.session.try_refuse(&statement, &params)?),
+            None => Err(self.session.try_refuse(&statement, &params, company)?),
         };
 
         let (output, formats) = (&mut self.wire.output, bind.result_formats);

@@ -136,14 +136,17 @@ impl Connection {
         if self.session.reads_ahead() == 0 {
             let is_bind = |message: Message| matches!(message, Message::Bind(_));
             self.pipelines |= frontend::arrived(&self.wire.input).any(is_bind);
-            if !self.pipelines || !self.session.read_ahead(first.statement, first.params) {
+            let is_alone = self.session.is_alone(self.company_of_read());
+            if !self.pipelines || !self.session.read_ahead(first.statement, first.params, is_alone)
+            {
                 return;
             }
         }
         let mut started = self.session.reads_ahead() - 1;
         // The statements that a Parse on the way makes or replaces.
         let mut parsed = BTreeMap::new();
-        for message in frontend::arrived(&self.wire.input) {
+        let (mut messages, mut starts_batch) = (frontend::arrived(&self.wire.input), false);
+        while let Some(message) = messages.next() {
             match message {
                 Message::Parse { name, text, type_oids } => {
                     _ = parsed.insert(name, (text, type_oids))
@@ -161,14 +164,22 @@ impl Connection {
                     let Some(Ok(params)) = decode_params(&bind, &statement, &self.session) else {
                         return;
                     };
-                    if !self.session.read_ahead(&statement, &params) {
+                    let is_alone = starts_batch && may_end_batch(messages.clone());
+                    if !self.session.read_ahead(&statement, &params, is_alone) {
                         return;
                     }
                 }
-                Message::Execute { .. } | Message::Describe(_) | Message::Close(_) => {}
-                Message::Sync | Message::Flush => {}
+                Message::Execute { .. } => starts_batch = false,
+                Message::Sync => starts_batch = true,
+                Message::Describe(_) | Message::Close(_) | Message::Flush => {}
                 _ => return,
             }
         }
     }
+}
+
+/// Whether no other statement has arrived between a Bind, which `rest` follows, and the next Sync.
+fn may_end_batch<'a>(rest: impl Iterator<Item = Message<'a>>) -> bool {
+    let mut batch = rest.take_while(|message| !matches!(message, Message::Sync));
+    !batch.any(|message| matches!(message, Message::Parse { .. } | Message::Bind(_)))
 }

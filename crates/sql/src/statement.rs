@@ -14,9 +14,9 @@ use crate::{Arguments, Needs, Parsed};
 pub struct Bound {
     /// What to do.
     pub statement: Statement,
-    /// What to run instead in a transaction that may write, if it is a query whose last limit keeps any of some tied
-    /// rows. This one keeps those that a subquery would, so that a write which repeats the query finds the rows that were read.
-    pub for_writer: Option<Statement>,
+    /// What to run instead beside other statements of a transaction, if it is a query whose last limit keeps any of some
+    /// tied rows. This one keeps those that a subquery would, so that a statement which repeats the query finds the same rows.
+    pub without_ties: Option<Statement>,
     /// The type of each parameter. `$1` is `Expr::Param(0)`.
     pub params: Vec<Type>,
     /// The time zone that it was bound in, if it would mean something else in another.

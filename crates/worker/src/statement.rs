@@ -86,7 +86,7 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Binding> {
-        let Bound { statement, for_writer, params, zone, reads_settings, needs, premises } =
+        let Bound { statement, without_ties, params, zone, reads_settings, needs, premises } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let binding_of =
             |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, premises| {
@@ -100,7 +100,7 @@ impl Source {
                 Binding {
                     bytes: footprint::of_statement(&statement, &catalog),
                     lease: None,
-                    for_writer: None,
+                    without_ties: None,
                     timed_read: view_read.take_if(|read| read.program.calls_now()),
                     view_read,
                     reads_data: reads_data(&statement, &needs),
@@ -115,8 +115,8 @@ impl Source {
                 }
             };
         let earlier = self.latest.lock().clone();
-        let for_writer = for_writer.map(|statement| {
-            let earlier = earlier.as_ref().and_then(|earlier| earlier.for_writer.clone());
+        let without_ties = without_ties.map(|statement| {
+            let earlier = earlier.as_ref().and_then(|earlier| earlier.without_ties.clone());
             Arc::new(binding_of(
                 statement,
                 earlier,
@@ -126,8 +126,8 @@ impl Source {
             ))
         });
         let binding = binding_of(statement, earlier, params, needs, premises);
-        let bytes = binding.bytes + for_writer.as_ref().map_or(0, |other| other.bytes);
-        Ok(Binding { bytes, for_writer, ..binding })
+        let bytes = binding.bytes + without_ties.as_ref().map_or(0, |other| other.bytes);
+        Ok(Binding { bytes, without_ties, ..binding })
     }
 }
 
@@ -151,8 +151,8 @@ pub(crate) struct Binding {
     pub view_read: Option<Arc<ViewQuery>>,
     /// Present instead if it would be, but that it calls `now()`.
     pub timed_read: Option<Arc<ViewQuery>>,
-    /// What a transaction that may write runs instead. See [`Bound::for_writer`].
-    pub for_writer: Option<Arc<Binding>>,
+    /// What is run instead, unless it is a transaction of its own. See [`Bound::without_ties`].
+    pub without_ties: Option<Arc<Binding>>,
     /// About what it takes.
     pub bytes: usize,
     /// For those bytes, if they are too many for the cache and far more than its text would suggest.
@@ -166,6 +166,11 @@ impl Binding {
             && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
+    /// The form of it to run. Only a statement that is a transaction of its own may leave ties.
+    pub(crate) fn form(self: &Arc<Self>, is_alone: bool) -> &Arc<Binding> {
+        self.without_ties.as_ref().filter(|_| !is_alone).unwrap_or(self)
+    }
+
     /// The same statement, which still tells its kind and its columns, but suits no catalog and keeps none.
     fn without_catalog(&self) -> Binding {
         Binding {
@@ -177,7 +182,7 @@ impl Binding {
             premises: BTreeSet::new(),
             view_read: None,
             timed_read: None,
-            for_writer: None,
+            without_ties: None,
             lease: self.lease.clone(),
             ..*self
         }
@@ -223,7 +228,7 @@ impl Binding {
             needs: self.needs.clone(),
             view_read: None,
             timed_read: None,
-            for_writer: None,
+            without_ties: None,
             lease: None,
             ..*self
         }

@@ -102,9 +102,8 @@ pub fn bind(
     params: &[Type],
     environment: &dyn Environment,
 ) -> Result<Bound> {
-    let attempt = |sharing, is_for_writer| {
-        let mut binder =
-            Binder { sharing, is_for_writer, ..Binder::new(catalog, Some(environment)) };
+    let attempt = |sharing, breaks_ties| {
+        let mut binder = Binder { sharing, breaks_ties, ..Binder::new(catalog, Some(environment)) };
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
         binder.resolver.literal_zone = environment.literal_zone();
         let statement = match parsed.node.as_deref() {
@@ -114,9 +113,9 @@ pub fn bind(
         };
         (binder, statement)
     };
-    let best_attempt = |is_for_writer| match attempt(Sharing::default(), is_for_writer) {
+    let best_attempt = |breaks_ties| match attempt(Sharing::default(), breaks_ties) {
         (binder, Err(error)) if binder.sharing.would_mend(&error) => {
-            attempt(Sharing::on(), is_for_writer)
+            attempt(Sharing::on(), breaks_ties)
         }
         first => first,
     };
@@ -125,9 +124,11 @@ pub fn bind(
         Needs::only(binder.needed_first.take()).check(environment.role(), catalog)?;
         Err(error)
     })?;
-    let mut for_writer = None;
+    let mut without_ties = None;
     match statement {
-        Statement::Query { .. } if binder.has_left_ties => for_writer = Some(best_attempt(true).1?),
+        Statement::Query { .. } if binder.has_left_ties => {
+            without_ties = Some(best_attempt(true).1?)
+        }
         Statement::Chain { .. } if binder.has_left_ties => statement = best_attempt(true).1?,
         _ => {}
     }
@@ -140,7 +141,7 @@ pub fn bind(
     let mut premises = Premise::of_views(&binder.uses, catalog);
     premises.append(&mut binder.premises.take());
     let reads_settings = binder.reads_settings;
-    Ok(Bound { statement, for_writer, params, zone, reads_settings, needs, premises })
+    Ok(Bound { statement, without_ties, params, zone, reads_settings, needs, premises })
 }
 
 /// The state of binding one statement.
@@ -183,8 +184,8 @@ struct Binder<'a> {
     /// that lacks one is told that instead. Most statements have theirs checked only once they are bound.
     needed_first: RefCell<Vec<(ObjectId, Privilege)>>,
     locking: bool,
-    /// Whether a query is bound for a transaction that may write.
-    is_for_writer: bool,
+    /// Whether a query is bound to share a transaction with other statements.
+    breaks_ties: bool,
     /// Whether its last limit may keep other rows than it would if it were.
     has_left_ties: bool,
     reads_settings: bool,
@@ -215,7 +216,7 @@ impl<'a> Binder<'a> {
             premises: RefCell::default(),
             needed_first: RefCell::default(),
             locking: false,
-            is_for_writer: false,
+            breaks_ties: false,
             has_left_ties: false,
             reads_settings: false,
         }

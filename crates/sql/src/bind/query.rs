@@ -393,9 +393,9 @@ impl Binder<'_> {
     }
 
     /// Whether `plan` may be answered from a materialized view's indexes, which give no more of an order than was
-    /// asked for. Rows that are locked never are, nor those that their transaction may go on to write.
+    /// asked for. Rows that are locked never are, nor those that another statement of their transaction may ask for.
     fn may_leave_ties(&self, plan: &Plan) -> bool {
-        !self.locking && !self.is_for_writer && self.reads_materialized_view(plan)
+        !self.locking && !self.breaks_ties && self.reads_materialized_view(plan)
     }
 
     fn row_count(&mut self, node: Option<&Node>, clause: &str) -> Result<Option<Expr>> {

@@ -257,6 +257,47 @@ fn a_client_deletes_the_batch_that_it_has_read() {
 }
 
 #[test]
+fn every_kind_of_transaction_keeps_the_same_tied_rows() {
+    let (_cluster, mut a, _) = counters();
+    a.must("CREATE TABLE jobs (id int PRIMARY KEY, day int, payload text)");
+    a.must("INSERT INTO jobs SELECT g, g % 2, md5(g::text) FROM generate_series(1, 400) g");
+    a.must("CREATE MATERIALIZED VIEW listed AS SELECT payload, day, id FROM jobs");
+    let rows = |reply: &str| {
+        BTreeSet::from_iter(reply.split("; ").filter(|it| it.starts_with('(')).map(str::to_owned))
+    };
+    for batch in ["listed LIMIT 20", "listed ORDER BY day LIMIT 20 OFFSET 5"] {
+        let read = format!("SELECT id FROM {batch}");
+        let touch = format!("UPDATE jobs SET day = day WHERE id IN ({read}) RETURNING id");
+        let expected = rows(&a.ask(&touch));
+        assert_eq!(expected.len(), 20);
+        let (open, other) = (parse("", &read), "SELECT n FROM total WHERE n < 0");
+        let portal = [open, bind("p", "", &[], 0), execute("p", 7), execute("p", 0)].concat();
+        let forms = [
+            ("first", vec![run(&read), run(&touch), sync()]),
+            ("last", vec![run(other), run(&read), sync()]),
+            ("twice", vec![run(&read), run(&read), run(&read), sync()]),
+            ("portal", vec![portal, run(&touch), sync()]),
+            ("simple after extended", vec![run(other), query(&read)]),
+            ("script", vec![query(&format!("{read}; {other}"))]),
+            ("read only", vec![query(&format!("BEGIN READ ONLY; {read}; COMMIT"))]),
+            (
+                "cursor",
+                vec![query(&format!("BEGIN; DECLARE c CURSOR FOR {read}; FETCH ALL c; END"))],
+            ),
+        ];
+        // The second time the answers are cached, those of the lone read too.
+        for _ in 0..2 {
+            for (form, frames) in &forms {
+                a.must(&read);
+                assert_eq!(rows(&a.exchange(frames, 1)), expected, "{form}: {batch}");
+            }
+            assert_eq!(rows(&a.step(run(&read))), expected, "flushed: {batch}");
+            assert_eq!(rows(&a.exchange(&[run(&touch), sync()], 1)), expected, "{batch}");
+        }
+    }
+}
+
+#[test]
 fn what_would_not_be_honoured_is_refused() {
     let (_cluster, mut a, _) = counters();
     for statement in

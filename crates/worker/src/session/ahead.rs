@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use weir_types::{Error, Position, Value};
 use weir_views::{Answer, ReadError, ViewQuery, Views};
 
-use super::Session;
+use super::{Company, Session};
 use crate::statement::Prepared;
 
 /// How many reads one connection may have started ahead, and how large the parameters of each may be.
@@ -76,11 +76,11 @@ impl State {
 }
 
 impl Session {
-    /// Starts a read that is expected to be run after those already started. Says whether it did;
-    /// if not, there is no use in offering the ones behind it.
-    pub fn read_ahead(&mut self, statement: &Prepared, params: &[Value]) -> bool {
+    /// Starts a read that is expected to be run after those already started, [alone](Self::is_alone) or not.
+    /// Says whether it did; if not, there is no use in offering the ones behind it.
+    pub fn read_ahead(&mut self, statement: &Prepared, params: &[Value], is_alone: bool) -> bool {
         let binding = statement.binding.lock();
-        let Some((query, floor)) = self.wanted(&binding) else { return false };
+        let Some((query, floor)) = self.wanted(binding.form(is_alone)) else { return false };
         let ahead = &mut self.ahead;
         if ahead.queue.len() == MAX_READS_AHEAD
             || params.iter().map(Value::heap_size).sum::<usize>() > MAX_PARAMS_BYTES
@@ -97,11 +97,16 @@ impl Session {
     }
 
     /// The error for a read, if it is next and was shed. It costs about what a hit does.
-    pub fn try_refuse(&mut self, statement: &Prepared, params: &[Value]) -> Option<Error> {
+    pub fn try_refuse(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+        company: Company,
+    ) -> Option<Error> {
         matches!(self.ahead.queue.front()?.state, State::Done(Err(ReadError::Shed)))
             .then_some(())?;
         let binding = statement.binding.lock();
-        let (query, _) = self.wanted(&binding)?;
+        let (query, _) = self.wanted(binding.form(self.is_alone(company)))?;
         self.ahead.queue[0].is_for(query, params).then_some(())?;
         self.uncounted_reads += 1;
         self.ahead.pop()?.err()?.refusal()

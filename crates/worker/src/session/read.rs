@@ -54,28 +54,34 @@ impl Session {
         params: &[Value],
         company: Company,
     ) -> Option<Rows> {
-        let binding = statement.binding.lock();
-        if company == Company::Batch || !self.batch_admits(&binding, company) {
+        let bound = statement.binding.lock();
+        let binding = bound.form(self.is_alone(company));
+        if company == Company::Batch || !self.batch_admits(binding, company) {
             return None;
         }
-        let ((read, floor), ceiling) = (self.wanted(&binding)?, self.ceiling());
+        let ((read, floor), ceiling) = (self.wanted(binding)?, self.ceiling());
         let answer = match self.ahead.is_empty() {
             true => self.worker.views().try_read(read, params, floor)?,
             false => self.ahead.ready(read, params, (floor, ceiling))?,
         };
         let position = floor.max(answer.since);
-        if position > ceiling || !self.accept(&binding, position) {
+        if position > ceiling || !self.accept(binding, position) {
             return None;
         }
         // Another read of the same input may have gone by a later time.
         let now = self.horizon.as_ref()?.now.max(self.time_seen);
         let rows = Rows::cached(answer.rows.ok()?);
         if company == Company::Pipeline {
-            self.note_view_read((&binding, params), (position, answer.upto), now);
+            self.note_view_read((binding, params), (position, answer.upto), now);
         }
         self.uncounted_reads += 1;
         self.sampler.note(self.worker.views().meter(), read.reader, || read.key(params));
         Some(rows)
+    }
+
+    /// Whether the statement that is about to run in this `company` is a transaction of its own.
+    pub fn is_alone(&self, company: Company) -> bool {
+        company == Company::Alone && self.batch.is_none() && self.transaction.is_none()
     }
 
     /// What a statement asks of the views, and its floor, if that can be told without waiting.
@@ -184,13 +190,13 @@ impl Session {
                 self.promote_batch()?;
                 return Box::pin(self.query_in_transaction(statement, params)).await;
             }
-            let binding = self.rebind(statement, catalog).await?;
+            let is_alone = self.is_alone(company);
+            let binding = self.rebind(statement, catalog).await?.form(is_alone).clone();
             self.check_only_reads(&binding)?;
             // It is read after the step, so it is no earlier than that of any write there.
             let now = self.worker.now();
             self.horizon = Some(Horizon { fresh, step: step.clone(), now });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
-            let is_alone = company == Company::Alone && self.batch.is_none();
             let asked = match (&binding.view_read, &binding.timed_read) {
                 (Some(read), _) if self.batch_admits(&binding, company) => {
                     self.await_time(read, floor).await.map(|floor| (read, params.into(), floor))

@@ -517,8 +517,7 @@ impl Session {
         self.ensure_snapshot().await?;
         let binding = self.admit(statement, is_first).await?;
         self.check_only_reads(&binding)?;
-        let for_writer = binding.for_writer.clone().filter(|_| !self.is_read_only());
-        let binding = for_writer.unwrap_or(binding);
+        let binding = binding.form(false).clone();
         let context = Context::new(params, self.now());
         let data = self.data();
         let snapshot = data.workspace.step().position;
