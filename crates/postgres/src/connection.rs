@@ -164,7 +164,10 @@ impl Connection {
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
                 self.wire.leave_room();
-                self.flush().await?;
+                // A reply that has not been sent can still be replaced, if its batch must be run again.
+                if !self.session.in_batch() || self.wire.is_awaited() {
+                    self.flush().await?;
+                }
                 let tag = self.wire.input.first().copied().unwrap_or_default();
                 let received = match self.session.idle_limit() {
                     None => self.receive().await,
@@ -238,6 +241,9 @@ impl Connection {
                 Ok(())
             }
             Message::Flush => {
+                if !self.is_sync_next() {
+                    self.session.hold_batch_open();
+                }
                 self.start_portals().await?;
                 self.flush().await
             }
@@ -388,9 +394,8 @@ impl Connection {
         company: Company,
     ) -> Result<Ran> {
         let outcome = loop {
-            let implicit = self.session.in_implicit_transaction()
-                || self.session.in_reads()
-                || (company != Company::Alone && !self.session.in_block());
+            let implicit =
+                self.session.in_batch() || (company != Company::Alone && !self.session.in_block());
             if implicit {
                 self.transcript.begin(&self.session);
             }
@@ -433,7 +438,7 @@ impl Connection {
             }
             Outcome::CopyOut(copy) => Box::pin(self.copy_out(*copy)).await?,
         }
-        if self.session.in_implicit_transaction() || self.session.in_reads() {
+        if self.session.in_batch() {
             self.transcript.record(
                 request,
                 &self.session,

@@ -2,6 +2,7 @@
 //!
 //! Output is held back until the input runs out, so a pipelined batch costs one write. It goes
 //! sooner only if there is much of it, or if a finished reply would otherwise wait for a slow one.
+//! That of a batch which is still open waits for its Sync, or for a Flush.
 
 use std::io;
 use std::pin::pin;
@@ -27,6 +28,8 @@ const READ_BYTES: usize = 4 << 10;
 const EARLY_BYTES: usize = 16 << 10;
 /// How much output may gather before it is sent.
 const FLUSH_BYTES: usize = 64 << 10;
+/// PostgreSQL holds back no more than this, so a client may be waiting for any more without having asked.
+const UNASKED_BYTES: usize = 8 << 10;
 /// A buffer that has grown past this for one large message is not kept.
 const KEPT_BYTES: usize = 4 * FLUSH_BYTES;
 /// A longer frame waits in the socket until the worker has room for it.
@@ -419,6 +422,11 @@ impl Wire {
     /// Sends the output if the client could act on it.
     pub(crate) async fn flush_replies(&mut self) -> Result<()> {
         if self.reply_waiting { self.flush().await } else { Ok(()) }
+    }
+
+    /// Whether the client may be waiting for the output, though it has sent no Flush for it.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.reply_waiting || self.output.0.len() >= UNASKED_BYTES
     }
 
     /// Awaits `work`, first sending the finished replies if it turns out not to be instant.

@@ -29,7 +29,7 @@ fn the_reads_before_a_batchs_first_write_are_checked_with_it() {
         a.step(run(read));
         b.must(INCREMENT);
         let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
-        assert!(end.ends_with("ERROR 57P03; ready I"), "{read}: {end}");
+        assert!(end.ends_with("ERROR 40001; ready I"), "{read}: {end}");
         // The client may try again, and a write that changes no reply costs it nothing.
         a.step(run(read));
         b.must("UPDATE counters SET n = n WHERE id = 1");
@@ -44,7 +44,36 @@ fn the_reads_before_a_batchs_first_write_are_checked_with_it() {
     }
     b.must(INCREMENT);
     let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
-    assert!(end.ends_with("ERROR 57P03; ready I"), "{end}");
+    assert!(end.ends_with("ERROR 40001; ready I"), "{end}");
+}
+
+/// Drivers send each statement of a pipeline as it is made, and no Flush.
+#[test]
+fn a_batch_that_comes_in_pieces_is_run_again_unless_it_asked_for_its_replies() {
+    let (cluster, mut a, mut b) = counters();
+    let reads = || cluster.metrics().unwrap().get("weir_reads_total").unwrap();
+    a.must("SET weir.consistency = 'strict'");
+    for read in READS {
+        b.must("UPDATE counters SET n = 0");
+        let before = reads();
+        a.send(&[run(read)]);
+        // Reads are counted when their session has run out of input.
+        wait_for("the read", || {
+            anyhow::ensure!(reads() > before);
+            Ok(())
+        })
+        .unwrap();
+        b.must(INCREMENT);
+        let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
+        assert!(end.ends_with("UPDATE 1; ready I") && rows(&end) == ["(1)"], "{read}: {end}");
+    }
+
+    // One that was sent whole never gets 40001, whatever the batch before it did.
+    a.step(run(READS[0]));
+    a.exchange(&[sync()], 1);
+    a.begin_copy(&format!("{INCREMENT} RETURNING n; COPY counters FROM STDIN"));
+    b.must(INCREMENT);
+    assert_eq!(a.end_copy("5\t100\n"), "COPY 1; ERROR 57P03; ready I");
 }
 
 #[test]
@@ -250,7 +279,7 @@ fn an_execute_is_run_again_only_if_it_would_do_the_same() {
         a.step(run("EXECUTE p"));
         a.step([afterwards, run("UPDATE counters SET n = 0 WHERE id = 1 RETURNING id")].concat());
         b.must(INCREMENT);
-        assert_eq!(a.exchange(&[sync()], 1), "ERROR 57P03; ready I", "{text}");
+        assert_eq!(a.exchange(&[sync()], 1), "ERROR 40001; ready I", "{text}");
     }
     assert_eq!(rows(&a.ask("SELECT count(*) FROM counters")), ["(3)"]);
 }

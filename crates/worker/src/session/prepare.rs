@@ -70,7 +70,7 @@ impl Session {
     /// that it has now, so if it turns out to be outdated, the text itself must be run.
     pub async fn parse_read(&mut self, text: &str) -> Option<(Arc<Prepared>, Vec<Value>)> {
         // A batch that is run again would need the text.
-        (!self.in_implicit_transaction() && !self.in_reads()).then_some(())?;
+        (!self.in_batch()).then_some(())?;
         let template = (text.len() <= SHORT_TEXT_BYTES).then(|| literals::lift(text))??;
         let script = self.parse(&template.text, &template.types).await.ok()?;
         let [source] = &*script else { return None };

@@ -202,6 +202,17 @@ impl Session {
         self.transaction.as_ref().is_some_and(|open| !open.explicit)
     }
 
+    /// Whether a batch is open, of either kind.
+    pub fn in_batch(&self) -> bool {
+        self.in_reads() || self.in_implicit_transaction()
+    }
+
+    /// Notes that the client asks for the replies of its batch, if one is open, and has yet to end it. It may
+    /// act on them, as in a block, and so is told of a conflict as in a block.
+    pub fn hold_batch_open(&mut self) {
+        self.is_batch_held_open |= self.in_batch();
+    }
+
     /// Commits the transaction that a batch has opened.
     pub async fn commit_implicit(&mut self) -> Result<()> {
         if !self.in_implicit_transaction() {
