@@ -146,6 +146,54 @@ fn a_worker_that_cannot_prove_freshness_refuses() {
 }
 
 #[test]
+fn a_raised_bound_serves_blocks_without_the_log_and_their_writes_are_still_checked() {
+    let (cluster, mut a, mut b) = counters();
+    let read = "SELECT n FROM counter WHERE id = 1";
+    a.must("CREATE ROLE guest LOGIN; GRANT SELECT ON counter TO guest");
+    let mut guest = Client::connect_as(cluster.workers[1].sql(), "guest");
+    let mut others = [(); 4].map(|()| Client::connect(cluster.workers[0].sql()));
+    for client in [&mut b, &mut guest] {
+        client.must("SET weir.max_staleness = '1h'");
+        client.must(read);
+    }
+    cluster.voters[0].pause().unwrap();
+    wait_for("a refusal", || {
+        anyhow::ensure!(a.ask(read) == "ERROR 57P03; ready I");
+        Ok(())
+    })
+    .unwrap();
+    for text in [
+        format!("BEGIN READ ONLY; {read}; {read}; COMMIT"),
+        format!("BEGIN; DECLARE c CURSOR FOR {read}; FETCH c; COMMIT"),
+        format!("{read}; {read}"),
+    ] {
+        for client in [&mut b, &mut guest] {
+            let reply = client.ask(&text);
+            assert!(reply.contains("(0)") && !reply.contains("ERROR"), "{text}: {reply}");
+        }
+    }
+    // The default bound, a strict session, a lock and a write all need the log.
+    let raise = "SET weir.max_staleness = '1h'";
+    let refused = [
+        format!("BEGIN; {read}"),
+        format!("BEGIN; {raise}; SET weir.consistency = strict; {read}"),
+        format!("BEGIN; {raise}; SELECT n FROM counters FOR UPDATE"),
+        format!("BEGIN; {raise}; DELETE FROM counters WHERE id = 9"),
+    ];
+    others.iter_mut().zip(&refused).for_each(|(client, text)| client.send(&[query(text)]));
+    for (client, text) in others.iter_mut().zip(&refused) {
+        assert!(client.receive(1).ends_with("ERROR 57P03; ready E"), "{text}");
+    }
+
+    b.must(&format!("BEGIN; {read}"));
+    cluster.voters[0].resume().unwrap();
+    cluster.wait_healthy().unwrap();
+    a.must("UPDATE counters SET n = 5 WHERE id = 1");
+    b.must("UPDATE counters SET n = 1 WHERE id = 2");
+    assert_eq!(b.ask("COMMIT"), "ERROR 40001; ready I");
+}
+
+#[test]
 fn a_worker_that_was_paused_writes_by_no_old_view_and_no_old_grant() {
     let (cluster, mut a, mut b) = counters();
     a.must("CREATE VIEW edition AS SELECT 1 n; CREATE ROLE web LOGIN; CREATE ROLE boss LOGIN SUPERUSER");

@@ -313,7 +313,7 @@ impl Session {
         self.portals.check_room_for(name)?;
         // The cursor's columns are those of the snapshot that it reads, so that comes first.
         if statement.last_binding().needs.names_a_relation() {
-            self.ensure_snapshot().await?;
+            self.ensure_snapshot_to_read().await?;
         }
         let query = self.bind_part(query, statement).await?;
         let rows = self.query(&query, params, false, Company::Alone).await?;

@@ -82,7 +82,15 @@ impl Session {
 
     async fn await_news_of_role(&mut self) -> Result<()> {
         // Nothing can be taken from that one.
-        if self.role == RoleId::ROOT { Ok(()) } else { self.await_news().await }
+        if self.role == RoleId::ROOT || self.worker.stream().has_all_news() {
+            return Ok(());
+        }
+        let without_log = self.fresh_without_log();
+        tokio::select! {
+            biased;
+            result = self.await_news() => result,
+            _ = without_log => Ok(()),
+        }
     }
 
     /// Fails if the session's role is known to have been dropped, unless all that it asks is to roll back.

@@ -120,7 +120,7 @@ impl Session {
         Some(Horizon { fresh, step: stream.head(), now: self.worker.now() })
     }
 
-    fn floor_for(&self, fresh: Position) -> Position {
+    pub(super) fn floor_for(&self, fresh: Position) -> Position {
         match self.settings.current.consistency {
             // As in any transaction, it is the first read that is fresh.
             _ if let Some(batch) = &self.batch => batch.since,
@@ -274,6 +274,20 @@ impl Session {
         }
         let max_staleness = self.max_staleness(&self.worker.stream().head());
         self.worker.await_proof(max_staleness).await
+    }
+
+    /// Waits, without limit, until the log is lost and the session's bound is met all the same. Gives a position
+    /// that is fresh enough for it. The head then has every change of the schema that has completed.
+    pub(super) fn fresh_without_log(&self) -> impl Future<Output = Position> + use<> {
+        let stream = self.worker.stream().clone();
+        let is_strict = self.settings.current.consistency == Consistency::Strict;
+        let max_staleness = self.max_staleness(&stream.head());
+        async move {
+            if is_strict {
+                return std::future::pending().await;
+            }
+            Box::pin(stream.required_without_log(max_staleness)).await
+        }
     }
 
     /// The answer to a read, unless it must be computed from a snapshot instead.

@@ -2,7 +2,8 @@
 //!
 //! A transaction reads at one snapshot, taken at its first use of data and holding every write
 //! acknowledged by then. If it only reads, that snapshot is its place in the order. If it writes,
-//! the log commits it only if nothing that it read has changed since.
+//! the log commits it only if nothing that it read has changed since. While the log is lost, a raised staleness
+//! bound lets one that starts with a read have a snapshot that is only as fresh as a lone read's.
 //!
 //! Until it writes, it takes a view's answer whenever that is true at the snapshot. Such an answer
 //! does not say which rows it rests on, so the first write [finds out](super::view_reads).
@@ -80,7 +81,7 @@ struct Data {
     load: Option<Box<Load>>,
     /// The tables that such a `COPY` was checked against, as they were later than the snapshot.
     seen_later: Vec<TableId>,
-    /// Whether it began as a pipeline of reads, and so on a snapshot that may lack acknowledged writes.
+    /// Whether it began as a pipeline of reads, or without the log, and so on a snapshot that may lack acknowledged writes.
     may_be_stale: bool,
     /// While a write is about to be run again: what had been read before its first run.
     reads_before_rerun: Option<Vec<Read>>,
@@ -361,6 +362,27 @@ impl Session {
         self.confirm_undone_load().await
     }
 
+    /// Likewise for a read that locks nothing, which a raised staleness bound allows while the log is lost.
+    pub(super) async fn ensure_snapshot_to_read(&mut self) -> Result<()> {
+        self.promote_batch()?;
+        if self.pinned_catalog().is_none() {
+            let (worker, floor) = (self.worker.clone(), self.floor_for(Position::default()));
+            let without_log = self.fresh_without_log();
+            let find = async {
+                let (position, may_be_stale) = tokio::select! {
+                    biased;
+                    latest = worker.stream().latest() => (latest?, false),
+                    fresh = without_log => (fresh.max(floor), true),
+                };
+                Ok((worker.reach(position).await?, may_be_stale))
+            };
+            let (step, may_be_stale) = self.guard.run(find).await?;
+            self.pin(step);
+            self.data().may_be_stale = may_be_stale;
+        }
+        self.ensure_snapshot().await
+    }
+
     /// Notes that the client is about to learn how `load` fits the latest rows.
     pub(super) fn will_check(&mut self, load: &Load) {
         self.data().seen_later = load.checked_against(&self.worker.stream().head().state.catalog);
@@ -525,7 +547,10 @@ impl Session {
         params: &[Value],
     ) -> Result<Rows> {
         let is_first = self.pinned_catalog().is_none();
-        self.ensure_snapshot().await?;
+        match statement.is_locking() {
+            true => self.ensure_snapshot().await?,
+            false => self.ensure_snapshot_to_read().await?,
+        }
         let binding = self.admit(statement, is_first).await?;
         self.check_only_reads(&binding)?;
         let binding = binding.form(false).clone();
@@ -552,9 +577,10 @@ impl Session {
         let same_catalog = Arc::ptr_eq(&step.state.catalog, self.data().catalog());
         if same_catalog {
             let open = self.transaction.as_mut().expect("a transaction is open");
-            let writer = open.data.take().expect("it has a snapshot").writer;
+            let Data { writer, may_be_stale, .. } = open.data.take().expect("it has a snapshot");
             self.pin(step);
-            self.data().writer = writer;
+            let data = self.data();
+            (data.writer, data.may_be_stale) = (writer, may_be_stale);
         }
         Ok(same_catalog)
     }
