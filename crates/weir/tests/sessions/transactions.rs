@@ -77,6 +77,26 @@ fn a_batch_that_comes_in_pieces_is_run_again_unless_it_asked_for_its_replies() {
 }
 
 #[test]
+fn a_batch_of_reads_outlasts_the_entries_that_the_stream_holds() {
+    let (_cluster, mut a, mut b) = counters();
+    a.must("CREATE TABLE pages (id int PRIMARY KEY, body text)");
+    a.must("INSERT INTO pages VALUES (0, repeat('x', 1000000))");
+    a.must("CREATE MATERIALIZED VIEW page WITH (key = 'id') AS TABLE pages");
+    let page = parse("page", "SELECT body FROM page WHERE id = 0");
+    a.exchange(&[page, call("page", &[]), run(READS[0]), sync()], 1);
+    // It all arrives at once, and then waits for its client, since no socket holds that much.
+    a.send(&[run(READS[0]), call("page", &[]).repeat(40), run(READS[2]), sync()]);
+    assert_eq!(rows(&a.receive_one()), ["(0)"]);
+    b.must(INCREMENT);
+    for id in 1..=8 {
+        b.must(&format!("INSERT INTO pages VALUES ({id}, repeat('x', 4000000))"));
+    }
+    let reply = a.receive(1);
+    let end = &reply[reply.len() - 40..];
+    assert!(end.ends_with("(0); SELECT 1; ready I"), "{end}");
+}
+
+#[test]
 fn a_batch_of_reads_has_one_snapshot_and_is_still_answered_by_views() {
     let (cluster, mut a, mut b) = counters();
     let hits = Vec::from_iter(READS[..2].repeat(20).into_iter().map(run).chain([sync()]));

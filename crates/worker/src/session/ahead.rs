@@ -136,13 +136,15 @@ impl Session {
     }
 
     /// Awaits the sending of replies, and gives up the reads that were started ahead if the client is slow to take them.
+    /// The stores are then asked to keep a snapshot for the batch.
     pub async fn await_client<T>(&mut self, sending: impl Future<Output = T>) -> T {
         let mut sending = pin!(sending);
-        if !self.ahead.is_empty() {
-            match timeout(MAX_HOLDUP, &mut sending).await {
-                Ok(sent) => return sent,
-                Err(_) => self.ahead.clear(),
+        if !self.ahead.is_empty() || self.batch.is_some() {
+            if let Ok(sent) = timeout(MAX_HOLDUP, &mut sending).await {
+                return sent;
             }
+            self.ahead.clear();
+            self.fix_batch_snapshot();
         }
         sending.await
     }

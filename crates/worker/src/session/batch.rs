@@ -15,8 +15,9 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use weir_log::Step;
 use weir_plan::Catalog;
-use weir_types::{Error, Position, Result, SqlState, Value};
+use weir_types::{Position, Value};
 
 use super::view_reads::ViewReads;
 use super::{Company, Session};
@@ -27,7 +28,8 @@ use crate::workspace::{Purpose, Workspace};
 const MAX_REREADS: usize = 1024;
 
 pub(super) struct ReadBatch {
-    pub catalog: Arc<Catalog>,
+    /// A step in its range, which has its catalog. The stream may let go of all those before a snapshot is needed.
+    step: Arc<Step>,
     /// Every answer so far is true from `since` to `upto`. The catalog is in force at `since`.
     pub since: Position,
     pub upto: Position,
@@ -50,6 +52,10 @@ enum Clock {
 }
 
 impl ReadBatch {
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.step.state.catalog
+    }
+
     /// Whether an answer has depended on the time, which is then settled.
     pub fn has_time(&self) -> bool {
         self.clock != Clock::Unread
@@ -90,7 +96,7 @@ impl Session {
     pub(super) fn batch_admits(&self, binding: &Binding, company: Company) -> bool {
         match &self.batch {
             Some(batch) => {
-                Arc::ptr_eq(&batch.catalog, &binding.catalog)
+                Arc::ptr_eq(batch.catalog(), &binding.catalog)
                     && batch.clock.after_view(binding).is_some()
             }
             None => company == Company::Alone || Clock::Unread.after_view(binding).is_some(),
@@ -123,30 +129,42 @@ impl Session {
         upto.is_some()
     }
 
-    /// Takes note of a view's answer that is true from `since` to `upto`, and was shown at `now`.
+    /// Adds to the batch a view's answer that is true from `since` to `upto`, and is shown at `now`. It has been
+    /// accepted. Says whether it could be added, which takes a step at which the batch could go on.
     pub(super) fn note_view_read(
         &mut self,
         (binding, params): (&Arc<Binding>, &[Value]),
         (since, upto): (Position, Position),
         now: i64,
-    ) {
-        let batch = self.open_batch(&binding.catalog, since, now);
+    ) -> bool {
+        let last = upto.min(self.ceiling());
+        if !self.batch.as_ref().is_some_and(|batch| (since..=last).contains(&batch.step.position)) {
+            let seen = self.horizon.as_ref().expect("it has accepted the answer").step();
+            let step = match seen.position <= last {
+                true => Some(seen.clone()),
+                false => self.worker.stream().at(last),
+            };
+            let Some(step) = step else { return false };
+            self.open_batch(&step, since, now).step = step.clone();
+        }
+        let batch = self.batch.as_mut().expect("a batch is open");
         (batch.since, batch.upto) = (batch.since.max(since), batch.upto.min(upto));
         assert!(batch.since <= batch.upto, "a batch's answers share a position");
         batch.clock = batch.clock.after_view(binding).expect("the batch admitted it");
         batch.view_reads.push(binding, params);
+        true
     }
 
     /// The batch, which starts with a read at `since` if there is none yet.
     pub(super) fn open_batch(
         &mut self,
-        catalog: &Arc<Catalog>,
+        step: &Arc<Step>,
         since: Position,
         now: i64,
     ) -> &mut ReadBatch {
         self.batch.get_or_insert_with(|| {
             Box::new(ReadBatch {
-                catalog: catalog.clone(),
+                step: step.clone(),
                 since,
                 upto: Position(u64::MAX),
                 began: now,
@@ -159,44 +177,40 @@ impl Session {
     }
 
     /// Where the open batch computes a read from the tables, and at what time.
-    pub(super) fn batch_workspace(&mut self) -> Result<(&Workspace, i64)> {
-        self.fix_batch_snapshot()?;
+    pub(super) fn batch_workspace(&mut self) -> (&Workspace, i64) {
+        self.fix_batch_snapshot();
         let batch = self.batch.as_mut().expect("a batch is open");
         let now = batch.now();
-        Ok((batch.workspace.as_ref().expect("it has a snapshot"), now))
+        (batch.workspace.as_ref().expect("it has a snapshot"), now)
     }
 
     /// Narrows the range of the batch, if there is one, to one position, and has the stores keep that.
-    pub(super) fn fix_batch_snapshot(&mut self) -> Result<()> {
+    pub(super) fn fix_batch_snapshot(&mut self) {
         let Some(batch) = self.batch.as_ref().filter(|batch| batch.workspace.is_none()) else {
-            return Ok(());
+            return;
         };
         // The later the snapshot, the fewer writes a commit can conflict with.
         let stream = self.worker.stream();
-        let candidates = [batch.upto.min(stream.head().position), batch.since];
-        let mut steps = candidates.into_iter().filter_map(|position| stream.at(position));
-        let step = steps.find(|step| Arc::ptr_eq(&step.state.catalog, &batch.catalog));
-        let step = step.ok_or_else(|| {
-            Error::new(SqlState::SERIALIZATION_FAILURE, "the snapshot of this batch is too old")
-        })?;
+        let latest = stream.at(batch.upto.min(stream.head().position));
+        let latest = latest.filter(|step| Arc::ptr_eq(&step.state.catalog, batch.catalog()));
+        let step = latest.unwrap_or_else(|| batch.step.clone());
+        assert!((batch.since..=batch.upto).contains(&step.position), "its answers are true there");
         let workspace = self.workspace(step.clone(), Purpose::Reading);
         self.floor = self.floor.max(step.position);
         let batch = self.batch.as_mut().expect("a batch is open");
         (batch.since, batch.upto) = (step.position, step.position);
-        batch.workspace = Some(workspace);
-        Ok(())
+        (batch.step, batch.workspace) = (step, Some(workspace));
     }
 
     /// Turns the batch, if there is one, into an implicit transaction that has made its reads.
-    pub(super) fn promote_batch(&mut self) -> Result<()> {
-        self.fix_batch_snapshot()?;
+    pub(super) fn promote_batch(&mut self) {
+        self.fix_batch_snapshot();
         if let Some(mut batch) = self.batch.take() {
             assert!(self.transaction.is_none(), "a batch of reads is its only transaction");
             let now = batch.now();
             let ReadBatch { view_reads, workspace, .. } = *batch;
             self.resume(workspace.expect("it has a snapshot"), view_reads, now);
         }
-        Ok(())
     }
 
     /// Ends a batch that has only read, and so has nothing to commit.

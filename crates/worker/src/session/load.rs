@@ -88,7 +88,7 @@ impl Session {
     pub async fn begin_copy(&mut self, statement: &Prepared) -> Result<Copying> {
         self.check_not_failed(&statement.source)?;
         self.start_clock();
-        self.promote_batch()?;
+        self.promote_batch();
         if self.pinned_catalog().is_some() {
             let binding = self.admit(statement, false).await?;
             return self.bind_copy(&statement.source, &binding.catalog).await;

@@ -199,8 +199,8 @@ impl Session {
         self.horizon = None;
         self.count_unnamed();
         self.count_unnamed_portal();
-        // The client may take its time over the rest of a batch. A failure here shows again if it matters.
-        let _ = self.fix_batch_snapshot();
+        // The client may take its time over the rest of a batch.
+        self.fix_batch_snapshot();
         if self.uncounted_reads > 0 {
             self.worker.metrics().reads.inc_by(std::mem::take(&mut self.uncounted_reads));
         }
@@ -247,7 +247,7 @@ impl Session {
         let only_reads = binding.reads_data
             && matches!(binding.statement, Statement::Query { locking: false, .. });
         if !only_reads || company == Company::Batch {
-            self.promote_batch()?;
+            self.promote_batch();
             if company != Company::Alone {
                 self.open_implicit();
             }

@@ -39,6 +39,10 @@ pub(super) struct Horizon {
 }
 
 impl Horizon {
+    pub(super) fn step(&self) -> &Arc<Step> {
+        &self.step
+    }
+
     pub(super) fn catalog(&self) -> &Arc<Catalog> {
         &self.step.state.catalog
     }
@@ -72,7 +76,7 @@ impl Session {
         let now = self.horizon.as_ref()?.now.max(self.time_seen);
         let rows = Rows::cached(answer.rows.ok()?);
         if company == Company::Pipeline {
-            self.note_view_read((binding, params), (position, answer.upto), now);
+            self.note_view_read((binding, params), (position, answer.upto), now).then_some(())?;
         }
         self.uncounted_reads += 1;
         self.sampler.note(self.worker.views().meter(), read.reader, || read.key(params));
@@ -186,8 +190,8 @@ impl Session {
             let step = self.worker.reach(floor).await?;
             let catalog = &step.state.catalog;
             // Only an ordinary transaction can go on in a catalog that is no longer the latest.
-            if self.batch.as_ref().is_some_and(|batch| !Arc::ptr_eq(&batch.catalog, catalog)) {
-                self.promote_batch()?;
+            if self.batch.as_ref().is_some_and(|batch| !Arc::ptr_eq(batch.catalog(), catalog)) {
+                self.promote_batch();
                 return Box::pin(self.query_in_transaction(statement, params)).await;
             }
             let is_alone = self.is_alone(company);
@@ -227,11 +231,12 @@ impl Session {
                         if !self.accept(&binding, position) {
                             continue;
                         }
-                        if company == Company::Pipeline {
-                            let now = self.worker.now();
-                            self.note_view_read((&binding, params), (position, answer.upto), now);
+                        let range = (position, answer.upto);
+                        if company != Company::Pipeline
+                            || self.note_view_read((&binding, params), range, self.worker.now())
+                        {
+                            return answer.rows.map(Rows::cached);
                         }
-                        return answer.rows.map(Rows::cached);
                     }
                     None => {}
                 }
@@ -239,8 +244,8 @@ impl Session {
             self.worker.metrics().one_off_reads.inc();
             self.note_present_of(&binding);
             let rows = if company == Company::Pipeline || self.batch.is_some() {
-                self.open_batch(catalog, step.position, now);
-                let (workspace, now) = self.batch_workspace()?;
+                self.open_batch(&step, step.position, now);
+                let (workspace, now) = self.batch_workspace();
                 workspace.query(&binding, &Context::new(params, now)).await?
             } else {
                 self.floor = self.floor.max(step.position);

@@ -350,7 +350,7 @@ impl Session {
 
     /// Takes the transaction's snapshot, if it has none yet.
     pub(super) async fn ensure_snapshot(&mut self) -> Result<()> {
-        self.promote_batch()?;
+        self.promote_batch();
         if self.pinned_catalog().is_none() {
             let step = self.guard.run(self.worker.latest()).await?;
             self.pin(step);
@@ -364,7 +364,7 @@ impl Session {
 
     /// Likewise for a read that locks nothing, which a raised staleness bound allows while the log is lost.
     pub(super) async fn ensure_snapshot_to_read(&mut self) -> Result<()> {
-        self.promote_batch()?;
+        self.promote_batch();
         if self.pinned_catalog().is_none() {
             let (worker, floor) = (self.worker.clone(), self.floor_for(Position::default()));
             let without_log = self.fresh_without_log();
