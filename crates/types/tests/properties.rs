@@ -221,6 +221,36 @@ proptest! {
     }
 }
 
+#[test]
+fn the_keys_of_long_numbers_are_not_spelled_and_still_compare_as_sql_does() {
+    // The last whole part that is spelled is one less than this.
+    let edge = num_bigint::BigUint::from(1_u8) << 16384_u32;
+    let near = [&edge - 1_u8, edge.clone(), &edge + 1_u8, &edge + 46_u8, &edge << 7, &edge << 8];
+    let mut wholes = Vec::from_iter(near.iter().map(ToString::to_string));
+    wholes.extend(["0", "7"].map(String::from));
+    wholes.extend([format!("1{}", "0".repeat(6000)), "9".repeat(6000)]);
+    let long = format!(".{}1", "0".repeat(2000));
+    let mut values = vec![Numeric::INFINITY, Numeric::NEGATIVE_INFINITY, Numeric::NAN];
+    for whole in &wholes {
+        for fraction in ["", ".000", ".05", ".5", ".500", ".999", &long] {
+            values.extend(
+                ["", "-"]
+                    .map(|sign| format!("{sign}{whole}{fraction}").parse::<Numeric>().unwrap()),
+            );
+        }
+    }
+    let keys = Vec::from_iter(values.iter().map(|it| Key::of([it.clone().into(), Value::Null])));
+    for (value, key) in values.iter().zip(&keys) {
+        assert_eq!(Key::of(key.values()), *key);
+        assert!(key.values()[0].sql_cmp(&value.clone().into()).is_eq());
+        for (other, other_key) in values.iter().zip(&keys) {
+            assert_eq!(key.cmp(other_key), value.sql_cmp(other));
+        }
+    }
+    let longest: Numeric = "7".repeat(131_072).parse().unwrap();
+    assert!(Key::of([Value::from(longest)]).as_bytes().len() < 60_000);
+}
+
 /// Stored rows are found by these bytes and shards, so they must survive every change to the code.
 #[test]
 fn the_key_encoding_is_stable() {

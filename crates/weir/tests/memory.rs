@@ -381,7 +381,7 @@ fn is_over_limit(code: &SqlState) -> bool {
 }
 
 #[test]
-fn a_transaction_may_index_only_so_many_long_numbers() {
+fn long_numbers_can_be_indexed_at_any_time_and_then_deleted() {
     let mut site = Site::start();
     site.run("CREATE TABLE bids (id int PRIMARY KEY, amount numeric, note numeric, doc jsonb)");
     site.run("CREATE INDEX ON bids (amount); CREATE INDEX ON bids (doc)");
@@ -389,11 +389,35 @@ fn a_transaction_may_index_only_so_many_long_numbers() {
         format!("INSERT INTO bids (id, {column}) SELECT n, {value} FROM generate_series({rows}) n")
     };
     for (column, value) in [("amount", "1e9999 + n"), ("doc", "jsonb_build_array(1e9999 + n)")] {
-        let code = code_of(&mut site.client, &insert(column, value, "1, 600"));
-        assert_eq!(code, Some(SqlState::PROGRAM_LIMIT_EXCEEDED), "{column}");
+        site.run(&insert(column, value, "1, 600"));
+        let last = format!(
+            "SELECT id FROM bids WHERE {column} IS NOT NULL ORDER BY {column} DESC LIMIT 2"
+        );
+        assert_eq!(text_rows(&mut site.client, &last), ["600", "599"], "{column}");
+        site.run("DELETE FROM bids");
     }
     site.run(&insert("note", "1e9999 + n", "1, 600"));
     site.run(&insert("amount", "1e131071 + n", "601, 603"));
+    site.run("CREATE INDEX ON bids (note)");
+    let found = "SELECT id FROM bids WHERE note = 1e9999 + 7.00";
+    assert_eq!(text_rows(&mut site.client, found), ["7"]);
+    site.run("DELETE FROM bids");
+}
+
+#[test]
+fn a_transaction_may_index_only_so_many_long_fractions_but_can_delete_any_one_row() {
+    let mut site = Site::start();
+    site.run("CREATE TABLE bids (id int PRIMARY KEY, amount numeric, notes numeric[], doc jsonb)");
+    site.run("CREATE INDEX ON bids (amount); CREATE INDEX ON bids (doc)");
+    let (value, rows) = ("1e-9999 + n", "FROM generate_series(1, 600) n");
+    for (column, value) in [("amount", value), ("doc", &format!("jsonb_build_array({value})"))] {
+        let insert = format!("INSERT INTO bids (id, {column}) SELECT n, {value} {rows}");
+        let code = code_of(&mut site.client, &insert);
+        assert_eq!(code, Some(SqlState::PROGRAM_LIMIT_EXCEEDED), "{column}");
+    }
+    site.run(&format!("INSERT INTO bids (id, notes) SELECT 0, array_agg({value}) {rows}"));
+    site.run("CREATE INDEX ON bids (notes)");
+    site.run("DELETE FROM bids");
 }
 
 #[test]

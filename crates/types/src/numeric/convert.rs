@@ -5,10 +5,10 @@ use std::num::IntErrorKind;
 use std::str::FromStr;
 
 use bytes::{Buf, BufMut, BytesMut};
-use num_bigint::BigInt;
+use num_bigint::{BigInt, BigUint};
 use num_traits::{Float, ToPrimitive};
 
-use super::{MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Repr, Rounding, overflow};
+use super::{MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Repr, Rounding, overflow, ten_to};
 use crate::{Error, Result, Type, is_space};
 
 const POSITIVE: u16 = 0;
@@ -19,6 +19,11 @@ const NEGATIVE_INFINITY: u16 = 0xf000;
 
 /// Makes [`Numeric::class`] a byte that needs no escape in a key.
 const CLASS_BIAS: i64 = 8;
+/// A key has a whole part of more bits than this in binary. To spell it in decimal would take time with the square
+/// of its length, at the leader and at each replica, for each index, while other writes wait.
+const MAX_SPELLED_BITS: u64 = 1 << 14;
+/// Stands in such a key for the exponent, and so sorts it after every smaller number.
+const UNSPELLED: i32 = i32::MAX;
 
 impl Numeric {
     /// The nearest integer, if it is finite and fits.
@@ -64,12 +69,32 @@ impl Numeric {
     pub(crate) fn to_ordered(&self) -> Vec<u8> {
         let mut bytes = vec![(self.class() + CLASS_BIAS) as u8];
         if self.class().abs() == 1 {
-            let (digits, exponent) = self.scientific();
+            let (digits, exponent) = self.unspelled().map_or_else(
+                || {
+                    let (digits, exponent) = self.scientific();
+                    (digits.into_bytes(), exponent)
+                },
+                |digits| (digits, UNSPELLED),
+            );
             let magnitude =
-                (exponent ^ i32::MIN).to_be_bytes().into_iter().chain(digits.bytes()).chain([b'.']);
+                (exponent ^ i32::MIN).to_be_bytes().into_iter().chain(digits).chain([b'.']);
             bytes.extend(magnitude.map(|byte| if self.signum() < 0 { !byte } else { byte }));
         }
         bytes
+    }
+
+    /// If its whole part is too long to spell: the length of that, its bytes, and the significant digits of the fraction.
+    fn unspelled(&self) -> Option<Vec<u8>> {
+        let Repr::Big { digits, scale } = &self.0 else { return None };
+        // Each digit of the fraction takes over three bits.
+        (digits.bits() > MAX_SPELLED_BITS + 3 * u64::from(*scale)).then_some(())?;
+        let unit = BigUint::from(10_u32).pow((*scale).into());
+        let whole = Some(digits.magnitude() / &unit).filter(|it| it.bits() > MAX_SPELLED_BITS)?;
+        let fraction = (digits.magnitude() - &whole * unit).to_string();
+        let fraction = format!("{fraction:0>width$}", width = usize::from(*scale));
+        let whole = whole.to_bytes_be();
+        let length = (whole.len() as u32).to_be_bytes();
+        Some([&length, &whole[..], fraction.trim_end_matches('0').as_bytes()].concat())
     }
 
     pub(crate) fn from_ordered(bytes: &[u8]) -> Self {
@@ -82,7 +107,15 @@ impl Numeric {
                 let magnitude: Vec<u8> =
                     bytes[1..].iter().map(|&byte| if sign < 0 { !byte } else { byte }).collect();
                 let exponent = magnitude.as_slice().get_i32() ^ i32::MIN;
-                let digits = &magnitude[4..magnitude.len() - 1];
+                let mut digits = &magnitude[4..magnitude.len() - 1];
+                if exponent == UNSPELLED {
+                    let length = digits.get_u32() as usize;
+                    let (whole, fraction) = digits.split_at(length);
+                    let scale = fraction.len() as u16;
+                    let number = BigInt::from(BigUint::from_bytes_be(whole)) * ten_to(scale)
+                        + BigInt::parse_bytes(fraction, 10).unwrap_or_default();
+                    return Self::from_big(number * sign, scale);
+                }
                 let number = BigInt::parse_bytes(digits, 10).expect("digits were encoded");
                 Self::shifted(number * sign, digits.len() as i32 - 1 - exponent)
             }
