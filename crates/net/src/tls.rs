@@ -60,18 +60,10 @@ impl Tls {
 
     /// Reads the three files in `folder`.
     pub fn load(folder: &Path) -> io::Result<Tls> {
-        let mut roots = RootCertStore::empty();
-        for authority in read::<CertificateDer>(folder, Tls::AUTHORITY)? {
-            roots.add(authority).map_err(io::Error::other)?;
-        }
-        let roots = Arc::new(roots);
+        let roots = roots_of(read(folder, Tls::AUTHORITY)?)?;
         let chain = read::<CertificateDer>(folder, Tls::CERTIFICATE)?;
         let key = read::<PrivateKeyDer>(folder, Tls::KEY)?.swap_remove(0);
-        #[expect(
-            deprecated,
-            reason = "ring has no post-quantum key exchange, but is easy to build"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = provider();
         let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let callers = callers.allow_unauthenticated().build().map_err(io::Error::other)?;
         let server = ServerConfig::builder_with_provider(provider.clone())
@@ -123,6 +115,22 @@ impl Tls {
         let name = ServerName::try_from(peer.host().to_owned()).map_err(io::Error::other)?;
         let connected = self.connector.connect(name, socket).await;
         Ok(Box::new(connected.map_err(|error| self.explain(error, peer.as_str()))?))
+    }
+
+    /// Likewise for a client that has no certificate, and trusts the authorities in the file `authorities`.
+    pub async fn connect_trusting(
+        authorities: &Path,
+        socket: Box<dyn Socket>,
+        peer: &Address,
+    ) -> io::Result<Box<dyn Socket>> {
+        let authorities = CertificateDer::pem_file_iter(authorities).and_then(Iterator::collect);
+        let client = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_root_certificates(roots_of(authorities.map_err(io::Error::other)?)?)
+            .with_no_client_auth();
+        let name = ServerName::try_from(peer.host().to_owned()).map_err(io::Error::other)?;
+        Ok(Box::new(TlsConnector::from(Arc::new(client)).connect(name, socket).await?))
     }
 
     /// The answering side of a connection between nodes.
@@ -179,6 +187,19 @@ impl Tls {
         }
         io::Error::new(io::ErrorKind::PermissionDenied, reason)
     }
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn roots_of(authorities: Vec<CertificateDer>) -> io::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    for authority in authorities {
+        roots.add(authority).map_err(io::Error::other)?;
+    }
+    Ok(Arc::new(roots))
 }
 
 /// A socket from which only so much may be read, until its allowance is lifted.

@@ -1,14 +1,16 @@
 //! How a command reaches the SQL port: as any client does, and under the same checks.
 //!
 //! A password comes from `PGPASSWORD`, so that it need not be on a command line.
+//!
+//! Under TLS the worker's certificate and name are always verified, whatever weaker `sslmode` the URL names.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::config::Host as Target;
 use tokio_postgres::{Client, Config, NoTls};
-use weir_net::{Address, Host, Socket};
+use weir_net::{Address, Host, Socket, Tls};
 
 /// The first worker of `weir up`.
 pub const LOCAL_URL: &str = "postgresql://weir@127.0.0.1:5455/weir";
@@ -19,15 +21,33 @@ const POSTGRES_PORT: u16 = 5432;
 pub struct Gateway<'a> {
     config: Config,
     certs: Option<&'a Path>,
+    /// The URL's `sslrootcert`, unless it asks for no TLS. With `certs`, their authority is trusted instead.
+    authorities: Option<PathBuf>,
 }
 
 impl<'a> Gateway<'a> {
     pub fn new(url: &str, certs: Option<&'a Path>) -> Result<Gateway<'a>> {
+        // The driver knows only some modes, and is given a socket that is under TLS already.
+        let (url, mode) = take_option(url, "sslmode");
+        let (url, authorities) = take_option(&url, "sslrootcert");
         let mut config: Config = url.parse()?;
+        let authorities = match mode.as_deref() {
+            Some("disable") => None,
+            None | Some("allow" | "prefer") => authorities,
+            Some(mode @ ("require" | "verify-ca" | "verify-full")) => {
+                let can_verify = certs.is_some() || authorities.is_some();
+                ensure!(
+                    can_verify,
+                    "sslmode={mode} needs sslrootcert=ca.crt in the URL, or --certs"
+                );
+                authorities
+            }
+            Some(other) => bail!("invalid sslmode: {other}"),
+        };
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }
-        Ok(Gateway { config, certs })
+        Ok(Gateway { config, certs, authorities: authorities.map(PathBuf::from) })
     }
 
     pub async fn connect(&self) -> Result<Client> {
@@ -46,11 +66,32 @@ impl<'a> Gateway<'a> {
         let address = Address::from(format!("{host}:{port}"));
         let socket = Host::real().connect(&address).await;
         let mut socket = socket.with_context(|| format!("cannot connect to {address}"))?;
-        let Some(certs) = self.certs else { return Ok(socket) };
+        let Some(trusted) = self.certs.or(self.authorities.as_deref()) else { return Ok(socket) };
         socket.write_all(&SSL_REQUEST).await?;
         ensure!(socket.read_u8().await? == b'S', "{address} has no certificates");
-        Ok(crate::security::load(certs)?.connect(socket, &address).await?)
+        if self.certs.is_some() {
+            return Ok(crate::security::load(trusted)?.connect(socket, &address).await?);
+        }
+        let socket = Tls::connect_trusting(trusted, socket, &address).await;
+        socket.with_context(|| format!("cannot verify {address} by {}", trusted.display()))
     }
+}
+
+/// A URL, or a list of `name=value`, without the option `name`; and the last value that it had.
+fn take_option(url: &str, name: &str) -> (String, Option<String>) {
+    let is_url = url.starts_with("postgres://") || url.starts_with("postgresql://");
+    let (start, separator) = match is_url {
+        true => (url.find('?').map_or(url.len(), |mark| mark + 1), "&"),
+        false => (0, " "),
+    };
+    let (mut kept, mut value) = (Vec::new(), None);
+    for option in url[start..].split(separator) {
+        match option.split_once('=') {
+            Some((key, given)) if key == name => value = Some(given.to_owned()),
+            _ => kept.push(option),
+        }
+    }
+    (format!("{}{}", &url[..start], kept.join(separator)), value)
 }
 
 /// The server's own words, if the error is the server's.

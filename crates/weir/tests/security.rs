@@ -204,6 +204,32 @@ fn a_restored_cluster_has_the_same_passwords_and_grants() {
     assert_says(&mut web("wrong", "SELECT 1"), "password authentication failed");
 }
 
+#[test]
+fn commands_verify_the_worker_as_their_url_asks() {
+    let (certs, foreign) = (Certs::new(), Certs::new());
+    let cluster = Cluster::start(Options { certs: Some(certs.path("127.0.0.1")), ..small() });
+    let (cluster, script) = (cluster.unwrap(), certs.path("script.sql"));
+    std::fs::write(&script, "ALTER ROLE weir PASSWORD 'battery staple'").unwrap();
+    let migrate = |options: &str| {
+        let url = format!("postgresql://weir@{}/weir?{options}", cluster.workers[0].sql());
+        let mut command = Command::new(WEIR);
+        command.args(["migrate", "--url", &url]).arg(&script).env("PGPASSWORD", "battery staple");
+        command
+    };
+    let trusting = |certs: &Certs| {
+        let authority = certs.path("ca.crt");
+        format!("sslmode=verify-full&application_name=a&sslrootcert={}", authority.display())
+    };
+    for mode in ["sslmode=verify-full", "sslmode=require"] {
+        printed(migrate(mode).arg("--certs").arg(certs.path("operator")));
+        assert_says(migrate(mode).arg("--certs").arg(foreign.path("operator")), "foreign");
+        assert_says(&mut migrate(mode), "needs sslrootcert");
+    }
+    printed(&mut migrate(&trusting(&certs)));
+    assert_says(migrate(&trusting(&certs)).env("PGPASSWORD", "wrong"), "authentication failed");
+    assert_says(&mut migrate(&trusting(&foreign)), "cannot verify");
+}
+
 #[tokio::test]
 async fn clients_need_tls_and_the_right_password() {
     let certs = Certs::new();
