@@ -77,7 +77,7 @@ def front_page():
 @app.get("/stories/<int:id>")
 def story(id):
     [found] = read("SELECT * FROM story WHERE id = %s", id) or abort(404)
-    thread = read("SELECT * FROM thread WHERE story_id = %s ORDER BY id LIMIT 200", id)
+    thread = read("SELECT * FROM thread WHERE story_id = %s ORDER BY posted_at, id LIMIT 200", id)
     return page("story.html", story=found, thread=thread)
 
 

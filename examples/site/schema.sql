@@ -11,10 +11,12 @@ CREATE TABLE votes (
 );
 
 CREATE TABLE comments (
-    story_id bigint REFERENCES stories,
-    id       bigint GENERATED ALWAYS AS IDENTITY,
-    author   text NOT NULL,
-    body     text NOT NULL CHECK (body <> ''),
+    story_id  bigint REFERENCES stories,
+    id        bigint GENERATED ALWAYS AS IDENTITY,
+    author    text NOT NULL,
+    body      text NOT NULL CHECK (body <> ''),
+    -- Each worker draws ids from a block of its own, so only this tells which comment came first.
+    posted_at timestamptz NOT NULL DEFAULT now(),
     PRIMARY KEY (story_id, id)
 );
 
@@ -27,7 +29,7 @@ SELECT s.id, s.title, s.posted_at,
 FROM stories s;
 
 CREATE MATERIALIZED VIEW thread WITH (key = 'story_id') AS
-SELECT story_id, id, author, body FROM comments;
+SELECT story_id, id, author, body, posted_at FROM comments ORDER BY posted_at, id;
 
 -- Stories leave it by themselves when they are two days old.
 CREATE MATERIALIZED VIEW front_page AS

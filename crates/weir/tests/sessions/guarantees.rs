@@ -346,6 +346,22 @@ fn every_kind_of_transaction_keeps_the_same_tied_rows() {
 }
 
 #[test]
+fn the_example_site_shows_comments_in_the_order_of_their_posting() {
+    let (_cluster, a, b) = counters();
+    let mut clients = [a, b];
+    clients[0].must(include_str!("../../../../examples/site/schema.sql"));
+    clients[0].must("INSERT INTO stories OVERRIDING SYSTEM VALUE VALUES (1, 'Eels')");
+    for n in 0..40 {
+        let comment = format!("INSERT INTO comments (story_id, author, body) VALUES (1, '', {n})");
+        clients[n % 2].must(&comment);
+    }
+    let app = include_str!("../../../../examples/site/app.py");
+    let read = app.split('"').find(|text| text.starts_with("SELECT * FROM thread")).unwrap();
+    let reply = clients[1].ask(&read.replace('*', "body").replace("%s", "1"));
+    assert!(reply.starts_with(&String::from_iter((0..40).map(|n| format!("({n}); ")))), "{reply}");
+}
+
+#[test]
 fn what_would_not_be_honoured_is_refused() {
     let (_cluster, mut a, _) = counters();
     for statement in
