@@ -143,6 +143,21 @@ fn a_failed_migration_keeps_no_whole_value() -> Result<()> {
 }
 
 #[test]
+fn a_failed_migration_keeps_no_place_for_columns_that_it_did_not_check_or_index() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")?;
+    let column = |n| format!("ADD c{n} timestamptz NOT NULL DEFAULT now(), ");
+    let add = format!("ALTER TABLE t {}", String::from_iter((0..600).map(column)));
+    for _ in 0..3 {
+        assert_eq!(codes(&mut client, &format!("{add} ADD CHECK (id < 0)")), "23514");
+    }
+    client.batch_execute(&format!("{add} ADD CHECK (id > 0); INSERT INTO t VALUES (2)"))?;
+    assert_eq!(rows(&mut client, "SELECT count(c599) FROM t")?, "2");
+    Ok(())
+}
+
+#[test]
 fn a_migration_that_is_tried_again_takes_the_places_of_the_columns_that_failed() -> Result<()> {
     let cluster = cluster()?;
     let mut client = connect(&cluster, 0)?;

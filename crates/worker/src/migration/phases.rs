@@ -116,9 +116,30 @@ impl<'a> Declared<'a> {
         }
     }
 
+    /// Whether anything that is declared may refer to a column that `table` has yet to have a place for.
+    fn needs_new_places(&self, table: &Table) -> bool {
+        let is_new = |column: usize| column >= table.columns.len();
+        let constraints = self.migration.constraints.iter().filter(|it| it.table() == table.id);
+        constraints.flat_map(Constraint::columns).any(is_new)
+            || self.edits.iter().any(|edit| match edit {
+                Edit::Put(Object::Index(index)) => {
+                    let named = index.columns.iter().chain(&index.clauses.included);
+                    index.table == table.id && named.copied().any(is_new)
+                }
+                Edit::Put(Object::Table(stored)) => {
+                    self.target.beneath(stored.id).contains(&table.id)
+                }
+                _ => false,
+            })
+    }
+
     fn finish(mut self, publish: Vec<Edit>) -> Phases {
-        for table in self.tables.into_values() {
+        for mut table in std::mem::take(&mut self.tables).into_values() {
             let mut undone = Table::clone(self.base.table(table.id).expect("the table is old"));
+            // A place that is declared is taken even if the migration fails. These can come with the publication.
+            if !self.needs_new_places(&undone) {
+                table.columns.truncate(undone.columns.len());
+            }
             if undone != table {
                 // Rows may have been written with the hidden columns, so their places stay, for a retry to take.
                 undone.columns.extend_from_slice(&table.columns[undone.columns.len()..]);
