@@ -134,6 +134,13 @@ fn transactions_and_savepoints() {
          SHOW transaction_read_only
          DELETE FROM t
          ROLLBACK
+         BEGIN READ ONLY; SET TRANSACTION READ WRITE; SET TRANSACTION READ ONLY; SELECT count(*) FROM t
+         SET TRANSACTION READ WRITE
+         ROLLBACK
+         BEGIN READ ONLY; SAVEPOINT a; SET transaction_read_only = off
+         ROLLBACK
+         BEGIN; SELECT count(*) FROM t; SAVEPOINT a; SET TRANSACTION READ ONLY; ROLLBACK TO a; SET TRANSACTION READ WRITE
+         ROLLBACK
          INSERT INTO t VALUES (9, 9, 'i'); BEGIN; INSERT INTO t VALUES (10, 9, 'j')
          ROLLBACK
          INSERT INTO t VALUES (11, 9, 'k'); COMMIT; INSERT INTO t VALUES (12, 9, 'l'); SELECT 1 / 0

@@ -125,7 +125,7 @@ impl Session {
         }
         match &mut self.transaction {
             // Whatever level it asks for, it is serializable.
-            Some(open) => open.read_only = modes.read_only.unwrap_or(open.read_only),
+            Some(open) => open.set_read_only(modes.read_only.unwrap_or(open.read_only))?,
             None => self.warn_outside_block("SET TRANSACTION"),
         }
         Ok(())

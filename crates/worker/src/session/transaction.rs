@@ -932,6 +932,22 @@ impl Transaction {
         self.failed = true;
     }
 
+    /// As in PostgreSQL, one that has begun its work as read-only stays so. Migrations do not know what it has used.
+    pub(super) fn set_read_only(&mut self, read_only: bool) -> Result<()> {
+        let refuse = |message| Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        if self.read_only && !read_only {
+            if !self.savepoints.is_empty() {
+                return refuse(
+                    "cannot set transaction read-write mode inside a read-only transaction",
+                );
+            } else if self.data.is_some() {
+                return refuse("transaction read-write mode must be set before any query");
+            }
+        }
+        self.read_only = read_only;
+        Ok(())
+    }
+
     /// How many savepoints there are.
     pub(super) fn depth(&self) -> usize {
         self.savepoints.len()
