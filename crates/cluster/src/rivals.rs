@@ -23,23 +23,35 @@ const MAX_FADED: usize = 4096;
 /// taken to have read their whole tables.
 const MAX_KEYS: usize = 64;
 const MAX_KEY_BYTES: usize = 64;
+/// Likewise, one with more premises than this is taken to have relied on the whole schema.
+const MAX_PREMISES: usize = 256;
 
-/// A transaction that both read rows and changed the schema.
+/// A transaction that changed the schema, and also read rows or relied on the schema.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rival {
     /// The premises that it changed.
     pub altered: BTreeSet<Premise>,
     /// The rows that it read.
     pub read: BTreeSet<RowsRead>,
+    /// The premises that it relied on. Only a writer that changes the schema too can be at odds with those.
+    pub used: BTreeSet<Premise>,
 }
 
 impl Rival {
-    /// The record of a transaction, unless it altered nothing or read nothing.
-    pub fn new(altered: BTreeSet<Premise>, mut read: BTreeSet<RowsRead>) -> Option<Rival> {
+    /// The record of a transaction, unless it altered nothing or went by nothing.
+    pub fn new(
+        altered: BTreeSet<Premise>,
+        mut read: BTreeSet<RowsRead>,
+        mut used: BTreeSet<Premise>,
+    ) -> Option<Rival> {
+        if used.len() > MAX_PREMISES {
+            used = [Premise::Everything].into();
+        }
         if read.len() > MAX_KEYS || read.iter().any(|it| it.key.as_bytes().len() > MAX_KEY_BYTES) {
             read = read.into_iter().map(|rows| RowsRead::all(rows.table)).collect();
         }
-        (!altered.is_empty() && !read.is_empty()).then_some(Rival { altered, read })
+        let went_by_nothing = read.is_empty() && used.is_empty();
+        (!altered.is_empty() && !went_by_nothing).then_some(Rival { altered, read, used })
     }
 }
 
@@ -77,6 +89,23 @@ impl Rivals {
         }
     }
 
+    /// The tables that the rivals after `version` of the catalog have read.
+    pub fn read_since(&self, version: u64) -> BTreeSet<TableId> {
+        let later = self.recent.iter().take_while(|(made, _)| *made > version);
+        let faded = self.faded.iter().filter(|(_, made)| **made > version);
+        let read = later.flat_map(|(_, rival)| &rival.read).map(|rows| rows.table);
+        read.chain(faded.map(|((table, _), _)| *table)).collect()
+    }
+
+    /// Whether one of them has changed some of a transaction's `premises`, and relied on what that has `altered`.
+    pub fn cross(&self, premises: &Premises, altered: &BTreeSet<Premise>) -> bool {
+        let later = self.recent.iter().take_while(|(made, _)| *made > premises.version);
+        later.clone().count() == REMEMBERED
+            || later.map(|(_, rival)| rival).any(|rival| {
+                !rival.altered.is_disjoint(&premises.used) && !rival.used.is_disjoint(altered)
+            })
+    }
+
     /// Whether a writer with these `premises` must not commit. `changes` says whether it changes any
     /// of some rows. One that is older than a forgotten rival is taken to have met it.
     pub fn forbid(&self, premises: &Premises, changes: impl Fn(&RowsRead) -> bool) -> bool {
@@ -102,6 +131,7 @@ mod tests {
         let rival = |id| Rival {
             altered: [Premise::View(ViewId(id))].into(),
             read: [RowsRead::all(TableId(id))].into(),
+            used: BTreeSet::new(),
         };
         let forbids = |rivals: &Rivals, version, table| {
             let premises = Premises { version, used: rival(1).altered };

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use weir_expr::Expr;
-use weir_plan::{ForeignKey, JoinKind, Plan, Timing};
+use weir_plan::{Catalog, ForeignKey, JoinKind, Plan, Timing};
 use weir_types::{Error, IndexId, Key, Result, Row, SqlState, TableId};
 
 use crate::constraint::{on, orphans};
@@ -43,6 +43,12 @@ impl Transaction {
     /// Whether any check is waiting.
     pub fn has_deferred(&self) -> bool {
         !self.suspects.is_empty()
+    }
+
+    /// Whether the checks that are waiting would still be made under `catalog`. A large load gives a key another index.
+    pub fn keeps_deferred_in(&self, catalog: &Catalog) -> bool {
+        let was_gone = |index| self.scope.catalog.index(index).is_none();
+        self.suspects.keys().all(|&(.., index)| was_gone(index) || catalog.index(index).is_some())
     }
 
     /// Says whether the constraints with these `names`, or all if there is none, are `deferred`.

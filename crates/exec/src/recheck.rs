@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_expr::{Context, Expr};
-use weir_plan::{Catalog, Constraint, ForeignKey, Index, Lookup, Read, Table, Target};
+use weir_expr::Context;
+use weir_plan::{Catalog, Constraint, ForeignKey, Index, Lookup, Premise, Read, Table, Target};
 use weir_types::{Error, Key, Result, Row, ShardId, TableId, Value};
 
 use crate::overlay::{Version, fit};
@@ -81,12 +81,15 @@ impl Transaction {
     /// Fails if a statement gave a value to a column that has been dropped since the catalog was `known`.
     /// The migration may have copied the column's values elsewhere, and could not have seen this one.
     pub fn check_dropped_columns(&self, known: &Catalog) -> Result<()> {
+        let premises = self.premises();
         for id in self.scope.overlay.tables() {
             let Some((old, new)) = known.table(id).zip(self.scope.shared.stored.table(id)) else {
                 continue;
             };
             let versions = || self.scope.overlay.versions(id);
-            check_dropped((old, new), || {
+            // A row that is deleted and inserted again has other values than before, though it took the defaults.
+            let is_assigned = |column| premises.contains(&Premise::Assigned(id, column));
+            check_dropped((old, new), is_assigned, || {
                 versions().filter_map(|v| Some((v.origin(), v.after.as_ref()?)))
             })?;
         }
@@ -249,19 +252,17 @@ impl Transaction {
 }
 
 /// Fails if one of the `rows`, each as it was and as it is written, gives a value to a column that the
-/// `old` table has and the `new` one has dropped.
+/// `old` table has and the `new` one has dropped. Only one that `is_assigned` can have been given any.
 pub(crate) fn check_dropped<'a, I: Iterator<Item = (Option<&'a Row>, &'a Row)>>(
     (old, new): (&Table, &Table),
+    is_assigned: impl Fn(usize) -> bool,
     rows: impl Fn() -> I,
 ) -> Result<()> {
     for (number, column) in old.visible_columns().filter(|(n, _)| new.columns[*n].dropped) {
-        // A default that is computed for each row cannot be told from a value that was given.
-        let default = column.default.as_ref().map_or(Some(&Value::Null), Expr::as_literal);
         let is_given = |(before, after): (Option<&Row>, &Row)| {
-            let (unchanged, value) = (before.map(|row| &row[number]).or(default), &after[number]);
-            unchanged.is_some_and(|unchanged| value != unchanged && !value.is_null())
+            !after[number].is_null() && before.is_none_or(|before| before[number] != after[number])
         };
-        if rows().any(is_given) {
+        if is_assigned(number) && rows().any(is_given) {
             return Err(violation::dropped_column(old, column));
         }
     }

@@ -43,11 +43,18 @@ pub struct Savepoint {
     modes: Option<Modes>,
 }
 
+impl Savepoint {
+    /// Follows its transaction's [move](Transaction::move_to). `catalog` is what its own has become.
+    pub fn move_to(&mut self, catalog: Arc<Catalog>) {
+        self.catalog = catalog;
+    }
+}
+
 /// Reads and writes that take effect together or not at all.
 pub struct Transaction {
     pub(crate) scope: Scope,
     /// Each version that a write replaced, oldest first.
-    undo: Vec<(RowId, Option<Version>)>,
+    pub(crate) undo: Vec<(RowId, Option<Version>)>,
     /// Absent if its only statement ends it, so that nothing waits beyond that.
     pub(crate) modes: Option<Modes>,
     /// During a [chain](crate::Chain), what its statements read, and where it began.
@@ -150,19 +157,15 @@ impl Transaction {
 
     /// Moves on to a later `snapshot`, whose catalog is `stored`. Nothing that the transaction has
     /// read may have changed in between. Its rows get the columns of `catalog`, as older rows do.
-    /// No savepoint is valid afterwards.
+    /// A savepoint is valid afterwards only if it is [moved](Savepoint::move_to) too. An open query
+    /// stays on its snapshot, and what it reads from here on is not recorded.
     pub fn move_to(
         &mut self,
         snapshot: Arc<dyn Snapshot>,
         stored: Arc<Catalog>,
         catalog: Arc<Catalog>,
     ) {
-        let Scope { overlay, catalog: known, .. } = &self.scope;
-        for table in overlay.tables().filter_map(|table| known.table(table)) {
-            if overlay.versions(table.id).any(|version| version.before.is_none()) {
-                self.rely_on(Premise::of_later_columns(table, &catalog));
-            }
-        }
+        self.rely_on(self.later_defaults(&catalog));
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
         let mut reads = std::mem::replace(&mut *reads.lock(), Reads::new(budget));
         // Revisions were bound to the old columns, and checked against the old constraints.
@@ -170,8 +173,20 @@ impl Transaction {
         let mut shared = Shared::new(snapshot, stored, budget.clone(), true);
         (shared.reads, shared.stock) = (reads.into(), take(&mut *stock.lock()).into());
         self.scope.shared = Arc::new(shared);
-        self.undo.clear();
         self.set_catalog(catalog);
+    }
+
+    /// The defaults that the rows which it has inserted would take, because `catalog` has more columns.
+    pub fn later_defaults(&self, catalog: &Catalog) -> Vec<Premise> {
+        let Scope { overlay, catalog: known, .. } = &self.scope;
+        let inserts = |table: &TableId| overlay.versions(*table).any(|it| it.before.is_none());
+        let tables = overlay.tables().filter(inserts).filter_map(|table| known.table(table));
+        tables.flat_map(|table| Premise::of_later_columns(table, catalog)).collect()
+    }
+
+    /// The catalog that its statements see.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.scope.catalog
     }
 
     /// Whether a query of it may go on reading its snapshot.
@@ -179,9 +194,14 @@ impl Transaction {
         Arc::strong_count(&self.scope.shared) > 1
     }
 
-    /// Takes back its reads of `tables`, on which nothing that it has done depends any more.
-    pub fn forget_reads_of(&self, tables: &BTreeSet<TableId>, catalog: &Catalog) {
-        self.scope.shared.reads.lock().forget(tables, catalog);
+    /// Takes back its reads and writes of `tables`, on which nothing else that it has done depends any more.
+    /// No savepoint is valid afterwards.
+    pub fn forget(&mut self, tables: &BTreeSet<TableId>) {
+        let Scope { shared, catalog, overlay, .. } = &mut self.scope;
+        shared.reads.lock().forget(tables, &shared.stored);
+        for (id, _) in self.undo.iter().filter(|((table, _), _)| tables.contains(table)) {
+            Arc::make_mut(overlay).set(catalog, id.clone(), None);
+        }
     }
 
     /// The present writes and catalog.
@@ -209,9 +229,7 @@ impl Transaction {
 
     /// Whether the row with this primary key has been written since `savepoint`.
     pub(crate) fn has_written_since(&self, savepoint: &Savepoint, id: &RowId) -> bool {
-        // Writes are counted afresh after a move, so an older version may have any number.
-        let is_own = |nth: usize| self.undo.get(nth).is_some_and(|(written, _)| written == id);
-        self.scope.overlay.get(id).is_some_and(|v| v.nth >= savepoint.writes && is_own(v.nth))
+        self.scope.overlay.get(id).is_some_and(|version| version.nth >= savepoint.writes)
     }
 
     /// Whether any row has been written.

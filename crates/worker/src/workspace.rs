@@ -99,12 +99,31 @@ impl Workspace {
         let at = step.position;
         let (StoreAt { worker, purpose, grant, .. }, stored) =
             (&*self.snapshot, step.state.catalog.clone());
+        let has_read_schema = self.has_read_schema();
         self.snapshot = StoreAt::new(worker, step, *purpose, grant.clone());
+        self.snapshot.has_shown_schema.store(has_read_schema, Ordering::Relaxed);
         self.transaction.move_to(self.snapshot.clone(), stored, catalog);
         match self.transaction.redo(amendments).await? {
             true => Ok(()),
             false => Err(Refusal::Conflict { at }.into()),
         }
+    }
+
+    /// Has the system tables go on showing the catalog `shown`, after a move from a snapshot where they have been read.
+    pub(crate) fn keep_showing(&self, shown: Arc<Catalog>) {
+        let _ = self.snapshot.stand_in.set((self.transaction.catalog().clone(), shown));
+    }
+
+    /// The catalog that the system tables must go on showing after a move, across a visible change or not.
+    pub(crate) fn shown(&self, is_visible: bool) -> Option<Arc<Catalog>> {
+        let own = (is_visible && self.has_read_schema()).then(|| self.transaction.catalog());
+        self.snapshot.stand_in.get().map(|(_, shown)| shown).or(own).cloned()
+    }
+
+    /// Whether the system tables cannot show what the transaction has made of the schema.
+    pub(crate) fn has_outgrown_shown(&self) -> bool {
+        let stand_in = self.snapshot.stand_in.get();
+        stand_in.is_some_and(|(moved, _)| !Arc::ptr_eq(moved, self.transaction.catalog()))
     }
 
     /// Whether it has read a system table. That is among neither its reads nor its premises.
@@ -348,6 +367,8 @@ struct StoreAt {
     grant: MemoryGrant,
     prefetched: OnceLock<Prefetched>,
     has_shown_schema: AtomicBool,
+    /// A catalog that the transaction has moved on to, and the older one that the system tables show in its place.
+    stand_in: OnceLock<(Arc<Catalog>, Arc<Catalog>)>,
     _pin: Pin,
 }
 
@@ -361,6 +382,7 @@ impl StoreAt {
             grant,
             prefetched,
             has_shown_schema: AtomicBool::new(false),
+            stand_in: OnceLock::new(),
             _pin,
         })
     }
@@ -419,6 +441,12 @@ impl Snapshot for StoreAt {
 
     async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
         self.has_shown_schema.store(true, Ordering::Relaxed);
+        let catalog = match self.stand_in.get() {
+            Some((moved, shown)) if std::ptr::eq(&**moved, catalog) => shown,
+            // They could show its own changes only along with those of others.
+            Some(_) => return Err(crate::migration::concurrent_change()),
+            None => catalog,
+        };
         crate::system::rows(&self.worker, table, &self.step, catalog).await
     }
 

@@ -11,7 +11,7 @@ use weir_plan::{
 use weir_types::{Key, Result, Row, fuel};
 
 use crate::Transaction;
-use crate::overlay::fit;
+use crate::overlay::{Version, fit};
 use crate::scope::Scope;
 
 /// A statement that is about to run, and will be an amendment if it reads its row just once.
@@ -151,6 +151,7 @@ impl Transaction {
 
     /// After a [move](Self::move_to), redoes `amendments` on the rows of the new snapshot. Says whether each
     /// statement ends as its client was told. Unless this returns `true`, the transaction must not commit.
+    /// No savepoint may lie between two revisions of one row.
     pub async fn redo(&mut self, amendments: Vec<Amendment>) -> Result<bool> {
         for amendment in amendments {
             let (catalog, id) =
@@ -168,8 +169,10 @@ impl Transaction {
             let version = self.scope.overlay.get(&id).expect("it has written the row");
             if version.before.as_ref() != Some(&row) {
                 let Some(after) = amendment.redo(table, &row) else { return Ok(false) };
-                Arc::make_mut(&mut self.scope.overlay).set(&catalog, id.clone(), None);
-                self.put(id, Some(&row), Some(after), None)?;
+                self.lease.grow(row.heap_size() + after.heap_size())?;
+                // It is no new write, so a rollback to an earlier savepoint undoes it and one to a later does not.
+                let redone = Version { before: Some(row), after: Some(after), ..version.clone() };
+                Arc::make_mut(&mut self.scope.overlay).set(&catalog, id, Some(redone));
             }
             if !assigned(&amendment).any(|&(column, _)| is_constrained(table, column, &catalog)) {
                 let Amendment { table, key, revisions } = amendment;

@@ -133,12 +133,33 @@ impl Writer<'_> {
     async fn round(&mut self, batches: &[Batch]) -> Result<Vec<Batch>> {
         let catalog = self.transaction.scope.catalog.clone();
         let (references, events) = queue_events(&catalog, batches).await;
+        self.run_events(&catalog, &references, &events).await
+    }
+
+    /// Has one foreign key act on `edits` of its parent, whose other events are over.
+    pub(super) async fn settle_key(
+        &mut self,
+        reference: Reference<'_>,
+        edits: &[Edit],
+    ) -> Result<()> {
+        let catalog = self.transaction.scope.catalog.clone();
+        let events = [Events { table: reference.parent, edits, numbers: 0..1 }];
+        let next = self.run_events(&catalog, &[reference], &events).await?;
+        self.run_rounds(next).await
+    }
+
+    async fn run_events<'a>(
+        &mut self,
+        catalog: &Catalog,
+        references: &[Reference<'a>],
+        events: &[Events<'a>],
+    ) -> Result<Vec<Batch>> {
         // Where many keys refer to a table, what is worked out can be far larger than the edits behind it.
         let mut lease = self.transaction.scope.shared.budget.lease();
         lease.grow(events.len() * (size_of::<Events>() + size_of::<Effect>()))?;
         // The edits are worked out before any is stored, so that all their keys can be fetched at once.
-        let effects = self.effects(&references, &events, &mut lease).await?;
-        self.fetch_for_effects(&catalog, &effects).await?;
+        let effects = self.effects(references, events, &mut lease).await?;
+        self.fetch_for_effects(catalog, &effects).await?;
 
         let mut next = Vec::new();
         for (at, effect) in effects.into_iter().enumerate() {
@@ -148,11 +169,11 @@ impl Writer<'_> {
                 }
                 Effect::Strand(reference, Loss { key, old, .. }) => {
                     let overlay = &self.transaction.scope.overlay;
-                    if overlay.rows(&catalog, reference.index, &key).next().is_none() {
+                    if overlay.rows(catalog, reference.index, &key).next().is_none() {
                         return Err(still_referenced(reference, old));
                     }
                 }
-                Effect::Check(table, edits) => self.check_referents(&catalog, table, edits).await?,
+                Effect::Check(table, edits) => self.check_referents(catalog, table, edits).await?,
                 Effect::Fail(error) => return Err(error),
             }
             pace(at).await;
@@ -414,7 +435,7 @@ fn takes_early(edits: &[Edit], index: &Index) -> bool {
 }
 
 /// The foreign keys that refer to `parent`, oldest first.
-fn references_to<'a>(catalog: &'a Catalog, parent: &'a Table) -> Vec<Reference<'a>> {
+pub(super) fn references_to<'a>(catalog: &'a Catalog, parent: &'a Table) -> Vec<Reference<'a>> {
     let reference = |(child, key)| Reference { child, key, parent, index: referent(catalog, key) };
     let references = catalog.foreign_keys().map(reference).filter(|it| it.index.table == parent.id);
     references.sorted_by_key(|it| it.key.ordinal).collect()

@@ -2,6 +2,7 @@
 
 mod amend;
 mod foreign;
+mod late;
 mod referrers;
 mod writer;
 
@@ -27,7 +28,8 @@ impl Writer<'_> {
     async fn copied(&mut self, copy: &CopyIn, table: &Table, lines: &[Row]) -> Result<Vec<Row>> {
         self.transaction.scope.keep_sequences(&copy.sequences);
         let rows = self.compute(&copy.row, lines).await?;
-        check_dropped((&copy.bound, table), || rows.iter().map(|row| (None, row)))?;
+        let is_assigned = |column: usize| !copy.row[column].columns().is_empty();
+        check_dropped((&copy.bound, table), is_assigned, || rows.iter().map(|row| (None, row)))?;
         // One that was still being added had only a place, which must hold what old rows read as.
         let rows = rows.into_iter().filter_map(|row| Edit::new(&copy.bound, None, row).new);
         let mut rows = Vec::from_iter(rows);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::types::{Checkpoint, LogId, RaftEntry, Vote};
 
 /// The last byte is the version of the format.
-pub const HEADER: &[u8; 8] = b"weirlog9";
+pub const HEADER: &[u8; 8] = b"weirlogA";
 const PREFIX_BYTES: usize = 8;
 
 #[derive(Serialize, Deserialize)]

@@ -105,7 +105,11 @@ fn a_dropped_sequence_never_starts_over() -> Result<()> {
     )?;
     admin.batch_execute("INSERT INTO t VALUES (1)")?;
     come_and_go(&mut admin)?;
-    writer.batch_execute("BEGIN; SELECT FROM t")?;
+    // The error holds it to the schema of its snapshot. Otherwise it would move on, and take no default.
+    assert_eq!(
+        codes(&mut writer, "BEGIN; SAVEPOINT s; SELECT x FROM t; ROLLBACK TO s"),
+        "ok ok 42703 ok"
+    );
     admin.batch_execute("DROP SEQUENCE numbers CASCADE")?;
     assert_eq!(rows(&mut writer, "INSERT INTO t VALUES (2) RETURNING n > 1")?, "t");
     come_and_go(&mut admin)?;

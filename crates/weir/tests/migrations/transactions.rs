@@ -160,11 +160,11 @@ fn a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second() ->
         (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", YIELDS),
         // The migration read nothing that the transaction writes, and so can come second.
         (reader, "", replace, PASSES),
-        (reader, "SELECT FROM o", replace, PASSES),
         (omits, "INSERT INTO o VALUES (1)", set, PASSES),
-        ("SELECT FROM m; INSERT INTO o VALUES (1)", counts, replace, PASSES),
         ("SET TRANSACTION READ ONLY; SELECT FROM m, t", counts, replace, PASSES),
-        // It has not written yet, but may.
+        // It has not written what the migration read, but may, and could not move past it.
+        (reader, "SELECT FROM o", replace, WAITS),
+        ("SELECT FROM m; INSERT INTO o VALUES (1)", counts, replace, WAITS),
         ("SELECT FROM m, t", counts, replace, WAITS),
         // The transaction used nothing that the migration changed, and so can come second.
         (reader, counts, "DROP VIEW unused", PASSES),
@@ -344,7 +344,8 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
         (&insert, "ALTER TABLE t ADD z int", "waits"),
         (&with("SELECT FROM u"), rename, "waits"),
         (&with("SELECT FROM v"), "CREATE OR REPLACE VIEW v AS SELECT w AS id FROM u", "40001"),
-        (&with("SELECT FROM u"), "ALTER TABLE u ADD z int", "40001"),
+        (&with("SELECT * FROM u"), "ALTER TABLE u ADD z int", "40001"),
+        (&with("SELECT FROM u"), "ALTER TABLE u ADD z int", "ok"),
         ("CREATE INDEX ON u (w)", rename, "40001"),
         ("CREATE VIEW every AS SELECT * FROM u", "ALTER TABLE u ADD z int", "40001"),
         (&with("DROP INDEX IF EXISTS later"), "CREATE INDEX later ON u (w)", "40001"),
@@ -368,7 +369,7 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
             "ok",
         ),
         ("GRANT SELECT ON u TO web", "DROP TABLE u CASCADE", "40001"),
-        (&with("DELETE FROM u"), "ALTER TABLE c ADD u int REFERENCES u", "40001"),
+        (&with("DELETE FROM u"), "ALTER TABLE c ADD u int REFERENCES u", "ok"),
         (
             "ALTER TABLE t DROP CONSTRAINT one; ALTER TABLE t ADD CONSTRAINT one UNIQUE (x)",
             "ALTER TABLE c ADD FOREIGN KEY (id) REFERENCES t (x)",
@@ -460,7 +461,7 @@ fn a_copy_is_waited_for_or_takes_the_new_default_if_a_migration_has_read_its_tab
             ("", "o", set, "passes", "1"),
             ("BEGIN; SELECT FROM m", "t", set, "waits", "1"),
             ("BEGIN; SELECT FROM m", "t", replace, "waits", "1"),
-            ("BEGIN; SELECT FROM m", "o", replace, "passes", "1"),
+            ("BEGIN; SELECT FROM m", "o", replace, "waits", "1"),
         ] {
             let case = format!("{mode}: {begin}, then {read}; {change}");
             admin.batch_execute(RIVALS_SCHEMA)?;
@@ -721,9 +722,8 @@ fn no_write_gets_past_a_constraint_that_is_then_published() -> Result<()> {
     (0..50).try_for_each(|_| client.batch_execute("UPDATE t SET id = id WHERE id = 0"))?;
     client.batch_execute(RESUME)?;
     assert_eq!([migration, skipped].map(|done| done.join().unwrap()), ["ok", "ok"]);
-    // The one with DDL is not carried over.
     let outcomes = Vec::from_iter(commits.into_iter().map(|c| c.join().unwrap()));
-    assert_eq!(outcomes, ["23503", "40001", "23503"]);
+    assert_eq!(outcomes, ["23503"; 3]);
     assert_eq!(rows(&mut client, "SELECT id FROM t WHERE id < 0")?, "-4");
     Ok(())
 }

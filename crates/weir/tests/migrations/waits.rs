@@ -43,17 +43,17 @@ impl Migrating {
     }
 }
 
-const ORDERS: &str = "DROP TABLE IF EXISTS orders, old, new, archive;
+pub const ORDERS: &str = "DROP TABLE IF EXISTS orders, old, new, archive;
     CREATE TABLE archive (id int PRIMARY KEY, total int);
     CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders VALUES (1, 10)";
-const INSERT: &str = "INSERT INTO orders (id, total) VALUES (2, 20)";
-const TOTALS: &str = "SELECT id, total FROM orders ORDER BY id";
-const NEW_TABLE: &[&str] = &[
+pub const INSERT: &str = "INSERT INTO orders (id, total) VALUES (2, 20)";
+pub const TOTALS: &str = "SELECT id, total FROM orders ORDER BY id";
+pub const NEW_TABLE: &[&str] = &[
     "ALTER TABLE orders RENAME TO old",
     "CREATE TABLE orders (id int PRIMARY KEY, total bigint)",
     "INSERT INTO orders SELECT * FROM old",
 ];
-const NEW_COLUMN: &[&str] = &[
+pub const NEW_COLUMN: &[&str] = &[
     "ALTER TABLE orders RENAME total TO old",
     "ALTER TABLE orders ADD total bigint",
     "UPDATE orders SET total = old",
@@ -69,6 +69,19 @@ const INDEXED: &[&str] = &[
     "CREATE INDEX ON archive (total); ALTER TABLE orders RENAME TO old",
     "INSERT INTO archive TABLE old; ALTER TABLE archive RENAME TO orders",
 ];
+
+/// Gives a successor the default and the foreign key of its original.
+const RELINK: &str = "ALTER TABLE orders ALTER total SET DEFAULT 20,
+    ADD FOREIGN KEY (total) REFERENCES totals ON UPDATE CASCADE ON DELETE CASCADE";
+
+/// Runs `steps` while the first worker does not answer, so that they wait for none of its transactions.
+pub fn unheard(cluster: &Cluster, admin: &mut postgres::Client, steps: &[&str]) -> Result<()> {
+    cluster.workers[0].pause()?;
+    let migrated = steps.iter().try_for_each(|step| admin.batch_execute(step));
+    cluster.workers[0].resume()?;
+    migrated?;
+    cluster.wait_healthy()
+}
 
 #[test]
 fn an_open_write_is_in_the_table_or_the_column_that_replaces_its_own() -> Result<()> {
@@ -153,11 +166,17 @@ fn what_a_default_or_a_foreign_key_wrote_is_not_left_behind_by_a_copy() -> Resul
         let migration = Migrating::start(&cluster, steps)?;
         assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{case}");
         assert_eq!(rows(&mut admin, TOTALS)?, expected, "{case}");
-        // A savepoint keeps it from moving past the rename, which could not know to wait for it.
+        // One that comes later moves past the rename.
         admin.batch_execute(&schema)?;
         writer.batch_execute("BEGIN; SAVEPOINT s; TABLE archive")?;
-        steps[..2].iter().try_for_each(|step| admin.batch_execute(step))?;
-        assert_eq!(codes(&mut writer, &format!("{write}; COMMIT")), "ok 40001", "{case}");
+        steps.iter().chain([&RELINK]).try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, &format!("{write}; COMMIT")), "ok ok", "{case}");
+        assert_eq!(rows(&mut admin, TOTALS)?, expected, "{case}");
+        // One that the rename has missed is refused.
+        admin.batch_execute(&schema)?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        unheard(&cluster, &mut admin, &steps[..2])?;
+        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{case}");
     }
     Ok(())
 }
@@ -167,16 +186,20 @@ fn a_default_is_not_lost_with_a_column_that_has_been_replaced_and_dropped() -> R
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     let set = "ALTER TABLE orders ALTER total SET DEFAULT 20";
-    for (begin, outcome, expected) in
-        [("BEGIN", "ok ok", "1,10 2,20"), ("BEGIN; SAVEPOINT s", "ok 40001", "1,10")]
-    {
+    let steps = [NEW_COLUMN, &[set, "ALTER TABLE orders DROP old"]].concat();
+    let insert = "INSERT INTO orders (id) VALUES (2)";
+    for begin in ["BEGIN", "BEGIN; SAVEPOINT s"] {
         admin.batch_execute(&format!("{ORDERS}; {set}"))?;
         writer.batch_execute(&format!("{begin}; TABLE archive"))?;
-        let mut steps = NEW_COLUMN.iter().copied().chain([set, "ALTER TABLE orders DROP old"]);
-        steps.try_for_each(|step| admin.batch_execute(step))?;
-        assert_eq!(codes(&mut writer, "INSERT INTO orders (id) VALUES (2); COMMIT"), outcome);
-        assert_eq!(rows(&mut admin, TOTALS)?, expected);
+        steps.iter().try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, &format!("{insert}; COMMIT")), "ok ok");
+        assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
     }
+    admin.batch_execute(&format!("{ORDERS}; {set}"))?;
+    writer.batch_execute(&format!("BEGIN; {insert}"))?;
+    unheard(&cluster, &mut admin, &steps)?;
+    assert_eq!(codes(&mut writer, "COMMIT"), "40001");
+    assert_eq!(rows(&mut admin, TOTALS)?, "1,10");
     Ok(())
 }
 
@@ -316,9 +339,9 @@ fn a_transaction_does_not_move_past_the_revocation_of_what_it_used() -> Result<(
     let mut admin = connect(&cluster, 1)?;
     let mut web = as_new_role(&cluster)?;
     web.batch_execute("BEGIN; TABLE archive")?;
-    admin.batch_execute(
-        "TABLE orders; REVOKE ALL ON archive FROM web; ALTER TABLE orders RENAME total TO sum",
-    )?;
+    let change =
+        "TABLE orders; REVOKE ALL ON archive FROM web; ALTER TABLE orders RENAME total TO sum";
+    unheard(&cluster, &mut admin, &[change])?;
     assert_eq!(codes(&mut web, "INSERT INTO orders VALUES (2, 20); COMMIT"), "ok 40001");
     Ok(())
 }
@@ -357,6 +380,8 @@ fn a_transaction_that_has_read_the_catalog_keeps_seeing_it() -> Result<()> {
     NEW_TABLE.iter().try_for_each(|step| admin.batch_execute(step))?;
     writer.batch_execute(INSERT)?;
     assert_eq!(number(&mut writer, old)?, 0);
+    assert_eq!(codes(&mut writer, "COMMIT"), "ok");
+    assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
     Ok(())
 }
 
@@ -425,11 +450,7 @@ fn a_writer_whose_worker_did_not_answer_is_refused() -> Result<()> {
     for (write, steps) in [(INSERT, &IN_ADVANCE[..2]), ("INSERT INTO orders VALUES (2)", &rival)] {
         admin.batch_execute(ORDERS)?;
         writer.batch_execute(&format!("BEGIN; {write}"))?;
-        cluster.workers[0].pause()?;
-        let migrated = steps.iter().try_for_each(|step| admin.batch_execute(step));
-        cluster.workers[0].resume()?;
-        migrated?;
-        cluster.wait_healthy()?;
+        unheard(&cluster, &mut admin, steps)?;
         assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{steps:?}");
     }
     Ok(())

@@ -15,9 +15,9 @@
 //! - A table or a column that it wrote has been [renamed](renamed_destinations), and may have been copied.
 //! - A migration changed something that the transaction relied on, and its own transaction read a row
 //!   that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
-//! - The transaction changes the schema too. It could not count as earlier than the migration, which
-//!   may have relied on what it changes. So the relations that its statements used must be as they were.
+//! - The transaction changes the schema too, and each of the two has changed what the other relied on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,14 +26,14 @@ use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission};
 use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{
-    Amendment, Catalog, Constraint, ObjectId, Premise, Premises, Read, is_redefined,
+    Amendment, Catalog, Constraint, ObjectId, Premise, Premises, Read, RowsRead,
     renamed_destinations,
 };
-use weir_types::{Position, Result};
+use weir_types::{Position, Result, TableId};
 
 use super::commit::MAX_ATTEMPTS;
 use super::size::{check_keys, fits};
-use super::writers::Change;
+use super::writers::{Change, acts};
 use super::{Draft, Writer, concurrent_change};
 use crate::Keeping;
 use crate::interrupt::Guard;
@@ -51,11 +51,16 @@ pub(crate) struct Committing {
     workspace: Workspace,
     /// The catalog of the snapshot that its statements ran on.
     known: Arc<Catalog>,
+    /// That of its first snapshot, if it has moved on since. It has met no later constraint for sure.
+    pub first: Arc<Catalog>,
+    /// The tables that its statements have used, once foreign keys have acted on their behalf.
+    used: Option<BTreeSet<TableId>>,
     /// The value of `now()`.
     now: i64,
     retry: Retry,
-    changes_schema: bool,
-    /// If so, and it has read rows, what other writers must know of it.
+    /// What it makes of the schema.
+    draft: Option<Box<Draft>>,
+    /// If it changes that and has gone by anything, what other writers must know of it.
     rival: Option<Rival>,
     /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
     consequences: Option<Lease>,
@@ -77,10 +82,12 @@ impl Committing {
     pub fn new(workspace: Workspace, now: i64, retry: Retry) -> Committing {
         Committing {
             known: workspace.step().state.catalog.clone(),
+            first: workspace.step().state.catalog.clone(),
+            used: None,
             workspace,
             now,
             retry,
-            changes_schema: false,
+            draft: None,
             rival: None,
             consequences: None,
             writer: None,
@@ -94,12 +101,19 @@ impl Committing {
     /// Notes that the transaction commits `draft`. It must not have been carried over anything yet.
     pub fn will_publish(&mut self, draft: &Draft) {
         let altered = Premise::altered(draft.base(), draft.catalog());
-        self.rival = Rival::new(altered, self.transaction().rows_read());
+        let mut used = self.transaction().premises();
+        used.extend((!draft.shows_its_premises()).then_some(Premise::Everything));
+        self.rival = Rival::new(altered, self.transaction().rows_read(), used);
         // These must not change before the commit. But they make no rival of a later writer, whose own
         // commit checks its rows against the new constraints.
         draft.scanned.iter().for_each(|&table| self.transaction().assume_read(table));
-        self.changes_schema = true;
-        self.transaction().rely_on((!draft.shows_its_premises()).then_some(Premise::Everything));
+        self.draft = Some(Box::new(draft.clone()));
+    }
+
+    /// Whether it has relied on more of the schema than its edits show.
+    pub(super) fn has_premises(&self) -> bool {
+        !self.transaction().premises().is_empty()
+            || self.draft.as_ref().is_some_and(|draft| !draft.shows_its_premises())
     }
 
     /// How long others may be stopped so that it can be run again, if this `run` of it has lost.
@@ -110,25 +124,31 @@ impl Committing {
 
     /// What its `draft` does to other open transactions.
     pub(super) fn change(&self, draft: &Draft) -> Change {
-        Change::between(draft.base(), draft.catalog()).in_transaction(self.rival.as_ref())
+        let read = self.rival.iter().flat_map(|rival| &rival.read);
+        // Whoever writes a row that it has written conflicts with it anyway.
+        let is_exposed =
+            |rows: &RowsRead| rows.columns.is_empty() || !self.transaction().changes(rows);
+        Change::of(draft).in_transaction(read.map(|rows| (rows.table, is_exposed(rows))))
     }
 
-    /// Whether its statements would mean the same if they were bound to `catalog`.
-    fn is_current_in(&self, catalog: &Catalog) -> bool {
-        let (mut used, known) = (self.transaction().premises(), &self.known);
-        if known.version() == catalog.version() {
-            return true;
+    /// Fails unless a transaction that commits `draft` has a place among the migrations that led to `step`.
+    fn check_order(&self, draft: &Draft, step: &Step) -> Result<()> {
+        let (transaction, latest) = (self.transaction(), &step.state.catalog);
+        if self.known.version() == latest.version() {
+            return Ok(());
         }
-        let named = used.iter().filter_map(|premise| premise.named());
-        let written = self.transaction().tables_written().map(ObjectId::Table);
-        let relations = Vec::from_iter(named.chain(written));
-        for relation in &relations {
-            if let ObjectId::Table(table) = relation {
-                used.insert(Premise::Referrers(*table));
-            }
-        }
-        !relations.into_iter().any(|id| is_redefined(id, known, catalog))
-            && Premise::altered(known, catalog).is_disjoint(&used)
+        draft.check_unshown(step)?;
+        let mut premises = Premises { version: self.known.version(), used: transaction.premises() };
+        premises.used.extend(transaction.later_defaults(latest));
+        let can_follow = Premise::altered(&self.known, latest).is_disjoint(&premises.used);
+        // One that has written nothing is only a migration, and gives way.
+        let can_precede = || {
+            let altered = Premise::altered(draft.base(), draft.catalog());
+            transaction.has_writes()
+                && draft.can_precede(step)
+                && !step.state.rivals.cross(&premises, &altered)
+        };
+        if can_follow || can_precede() { Ok(()) } else { Err(concurrent_change()) }
     }
 
     /// Commits a transaction that has not changed the schema, and took `run` to make.
@@ -191,11 +211,11 @@ impl Committing {
     }
 
     /// Carries the transaction over to `step`, where it will leave `catalog`. Fails if a row that it
-    /// read has changed, or if it changes the schema and a definition that it used has.
+    /// read has changed, or if it changes the schema and can come neither before the other changes nor after them.
     pub async fn move_to(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
+        self.forget_dropped_keys(&step.state.catalog);
         let worker = self.workspace.worker();
-        self.forget_checks_of_dropped_keys(&step.state.catalog);
-        let amendments = match self.changes_schema {
+        let amendments = match self.draft.is_some() {
             true => Vec::new(),
             false => self.transaction().amendments_valid_in(&catalog),
         };
@@ -218,15 +238,15 @@ impl Committing {
             return Err(if self.retry == Retry::Ours { concurrent_change() } else { error });
         }
         refusal.map_or(Ok(()), Err)?;
-        if self.changes_schema && !self.is_current_in(&step.state.catalog) {
-            return Err(concurrent_change());
+        if let Some(draft) = &self.draft {
+            self.check_order(draft, step)?;
         }
         self.workspace.move_to(step.clone(), catalog, amendments).await
     }
 
-    /// Takes back its reads of the tables that are gone from `latest`, if it came to them only to check a
+    /// Takes back its use of the tables that are gone from `latest`, if it came to them only by a
     /// foreign key. That has gone with them, so it would have passed without.
-    fn forget_checks_of_dropped_keys(&self, latest: &Catalog) {
+    fn forget_dropped_keys(&mut self, latest: &Catalog) {
         let (transaction, premises) = (self.transaction(), self.transaction().premises());
         let is_beneath_view = |table| {
             let mut views = premises.iter().filter_map(|premise| match premise {
@@ -235,16 +255,24 @@ impl Committing {
             });
             views.any(|view| view.uses.contains(&ObjectId::Table(table)))
         };
+        // What an action wrote there may be missing from a copy.
+        let is_rebuilt = |table| {
+            self.known.table(table).is_some_and(|it| latest.table_named(&it.name).is_some())
+        };
+        // Its DDL may have checked a constraint there.
+        let is_scanned =
+            |table| self.draft.is_some() && transaction.reads().contains(&Read::Table(table));
         let mut tables = transaction.tables();
         tables.retain(|&table| {
             latest.table(table).is_none()
-                && !transaction.has_written(table)
+                && !(transaction.has_written(table) && is_rebuilt(table))
+                && !is_scanned(table)
                 && !premises.contains(&Premise::Name(ObjectId::Table(table)))
                 && !is_beneath_view(table)
         });
         // A check that failed has told the client of a row.
-        if !self.changes_schema && !premises.contains(&Premise::Constraints) {
-            transaction.forget_reads_of(&tables, &self.workspace.step().state.catalog);
+        if !tables.is_empty() && !premises.contains(&Premise::Constraints) {
+            self.workspace.transaction.forget(&tables);
         }
     }
 
@@ -254,19 +282,12 @@ impl Committing {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
         if !Arc::ptr_eq(&self.known, &state.catalog) {
             self.transaction().check_dropped_columns(&self.known)?;
-            if !self.changes_schema && self.transaction().has_writes() {
+            if self.transaction().has_writes() {
                 self.check_premises(&state)?;
             }
-            for constraint in Constraint::added(&self.known, &state.catalog) {
-                match self.recheck(&constraint).await? {
-                    Recheck::Holds(more) => reads.extend(more),
-                    // Run again, it may take another course, as by `ON CONFLICT` or a cascade.
-                    Recheck::Broken(_) if self.retry == Retry::Ours => {
-                        return Err(concurrent_change());
-                    }
-                    Recheck::Broken(error) => return Err(error),
-                }
-            }
+        }
+        if !Arc::ptr_eq(&self.first, &state.catalog) {
+            reads = Box::pin(self.meet_published(&state.catalog)).await?;
         }
         let pending =
             Vec::from_iter(state.pending_constraints().filter(|(id, _)| Some(*id) != own));
@@ -310,6 +331,35 @@ impl Committing {
         let read_since = &submission.reads[read_by_statements..];
         submission.amendments.retain(|amendment| !is_read(amendment, read_since, &state.catalog));
         Ok(Readiness::Ready(submission))
+    }
+
+    /// Has the writes meet the constraints that `latest` has and its first snapshot lacked. Gives what that rests on.
+    async fn meet_published(&mut self, latest: &Catalog) -> Result<Vec<Read>> {
+        let mut added = Constraint::added(&self.first, latest);
+        if self.draft.is_some() {
+            // It may have dropped one itself, after it had moved on.
+            let kept = Constraint::added(&self.first, self.transaction().catalog());
+            added.retain(|constraint| kept.iter().any(|it| it.is_same_rule(constraint)));
+        }
+        for constraint in added.iter().filter(|_| self.retry == Retry::Clients) {
+            if let Constraint::ForeignKey(child, key) = constraint
+                && (acts(key.on_delete) || acts(key.on_update))
+            {
+                let transaction = &mut self.workspace.transaction;
+                let used = self.used.get_or_insert_with(|| transaction.tables());
+                transaction.act_late((*child, key), used, self.now).await?;
+            }
+        }
+        let mut reads = Vec::new();
+        for constraint in &added {
+            match self.recheck(constraint).await? {
+                Recheck::Holds(more) => reads.extend(more),
+                // Run again, it may take another course, as by `ON CONFLICT` or a cascade.
+                Recheck::Broken(_) if self.retry == Retry::Ours => return Err(concurrent_change()),
+                Recheck::Broken(error) => return Err(error),
+            }
+        }
+        Ok(reads)
     }
 
     /// Fails if the writes cannot follow the migrations that led to `state`.

@@ -2,8 +2,8 @@
 //!
 //! A lone statement is bound to the latest catalog, and bound again if another change gets there
 //! first. A transaction's statements were bound when they ran: what they made of the catalog is merged
-//! with what others have made of it since, and the transaction fails if the two meet, or if a
-//! definition that its queries and writes used has changed.
+//! with what others have made of it since, and the transaction fails if the two meet. Its writes are
+//! [carried over](super::carry) like any others.
 //!
 //! A change takes effect where it is published, so that is where its transaction's reads must hold
 //! and its rows are written. The gateway *holds* such a migration, and publishes it itself.
@@ -245,11 +245,10 @@ impl Migrations {
         }
         let origin = draft.origin().position;
         let mut submission = self.empty_submission(origin);
-        let has_premises =
-            transaction.as_ref().is_some_and(|it| !it.transaction().premises().is_empty());
+        let has_premises = transaction.as_ref().is_some_and(|it| it.has_premises());
         let change = match &transaction {
             Some(transaction) => transaction.change(draft),
-            None => Change::between(draft.base(), draft.catalog()),
+            None => Change::of(draft),
         };
         // Only its holder can have a publication wait. A lone rename has no work to do, and so no migration.
         let must_hold = transaction.is_some() && (has_premises || change.must_follow_writers());
@@ -262,8 +261,9 @@ impl Migrations {
         let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty();
         let is_held = phases.migration.is_some()
             && (has_effects || must_hold || !submission.reads.is_empty());
-        // One that has work to do first waits when that is done, if it is held.
-        if phases.migration.is_none() && !wait.is_clear(&change).await {
+        // One that has work to do waits for writers when that is done.
+        let change = if phases.migration.is_some() { change.at_declaration() } else { change };
+        if !wait.is_clear(&change).await {
             return Ok(Attempt::Early(Box::new(change)));
         }
         let attempt = match &mut phases.migration {

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_exec::advise;
 use weir_log::Step;
-use weir_plan::{Catalog, Constraint, Edit, Ids, Index, Object, Reader, RoleId, Staleness, View};
+use weir_plan::{
+    Catalog, Constraint, Edit, Ids, Index, Object, ObjectId, Premise, Reader, RoleId, Staleness,
+    View,
+};
 use weir_sql::Needs;
 use weir_sql::ddl::{Ddl, OldRows};
 use weir_types::{Notice, ReaderId, Result, TableId};
@@ -46,8 +49,15 @@ pub(crate) struct Draft {
     requests: Vec<Request>,
     /// What those statements have done and relied on, each in its turn.
     footprint: Footprint,
-    /// Whether one of them was skipped, as by `IF EXISTS`.
-    has_skipped: bool,
+    /// Those of them that were skipped, as by `IF EXISTS`, each with the edits that came before it.
+    skipped: Vec<Arc<(Ddl, Vec<Edit>)>>,
+}
+
+/// Whether `ddl` did nothing when it made `after` of `before`.
+fn is_skipped(ddl: &Ddl, before: &Catalog, after: &Catalog) -> bool {
+    // The edit of a grant shows which object it was about only if it made a difference.
+    let is_grant = matches!(ddl.tag(), "GRANT" | "REVOKE");
+    written(before, after).is_empty() || (is_grant && before.roles() == after.roles())
 }
 
 /// The catalog without what running migrations have declared.
@@ -65,18 +75,8 @@ impl Draft {
     pub fn new(origin: &Arc<Step>) -> Draft {
         let base = published(&origin.state);
         let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.clone());
-        let (settled, scanned, requests, footprint, has_skipped) = Default::default();
-        Draft {
-            origin,
-            base,
-            catalog,
-            reserved,
-            settled,
-            scanned,
-            requests,
-            footprint,
-            has_skipped,
-        }
+        let (settled, scanned, requests, footprint, skipped) = Default::default();
+        Draft { origin, base, catalog, reserved, settled, scanned, requests, footprint, skipped }
     }
 
     /// Adds a statement that runs at the time `now`, unless it fails.
@@ -108,12 +108,10 @@ impl Draft {
 
     /// Notes a statement of its transaction, which has just been staged on the catalog `before`.
     pub(super) fn remember(&mut self, request: Request, before: &Catalog) {
-        let edits = written(before, &self.catalog);
-        self.footprint.add(&edits, &self.base);
-        // The edit of a grant shows which object it was about only if it made a difference.
-        let is_grant = matches!(request.ddl.tag(), "GRANT" | "REVOKE");
-        self.has_skipped |=
-            edits.is_empty() || (is_grant && before.roles() == self.catalog.roles());
+        self.footprint.add(&written(before, &self.catalog), &self.base);
+        if is_skipped(&request.ddl, before, &self.catalog) {
+            self.skipped.push(Arc::new((request.ddl.clone(), written(&self.base, before))));
+        }
         self.requests.push(request);
     }
 
@@ -121,12 +119,47 @@ impl Draft {
     /// something that a later one undid.
     pub(super) fn shows_its_premises(&self) -> bool {
         let shown = Footprint::of(&written(&self.base, &self.catalog), &self.base);
-        !self.has_skipped && shown.covers(&self.footprint, &self.base)
+        self.skipped.is_empty() && shown.covers(&self.footprint, &self.base)
     }
 
-    /// Whether a statement was skipped, as by `IF EXISTS`, and so relies on the whole schema.
-    pub fn has_skipped(&self) -> bool {
-        self.has_skipped
+    /// Fails unless the statements that its edits do not show would come to the same at `step`.
+    pub(super) fn check_unshown(&self, step: &Step) -> Result<()> {
+        if self.shows_its_premises() {
+            return Ok(());
+        }
+        let latest = published(&step.state);
+        if !Premise::altered(&self.base, &latest).contains(&Premise::Everything) {
+            return Ok(());
+        }
+        let is_still_skipped = |(ddl, earlier): &(Ddl, Vec<Edit>)| {
+            let mut before = Catalog::clone(&latest);
+            before.apply(earlier);
+            ddl.apply(&before, 0, advise).is_ok_and(|(after, _)| is_skipped(ddl, &before, &after))
+        };
+        let theirs = Footprint::of(&difference(&self.base, &latest), &self.base);
+        let holds =
+            self.footprint.follows(&theirs) && self.skipped.iter().all(|it| is_still_skipped(it));
+        if holds { Ok(()) } else { Err(concurrent_change()) }
+    }
+
+    /// Whether the changes that others have made by `step` would have come out the same after these.
+    pub(super) fn can_precede(&self, step: &Step) -> bool {
+        let theirs = difference(&self.base, &published(&step.state));
+        Footprint::can_follow(&theirs, &written(&self.base, &self.catalog), &self.base)
+    }
+
+    /// The objects that were there before it, and that it alters or drops.
+    pub fn edited(&self) -> BTreeSet<ObjectId> {
+        let is_edited = |old: &&Object| {
+            self.catalog.object(old.id()).is_none_or(|new| !new.is_shared_with(old))
+        };
+        self.base.objects().filter(is_edited).map(Object::id).collect()
+    }
+
+    /// Whether it makes a sequence.
+    pub fn makes_a_sequence(&self) -> bool {
+        let mut objects = self.catalog.objects().map(Object::id);
+        objects.any(|id| matches!(id, ObjectId::Sequence(_)) && self.base.object(id).is_none())
     }
 
     pub(super) fn settle(&mut self, constraint: Constraint) {
@@ -150,6 +183,16 @@ impl Draft {
         }
         Arc::make_mut(&mut merged.catalog).apply(&ours);
         Ok(merged)
+    }
+
+    /// What its statements would have made at a later `step`, for their transaction to go on from. `None` if
+    /// that is not sure to be the same.
+    pub fn moved_to(&self, step: &Arc<Step>) -> Option<Draft> {
+        // Its next ids must come after those that it has.
+        (self.catalog.ids() <= step.state.catalog.ids()).then_some(())?;
+        self.check_unshown(step).ok()?;
+        let Draft { origin, base, catalog, reserved, .. } = self.merged_into(step).ok()?;
+        Some(Draft { origin, base, catalog, reserved, ..self.clone() })
     }
 
     /// Whether the schema at `step` is just as at its origin, though ids may have been taken.

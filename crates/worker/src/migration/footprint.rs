@@ -68,7 +68,7 @@ impl Footprint {
     }
 
     /// Whether it comes out the same if `other` takes effect first.
-    fn follows(&self, other: &Footprint) -> bool {
+    pub fn follows(&self, other: &Footprint) -> bool {
         self.claims.is_disjoint(&other.claims)
             && self.breaks.is_disjoint(&other.needs)
             && self.needs.is_disjoint(&other.breaks)

@@ -17,6 +17,7 @@ mod commit;
 mod conclude;
 mod copies;
 mod draft;
+mod drift;
 mod driver;
 mod fan_out;
 mod footprint;
@@ -44,12 +45,14 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::{Command, MigrationId, Submission, SubmissionId, abridged};
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
+use weir_plan::Catalog;
 use weir_store::Shards;
 use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_views::AsideThreads;
 
 pub(crate) use self::carry::{Committing, Readiness};
 pub(crate) use self::draft::{Draft, Request};
+pub(crate) use self::drift::Drift;
 pub use self::load::Load;
 pub(crate) use self::pace::{Relief, Traffic};
 pub use self::progress::MigrationFacts;
@@ -57,7 +60,7 @@ pub(crate) use self::progress::progress;
 pub(crate) use self::staging::Provisional;
 pub(crate) use self::windows::suspend_if_outrun;
 use self::writers::Writers;
-pub(crate) use self::writers::{Usage, Writer};
+pub(crate) use self::writers::{Usage, Writer, acts};
 use crate::grant::MemoryGrants;
 use crate::interrupt::{Guard, canceled};
 use crate::losses::Losses;
@@ -132,6 +135,13 @@ impl Migrations {
     /// A place for a transaction that may write, so that migrations can wait for it.
     pub fn enroll(&self, session: SubmissionId) -> Writer {
         self.0.writers.enroll(session)
+    }
+
+    /// What has changed since a transaction's snapshot, whose catalog is `known`.
+    pub fn drift(&self, known: &Catalog) -> Option<Arc<Drift>> {
+        let head = self.0.stream.head();
+        let is_behind = known.version() < head.state.catalog.version();
+        is_behind.then(|| self.0.writers.drift(known, &head.state))
     }
 
     /// Whether wasteful reads are waiting for what is being built: for what was learned, or for a rebuild.

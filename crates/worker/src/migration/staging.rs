@@ -36,6 +36,11 @@ impl Provisional {
         self.0.is_empty()
     }
 
+    /// The tables that those checks have read.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.0.iter().flat_map(|claim| claim.tables.iter().copied())
+    }
+
     /// Called at the commit. No migration will check a constraint that has since been dropped or rolled
     /// back. So its statement must have checked it on the snapshot, and its tables count as read.
     pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) -> Result<()> {

@@ -27,8 +27,8 @@ use super::writers::Change;
 use super::{Draft, Migrations, concurrent_change, progress};
 use crate::interrupt::Guard;
 
-/// How long the first closed round lasts, and the longest.
-const CLOSED_ROUNDS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
+/// How long the first closed round lasts. A later one is at most twice as long as some transaction was seen to last.
+const FIRST_ROUND: Duration = Duration::from_millis(250);
 /// How often the workers are asked in a closed round, and in an open one.
 const CLOSED_POLL: Duration = Duration::from_millis(10);
 pub(super) const OPEN_POLL: Duration = Duration::from_millis(50);
@@ -84,7 +84,7 @@ impl Wait {
             gate,
             migrations: migrations.clone(),
             round: Round::None,
-            closed_for: *CLOSED_ROUNDS.start(),
+            closed_for: FIRST_ROUND,
             notice: None,
             stops_loads: false,
             since: None,
@@ -108,7 +108,7 @@ impl Wait {
                 if found.iter().any(remains) {
                     return false;
                 }
-                self.closed_for = (2 * self.closed_for).min(*CLOSED_ROUNDS.end());
+                self.closed_for *= if change.is_severe() { 2 } else { 1 };
                 Instant::now() + self.closed_for
             }
         };
@@ -272,6 +272,9 @@ impl Migrations {
             let this = this.clone();
             async move {
                 let _ = this.reach(after).await;
+                if change.is_severe() {
+                    this.0.writers.catch_up(&this.0.stream.head().state);
+                }
                 this.0.writers.survey(gate, change, closed_for)
             }
         });

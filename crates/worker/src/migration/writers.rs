@@ -1,5 +1,8 @@
 //! What this worker's open transactions rely on, so that a migration which would fail one can [wait](super::wait).
 //!
+//! A transaction that has used nothing which a migration changes can [move on](super::drift) past it, whatever it
+//! does next. So a migration that could fail a write waits for the others, for as long as they are open.
+//!
 //! A transaction says what a statement uses before it runs it. If that makes it matter to a migration that
 //! is about to be published, it is stopped at a *gate* for a moment. Those that matter already are never
 //! stopped, since the migration waits for them.
@@ -16,16 +19,18 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
-use weir_cluster::{Rival, SubmissionId};
-use weir_plan::{Catalog, ObjectId, Premise, is_redefined, renamed_destinations};
+use weir_cluster::{ClusterState, SubmissionId};
+use weir_plan::{
+    Catalog, Derivation, ObjectId, Premise, Privilege, ReferentialAction, RoleId, is_redefined,
+    renamed_destinations,
+};
 use weir_sql::Statement;
+use weir_sql::ddl::unused;
 use weir_types::TableId;
 
+use super::Draft;
+use super::drift::Drift;
 use crate::statement::Binding;
-
-/// A transaction that could still come to be failed by a change is waited for this long after its last statement.
-/// Most only read, and may stay open for hours.
-const READER_GRACE: Duration = Duration::from_secs(5);
 
 /// A new column's default is added to each row of a transaction that is carried over. If it is longer
 /// than this, it could make that too large for the log.
@@ -36,12 +41,22 @@ fn later_columns(table: TableId) -> Premise {
     Premise::Default(table, usize::MAX)
 }
 
+/// Whether a foreign key with this action writes its own table.
+pub(crate) fn acts(action: ReferentialAction) -> bool {
+    !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict)
+}
+
 /// What some statements rely on.
 #[derive(Clone, Default)]
 pub(crate) struct Usage {
     pub premises: BTreeSet<Premise>,
     pub written: BTreeSet<TableId>,
-    pub changes_schema: bool,
+    /// The tables that foreign keys may write on their behalf.
+    pub reached: BTreeSet<TableId>,
+    /// The objects that their transaction alters or drops, if it has DDL.
+    pub edited: Option<BTreeSet<ObjectId>>,
+    /// Their role, and the catalog of their transaction's snapshot, if it has one.
+    pub snapshot: Option<(RoleId, Arc<Catalog>)>,
     /// The catalog that the first of them to write was bound to.
     pub written_by: Option<Arc<Catalog>>,
 }
@@ -49,35 +64,88 @@ pub(crate) struct Usage {
 impl Usage {
     pub fn of(binding: &Binding) -> Usage {
         let mut usage = Usage { premises: binding.premises.clone(), ..Usage::default() };
-        usage.write(&binding.statement);
+        usage.write(&binding.statement, &binding.catalog);
         usage.written_by = (!usage.written.is_empty()).then(|| binding.catalog.clone());
         usage
     }
 
-    fn write(&mut self, statement: &Statement) {
+    fn write(&mut self, statement: &Statement, catalog: &Catalog) {
         match statement {
             Statement::Insert(weir_plan::Insert { table, .. })
             | Statement::CopyIn(weir_plan::CopyIn { table, .. }) => {
                 self.written.insert(*table);
                 self.premises.insert(later_columns(*table));
+                if matches!(statement, Statement::Insert(it) if it.on_conflict.is_some()) {
+                    self.reach_from(*table, false, catalog);
+                }
             }
-            Statement::Update(update) => _ = self.written.insert(update.table),
-            Statement::Delete(delete) => _ = self.written.insert(delete.table),
+            Statement::Update(weir_plan::Update { table, .. })
+            | Statement::Delete(weir_plan::Delete { table, .. }) => {
+                self.written.insert(*table);
+                self.reach_from(*table, matches!(statement, Statement::Delete(_)), catalog);
+            }
             Statement::Truncate(tables) => self.written.extend(tables),
-            Statement::Chain { steps, .. } => steps.iter().for_each(|step| self.write(step)),
+            Statement::Chain { steps, .. } => steps.iter().for_each(|it| self.write(it, catalog)),
             _ => {}
+        }
+    }
+
+    /// Notes where the actions may lead that a delete or an update of `table` sets off.
+    fn reach_from(&mut self, table: TableId, is_delete: bool, catalog: &Catalog) {
+        let mut unique = catalog.indexes_of(table).iter().filter(|index| index.unique);
+        let is_assigned =
+            |&column: &usize| self.premises.contains(&Premise::Assigned(table, column));
+        if !is_delete && !unique.any(|index| index.columns.iter().any(is_assigned)) {
+            return;
+        }
+        let (mut seen, mut unvisited) = (BTreeSet::new(), vec![(table, is_delete)]);
+        while let Some((parent, is_delete)) = unvisited.pop() {
+            let keys = catalog.indexes_of(parent);
+            for (child, key) in catalog.foreign_keys() {
+                let action = if is_delete { key.on_delete } else { key.on_update };
+                let next = (child.id, is_delete && action == ReferentialAction::Cascade);
+                if acts(action)
+                    && keys.iter().any(|it| it.id == key.references)
+                    && seen.insert(next)
+                {
+                    self.reached.insert(child.id);
+                    unvisited.push(next);
+                }
+            }
         }
     }
 
     fn add(&mut self, more: &Usage) {
         self.premises.extend(&more.premises);
         self.written.extend(&more.written);
-        self.changes_schema |= more.changes_schema;
+        self.reached.extend(&more.reached);
+        if let Some(edited) = &more.edited {
+            self.edited.get_or_insert_default().extend(edited);
+        }
+        self.snapshot = more.snapshot.clone().or(self.snapshot.take());
         self.written_by = self.written_by.take().or_else(|| more.written_by.clone());
     }
 
-    fn names(&self, table: TableId) -> bool {
-        self.premises.contains(&Premise::Name(ObjectId::Table(table)))
+    /// Whether they have named `table`, or may have written it.
+    pub(super) fn touches(&self, table: TableId) -> bool {
+        self.writes(table) || self.premises.contains(&Premise::Name(ObjectId::Table(table)))
+    }
+
+    /// Whether they may have written `table`.
+    pub(super) fn writes(&self, table: TableId) -> bool {
+        self.written.contains(&table) || self.reached.contains(&table)
+    }
+
+    /// Whether their transaction may come to write `table`. A role that can only read it holds up no change.
+    fn may_write(&self, table: TableId) -> bool {
+        use Privilege::{Delete, Insert, Truncate, Update};
+        let is_allowed = |(role, catalog): &(RoleId, Arc<Catalog>)| {
+            let (roles, object) = (catalog.roles(), ObjectId::Table(table));
+            let allows =
+                |role| [Insert, Update, Delete, Truncate].map(|it| roles.allow(role, object, it));
+            roles.get(*role).is_some_and(|role| allows(role).contains(&true))
+        };
+        self.writes(table) || self.snapshot.as_ref().is_some_and(is_allowed)
     }
 }
 
@@ -85,23 +153,18 @@ impl Usage {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Change {
     /// For each table, the premises of the writes that must come first, whatever it has read.
-    earlier: BTreeMap<TableId, BTreeSet<Premise>>,
-    altered: BTreeSet<Premise>,
-    /// The tables that its own transaction has read.
-    read: BTreeSet<TableId>,
-    /// The relations that a transaction with DDL must not have used.
+    pub earlier: BTreeMap<TableId, BTreeSet<Premise>>,
+    pub altered: BTreeSet<Premise>,
+    /// The tables that its own transaction has read, and whether it has left any of those rows as they were.
+    read: BTreeMap<TableId, bool>,
+    /// The relations that it defines anew. A writer with DDL that has used one had better come first.
     redefined: BTreeSet<ObjectId>,
+    /// The objects that it alters or drops. One whose DDL does so too must.
+    edited: BTreeSet<ObjectId>,
+    /// The views that lose a stored join. Without that, the log cannot tell which writes change what was read there.
+    untraced: BTreeSet<Premise>,
     /// Whether it has a transaction, which others may be waiting for.
     in_transaction: bool,
-}
-
-/// What a change would do to a transaction.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Harm {
-    None,
-    /// It would fail it after one more write to a table that it has named.
-    Possible,
-    Certain,
 }
 
 impl Change {
@@ -120,8 +183,8 @@ impl Change {
                     earlier.insert(Premise::Default(table.id, number));
                 }
             }
-            let added =
-                new.table(table.id).map_or(&[][..], |it| &it.columns[table.columns.len()..]);
+            let added = new.table(table.id).and_then(|it| it.columns.get(table.columns.len()..));
+            let added = added.unwrap_or_default();
             if added.iter().any(|column| column.missing.heap_size() > MAX_CARRIED_DEFAULT_BYTES) {
                 earlier.insert(Premise::Name(ObjectId::Table(table.id)));
             }
@@ -136,14 +199,43 @@ impl Change {
         change
     }
 
-    /// The same, as part of a transaction, which is a `rival` if it has read rows.
-    pub fn in_transaction(self, rival: Option<&Rival>) -> Change {
-        let read = rival.into_iter().flat_map(|rival| &rival.read).map(|rows| rows.table).collect();
-        Change { read, in_transaction: true, ..self }
+    /// That of `draft`, with what only the transactions that it waits for need know.
+    pub fn of(draft: &Draft) -> Change {
+        let (old, new) = (draft.base(), draft.catalog());
+        let change = Change::between(old, new);
+        if change.altered.is_empty() {
+            return change;
+        }
+        let is_join = |id| {
+            let derivation = old.table(id).and_then(|table| table.derivation.as_deref());
+            matches!(derivation, Some(Derivation::Join(_)))
+        };
+        let unused = unused(new, |_| false);
+        let is_lost = |table| {
+            (new.table(table).is_none() || unused.contains(&ObjectId::Table(table)))
+                && old.beneath(table).into_iter().any(is_join)
+        };
+        let untraced = old.views().filter(|view| {
+            let indexes = view.readers.iter().flat_map(|reader| &reader.indexes);
+            indexes.filter_map(|&id| old.index(id)).any(|index| is_lost(index.table))
+        });
+        let untraced = untraced.map(|view| Premise::View(view.id)).collect();
+        Change { untraced, edited: draft.edited(), ..change }
+    }
+
+    /// The same, as part of a transaction that has `read` some tables.
+    pub fn in_transaction(mut self, read: impl Iterator<Item = (TableId, bool)>) -> Change {
+        read.for_each(|(table, is_exposed)| *self.read.entry(table).or_default() |= is_exposed);
+        Change { in_transaction: true, ..self }
+    }
+
+    /// The part of it that takes effect when it is declared: from then on, other changes of its objects come second.
+    pub fn at_declaration(self) -> Change {
+        Change { edited: self.edited, in_transaction: self.in_transaction, ..Change::default() }
     }
 
     pub fn is_harmless(&self) -> bool {
-        self.altered.is_empty()
+        self.altered.is_empty() && self.edited.is_empty()
     }
 
     pub fn must_follow_writers(&self) -> bool {
@@ -152,31 +244,42 @@ impl Change {
 
     /// Whether it could fail a transaction that has no DDL. Few changes can, and only those stop newcomers.
     pub fn is_severe(&self) -> bool {
-        self.must_follow_writers() || !self.read.is_empty()
+        self.must_follow_writers() || !self.read.is_empty() || !self.untraced.is_empty()
     }
 
-    fn harm(&self, usage: &Usage) -> Harm {
-        let through = |table: TableId, is_relied_on: bool| match usage.written.contains(&table) {
-            true if is_relied_on => Harm::Certain,
-            is_written if is_written || usage.names(table) => Harm::Possible,
-            _ => Harm::None,
+    /// Whether statements with this `usage` would have meant something else after it, so that their transaction
+    /// cannot move on past it.
+    pub fn strands(&self, usage: &Usage) -> bool {
+        let is_early = |(&table, premises): (_, &BTreeSet<Premise>)| {
+            usage.writes(table) && !premises.is_disjoint(&usage.premises)
         };
-        let writes = self.earlier.iter();
-        let writes = writes.map(|(&table, it)| through(table, !it.is_disjoint(&usage.premises)));
+        !self.altered.is_disjoint(&usage.premises) || self.earlier.iter().any(is_early)
+    }
+
+    /// Whether it could fail a transaction, now or after more statements. That `has_drifted` if other changes
+    /// have stranded it already.
+    fn could_fail(&self, usage: &Usage, has_drifted: bool) -> bool {
         let is_altered = !self.altered.is_disjoint(&usage.premises);
-        let rivalries = self.read.iter().filter(|_| is_altered).map(|&table| through(table, true));
-        let is_outdated = usage.changes_schema && !usage.written.is_empty() && {
+        let is_stranded = is_altered || has_drifted;
+        // One that has used a renamed table could often move on, but not once its rows have been copied.
+        let is_renamed =
+            |&table: &TableId| usage.may_write(table) && (is_stranded || usage.touches(table));
+        let is_rival = |(&table, &is_exposed): (&TableId, &bool)| match usage.writes(table) {
+            true => is_altered,
+            false => is_stranded && usage.may_write(table) && (is_exposed || usage.touches(table)),
+        };
+        let is_outdated = |edited: &BTreeSet<ObjectId>| {
             let written = usage.written.iter().copied().map(ObjectId::Table);
             let mut used = usage.premises.iter().filter_map(|it| it.named()).chain(written);
             is_altered
-                || used.any(|id| {
-                    self.redefined.contains(&id)
-                        || matches!(id, ObjectId::Table(table)
-                            if self.altered.contains(&Premise::Referrers(table)))
-                })
+                || !edited.is_disjoint(&self.edited)
+                || used.any(|id| self.redefined.contains(&id))
         };
-        let least = if is_outdated { Harm::Certain } else { Harm::None };
-        writes.chain(rivalries).fold(least, Harm::max)
+        self.earlier.keys().any(is_renamed)
+            || self.read.iter().any(is_rival)
+            || (!usage.written.is_empty()
+                && (usage.edited.as_ref().is_some_and(is_outdated)
+                    || !self.untraced.is_disjoint(&usage.premises)))
     }
 }
 
@@ -191,12 +294,14 @@ struct Register {
     next: u64,
     /// For each migration that is stopping newcomers, until when.
     gates: BTreeMap<SubmissionId, (Change, Instant)>,
+    /// For the versions of the catalog that transactions have, what has changed by the version `drifted_to`.
+    drifts: BTreeMap<u64, Arc<Drift>>,
+    drifted_to: u64,
 }
 
 struct Entry {
     session: SubmissionId,
     usage: Usage,
-    last_statement: Instant,
     /// Whether its commit may be waiting for a migration.
     may_wait: bool,
 }
@@ -216,6 +321,36 @@ impl Writers {
         Writer { writers: self.clone(), number: register.next, session }
     }
 
+    /// What has changed between `known` and `head`.
+    pub fn drift(&self, known: &Catalog, head: &ClusterState) -> Arc<Drift> {
+        let (from, to) = (known.version(), head.catalog.version());
+        let register = self.0.0.lock();
+        if let Some(drift) = register.drifts.get(&from).filter(|_| register.drifted_to == to) {
+            return drift.clone();
+        }
+        // That takes as long as the catalog is large, and every statement of a block takes the lock.
+        drop(register);
+        let drift = Arc::new(Drift::between(known, head));
+        let mut register = self.0.0.lock();
+        if register.drifted_to < to {
+            (register.drifts, register.drifted_to) = (BTreeMap::new(), to);
+        }
+        if register.drifted_to == to {
+            register.drifts.insert(from, drift.clone());
+        }
+        drift
+    }
+
+    /// Finds out what has changed by `head` for each transaction, so that a survey can tell which are stranded.
+    pub(super) fn catch_up(&self, head: &ClusterState) {
+        let register = self.0.0.lock();
+        let known = register.open.values().filter_map(|entry| entry.usage.snapshot.as_ref());
+        let mut known = BTreeMap::from_iter(known.map(|(_, it)| (it.version(), it.clone())));
+        drop(register);
+        known.retain(|&version, _| version < head.catalog.version());
+        known.values().for_each(|known| _ = self.drift(known, head));
+    }
+
     /// The first and the last number of the transactions that `change` must wait for. While its gate
     /// is closed, no others come to be among them. That opens by itself, in case the worker that closed it dies.
     pub(super) fn survey(
@@ -224,15 +359,12 @@ impl Writers {
         change: Change,
         closed_for: Option<Duration>,
     ) -> Option<RangeInclusive<u64>> {
-        let is_awaited = |entry: &Entry| match change.harm(&entry.usage) {
-            _ if entry.session == gate => false,
-            // Two transactions must not wait for each other. A lone statement has nothing to be waited for.
-            _ if entry.may_wait && change.in_transaction => false,
-            Harm::None => false,
-            Harm::Possible => entry.last_statement.elapsed() < READER_GRACE,
-            Harm::Certain => true,
-        };
         let mut register = self.0.0.lock();
+        let is_awaited = |entry: &Entry| {
+            // Two transactions must not wait for each other. A lone statement has nothing to be waited for.
+            let is_exempt = entry.session == gate || (entry.may_wait && change.in_transaction);
+            !is_exempt && register.is_in_the_way(&entry.usage, &change)
+        };
         let mut awaited = register.open.iter().filter(|(_, entry)| is_awaited(entry));
         let first = awaited.next().map(|(&number, _)| number);
         let last = awaited.next_back().map(|(&number, _)| number);
@@ -305,11 +437,14 @@ impl Writer {
 
 impl Register {
     fn entry(&mut self, &Writer { number, session, .. }: &Writer) -> &mut Entry {
-        let last_statement = Instant::now();
-        let new = || Entry { session, usage: Usage::default(), last_statement, may_wait: false };
-        let entry = self.open.entry(number).or_insert_with(new);
-        entry.last_statement = last_statement;
-        entry
+        let new = || Entry { session, usage: Usage::default(), may_wait: false };
+        self.open.entry(number).or_insert_with(new)
+    }
+
+    fn is_in_the_way(&self, usage: &Usage, change: &Change) -> bool {
+        let drift =
+            usage.snapshot.as_ref().and_then(|(_, known)| self.drifts.get(&known.version()));
+        change.could_fail(usage, drift.is_some_and(|drift| drift.strands(usage)))
     }
 
     /// When the lease ends of a gate that keeps a transaction from using `more`.
@@ -323,7 +458,7 @@ impl Register {
         let mut after = before.clone();
         after.add(more);
         let stops = |change: &Change| {
-            change.harm(&before) == Harm::None && change.harm(&after) != Harm::None
+            !self.is_in_the_way(&before, change) && self.is_in_the_way(&after, change)
         };
         closed.find(|(change, _)| stops(change)).map(|(_, until)| *until)
     }
@@ -377,15 +512,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn an_idle_reader_is_waited_for_briefly_and_a_waiting_commit_only_by_a_lone_change() {
+    async fn a_reader_is_waited_for_if_it_may_write_and_a_waiting_commit_only_by_a_lone_change() {
         let writers = Writers::default();
-        let [reader, writer] = [(); 2].map(|()| writers.enroll(OTHER));
-        reader.note(&Usage { premises: name(1), ..Usage::default() });
+        let [guest, reader, writer] = [(); 3].map(|()| writers.enroll(OTHER));
+        let read = |role| {
+            let snapshot = Some((role, Arc::default()));
+            Usage { premises: name(1), snapshot, ..Usage::default() }
+        };
+        guest.note(&read(RoleId::PUBLIC));
+        reader.note(&read(RoleId::ROOT));
         writer.note(&write(1));
-        assert_eq!(writers.survey(GATE, rename(), None), Some(1..=2));
-        tokio::time::sleep(READER_GRACE).await;
+        tokio::time::sleep(Duration::from_secs(3600)).await;
+        assert_eq!(writers.survey(GATE, rename(), None), Some(2..=3));
+        drop(reader);
         writer.may_wait();
-        assert_eq!(writers.survey(GATE, rename(), None), Some(2..=2));
-        assert_eq!(writers.survey(GATE, rename().in_transaction(None), None), None);
+        assert_eq!(writers.survey(GATE, rename(), None), Some(3..=3));
+        assert_eq!(writers.survey(GATE, rename().in_transaction([].into_iter()), None), None);
     }
 }

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use weir_plan::Premise;
 use weir_sql::Parsed;
 use weir_types::{Error, HashMap, Lease, Result, Row, SqlState, Value};
 
@@ -90,6 +91,16 @@ impl Portals {
         } else {
             Ok(())
         }
+    }
+
+    /// What the queries that have been started rely on.
+    pub(super) fn premises(&self) -> impl Iterator<Item = Premise> {
+        let all = self.unnamed.iter().chain(self.named.values());
+        let started = all.filter_map(|portal| match &portal.progress {
+            Progress::Started(_, binding) => Some(binding),
+            _ => None,
+        });
+        started.flat_map(|binding| binding.premises.iter().copied())
     }
 
     /// Closes those that are within `depth` savepoints or more.

@@ -101,6 +101,13 @@ impl Session {
             }
             binding => binding?,
         };
+        // Its client may be told its columns, which are then those of the schema that it will run under.
+        if self.is_behind() {
+            self.start_clock();
+            if Box::pin(self.keep_up(source, &binding, None)).await? {
+                return Box::pin(self.bind(source)).await;
+            }
+        }
         if binding.params.len() > MAX_PARAMS {
             let message = format!("a statement can have at most {MAX_PARAMS} parameters");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));

@@ -9,6 +9,8 @@
 //! does not say which rows it rests on, so the first write [finds out](super::view_reads).
 //! A view with a window of time answers by the log's clock, so a transaction computes it by its own.
 
+mod moves;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,17 +21,16 @@ use weir_cluster::{Submission, SubmissionId};
 use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{
-    Catalog, Column, Constraint, ObjectId, Premise, Premises, Read, Table, is_redefined,
-    renamed_destinations,
-};
+use weir_plan::{Catalog, Premise, Read};
 use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 
 use super::control::outside_block;
 use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
 use crate::losses::{MAX_IDLE, Retry, are_wide};
-use crate::migration::{Committing, Draft, Load, Provisional, Request, Usage, Writer};
+use crate::migration::{
+    Committing, Draft, Load, Provisional, Request, Usage, Writer, concurrent_change,
+};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
 use crate::statement::{Binding, Prepared, Source};
@@ -68,6 +69,12 @@ struct Data {
     pinned: Instant,
     /// How long its statements have taken since, without their sleeps and their waits for the client.
     worked: Duration,
+    /// The catalog of its first snapshot.
+    first: Arc<Catalog>,
+    /// The version of the catalog that it has failed to [move on](moves) to.
+    stuck_before: Option<u64>,
+    /// Whether a move was cut short, after which it can only end.
+    is_torn: bool,
     /// The workspace before any write.
     origin: weir_exec::Savepoint,
     /// Changes to the catalog, which take effect at the commit.
@@ -109,38 +116,15 @@ pub(super) fn depends_on_rows(error: &Error) -> bool {
     !is_transient(error) && error.code != SqlState::QUERY_CANCELED
 }
 
-/// Whether a write that was bound to `known` could be refused for a migration that came before `head`.
-fn cannot_follow(usage: &Usage, known: &Catalog, head: &Step) -> bool {
-    let mut premises = Premises { version: known.version(), used: usage.premises.clone() };
-    let (latest, mut is_gone) = (&head.state.catalog, false);
-    let is_renamed = |table: &Table| !renamed_destinations(table, latest).is_empty();
-    // What a foreign key will write shows only once the statement has run.
-    let may_cascade = || known.foreign_keys().any(|(child, _)| is_renamed(child));
-    for table in usage.written.iter().filter_map(|&table| known.table(table)) {
-        // After a rebuild the old table or column is gone, and another has its name.
-        let successor = latest.table_named(&table.name);
-        let is_replaced = |(number, old): (usize, &Column)| {
-            let other = successor.and_then(|now| now.column_named(&old.name));
-            other.is_some_and(|other| other != number)
-                && usage.premises.contains(&Premise::Assigned(table.id, number))
-        };
-        is_gone |= successor.is_some_and(|now| now.id != table.id)
-            || table.visible_columns().any(is_replaced)
-            || !renamed_destinations(table, latest).is_disjoint(&usage.premises);
-        premises.used.extend(Premise::of_later_columns(table, latest));
-    }
-    !usage.written.is_empty()
-        && (is_gone
-            || may_cascade()
-            || head.state.rivals.forbid(&premises, |rows| usage.written.contains(&rows.table)))
-}
-
 impl Data {
     fn new(mut workspace: Workspace, session: SubmissionId) -> Data {
         workspace.transaction.allow_deferral();
         Data {
             origin: workspace.transaction.savepoint(),
             writer: workspace.worker().migrations().enroll(session),
+            first: workspace.step().state.catalog.clone(),
+            stuck_before: None,
+            is_torn: false,
             workspace,
             pinned: Instant::now(),
             worked: Duration::ZERO,
@@ -355,6 +339,9 @@ impl Session {
             let step = self.guard.run(self.worker.latest()).await?;
             self.pin(step);
         }
+        if self.data().is_torn {
+            return Err(concurrent_change());
+        }
         if self.data().load.is_some() {
             return Err(Error::unsupported("a statement after a COPY too large for memory")
                 .with_hint("Commit the COPY first."));
@@ -438,12 +425,17 @@ impl Session {
             if !may_write || (self.is_read_only() && !self.data().has_written()) {
                 return Ok(binding);
             }
+            // A gate must know whether the statement would strand it.
+            self.drift();
             let is_admitted = guard.wait(since, self.data().writer.admit(&usage).map(Ok)).await?;
-            let head = self.worker.stream().head();
-            let known = &self.data().workspace.step().state.catalog;
-            let is_behind = known.version() != head.state.catalog.version()
-                && (!is_admitted || is_first || cannot_follow(&usage, known, &head));
-            let has_moved = is_behind && Box::pin(guard.run(self.move_on(head))).await?;
+            let has_moved = match self.is_behind() {
+                true if is_first => Box::pin(self.move_to_latest()).await?,
+                true => {
+                    let columns = Some(statement.columns());
+                    Box::pin(self.keep_up(&statement.source, &binding, columns)).await?
+                }
+                false => false,
+            };
             if is_admitted && !has_moved {
                 return Ok(binding);
             }
@@ -468,68 +460,29 @@ impl Session {
         self.admit(statement, false).await
     }
 
-    /// Moves the snapshot on to `step`, if the transaction would have done and seen the same there so far.
-    async fn move_on(&mut self, step: Arc<Step>) -> Result<bool> {
-        let (now, latest) = (self.now(), step.state.catalog.clone());
-        let open = self.transaction.as_mut().expect("a transaction is open");
-        let data = open.data.as_mut().expect("it has a snapshot");
-        let transaction = &data.workspace.transaction;
-        if !open.savepoints.is_empty()
-            || data.draft.is_some()
-            || !data.seen_later.is_empty()
-            || data.workspace.has_read_schema()
-            || transaction.has_deferred()
-            || transaction.has_open_query()
-        {
-            return Ok(false);
-        }
-        data.account_for_view_reads(now).await.map_err(expired)?;
-        let (transaction, known) = (&data.workspace.transaction, data.catalog());
-        let (altered, added) =
-            (Premise::altered(known, &latest), Constraint::added(known, &latest));
-        let mut constrained = added.iter().flat_map(|constraint| constraint.tables(&latest));
-        let used = transaction.premises();
-        let mut named = used.iter().filter_map(|premise| premise.named());
-        if !altered.is_disjoint(&used)
-            || named.any(|object| altered.contains(&Premise::Grants(self.role, object)))
-            || !altered.is_disjoint(&open.premises_of_errors)
-            || constrained.any(|table| transaction.has_written(table))
-            || transaction
-                .tables_written()
-                .any(|it| is_redefined(ObjectId::Table(it), known, &latest))
-        {
-            return Ok(false);
-        }
-        let amendments = transaction.amendments_valid_in(&latest);
-        let validation = data.workspace.validation_besides(&amendments);
-        if !validation.reads.is_empty() && self.worker.submit(validation).await.is_err() {
-            return Ok(false);
-        }
-        self.floor = self.floor.max(step.position);
-        // With no savepoint, an error is the end of the transaction.
-        data.workspace.move_to(step, latest, amendments).await.map_err(expired)?;
-        data.origin = data.workspace.transaction.savepoint();
-        Ok(true)
-    }
-
-    /// `usage`, with the grants that the session's role needs for it.
+    /// `usage`, with the grants that the session's role needs for it, and with the snapshot that says which it has.
     fn with_grants(&self, mut usage: Usage) -> Usage {
         let named = Vec::from_iter(usage.premises.iter().filter_map(|premise| premise.named()));
         usage.premises.extend(named.into_iter().map(|object| Premise::Grants(self.role, object)));
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        usage.snapshot = data.map(|it| (self.role, it.workspace.step().state.catalog.clone()));
         usage
     }
 
     /// Has migrations know of `usage`, and of all that the transaction's writes have turned out to use.
-    pub(super) fn note_usage(&mut self, mut usage: Usage) {
+    pub(super) fn note_usage(&mut self, usage: Usage) {
+        let usage = self.with_earlier(usage);
+        self.data().writer.note(&usage);
+    }
+
+    /// `usage`, with that of the transaction's statements so far.
+    fn with_earlier(&self, mut usage: Usage) -> Usage {
         let open = self.transaction.as_ref().expect("a transaction is open");
         let data = open.data.as_ref().expect("it has a snapshot");
         usage.premises.extend(data.workspace.transaction.premises());
         usage.premises.extend(&open.premises_of_errors);
         usage.written.extend(data.workspace.transaction.tables_written());
-        // Any role may set its own password, and must not be able to hold up every change, its own removal too.
-        let is_superuser = data.catalog().roles().get(self.role).is_some_and(|role| role.superuser);
-        usage.changes_schema = data.draft.is_some() && is_superuser;
-        data.writer.note(&self.with_grants(usage));
+        self.with_grants(usage)
     }
 
     /// The transaction's place among the writers, once it has a snapshot.
@@ -740,6 +693,12 @@ impl Session {
     /// Adds a DDL statement to the transaction.
     pub(super) async fn stage(&mut self, request: Request) -> Result<()> {
         self.ensure_snapshot().await?;
+        // By an older schema it might only meet the changes that have been made since, and fail at the commit.
+        if self.drift().is_some_and(|it| it.is_visible())
+            && !self.data().workspace.has_read_schema()
+        {
+            Box::pin(self.move_to_latest()).await?;
+        }
         let (guard, now) = (self.guard.clone(), self.now());
         let (migrations, _at_work) = (self.worker.migrations().clone(), self.losses.at_work());
         let data = self.data();
@@ -753,9 +712,11 @@ impl Session {
         );
         let staged = guard.run(staging).await;
         let notices = self.confirm(staged).await?;
-        let is_opaque = self.data().draft.as_ref().is_some_and(Draft::has_skipped);
-        let premises = BTreeSet::from_iter(is_opaque.then_some(Premise::Everything));
-        self.note_usage(Usage { premises, ..Usage::default() });
+        // Any role may set its own password, and must not be able to hold up every change, its own removal too.
+        let role = self.role;
+        let is_superuser = self.data().catalog().roles().get(role).is_some_and(|it| it.superuser);
+        let edited = self.data().draft.as_ref().filter(|_| is_superuser).map(Draft::edited);
+        self.note_usage(Usage { edited, ..Usage::default() });
         self.notices.extend(notices);
         Ok(())
     }
@@ -776,6 +737,9 @@ impl Session {
     async fn try_commit(&mut self) -> Result<()> {
         let _at_work = self.losses.at_work();
         super::pace(self.fuel_to_end()).await;
+        if self.executor().is_some() && self.data().is_torn {
+            return Err(concurrent_change());
+        }
         if self
             .transaction
             .as_ref()
@@ -825,7 +789,7 @@ impl Session {
             self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
             self.losses.worked = data.worked;
             let mut transaction = Committing::new(data.workspace, self.now(), retry);
-            transaction.writer = Some(data.writer);
+            (transaction.writer, transaction.first) = (Some(data.writer), data.first);
             let committed = match data.draft {
                 Some(draft) => {
                     self.worker

@@ -14,7 +14,7 @@
 //! - `40001` in a block, if another transaction wrote rows near its own, or both changed the schema.
 //!   Or if another changed a part of the schema that it may have relied on, and read a table that it writes.
 //! - `57014`, if something was cancelled or dropped while the statement ran.
-//! - A transaction without DDL that was open during a migration may come before it in the order, though
+//! - A transaction that wrote rows and was open during a migration may come before it in the order, though
 //!   it committed later. Any transaction may also fail with the error that the two together give in PostgreSQL.
 //!   So may a lone `COPY`, if the error is a constraint's.
 //! - A new constraint may fail at `COMMIT`, and not at its statement. A staged `COPY` may fail a

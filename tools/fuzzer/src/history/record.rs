@@ -358,7 +358,6 @@ impl Record {
                             && others.iter().any(|it| {
                                 may_conflict(transaction, it, are_linked(all))
                                     || renews_its_index(transaction, it, all)
-                                    || renames_its_target(transaction, it, all)
                             })
                     }
                     "57014" => {
@@ -396,18 +395,6 @@ fn renews_its_index(transaction: &Transaction, other: &Transaction, all: &[Trans
     };
     let dropped = transaction.texts().filter(|sql| sql.starts_with("DROP INDEX")).flat_map(words);
     other.is_committed && dropped.filter_map(table_of).any(|table| renewed.contains(table))
-}
-
-/// Whether `other` renamed a table that `transaction` may have written, or a column of one, and that
-/// wrote after it. The rename waits for the writes that came before.
-fn renames_its_target(transaction: &Transaction, other: &Transaction, all: &[Transaction]) -> bool {
-    let writes = transaction.texts().filter(|sql| Kind::of(sql) == Kind::Write);
-    let written = BTreeSet::from_iter(writes.flat_map(relations_in));
-    let is_written = |name| !written.is_empty() && (are_linked(all) || written.contains(name));
-    let is_rename = |sql: &&str| sql.starts_with("ALTER TABLE") && sql.contains(" RENAME ");
-    let is_late = |s: &Exchange| s.kind() == Kind::Write && s.answered >= other.last().sent;
-    let mut renamed = other.lasting_texts().filter(is_rename).flat_map(relations_in);
-    other.is_committed && transaction.statements.iter().any(is_late) && renamed.any(is_written)
 }
 
 /// Whether `other`, which ran at the same time, excuses a `40001`. Rows are told apart only by

@@ -194,10 +194,11 @@ impl Search<'_> {
     fn place_writer(&mut self, item: usize, order: &[usize], placed: &[bool]) -> Result<bool> {
         let (writer, transactions) = (self.items[item].transaction, self.transactions);
         let life = transactions[writer].life();
-        // At the end, or else before a migration that it was carried over. One with DDL never is.
-        let carried = order.iter().positions(|&other| {
-            transactions[other].migrates_during(&life) && !transactions[writer].keeps_ddl()
-        });
+        // At the end, or else before a migration that it was carried over. One with DDL is only if it wrote rows.
+        let is_carried = !transactions[writer].keeps_ddl() || transactions[writer].has(Kind::Write);
+        let carried = order
+            .iter()
+            .positions(|&other| transactions[other].migrates_during(&life) && is_carried);
         let mut fits = false;
         // How the writer itself differed in the place after the one being tried.
         let mut later: Option<Mismatch> = None;

@@ -1,0 +1,278 @@
+//! A migration fails no write that it has not made invalid, whatever else the write's transaction does.
+
+use anyhow::Result;
+
+use crate::transactions::{codes, rows};
+use crate::waits::{INSERT, Migrating, NEW_COLUMN, NEW_TABLE, ORDERS, TOTALS, unheard};
+use crate::{cluster, connect};
+
+const FAMILY: &str =
+    "DROP TABLE IF EXISTS c, p, o, old, notes CASCADE; CREATE TABLE o (id int PRIMARY KEY);
+    CREATE TABLE p (id int PRIMARY KEY, x int DEFAULT 1); INSERT INTO p VALUES (1, 0), (2, 0);
+    CREATE TABLE c (id int PRIMARY KEY, p int); INSERT INTO c VALUES (1, 1), (2, 2)";
+const LINK: &str =
+    "ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p ON DELETE CASCADE ON UPDATE CASCADE";
+
+#[test]
+fn a_transaction_takes_all_that_it_has_along_past_a_rename() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let schema = format!(
+        "DROP TABLE IF EXISTS items, notes; {ORDERS}; INSERT INTO archive VALUES (1, 1);
+         CREATE TABLE items (id int PRIMARY KEY REFERENCES archive DEFERRABLE INITIALLY DEFERRED)"
+    );
+    let (five, six) = ("INSERT INTO archive VALUES (5, 5)", "INSERT INTO archive VALUES (6, 6)");
+    let (notes, orphan) =
+        ("CREATE TABLE notes (id serial PRIMARY KEY)", "INSERT INTO items VALUES (5)");
+    for (before, after, outcome, archive) in [
+        (
+            &*format!("{five}; SAVEPOINT s; {six}"),
+            &*format!("ROLLBACK TO s; {INSERT}"),
+            "ok",
+            "1 5",
+        ),
+        (&format!("SAVEPOINT s; {five}"), &format!("ROLLBACK TO s; {INSERT}; {six}"), "ok", "1 6"),
+        ("DECLARE c CURSOR FOR TABLE archive", "FETCH c", "ok", "1"),
+        (orphan, five, "ok", "1 5"),
+        (orphan, six, "23503", "1"),
+        (notes, "INSERT INTO notes DEFAULT VALUES; CREATE INDEX ON notes (id)", "ok", "1"),
+        (
+            &format!("{five}; SAVEPOINT s; {notes}"),
+            &format!("ROLLBACK TO s; {INSERT}; {notes}"),
+            "ok",
+            "1 5",
+        ),
+        (
+            "ALTER TABLE archive ADD z int; UPDATE archive SET z = 7",
+            "UPDATE archive SET id = z",
+            "ok",
+            "7",
+        ),
+    ] {
+        for steps in [NEW_TABLE, NEW_COLUMN] {
+            let case = format!("{before}, then {steps:?}");
+            admin.batch_execute(&schema)?;
+            writer.batch_execute(&format!("BEGIN; {before}"))?;
+            steps.iter().try_for_each(|step| admin.batch_execute(step))?;
+            writer.batch_execute(&format!("{INSERT}; {after}"))?;
+            assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{case}");
+            let totals = if outcome == "ok" { "1,10 2,20" } else { "1,10" };
+            assert_eq!(rows(&mut admin, TOTALS)?, totals, "{case}");
+            assert_eq!(rows(&mut admin, "SELECT id FROM archive ORDER BY id")?, archive, "{case}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn what_a_transaction_takes_along_still_meets_the_writes_of_others() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let add = "UPDATE archive SET total = total + 1 WHERE id = 1";
+    let undone = "ALTER TABLE archive ADD CONSTRAINT k CHECK (total < 2)";
+    for (before, after, outcome, total) in [
+        (&*format!("{add}; SAVEPOINT s"), &*format!("ROLLBACK TO s; {INSERT}"), "ok", "3"),
+        (&format!("SAVEPOINT s; {add}"), &format!("ROLLBACK TO s; {INSERT}"), "ok", "2"),
+        (&format!("{add}; SAVEPOINT s; {add}"), &format!("ROLLBACK TO s; {INSERT}"), "40001", "2"),
+        ("DECLARE c CURSOR FOR TABLE archive", "FETCH c", "40001", "2"),
+        (undone, "ALTER TABLE archive DROP CONSTRAINT k", "40001", "2"),
+    ] {
+        admin.batch_execute(&format!("{ORDERS}; INSERT INTO archive VALUES (1, 1)"))?;
+        writer.batch_execute(&format!("BEGIN; {before}"))?;
+        NEW_TABLE.iter().chain([&add]).try_for_each(|step| admin.batch_execute(step))?;
+        writer.batch_execute(&format!("{INSERT}; {after}"))?;
+        assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{before}");
+        assert_eq!(rows(&mut admin, "SELECT total FROM archive")?, total, "{before}");
+    }
+    // A rollback can bring back a row that breaks a constraint which the transaction has moved past.
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute(
+        "BEGIN; INSERT INTO archive VALUES (1, 9); SAVEPOINT s; UPDATE archive SET total = 1",
+    )?;
+    [undone].iter().chain(NEW_TABLE).try_for_each(|step| admin.batch_execute(step))?;
+    assert_eq!(codes(&mut writer, &format!("{INSERT}; ROLLBACK TO s; COMMIT")), "ok ok 23514");
+    Ok(())
+}
+
+#[test]
+fn a_transaction_moves_on_before_it_uses_what_would_hold_it_back() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for read in ["TABLE orders", "TABLE archive"] {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute("BEGIN; SELECT FROM archive")?;
+        admin.batch_execute("ALTER TABLE archive ADD z int")?;
+        NEW_TABLE.iter().try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, &format!("{read}; {INSERT}; COMMIT")), "ok ok ok", "{read}");
+        assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_migration_waits_for_a_transaction_that_could_not_move_past_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let rival = ["TABLE orders; ALTER TABLE archive ADD z int"];
+    for (earlier, steps) in [("ALTER TABLE archive ADD z int", NEW_TABLE), ("", &rival)] {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute("BEGIN; TABLE archive")?;
+        admin.batch_execute(earlier)?;
+        let migration = Migrating::start(&cluster, steps)?;
+        assert_eq!(migration.conduct, "waits", "{steps:?}");
+        assert_eq!(codes(&mut writer, &format!("{INSERT}; COMMIT")), "ok ok", "{steps:?}");
+        assert_eq!([migration.end(), rows(&mut admin, TOTALS)?], ["ok", "1,10 2,20"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_block_with_ddl_is_carried_over_a_migration() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let insert = "INSERT INTO p (id) VALUES (3)";
+    let ddl = "CREATE TABLE notes (id int PRIMARY KEY); DROP TABLE IF EXISTS old";
+    for (change, outcome) in [
+        ("ALTER TABLE p ADD CHECK (x >= 0)", "ok"),
+        ("ALTER TABLE p ADD CHECK (x = 0)", "23514"),
+        ("ALTER TABLE p ADD FOREIGN KEY (x) REFERENCES c NOT DEFERRABLE", "ok"),
+        ("CREATE UNIQUE INDEX ON p (x, id)", "ok"),
+        ("ALTER TABLE p ALTER x SET DEFAULT 2", "ok"),
+        ("ALTER TABLE p ADD y timestamptz DEFAULT now()", "ok"),
+        ("ALTER TABLE p DROP x", "ok"),
+        ("ALTER TABLE o ADD y int", "ok"),
+    ] {
+        for (before, after) in [(ddl, "SELECT"), ("SELECT", ddl)] {
+            admin.batch_execute(&format!("{FAMILY}; INSERT INTO c VALUES (0, 1)"))?;
+            writer.batch_execute(&format!("BEGIN; {insert}; {before}"))?;
+            let migration = Migrating::start(&cluster, &[change])?;
+            let written = codes(&mut writer, &format!("{after}; COMMIT"));
+            let case = format!("{before}, then {change}");
+            assert_eq!(
+                written.split(' ').find(|it| *it != "ok").unwrap_or("ok"),
+                outcome,
+                "{case}"
+            );
+            assert_eq!(migration.end(), "ok", "{case}");
+            writer.batch_execute("ROLLBACK")?;
+        }
+    }
+    // It would meet a migration of the table that it alters itself, which therefore waits even to begin.
+    admin.batch_execute(FAMILY)?;
+    writer.batch_execute(&format!("BEGIN; {insert}; ALTER TABLE p ADD y int"))?;
+    let migration = Migrating::start(&cluster, &["ALTER TABLE p ADD CHECK (x >= 0)"])?;
+    assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn two_blocks_cannot_each_change_what_the_other_has_used() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!(
+        "{FAMILY}; CREATE VIEW v AS SELECT 1 n; CREATE VIEW w AS SELECT 1 n"
+    ))?;
+    writer.batch_execute("BEGIN; INSERT INTO o TABLE v")?;
+    admin.batch_execute("TABLE w; CREATE OR REPLACE VIEW v AS SELECT 2 n")?;
+    assert_eq!(codes(&mut writer, "CREATE OR REPLACE VIEW w AS SELECT 2 n; COMMIT"), "ok 40001");
+    // Nor does its own DDL let a write get past a rename that has missed it.
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}; CREATE TABLE notes (id int PRIMARY KEY)"))?;
+    unheard(&cluster, &mut admin, &NEW_TABLE[..1])?;
+    assert_eq!(codes(&mut writer, "COMMIT"), "40001");
+    Ok(())
+}
+
+#[test]
+fn a_cascade_meets_the_migrations_of_the_table_that_it_reaches() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (delete, schema) = ("DELETE FROM p WHERE id = 1", format!("{FAMILY}; {LINK}"));
+    let rebuild = [
+        "ALTER TABLE c RENAME TO old",
+        "CREATE TABLE c (id int PRIMARY KEY, p int)",
+        "INSERT INTO c TABLE old",
+        LINK,
+        "DROP TABLE old",
+    ];
+    for steps in [&rebuild[..], &["DROP TABLE c"]] {
+        for (before, after) in [("TABLE o", delete), (delete, "TABLE o")] {
+            admin.batch_execute(&schema)?;
+            writer.batch_execute(&format!("BEGIN; {before}"))?;
+            let migration = Migrating::start(&cluster, steps)?;
+            assert_eq!(
+                codes(&mut writer, &format!("{after}; COMMIT")),
+                "ok ok",
+                "{before}, then {steps:?}"
+            );
+            assert_eq!(migration.end(), "ok");
+            let table = if steps.len() > 1 { "c" } else { "p" };
+            assert_eq!(rows(&mut admin, &format!("SELECT id FROM {table}"))?, "2");
+        }
+    }
+    // A rename must know of it before it has run, or could not stop it in time. This one finds no row to write.
+    admin.batch_execute(&schema)?;
+    writer.batch_execute("BEGIN; DELETE FROM p WHERE id = 7")?;
+    let migration = Migrating::start(&cluster, &rebuild)?;
+    assert_eq!(migration.conduct, "waits");
+    assert_eq!(
+        [codes(&mut writer, &format!("{delete}; COMMIT")), migration.end()],
+        ["ok ok", "ok"]
+    );
+    Ok(())
+}
+
+#[test]
+fn a_new_foreign_key_acts_for_an_open_write() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (write, outcome, expected) in [
+        ("DELETE FROM p WHERE id = 1", "ok", "2,2"),
+        ("UPDATE p SET x = 5; DELETE FROM p WHERE id = 1", "ok", "2,2"),
+        ("UPDATE p SET id = 3 WHERE id = 1", "ok", "1,3 2,2"),
+        // It has seen the rows that the action would have changed, or has lost track of the key.
+        ("DELETE FROM p WHERE id = 1; TABLE c", "23503", "1,1 2,2"),
+        ("UPDATE p SET id = 3 WHERE id = 1; DELETE FROM p WHERE id = 3", "23503", "1,1 2,2"),
+    ] {
+        admin.batch_execute(FAMILY)?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        admin.batch_execute(LINK)?;
+        assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{write}");
+        assert_eq!(rows(&mut admin, "SELECT * FROM c ORDER BY id")?, expected, "{write}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dropped_column_fails_the_writes_that_gave_it_a_value_and_no_others() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (write, column, outcome) in [
+        ("DELETE FROM p WHERE id = 1; INSERT INTO p (id) VALUES (1)", "x", "ok"),
+        ("INSERT INTO p (id, x) VALUES (3, 1)", "x", "42703"),
+        ("INSERT INTO p (id) VALUES (3)", "at", "ok"),
+        ("INSERT INTO p (id, at) VALUES (3, '2020-01-01')", "at", "42703"),
+    ] {
+        admin
+            .batch_execute(&format!("{FAMILY}; ALTER TABLE p ADD at timestamptz DEFAULT now()"))?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        admin.batch_execute(&format!("ALTER TABLE p DROP {column}"))?;
+        assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{write}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stored_join_outlasts_the_writers_that_have_read_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!("{FAMILY}; {LINK}; INSERT INTO p VALUES (7, 7)"))?;
+    admin.batch_execute(
+        "CREATE MATERIALIZED VIEW v WITH (key = 'x') AS SELECT x, count(*) FROM p JOIN c ON c.p = p.id GROUP BY x",
+    )?;
+    writer.batch_execute("BEGIN; SELECT * FROM v WHERE x = 0; INSERT INTO o VALUES (1)")?;
+    let migration = Migrating::start(&cluster, &["DROP MATERIALIZED VIEW v"])?;
+    admin.batch_execute("INSERT INTO c VALUES (7, 7)")?;
+    assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"]);
+    Ok(())
+}

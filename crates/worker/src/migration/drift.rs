@@ -1,0 +1,103 @@
+//! What migrations have changed since an open transaction's snapshot, and when it should move on past them.
+//!
+//! A transaction keeps the schema of its snapshot for as long as its writes can be [carried over](super::carry).
+//! But a rename or a rival *fences* some tables: a write to one, by the older schema, may be refused. Such a migration
+//! waits only for the transactions that could not move on past it. So the others must do so in time: before they use a
+//! fenced table, and before they use anything else that has changed, which would *strand* them.
+
+use std::collections::BTreeSet;
+
+use weir_cluster::ClusterState;
+use weir_exec::Transaction;
+use weir_plan::{Catalog, Column, Premise, Table};
+use weir_types::TableId;
+
+use super::writers::{Change, Usage};
+
+/// All the migrations between two catalogs, as one.
+pub(crate) struct Drift {
+    change: Change,
+    /// The tables that have been renamed, replaced, or read by a rival, or whose columns have.
+    fenced: BTreeSet<TableId>,
+    /// The columns that have given their names to others, as premises.
+    replaced: BTreeSet<Premise>,
+    dropped: BTreeSet<TableId>,
+    /// Those of them whose names other tables have.
+    rebuilt: BTreeSet<TableId>,
+    read: BTreeSet<TableId>,
+}
+
+impl Drift {
+    pub fn between(known: &Catalog, head: &ClusterState) -> Drift {
+        let (latest, read) = (&head.catalog, head.rivals.read_since(known.version()));
+        let change = Change::between(known, latest);
+        let mut fenced = BTreeSet::from_iter(change.earlier.keys().chain(&read).copied());
+        let (mut replaced, mut dropped, mut rebuilt) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for table in known.tables().filter(|_| !change.altered.is_empty()) {
+            dropped.extend(latest.table(table.id).is_none().then_some(table.id));
+            // After a rebuild the old table or column is gone, and another has its name.
+            let Some(successor) = latest.table_named(&table.name) else { continue };
+            let columns = Vec::from_iter(replaced_columns(table, successor));
+            if successor.id != table.id || !columns.is_empty() {
+                fenced.insert(table.id);
+            }
+            rebuilt.extend((successor.id != table.id).then_some(table.id));
+            replaced.extend(columns);
+        }
+        Drift { change, fenced, replaced, dropped, rebuilt, read }
+    }
+
+    /// Whether anything has changed that SQL can see.
+    pub fn is_visible(&self) -> bool {
+        !self.change.altered.is_empty()
+    }
+
+    /// Whether statements with this `usage` would have meant something else by now.
+    pub fn strands(&self, usage: &Usage) -> bool {
+        self.change.strands(usage)
+    }
+
+    /// Whether other foreign keys refer to `table`.
+    pub fn alters_referrers(&self, table: TableId) -> bool {
+        self.change.altered.contains(&Premise::Referrers(table))
+    }
+
+    /// Whether the rows that `transaction` has inserted would have taken other defaults in the columns that `latest` adds.
+    pub fn changes_rows_of(&self, transaction: &Transaction, latest: &Catalog) -> bool {
+        transaction.later_defaults(latest).iter().any(|it| self.change.altered.contains(it))
+    }
+
+    /// Whether a write with this `usage` could not commit unless it is bound again.
+    pub fn refuses(&self, usage: &Usage) -> bool {
+        let is_early = |(table, premises): (&TableId, &BTreeSet<Premise>)| {
+            // What a foreign key will write shows only once the statement has run.
+            usage.reached.contains(table)
+                || (usage.written.contains(table) && !premises.is_disjoint(&usage.premises))
+        };
+        self.change.earlier.iter().any(is_early)
+            || !self.replaced.is_disjoint(&usage.premises)
+            || !self.rebuilt.is_disjoint(&usage.written)
+            || !self.dropped.is_disjoint(&usage.reached)
+            || (self.strands(usage) && self.read.iter().any(|&table| usage.writes(table)))
+    }
+
+    /// Whether a statement with this `usage` had better be bound again, if it still makes sense.
+    pub fn outdates(&self, usage: &Usage) -> bool {
+        let is_altered = |premise: &Premise| self.change.altered.contains(premise);
+        let mut defaults = usage.premises.iter().filter(|it| matches!(it, Premise::Default(..)));
+        let mut written = usage.written.iter().chain(&usage.reached);
+        defaults.any(is_altered)
+            || written.any(|&table| self.alters_referrers(table))
+            || self.fenced.iter().any(|&table| usage.touches(table))
+            || (!self.fenced.is_empty() && self.strands(usage))
+    }
+}
+
+/// The assignments to the columns of `table` whose names other columns of its `successor` have.
+fn replaced_columns(table: &Table, successor: &Table) -> impl Iterator<Item = Premise> {
+    let is_replaced = |(number, old): &(usize, &Column)| {
+        successor.column_named(&old.name).is_some_and(|other| other != *number)
+    };
+    table.visible_columns().filter(is_replaced).map(|(it, _)| Premise::Assigned(table.id, it))
+}

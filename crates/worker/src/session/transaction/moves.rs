@@ -1,0 +1,211 @@
+//! Moving an open transaction's snapshot on, past the migrations that its next statement could not follow.
+//!
+//! That is right whenever the transaction would have done and seen the same there so far: its statements
+//! mean the same, and the rows that it has read are unchanged. If those have changed it could not commit a
+//! write anyway. Its savepoints, cursors, deferred checks and own DDL come along. As in PostgreSQL, the system
+//! tables go on showing what they have shown.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_exec::Recheck;
+use weir_log::Step;
+use weir_plan::{
+    Amendment, Catalog, Constraint, ForeignKey, ObjectId, OutputColumn, Premise, Read,
+};
+use weir_types::{Result, TableId};
+
+use super::{Data, Session, Transaction, expired};
+use crate::migration::{Draft, Drift, Usage, acts, concurrent_change};
+use crate::statement::{Binding, Source};
+
+/// The drafts of a transaction's savepoints at a later step, and last its own.
+type Drafts = Vec<Option<Draft>>;
+
+impl Session {
+    /// Whether the session is in a transaction that may write, and the catalog has changed since its snapshot.
+    pub(in crate::session) fn is_behind(&self) -> bool {
+        let Some(open) = self.transaction.as_ref().filter(|open| !open.failed) else {
+            return false;
+        };
+        open.data.as_ref().is_some_and(|data| {
+            let latest = self.worker.stream().head().state.catalog.version();
+            (!open.read_only || data.has_written())
+                && data.workspace.step().state.catalog.version() < latest
+        })
+    }
+
+    /// What has changed since the transaction's snapshot.
+    pub(super) fn drift(&mut self) -> Option<Arc<Drift>> {
+        let workspace = &self.data().workspace;
+        workspace.worker().migrations().drift(&workspace.step().state.catalog)
+    }
+
+    /// Moves on if a statement with this `binding` calls for that, and says whether it has. A statement that could
+    /// do without must still make sense there, with the `columns` that its client may have been told.
+    pub(in crate::session) async fn keep_up(
+        &mut self,
+        source: &Arc<Source>,
+        binding: &Binding,
+        columns: Option<Option<&[OutputColumn]>>,
+    ) -> Result<bool> {
+        let Some(drift) = self.drift() else { return Ok(false) };
+        let usage = self.with_grants(Usage::of(binding));
+        if !drift.refuses(&usage) {
+            let latest = self.worker.stream().head().state.catalog.clone();
+            if !drift.outdates(&usage) || self.data().stuck_before == Some(latest.version()) {
+                return Ok(false);
+            }
+            let fits = |anew: Arc<Binding>| {
+                columns.is_none_or(|it| {
+                    anew.statement.columns() == it && anew.params == binding.params
+                })
+            };
+            // What its own DDL has made is not in the latest catalog.
+            if !self.has_changed_catalog()
+                && !self.bind_source(source, &latest).await.is_ok_and(fits)
+            {
+                return Ok(false);
+            }
+        }
+        self.move_to_latest().await
+    }
+
+    pub(super) async fn move_to_latest(&mut self) -> Result<bool> {
+        let guard = self.guard.clone();
+        let step = guard.run(self.worker.latest()).await?;
+        let version = step.state.catalog.version();
+        let has_moved = guard.run(self.move_on(step)).await?;
+        self.data().stuck_before = (!has_moved).then_some(version);
+        Ok(has_moved)
+    }
+
+    /// Moves the snapshot on to `step`, if the transaction would have done and seen the same there so far.
+    pub(super) async fn move_on(&mut self, step: Arc<Step>) -> Result<bool> {
+        let now = self.now();
+        self.data().account_for_view_reads(now).await.map_err(expired)?;
+        let usage = self.with_earlier(Usage::default());
+        let drift = Drift::between(&self.data().workspace.step().state.catalog, &step.state);
+        let open = self.transaction.as_mut().expect("a transaction is open");
+        let Some(drafts) = open.drafts_at(&step, &drift, &usage) else { return Ok(false) };
+        let data = open.data.as_mut().expect("it has a snapshot");
+        let (transaction, known) =
+            (&data.workspace.transaction, &data.workspace.step().state.catalog);
+
+        let mut amendments = transaction.amendments_valid_in(&step.state.catalog);
+        // A rollback could bring back a version of the row that was made from the older one.
+        amendments.retain(|it| open.savepoints.is_empty() || it.revisions.len() == 1);
+        amendments.retain(|_| data.draft.is_none());
+        // A cursor stays on its snapshot, so all that it may yet read must be the same on both.
+        let cursors = self.portals.premises().filter(|_| transaction.has_open_query());
+        let unread = tables_among(cursors, known);
+        let checked = data.provisional.tables().filter(|&table| known.table(table).is_some());
+        let whole = BTreeSet::from_iter(checked.chain(unread.iter().copied()));
+        amendments.retain(|it| !whole.contains(&it.table));
+        let mut validation = data.workspace.validation_besides(&amendments);
+        validation.reads.extend(whole.into_iter().map(Read::Table));
+        // The verdict is from after `step`, which is committed.
+        if !validation.reads.is_empty() && self.worker.submit(validation).await.is_err() {
+            return Ok(false);
+        }
+
+        unread.into_iter().for_each(|table| transaction.assume_read(table));
+        self.floor = self.floor.max(step.position);
+        let shown = data.workspace.shown(drift.is_visible());
+        open.move_to(step, (drafts, shown), amendments).await.map_err(expired)?;
+        self.note_usage(Usage::default());
+        Ok(true)
+    }
+}
+
+impl Transaction {
+    /// Its drafts at `step`, unless its statements, which have this `usage`, would have meant something else there.
+    fn drafts_at(&self, step: &Arc<Step>, drift: &Drift, usage: &Usage) -> Option<Drafts> {
+        let Data { workspace, draft, load, seen_later, is_torn, .. } = self.data.as_ref()?;
+        let (transaction, latest) = (&workspace.transaction, &step.state.catalog);
+        // A cursor that stays behind would draw the same values from a sequence that only this transaction has.
+        let may_draw =
+            transaction.has_open_query() && draft.as_ref().is_some_and(Draft::makes_a_sequence);
+        let is_busy = *is_torn || load.is_some() || !seen_later.is_empty();
+        // Only its commit takes the actions of a new foreign key for the rows that it has written.
+        let may_act = |(_, key): (_, &ForeignKey)| {
+            let parent = latest.index(key.references).map(|index| index.table);
+            (acts(key.on_delete) || acts(key.on_update))
+                && parent
+                    .is_some_and(|it| transaction.has_written(it) && drift.alters_referrers(it))
+        };
+        if is_busy
+            || latest.foreign_keys().any(may_act)
+            || may_draw
+            || drift.strands(usage)
+            || drift.changes_rows_of(transaction, latest)
+            || workspace.has_outgrown_shown()
+        {
+            return None;
+        }
+        let drafts = self.savepoints.iter().map(|savepoint| &savepoint.draft).chain([draft]);
+        let (mut moved, mut last): (Drafts, Option<&Draft>) = (Vec::new(), None);
+        for draft in drafts {
+            moved.push(match (draft, last) {
+                (None, _) => None,
+                // A rollback tells by the address whether it undoes any DDL.
+                (Some(it), Some(last)) if Arc::ptr_eq(it.catalog(), last.catalog()) => {
+                    moved.last()?.clone()
+                }
+                (Some(it), _) => Some(it.moved_to(step)?),
+            });
+            last = draft.as_ref();
+        }
+        let catalog = moved.last()?.as_ref().map_or(latest, Draft::catalog);
+        transaction.keeps_deferred_in(catalog).then_some(moved)
+    }
+
+    /// Fails if its rows break a constraint that is new to it.
+    async fn move_to(
+        &mut self,
+        step: Arc<Step>,
+        (mut drafts, shown): (Drafts, Option<Arc<Catalog>>),
+        amendments: Vec<Amendment>,
+    ) -> Result<()> {
+        let data = self.data.as_mut().expect("it has a snapshot");
+        let before = data.catalog().clone();
+        let catalog_of = |draft: &Option<Draft>| {
+            draft.as_ref().map_or(&step.state.catalog, Draft::catalog).clone()
+        };
+        data.is_torn = true;
+        data.draft = drafts.pop().expect("the last is its own");
+        data.origin.move_to(catalog_of(&None));
+        for (savepoint, draft) in self.savepoints.iter_mut().zip(drafts) {
+            savepoint.rows.iter_mut().for_each(|rows| rows.move_to(catalog_of(&draft)));
+            savepoint.draft = draft;
+        }
+        let catalog = catalog_of(&data.draft);
+        data.workspace.move_to(step.clone(), catalog.clone(), amendments).await?;
+        shown.into_iter().for_each(|shown| data.workspace.keep_showing(shown));
+        // Its commit checks these again. But its next statements are planned as if they held.
+        let transaction = &data.workspace.transaction;
+        for constraint in Constraint::added(&before, &catalog) {
+            if constraint.tables(&catalog).any(|table| transaction.has_written(table))
+                && let Recheck::Broken(error) = transaction.recheck(&constraint, self.began).await?
+            {
+                // A batch that is run again may take another course.
+                return Err(if self.explicit { error } else { concurrent_change() });
+            }
+        }
+        data.is_torn = false;
+        Ok(())
+    }
+}
+
+/// The tables of `catalog` that statements with these `premises` can read.
+fn tables_among(premises: impl Iterator<Item = Premise>, catalog: &Catalog) -> BTreeSet<TableId> {
+    let objects = premises.flat_map(|premise| match premise {
+        Premise::View(id) => catalog.view(id).map_or_else(Vec::new, |view| view.uses.clone()),
+        premise => Vec::from_iter(premise.named()),
+    });
+    let tables = objects.filter_map(|object| match object {
+        ObjectId::Table(table) => catalog.table(table).map(|table| table.id),
+        _ => None,
+    });
+    tables.collect()
+}
