@@ -72,6 +72,9 @@ pub struct Submission {
     pub derived: Derived,
     /// What it asks for if it conflicts.
     pub precedence: Option<Precedence>,
+    /// Whether it stands for a commit that is waiting for a migration. It then has its precedence at once, and is
+    /// rejected as soon as that has held anyone up.
+    pub is_waiting: bool,
 }
 
 /// A request that those who would defeat a transaction wait while it is run again.
@@ -108,6 +111,7 @@ impl Submission {
             amendments: vec![],
             derived: Derived::default(),
             precedence: None,
+            is_waiting: false,
         }
     }
 
@@ -155,6 +159,7 @@ impl Submission {
             changes,
             amendments,
             derived,
+            is_waiting: _,
         } = self;
         // An update that changed nothing at its snapshot may change the newer row that it is redone on.
         commands.is_empty()

@@ -149,6 +149,14 @@ impl Losses {
         self.holder.is_some()
     }
 
+    /// The precedence by which a commit keeps its reads while it [waits](Submission::is_waiting). Its next
+    /// submission that is accepted ends that.
+    pub fn while_waiting(&mut self, stream: &Stream) -> Precedence {
+        (self.renewal, self.held) = (None, None);
+        let holder = *self.holder.get_or_insert_with(|| stream.next_id());
+        Precedence { holder, duration: Precedence::MAX_TERM }
+    }
+
     /// Has a transaction that reads much ask for precedence at its first loss.
     pub fn hurry(&mut self) {
         self.count = self.count.max(WIDE_LOSSES);

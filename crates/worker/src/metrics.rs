@@ -10,6 +10,7 @@ pub(crate) struct Metrics {
     pub writes: Counter,
     pub combined_writes: Counter,
     pub conflicts: Counter,
+    pub commits_waited: Counter,
     refusals: Counter,
     unknown_outcomes: Counter,
 }
@@ -24,6 +25,10 @@ impl Metrics {
                 .metric("combined_writes", "Writes that waited for a row and shared a commit"),
             conflicts: host
                 .metric("conflicts", "Submissions refused because their reads were stale"),
+            commits_waited: host.metric(
+                "commits_waited",
+                "Waits of a COMMIT for a pending constraint, of up to 5 s each",
+            ),
             refusals: host.metric("refusals", "Statements refused with 57P03"),
             unknown_outcomes: host.metric("unknown_outcomes", "Statements that ended in 40003"),
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Entry, Roster, Submission, SubmissionId};
 use weir_plan::{Read, Staleness};
 use weir_planted::Bug;
-use weir_types::{Change, IndexId, Key, Position, TableId};
+use weir_types::{Change, Error, IndexId, Key, Position, SqlState, TableId};
 
 use super::History;
 use super::dropped::Dropped;
@@ -175,6 +175,9 @@ impl Batch<'_> {
     fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
         let mut conflict =
             self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
+        if submission.is_waiting {
+            return self.keep_waiting(&submission, conflict);
+        }
         let mut is_amended = false;
         if conflict.is_some()
             && let Some(amended) =
@@ -236,6 +239,21 @@ impl Batch<'_> {
         self.entry.commands.append(&mut submission.commands);
         self.changes.append(&mut submission.changes);
         Ok(())
+    }
+
+    /// The verdict on a commit that is waiting for a migration, and whose reads may have had a `conflict`.
+    fn keep_waiting(
+        &mut self,
+        waiter: &Submission,
+        conflict: Option<Position>,
+    ) -> Result<(), Refusal> {
+        conflict.map_or(Ok(()), |at| Err(Refusal::Conflict { at }))?;
+        let Checker { reservations, state, position, .. } = &mut *self.checker;
+        if reservations.keep(waiter, &state.catalog, *position, self.wall_clock_micros) {
+            return Ok(());
+        }
+        let message = "the rows that a waiting commit has read are wanted";
+        Err(Refusal::Rejected(Error::new(SqlState::LOCK_NOT_AVAILABLE, message)))
     }
 
     /// Makes sure that the submission's changes to stored tables follow from their latest rows. If they

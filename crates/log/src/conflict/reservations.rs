@@ -2,6 +2,8 @@
 //! those that its changes to stored tables were derived from, and the definitions of its tables. If it has lost
 //! the race for the catalog, so is the whole of that.
 //!
+//! So are the rows that a commit has read while it waits for a migration, until it has learned that someone wants them.
+//!
 //! A reservation only ever delays a writer. No verdict rests on one, so they are not in the log and
 //! a new leader starts with none. Each yields to those made before it, so no two wait for each other,
 //! and none holds up a submission older than itself, so none is put off for ever.
@@ -16,6 +18,8 @@ use super::history::WINDOW_MICROS;
 use super::span::{Span, Token};
 
 const MAX_RESERVATIONS: usize = 256;
+/// A commit that waits gets none once there are so many, since it may keep its own for hours.
+const MAX_FOR_WAITING: usize = MAX_RESERVATIONS / 2;
 /// A transaction that has read more keys than this reserves their tables.
 const MAX_KEYS: usize = 1024;
 
@@ -32,6 +36,8 @@ struct Reservation {
     facts: Option<Facts>,
     /// Whether no other change of the catalog may be declared.
     has_catalog: bool,
+    /// Whether it has held anyone up.
+    has_deferred: bool,
 }
 
 /// The rows that the holder's changes to stored tables were derived from. It may have no right to those at all, so
@@ -137,7 +143,8 @@ impl Reservations {
             until: term(now, Precedence::MAX_TERM).end,
             rows: Rows::derived_from(asker, catalog),
         });
-        let mut new = Reservation { holder, since: position, valid, rows, facts, has_catalog };
+        let (since, has_deferred) = (position, false);
+        let mut new = Reservation { holder, since, valid, rows, facts, has_catalog, has_deferred };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
             new.since = old.since;
             if asker.is_interim() {
@@ -149,6 +156,45 @@ impl Reservations {
         } else if self.0.len() < MAX_RESERVATIONS {
             self.0.push(new);
         }
+    }
+
+    /// Reserves what a [waiting](Submission::is_waiting) commit has read, or renews that if `waiter` has no reads.
+    /// Says whether it may go on waiting.
+    pub fn keep(
+        &mut self,
+        waiter: &Submission,
+        catalog: &Catalog,
+        position: Position,
+        now: i64,
+    ) -> bool {
+        let Some(precedence @ Precedence { holder, duration }) = waiter.precedence else {
+            return false;
+        };
+        let valid = term(now, duration);
+        // It is carried over a change of the definitions.
+        let rows = || Rows { schemas: HashSet::default(), ..Rows::of(waiter, precedence, catalog) };
+        if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
+            old.valid = valid;
+            if !waiter.reads.is_empty() {
+                (old.rows, old.facts, old.has_catalog) = (rows(), None, false);
+            }
+            return !old.has_deferred;
+        }
+        let has_room = self.0.len() < MAX_FOR_WAITING;
+        if has_room && !waiter.reads.is_empty() {
+            let (since, rows, (facts, has_catalog, has_deferred)) =
+                (position, rows(), Default::default());
+            self.0.push(Reservation {
+                holder,
+                since,
+                valid,
+                rows,
+                facts,
+                has_catalog,
+                has_deferred,
+            });
+        }
+        has_room
     }
 
     /// Ends the reservation of a submission that has been accepted, unless its commit is yet to come.
@@ -166,15 +212,16 @@ impl Reservations {
 
     /// Whether a submission that was first sent after `born` would change what is reserved for another.
     pub fn obstruct(
-        &self,
+        &mut self,
         submission: &Submission,
         born: Position,
         catalog: &Catalog,
         max_tokens: usize,
     ) -> bool {
         let holder = submission.precedence.map(|precedence| precedence.holder);
-        let is_ahead = |other: &&Reservation| other.since <= born && Some(other.holder) != holder;
-        let mut ahead = self.0.iter().take_while(is_ahead).peekable();
+        let is_ahead =
+            |other: &&mut Reservation| other.since <= born && Some(other.holder) != holder;
+        let mut ahead = self.0.iter_mut().take_while(is_ahead).peekable();
         // All windows share the time, so nothing may hold up a move of it.
         if ahead.peek().is_none() || submission.derived.time.is_move() {
             return false;
@@ -185,10 +232,14 @@ impl Reservations {
         // Commands may create the tables that come with them.
         known.retain(|change| catalog.table(change.table).is_some());
         span.write(&known, (catalog, &[]), max_tokens);
-        ahead.any(|Reservation { rows, facts, has_catalog, .. }| {
+        let mut is_deferred = false;
+        for Reservation { rows, facts, has_catalog, has_deferred, .. } in ahead {
             let facts = facts.iter().filter(|facts| facts.since <= born).map(|facts| &facts.rows);
-            (declares && *has_catalog)
-                || facts.chain([rows]).any(|rows| rows.are_changed_by(&span, &redefined))
-        })
+            let defers = (declares && *has_catalog)
+                || facts.chain([&*rows]).any(|rows| rows.are_changed_by(&span, &redefined));
+            *has_deferred |= defers;
+            is_deferred |= defers;
+        }
+        is_deferred
     }
 }

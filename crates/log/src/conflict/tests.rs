@@ -593,3 +593,24 @@ fn precedence_lasts_while_it_is_renewed_and_no_longer() {
     log.time += 1;
     assert!(log.submit(&rival).is_ok());
 }
+
+#[test]
+fn a_waiting_commit_keeps_its_reads_and_is_told_once_they_are_wanted() {
+    let mut log = Log::new(1 << 20);
+    let precedence =
+        Some(Precedence { holder: log.begin(vec![], vec![]).id, duration: Duration::from_secs(1) });
+    let wait = |log: &mut Log, reads| {
+        let waiter = Submission { precedence, is_waiting: true, ..log.begin(reads, vec![]) };
+        log.submit(&waiter)
+    };
+    let commit = Submission { precedence, ..log.begin(vec![key(BY_STORY, &[7])], vec![]) };
+    assert!(wait(&mut log, commit.reads.clone()).is_ok());
+    log.write(vec![insert(VOTES, [2, 8, 0])]);
+    assert!(wait(&mut log, vec![]).is_ok());
+
+    let rival = log.begin(vec![], vec![insert(VOTES, [2, 7, 0])]);
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+    assert!(matches!(wait(&mut log, vec![]), Err(Refusal::Rejected(_))));
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+    assert!(log.submit(&commit).is_ok() && log.submit(&rival).is_ok());
+}

@@ -1,10 +1,13 @@
 //! A migration fails no write that it has not made invalid, whatever else the write's transaction does.
 
+use std::thread;
+
 use anyhow::Result;
+use weir_harness::wait_for;
 
 use crate::transactions::{codes, rows};
 use crate::waits::{INSERT, Migrating, NEW_COLUMN, NEW_TABLE, ORDERS, TOTALS, unheard};
-use crate::{cluster, connect};
+use crate::{cluster, connect, load, number, stalled};
 
 const FAMILY: &str =
     "DROP TABLE IF EXISTS c, p, o, old, notes CASCADE; CREATE TABLE o (id int PRIMARY KEY);
@@ -274,5 +277,27 @@ fn a_stored_join_outlasts_the_writers_that_have_read_it() -> Result<()> {
     let migration = Migrating::start(&cluster, &["DROP MATERIALIZED VIEW v"])?;
     admin.batch_execute("INSERT INTO c VALUES (7, 7)")?;
     assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_commit_that_waits_for_a_constraint_loses_to_no_later_write() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 1)?;
+    load(&mut admin, 20_000)?;
+    for (id, ddl) in [(1, "SELECT"), (2, "CREATE TABLE notes (id int PRIMARY KEY)")] {
+        admin.batch_execute(&format!("{FAMILY}; DELETE FROM t WHERE id < 0"))?;
+        let (_, _, migration) = stalled(&cluster, "ALTER TABLE t ADD UNIQUE (b)")?;
+        let mut writer = connect(&cluster, 2)?;
+        let duplicates = format!("INSERT INTO t VALUES (-{id}, 0, -1), (-9, 0, -1)");
+        writer.batch_execute(&format!("BEGIN; SELECT FROM p WHERE id = 1; {duplicates}; {ddl}"))?;
+        let waiting = || cluster.metrics()?.get("weir_commits_waited_total");
+        let before = waiting()?;
+        let commit = thread::spawn(move || codes(&mut writer, "COMMIT"));
+        wait_for("the commit to wait", || Ok(anyhow::ensure!(waiting()? > before)))?;
+        admin.batch_execute("UPDATE p SET x = 8 WHERE id = 1")?;
+        assert_eq!([commit, migration].map(|it| it.join().unwrap()), ["ok", "23505"], "{ddl}");
+        assert_eq!(number(&mut admin, "SELECT count(*) FROM t WHERE b = -1")?, 2);
+    }
     Ok(())
 }

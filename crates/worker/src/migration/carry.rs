@@ -7,7 +7,8 @@
 //!   its rows get the new columns as older rows do, and they are checked against the new constraints.
 //! - If its rows break a constraint that is still being added, it waits to see whether that is
 //!   published. So a migration that is aborted has failed no write, and one that is published has let
-//!   none through.
+//!   none through. Meanwhile nobody may change what it has read. If somebody wants to, it waits no longer: it
+//!   aborts the migration, which would have failed on its rows if it had come later, and commits.
 //!
 //! Three kinds of migration cannot be followed. They [wait](super::wait) for the transaction instead, and it is
 //! refused here only if it was missed:
@@ -29,9 +30,9 @@ use weir_plan::{
     Amendment, Catalog, Constraint, ObjectId, Premise, Premises, Read, RowsRead,
     renamed_destinations,
 };
-use weir_types::{Position, Result, TableId};
+use weir_types::{Error, Position, Result, SqlState, TableId};
 
-use super::commit::MAX_ATTEMPTS;
+use super::commit::{MAX_ATTEMPTS, harmless};
 use super::size::{check_keys, fits};
 use super::writers::{Change, acts};
 use super::{Draft, Writer, concurrent_change};
@@ -43,6 +44,8 @@ use crate::workspace::Workspace;
 /// A transaction that waits moves its snapshot on this often. The log tells one row from another
 /// only for the last minute.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// How often it asks whether it is holding anyone up.
+const WAITING_POLL: Duration = Duration::from_millis(200);
 /// The longest that newcomers are stopped while a migration that has waited for writers, and lost to them, is run again.
 const MAX_RERUN: Duration = Duration::from_secs(30);
 
@@ -64,6 +67,8 @@ pub(crate) struct Committing {
     rival: Option<Rival>,
     /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
     consequences: Option<Lease>,
+    /// The last migration whose constraint its rows broke, if it is a block's, and the error for that.
+    breach: Option<Box<(MigrationId, Error)>>,
     /// Its place among those that migrations wait for, if it has been open.
     pub writer: Option<Writer>,
 }
@@ -90,6 +95,7 @@ impl Committing {
             draft: None,
             rival: None,
             consequences: None,
+            breach: None,
             writer: None,
         }
     }
@@ -158,6 +164,19 @@ impl Committing {
         losses: &mut Losses,
         guard: &Guard,
     ) -> Result<Position> {
+        let outcome = self.try_commit(run, losses, guard).await;
+        if self.breach.is_some() {
+            losses.release(self.workspace.worker().stream());
+        }
+        outcome
+    }
+
+    async fn try_commit(
+        &mut self,
+        run: Duration,
+        losses: &mut Losses,
+        guard: &Guard,
+    ) -> Result<Position> {
         let worker = self.workspace.worker().clone();
         let (mut attempts, mut is_first, since) = (0..MAX_ATTEMPTS, true, Instant::now());
         loop {
@@ -178,7 +197,7 @@ impl Committing {
                     }
                 }
                 Readiness::Awaits(id) => {
-                    Box::pin(guard.wait(since, self.wait_for(id))).await?;
+                    Box::pin(guard.wait(since, self.wait_for(id, losses))).await?;
                 }
             }
             let head = worker.stream().head();
@@ -204,10 +223,43 @@ impl Committing {
     }
 
     /// Returns when the migration has ended, or the snapshot is due to be moved on.
-    pub async fn wait_for(&self, id: MigrationId) -> Result<()> {
+    pub async fn wait_for(&self, id: MigrationId, losses: &mut Losses) -> Result<()> {
         self.writer.iter().for_each(Writer::may_wait);
-        let end = timeout(REFRESH_INTERVAL, self.workspace.worker().migrations().outlast(id)).await;
-        end.unwrap_or(Ok(()))
+        let (worker, until) = (self.workspace.worker(), Instant::now() + REFRESH_INTERVAL);
+        let (stream, migrations) = (worker.stream(), worker.migrations());
+        if self.breach.as_ref().is_none_or(|breach| breach.0 != id) {
+            losses.release(stream);
+            return timeout(REFRESH_INTERVAL, migrations.outlast(id)).await.unwrap_or(Ok(()));
+        }
+        let precedence = Some(losses.while_waiting(stream));
+        let amendments = self.transaction().amendments();
+        let mut next = self.workspace.validation_besides(&amendments);
+        while Instant::now() < until {
+            let is_first = !next.reads.is_empty();
+            // It is not given up halfway, or it could arrive after the commit and reserve the rows again.
+            match stream.submit(Submission { precedence, is_waiting: true, ..next }).await {
+                Err(Refusal::Rejected(it)) if it.code == SqlState::LOCK_NOT_AVAILABLE => {
+                    self.abort_breached().await?;
+                }
+                Ok(_) => _ = worker.metrics().commits_waited.inc_by(is_first.into()),
+                // The move that comes next finds out what that means.
+                Err(_) => {
+                    return timeout(WAITING_POLL, migrations.outlast(id)).await.unwrap_or(Ok(()));
+                }
+            }
+            if let Ok(ended) = timeout(WAITING_POLL, migrations.outlast(id)).await {
+                return ended;
+            }
+            next = Submission::new(stream.next_id(), stream.head().position);
+        }
+        Ok(())
+    }
+
+    /// Aborts the migration whose constraint its rows break. Fails if it can be run again instead.
+    pub(super) async fn abort_breached(&self) -> Result<()> {
+        let (id, error) = self.breach.as_deref().ok_or_else(concurrent_change)?;
+        let migrations = self.workspace.worker().migrations();
+        migrations.abort(*id, error.clone()).await.map(drop).map_err(harmless)
     }
 
     /// Carries the transaction over to `step`, where it will leave `catalog`. Fails if a row that it
@@ -294,7 +346,10 @@ impl Committing {
         for (id, constraint) in &pending {
             match self.recheck(constraint).await? {
                 Recheck::Holds(more) => reads.extend(more),
-                Recheck::Broken(_) => return Ok(Readiness::Awaits(*id)),
+                Recheck::Broken(error) => {
+                    self.breach = (self.retry == Retry::Clients).then(|| Box::new((*id, error)));
+                    return Ok(Readiness::Awaits(*id));
+                }
             }
         }
         let mut submission = self.workspace.submission();

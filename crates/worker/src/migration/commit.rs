@@ -212,8 +212,7 @@ impl Migrations {
             drop(turn);
             match attempt {
                 Attempt::Blocked(id) => {
-                    losses.release(&self.0.stream);
-                    wait.for_migration(&draft, transaction.wait_for(id), guard).await?;
+                    wait.for_migration(&draft, transaction.wait_for(id, losses), guard).await?;
                 }
                 Attempt::Early(change) => {
                     // The commits that it waits for may be held back by its precedence.
@@ -337,7 +336,8 @@ impl Migrations {
             let Readiness::Ready(mut submission) =
                 submission_of(transaction, Some(hold.id)).await?
             else {
-                break;
+                transaction.abort_breached().await?;
+                continue;
             };
             // An empty declaration has it refused unless the catalog is still the one that was checked.
             let base = step.state.catalog.version();
