@@ -23,7 +23,8 @@ pub use controller::Controller;
 pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
 pub use lineage::{Lineage, Stamp, Term};
 pub use migration::{
-    Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting, abridged,
+    Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting,
+    WaitingStatement, abridged,
 };
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report, Room};

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_plan::{Constraint, Edit};
+use weir_plan::{Constraint, Edit, RoleId};
+use weir_types::datetime::Zone;
 use weir_types::{Error, IndexId, TableId};
 
 use crate::WorkerId;
@@ -55,17 +56,41 @@ pub struct Migration {
     /// The table for which the holder is staging rows at the shards. Such a migration has no edits,
     /// and ends in an [`Absorption`].
     pub loads: Option<TableId>,
-    /// The change that the holder cannot make yet. Such a migration has no edits either, and ends in an abort.
+    /// The change that cannot be made yet. Such a migration has no edits either, so that it is in nobody's way.
     pub waits: Option<Waiting>,
+    /// The waiting migration whose place and id it takes.
+    pub succeeds: Option<MigrationId>,
+}
+
+impl Migration {
+    /// Its id, if it is declared on that version of the catalog.
+    pub fn id(&self, catalog_version: u64) -> MigrationId {
+        self.succeeds.unwrap_or(MigrationId::declared_on(catalog_version))
+    }
 }
 
 /// A change that is waiting for open transactions, or for loads.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waiting {
     /// The names of what it will make or change.
     pub objects: String,
     /// The tables that it will alter. New loads of those queue behind it.
     pub tables: Vec<TableId>,
+    /// The statement, if it is left to the cluster to run. Otherwise the holder aborts this when its wait is over.
+    pub statement: Option<Box<WaitingStatement>>,
+    /// The running migration whose publication it is that waits, if any.
+    pub publication: Option<MigrationId>,
+}
+
+/// A lone DDL statement. It is bound only when its turn has come, since those that it waits for may change the schema too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitingStatement {
+    /// As its client wrote it.
+    pub text: String,
+    /// The time zone of its session.
+    pub zone: Zone,
+    /// The role of its session.
+    pub role: RoleId,
 }
 
 /// How far a bulk load has come.

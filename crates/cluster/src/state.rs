@@ -185,6 +185,17 @@ impl ClusterState {
         closing.all(|(&other, running)| other == id || running.migration.loads != table)
     }
 
+    /// Whether a migration is waiting for open transactions or for loads.
+    pub fn is_waiting(&self, id: MigrationId) -> bool {
+        self.migrations.iter().any(|(&own, running)| {
+            running
+                .migration
+                .waits
+                .as_ref()
+                .is_some_and(|it| own == id || it.publication == Some(id))
+        })
+    }
+
     /// The constraints that are being added, each with its migration.
     pub fn pending_constraints(&self) -> impl Iterator<Item = (MigrationId, &Constraint)> {
         let all = self.migrations.iter();
@@ -266,7 +277,7 @@ impl ClusterState {
                 self.edit(edits);
                 if let Some(migration) = migration {
                     let running = RunningMigration::new(migration.clone());
-                    self.migrations.insert(MigrationId::declared_on(*base), Arc::new(running));
+                    self.migrations.insert(migration.id(*base), Arc::new(running));
                 }
             }
             Command::Backfill(index, progress) => {

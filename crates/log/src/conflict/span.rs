@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_cluster::{Backfill, ClusterState, Command, MigrationId, SubmissionId};
+use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
 use weir_plan::{Catalog, Constraint, Read, Table};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
@@ -222,8 +222,8 @@ impl Span {
     pub fn migrate(&mut self, commands: &[Command], state: &ClusterState) {
         for command in commands {
             let running = match command {
-                Command::Declare { base, migration: Some(_), .. } => {
-                    state.migrations.get(&MigrationId::declared_on(*base))
+                Command::Declare { base, migration: Some(migration), .. } => {
+                    state.migrations.get(&migration.id(*base))
                 }
                 Command::Backfill(index, Backfill { done: true, .. }) => {
                     state.migrations.values().find(|m| m.backfills.contains_key(index))

@@ -576,3 +576,42 @@ fn a_write_outlives_the_other_table_of_a_foreign_key() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_statement_that_is_waiting_outlives_any_worker() -> Result<()> {
+    let mut cluster = cluster()?;
+    let (mut writer, mut watcher) = (connect(&cluster, 2)?, connect(&cluster, 2)?);
+    let added = "ALTER TABLE orders ADD CHECK (id > 0), ADD x int";
+    // The second has work to do when its turn has come, and finds the table altered by then.
+    for (victim, work, change, query) in [
+        (1, INSERT, NEW_TABLE[0], "TABLE old"),
+        (0, &format!("{INSERT}; ALTER TABLE orders ADD y int"), added, "SELECT x, y FROM orders"),
+    ] {
+        watcher.batch_execute(ORDERS)?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
+        let mut admin = connect(&cluster, victim)?;
+        let statement = thread::spawn(move || code(admin.batch_execute(change)));
+        wait_for("it to wait", || Ok(ensure!(number(&mut watcher, WAITING)? > 0)))?;
+        cluster.workers[victim].kill()?;
+        assert_ne!(statement.join().unwrap(), "ok");
+        assert_eq!(codes(&mut writer, "COMMIT"), "ok");
+        let changed = wait_for("the change", || Ok(watcher.query(query, &[])?))?;
+        assert_eq!(changed.len(), 2);
+        cluster.workers[victim].start()?;
+        cluster.wait_healthy()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_publication_that_waits_heeds_the_lock_timeout() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    admin.batch_execute("SET lock_timeout = 100")?;
+    assert_eq!(code(admin.batch_execute(INDEXED[0])), "55P03");
+    assert_eq!(codes(&mut writer, "COMMIT"), "ok");
+    assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
+    Ok(())
+}

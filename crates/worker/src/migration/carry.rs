@@ -308,8 +308,9 @@ impl Committing {
             views.any(|view| view.uses.contains(&ObjectId::Table(table)))
         };
         // What an action wrote there may be missing from a copy.
-        let is_rebuilt = |table| {
-            self.known.table(table).is_some_and(|it| latest.table_named(&it.name).is_some())
+        let is_copied = |table| {
+            transaction.has_written(table)
+                && self.known.table(table).is_some_and(|it| latest.table_named(&it.name).is_some())
         };
         // Its DDL may have checked a constraint there.
         let is_scanned =
@@ -317,7 +318,7 @@ impl Committing {
         let mut tables = transaction.tables();
         tables.retain(|&table| {
             latest.table(table).is_none()
-                && !(transaction.has_written(table) && is_rebuilt(table))
+                && !is_copied(table)
                 && !is_scanned(table)
                 && !premises.contains(&Premise::Name(ObjectId::Table(table)))
                 && !is_beneath_view(table)

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Command, MigrationId, Submission};
+use weir_cluster::{Command, Migration, MigrationId, Submission, Waiting, WaitingStatement};
 use weir_log::{Refusal, Step};
 use weir_sql::ddl::check_size;
 use weir_types::{Error, Notice, Position, Result, SqlState, aside};
@@ -22,9 +22,9 @@ use super::carry::{Committing, REFRESH_INTERVAL, Readiness};
 use super::draft::published;
 use super::footprint::Footprint;
 use super::phases::Phases;
-use super::wait::Wait;
+use super::wait::{Wait, awaits_load, waiting};
 use super::writers::Change;
-use super::{Draft, Migrations, Writer, concurrent_change, cut_off, in_doubt};
+use super::{Draft, Migrations, Request, Writer, concurrent_change, cut_off, in_doubt};
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 
@@ -104,14 +104,16 @@ impl Migrations {
         }
     }
 
-    /// Runs a lone statement. Returns once every connection sees the change.
+    /// Runs a lone statement. Returns once every connection sees the change. If it has to wait, the cluster
+    /// takes it over as `statement`, so that it does not end with this worker.
     pub(super) async fn run_alone(
         &self,
         stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
+        statement: Option<&WaitingStatement>,
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
         let mut wait = Wait::new(self, self.0.stream.next_id());
-        let declared = self.declare_alone(stage, &mut wait, guard).await;
+        let declared = self.declare_alone(stage, statement, &mut wait, guard).await;
         wait.end(declared.as_ref().ok().and_then(|(attempt, ..)| attempt.position())).await;
         let (attempt, draft, notices) = declared?;
         let position = match attempt {
@@ -123,10 +125,37 @@ impl Migrations {
         Ok((position, notices))
     }
 
+    /// Runs the statement that is waiting as the migration `id`, which ends with it or goes on as its migration.
+    pub(super) async fn run_waiting(&self, id: MigrationId) -> Result<()> {
+        let statement_at = |step: &Step| {
+            step.state.migrations.get(&id)?.migration.waits.as_ref()?.statement.clone()
+        };
+        let stage = |draft: &mut Draft, step: &Step| {
+            // Whoever had this job before may have done it. If not by `step`, the log refuses one of the two.
+            let statement = statement_at(step).ok_or_else(concurrent_change)?;
+            let request = Request::of(&statement, &step.state.catalog)?;
+            request.authorize(&step.state.catalog)?;
+            draft.stage(&request.ddl, self.0.stream.now())
+        };
+        let mut wait = Wait::new(self, self.0.stream.next_id()).in_place_of(id);
+        let declared = self.declare_alone(stage, None, &mut wait, &Guard::default()).await;
+        wait.end(declared.as_ref().ok().and_then(|(attempt, ..)| attempt.position())).await;
+        let passing = [
+            SqlState::CANNOT_CONNECT_NOW,
+            SqlState::SERIALIZATION_FAILURE,
+            SqlState::STATEMENT_COMPLETION_UNKNOWN,
+        ];
+        match declared {
+            Err(error) if !passing.contains(&error.code) => self.abort(id, error).await.map(drop),
+            declared => declared.map(drop),
+        }
+    }
+
     /// Makes attempts until one gets into the log.
     async fn declare_alone(
         &self,
         stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
+        statement: Option<&WaitingStatement>,
         wait: &mut Wait,
         guard: &Guard,
     ) -> Result<(Attempt, Draft, Vec<Notice>)> {
@@ -138,7 +167,19 @@ impl Migrations {
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
             let notices = aside::run(|| stage(&mut draft, &step)).await?;
-            let attempt = self.attempt(&draft, None, wait, race).await?;
+            let mut attempt = self.attempt(&draft, None, wait, race).await?;
+            let awaits_load = matches!(attempt, Attempt::Blocked(_)) && awaits_load(&draft);
+            if statement.is_some() && (awaits_load || matches!(attempt, Attempt::Early(_))) {
+                let waits = Waiting {
+                    statement: statement.cloned().map(Box::new),
+                    ..waiting(&draft, awaits_load)
+                };
+                let migration = Some(Migration { waits: Some(waits), ..Migration::default() });
+                let notice = Phases { edits: Vec::new(), migration }.declaration(&draft);
+                let mut race = Race::new(losses, guard);
+                let declared = race.run(self, notice, self.empty_submission(step.position)).await?;
+                attempt = declared.map_or(Attempt::Overtaken, Attempt::Declared);
+            }
             drop(turn);
             match attempt {
                 Attempt::Blocked(id) => {
@@ -249,17 +290,20 @@ impl Migrations {
             Some(transaction) => transaction.change(draft),
             None => Change::of(draft),
         };
-        // Only its holder can have a publication wait. A lone rename has no work to do, and so no migration.
-        let must_hold = transaction.is_some() && (has_premises || change.must_follow_writers());
         if let Some(transaction) = transaction {
             submission = match submission_of(transaction, None).await? {
                 Readiness::Ready(submission) => submission,
                 Readiness::Awaits(id) => return Ok(Attempt::Blocked(id)),
             };
         }
+        match (wait.predecessor(), &mut phases.migration) {
+            (Some(id), None) => submission.commands.push(Command::Publish(id)),
+            (id, Some(migration)) => migration.succeeds = id,
+            (None, None) => {}
+        }
         let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty();
         let is_held = phases.migration.is_some()
-            && (has_effects || must_hold || !submission.reads.is_empty());
+            && (has_effects || has_premises || !submission.reads.is_empty());
         // One that has work to do waits for writers when that is done.
         let change = if phases.migration.is_some() { change.at_declaration() } else { change };
         if !wait.is_clear(&change).await {
@@ -382,9 +426,23 @@ impl Migrations {
         guard: &Guard,
     ) -> Option<Result<Position>> {
         self.reach(declared).await.ok()?;
-        let step = match guard.run(self.end_of(id)).await {
+        let ended = async {
+            let is_over = |step: &Step| !step.state.migrations.contains_key(&id);
+            loop {
+                let step =
+                    guard.run(self.until(|it| is_over(it) || it.state.is_waiting(id))).await?;
+                if is_over(&step) {
+                    return Ok::<_, Error>(step);
+                }
+                let waited = self.until(|it| is_over(it) || !it.state.is_waiting(id));
+                guard.wait(Instant::now(), waited).await?;
+            }
+        };
+        let step = match ended.await {
             // If the publication wins the race with this, the statement has succeeded after all.
-            Err(stop) if stop.code == SqlState::QUERY_CANCELED => {
+            Err(stop)
+                if matches!(stop.code, SqlState::QUERY_CANCELED | SqlState::LOCK_NOT_AVAILABLE) =>
+            {
                 self.abort(id, stop).await.ok()?;
                 self.end_of(id).await.ok()?
             }

@@ -1,20 +1,50 @@
 //! The end of a migration: checking old rows, building stored tables, and publishing or aborting.
 
+use tokio::time::sleep;
 use weir_cluster::{Command, MigrationId, abridged};
 use weir_plan::{Edit, ObjectId};
-use weir_types::Result;
+use weir_types::{Result, SqlState};
 
-use super::Migrations;
+use super::carry::REFRESH_INTERVAL;
 use super::check::Task;
+use super::wait::{OPEN_POLL, Wait};
+use super::writers::Change;
+use super::{Draft, Migrations};
+use crate::interrupt::Guard;
 
 impl Migrations {
     /// Sees through a migration whose backfill is done.
     pub(super) async fn conclude(&self, id: MigrationId) -> Result<()> {
-        let end = match self.prepare(id).await {
+        let mut wait = Wait::new(self, self.0.stream.next_id()).before_publishing(id);
+        let prepared = async {
+            self.prepare(id).await?;
+            loop {
+                match self.outlast_writers(id, &mut wait).await {
+                    Err(error) if error.code != SqlState::QUERY_CANCELED => sleep(OPEN_POLL).await,
+                    outcome => return outcome,
+                }
+            }
+        };
+        let end = match prepared.await {
             Ok(()) => Command::Publish(id),
             Err(error) => Command::Abort(id, abridged(&error)),
         };
-        self.submit(end).await
+        self.submit(end).await?;
+        wait.end(Some(self.latest().await?.position)).await;
+        Ok(())
+    }
+
+    /// Waits for the open transactions that the publication of a migration would fail.
+    async fn outlast_writers(&self, id: MigrationId, wait: &mut Wait) -> Result<()> {
+        while let Some(draft) = Draft::publication(&self.0.stream.head(), id) {
+            // Others may be waiting for it, as for a transaction.
+            let change = Change::of(&draft).in_transaction(std::iter::empty());
+            if !change.is_severe() || wait.is_clear(&change).await {
+                break;
+            }
+            wait.for_writers((&draft, &change), REFRESH_INTERVAL, &Guard::default()).await?;
+        }
+        Ok(())
     }
 
     /// Does what remains between a migration's backfill and its publication. Fails with the error of a

@@ -90,7 +90,7 @@ impl Migrations {
         let waiting = || {
             let tables = BTreeSet::from_iter(request.columns.keys().map(|(table, _)| *table));
             let names = tables.into_iter().filter_map(|it| Some(&*binding.catalog.table(it)?.name));
-            Waiting { objects: Vec::from_iter(names).join(", "), tables: Vec::new() }
+            Waiting { objects: Vec::from_iter(names).join(", "), ..Waiting::default() }
         };
         // A definition that only its own transaction knows will go on having older writers.
         let head = self.0.stream.head();

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_cluster::{ClusterState, MigrationId};
+use weir_cluster::{ClusterState, MigrationId, WaitingStatement};
 use weir_exec::advise;
 use weir_log::Step;
 use weir_plan::{
     Catalog, Constraint, Edit, Ids, Index, Object, ObjectId, Premise, Reader, RoleId, Staleness,
     View,
 };
-use weir_sql::Needs;
 use weir_sql::ddl::{Ddl, OldRows};
-use weir_types::{Notice, ReaderId, Result, TableId};
+use weir_sql::{Bound, Environment, Needs, Statement};
+use weir_types::datetime::Zone;
+use weir_types::{Error, Notice, ReaderId, Result, TableId};
 
 use super::concurrent_change;
 use super::footprint::Footprint;
@@ -24,9 +25,53 @@ pub(crate) struct Request {
     pub ddl: Ddl,
     pub role: RoleId,
     pub needs: Needs,
+    /// What another worker can make it from, if it is a lone statement that may be left to the cluster.
+    pub statement: Option<WaitingStatement>,
 }
 
+/// The longest statement that every node keeps while it waits.
+const MAX_WAITING_BYTES: usize = 256 << 10;
+
+impl Environment for WaitingSession<'_> {
+    fn setting(&self, _: &str) -> Option<String> {
+        None
+    }
+
+    fn role(&self) -> RoleId {
+        self.0.role
+    }
+
+    fn zone(&self) -> Zone {
+        self.0.zone.clone()
+    }
+}
+
+/// As much of its session as a DDL statement goes by.
+struct WaitingSession<'a>(&'a WaitingStatement);
+
 impl Request {
+    /// The same, as a lone statement with this `text`, from a session in `zone`.
+    pub fn alone(self, text: &str, zone: &Zone) -> Request {
+        // The text of one about a role may have a password.
+        let is_kept = text.len() <= MAX_WAITING_BYTES
+            && !self.ddl.tag().ends_with("ROLE")
+            && !self.ddl.is_restore();
+        let statement =
+            || WaitingStatement { text: text.to_owned(), zone: zone.clone(), role: self.role };
+        Request { statement: is_kept.then(statement), ..self }
+    }
+
+    /// The request that a `statement` in the log stands for.
+    pub(super) fn of(statement: &WaitingStatement, catalog: &Catalog) -> Result<Request> {
+        let parsed = weir_sql::parse(&statement.text)?.pop().unwrap_or_default();
+        match weir_sql::bind(&parsed, catalog, &[], &WaitingSession(statement))? {
+            Bound { statement: Statement::Ddl(ddl), needs, .. } => {
+                Ok(Request { ddl, role: statement.role, needs, statement: None })
+            }
+            _ => Err(Error::unsupported("waiting for a statement that changes no schema")),
+        }
+    }
+
     /// Fails unless `catalog` allows it.
     pub(super) fn authorize(&self, catalog: &Catalog) -> Result<()> {
         self.needs.check(self.role, catalog)
@@ -77,6 +122,14 @@ impl Draft {
         let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.clone());
         let (settled, scanned, requests, footprint, skipped) = Default::default();
         Draft { origin, base, catalog, reserved, settled, scanned, requests, footprint, skipped }
+    }
+
+    /// What is left to do of a running migration at `origin`.
+    pub(super) fn publication(origin: &Arc<Step>, id: MigrationId) -> Option<Draft> {
+        let mut draft = Draft::new(origin);
+        Arc::make_mut(&mut draft.catalog)
+            .apply(&origin.state.migrations.get(&id)?.migration.publish);
+        Some(draft)
     }
 
     /// Adds a statement that runs at the time `now`, unless it fails.

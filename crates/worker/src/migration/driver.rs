@@ -23,6 +23,8 @@ const LOAD_PATIENCE: Duration = Duration::from_secs(10);
 enum Job {
     /// Records the progress of a backfill.
     Watch(IndexId),
+    /// Runs a lone statement that has had to wait.
+    Run(MigrationId),
     /// Checks, builds and publishes a migration that is backfilled.
     Conclude(MigrationId),
     /// Aborts a migration whose transaction is gone.
@@ -66,6 +68,7 @@ impl Migrations {
         loop {
             let outcome = match job {
                 Job::Watch(index) => self.watch_backfill(index).await,
+                Job::Run(id) => self.run_waiting(id).await,
                 Job::Conclude(id) => self.conclude(id).await,
                 Job::Abandon(id) => self.submit(Command::Abort(id, concurrent_change())).await,
                 Job::GiveUp(id) => {
@@ -121,6 +124,7 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
         let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
         jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));
         jobs.extend(match &running.migration.holder {
+            None if running.migration.waits.is_some() => leads.then_some(Job::Run(id)),
             None => (leads && running.is_backfilled()).then_some(Job::Conclude(id)),
             Some(holder) if holder == address => (!held.contains(&id)).then_some(Job::Abandon(id)),
             Some(holder) => {

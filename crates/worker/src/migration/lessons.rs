@@ -33,7 +33,7 @@ impl Migrations {
                 draft.learn(lesson.0, &lesson.1)?.then(Vec::new).ok_or_else(|| nothing.clone())
             };
             self.0.learning.fetch_add(1, Relaxed);
-            let outcome = self.run_alone(stage, &Guard::default()).await;
+            let outcome = self.run_alone(stage, None, &Guard::default()).await;
             self.0.learning.fetch_sub(1, Relaxed);
             match outcome {
                 Ok(_) => views.release_lesson(&lesson),

@@ -166,7 +166,7 @@ impl Migrations {
                 for id in doomed {
                     has_cancelled |= this.abort(id, canceled("a DROP")).await?;
                 }
-                this.run_alone(stage, &guard).await
+                this.run_alone(stage, request.statement.as_ref(), &guard).await
             };
             change.await.map_err(|error| if has_cancelled { after_effect(error) } else { error })
         })
@@ -210,7 +210,10 @@ impl Migrations {
         let step = self.latest().await?;
         request.authorize(&step.state.catalog)?;
         let doomed = Draft::new(&step).cancelled_by(&request.ddl);
-        Ok((if doomed.is_empty() { request } else { Request { ddl, ..request } }, doomed))
+        Ok((
+            if doomed.is_empty() { request } else { Request { ddl, statement: None, ..request } },
+            doomed,
+        ))
     }
 
     /// Undoes a running migration, whoever began it.

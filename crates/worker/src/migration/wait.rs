@@ -1,6 +1,6 @@
 //! A change that would fail open transactions waits for them to end, and keeps its place among loads.
 //!
-//! Its gateway asks every worker for its [writers](super::writers), in rounds. In a *closed* round the
+//! Its gateway, or for a lone statement the worker that does the cluster's jobs, asks every worker for its [writers](super::writers), in rounds. In a *closed* round the
 //! workers stop newcomers, and the change goes ahead as soon as none of them has a transaction in its way.
 //! If some outlast that round, an *open* one follows, which stops nobody and lasts until those have ended.
 //! So an idle transaction delays only the change. Each closed round is twice as long as the last, so that
@@ -14,8 +14,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Command, Migration, SubmissionId, Waiting, WorkerId};
+use weir_cluster::{Command, Migration, MigrationId, SubmissionId, Waiting, WorkerId};
 use weir_net::Request;
 use weir_plan::Edit;
 use weir_types::{Position, Result, SqlState};
@@ -63,7 +64,7 @@ enum Round {
     Open(BTreeMap<WorkerId, u64>),
 }
 
-/// One statement's wait. It must be [ended](Self::end), whatever becomes of the statement.
+/// One statement's wait. It should be [ended](Self::end), whatever becomes of the statement.
 pub(super) struct Wait {
     migrations: Migrations,
     gate: SubmissionId,
@@ -72,6 +73,10 @@ pub(super) struct Wait {
     /// What `weir_migrations` shows of it, and whether new loads queue behind that.
     notice: Option<Hold>,
     stops_loads: bool,
+    /// The migration that stands for the statement instead, if the cluster has taken that over.
+    predecessor: Option<MigrationId>,
+    /// The running migration whose publication is waiting.
+    publication: Option<MigrationId>,
     /// When it began to be in the way of something, for `lock_timeout`.
     since: Option<Instant>,
     /// The change, if it has had to wait for writers.
@@ -87,9 +92,27 @@ impl Wait {
             closed_for: FIRST_ROUND,
             notice: None,
             stops_loads: false,
+            predecessor: None,
+            publication: None,
             since: None,
             awaited: None,
         }
+    }
+
+    /// The same, for the statement that is waiting as the migration `id`.
+    pub fn in_place_of(mut self, id: MigrationId) -> Wait {
+        self.predecessor = Some(id);
+        self
+    }
+
+    /// The same, for the publication of the migration `id`.
+    pub fn before_publishing(mut self, id: MigrationId) -> Wait {
+        self.publication = Some(id);
+        self
+    }
+
+    pub fn predecessor(&self) -> Option<MigrationId> {
+        self.predecessor
     }
 
     /// Whether `change` would fail no open transaction. If so, that stays true for a moment.
@@ -156,8 +179,7 @@ impl Wait {
         guard: &Guard,
     ) -> Result<()> {
         let since = *self.since.get_or_insert_with(Instant::now);
-        let (edits, mut loads) = (edits_of(draft), draft.origin().state.loads());
-        let awaits_load = loads.any(|(_, table)| reshapes(&edits, draft.base(), table));
+        let awaits_load = awaits_load(draft);
         self.open().await;
         let mut end = std::pin::pin!(end);
         let waiting = async {
@@ -177,15 +199,20 @@ impl Wait {
 
     /// Declares that `draft` is waiting.
     async fn give_notice(&mut self, draft: &Draft, stops_loads: bool) -> Result<()> {
-        let waiting = || {
-            let (edits, base) = (edits_of(draft), draft.base());
-            let tables = base.tables().map(|table| table.id);
-            Waiting {
-                objects: progress::subjects(&edits).join(", "),
-                tables: tables.filter(|&it| stops_loads && reshapes(&edits, base, it)).collect(),
-            }
-        };
-        self.show(waiting, stops_loads).await
+        let publication = self.publication;
+        let waiting = || Waiting { publication, ..waiting(draft, stops_loads) };
+        let Some(id) = self.predecessor else { return self.show(waiting, stops_loads).await };
+        // It is shown already, but may have come to wait for loads, or ceased to.
+        let (migrations, step) = (&self.migrations, self.migrations.0.stream.head());
+        let shown = step.state.migrations.get(&id).and_then(|it| it.migration.waits.as_ref());
+        if let Some(shown) = shown.filter(|shown| shown.tables.is_empty() == stops_loads) {
+            let waits = Some(Waiting { statement: shown.statement.clone(), ..waiting() });
+            let migration = Some(Migration { waits, succeeds: Some(id), ..Migration::default() });
+            let base = step.state.catalog.version();
+            let declaration = Command::Declare { base, edits: Vec::new(), migration };
+            migrations.race(declaration, migrations.empty_submission(step.position)).await?;
+        }
+        Ok(())
     }
 
     /// Declares what is `waiting`, unless that stands. Fails if it has been cancelled by that name.
@@ -201,7 +228,7 @@ impl Wait {
         let migration = Some(Migration { holder, waits, ..Migration::default() });
         let step = migrations.latest().await?;
         let base = step.state.catalog.version();
-        let hold = Hold::new(migrations, weir_cluster::MigrationId::declared_on(base));
+        let hold = Hold::new(migrations, MigrationId::declared_on(base));
         let declaration = Command::Declare { base, edits: Vec::new(), migration };
         let declared = migrations.race(declaration, migrations.empty_submission(step.position));
         if let Some(position) = declared.await.map_err(harmless)? {
@@ -224,6 +251,7 @@ impl Wait {
             let (change, after) = (Change::default(), position.unwrap_or_default());
             let request = FindWriters { gate: self.gate, change, closed_for: None, after };
             self.migrations.find_writers(request).await;
+            self.round = Round::None;
         }
         self.withdraw_notice().await;
     }
@@ -234,6 +262,7 @@ impl Wait {
         match (&self.round, self.awaited.take()) {
             (Round::Closed { .. }, Some(change)) => {
                 self.ask(&change, Some(time)).await;
+                self.round = Round::None;
                 self.withdraw_notice().await;
             }
             _ => self.end(None).await,
@@ -258,6 +287,35 @@ impl Wait {
         self.migrations
             .find_writers(FindWriters { gate: self.gate, change, closed_for, after })
             .await
+    }
+}
+
+/// A job is dropped as soon as its worker sees that it is done.
+impl Drop for Wait {
+    fn drop(&mut self) {
+        if let (Round::Closed { .. }, Ok(runtime)) = (&self.round, Handle::try_current()) {
+            let (migrations, change) = (self.migrations.clone(), Change::default());
+            let after = migrations.0.stream.head().position;
+            let request = FindWriters { gate: self.gate, change, closed_for: None, after };
+            runtime.spawn(async move { migrations.find_writers(request).await });
+        }
+    }
+}
+
+/// Whether a running load is in the way of `draft`.
+pub(super) fn awaits_load(draft: &Draft) -> bool {
+    let (edits, mut loads) = (edits_of(draft), draft.origin().state.loads());
+    loads.any(|(_, table)| reshapes(&edits, draft.base(), table))
+}
+
+/// What is shown of `draft` while it waits.
+pub(super) fn waiting(draft: &Draft, stops_loads: bool) -> Waiting {
+    let (edits, base) = (edits_of(draft), draft.base());
+    let tables = base.tables().map(|table| table.id);
+    Waiting {
+        objects: progress::subjects(&edits).join(", "),
+        tables: tables.filter(|&it| stops_loads && reshapes(&edits, base, it)).collect(),
+        ..Waiting::default()
     }
 }
 

@@ -238,13 +238,9 @@ impl Change {
         self.altered.is_empty() && self.edited.is_empty()
     }
 
-    pub fn must_follow_writers(&self) -> bool {
-        !self.earlier.is_empty()
-    }
-
     /// Whether it could fail a transaction that has no DDL. Few changes can, and only those stop newcomers.
     pub fn is_severe(&self) -> bool {
-        self.must_follow_writers() || !self.read.is_empty() || !self.untraced.is_empty()
+        !self.earlier.is_empty() || !self.read.is_empty() || !self.untraced.is_empty()
     }
 
     /// Whether statements with this `usage` would have meant something else after it, so that their transaction

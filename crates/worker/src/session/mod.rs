@@ -374,7 +374,11 @@ impl Session {
             self.refuse_in_block(&format!("{} CONCURRENTLY", ddl.tag()))?;
         }
         let (role, needs) = (self.role, binding.needs.clone());
-        self.migrate(Request { ddl: ddl.clone(), role, needs }).await?;
+        let mut request = Request { ddl: ddl.clone(), role, needs, statement: None };
+        if self.transaction.is_none() {
+            request = request.alone(statement.source.parsed.text(), self.zone());
+        }
+        self.migrate(request).await?;
         Ok(Outcome::done(ddl.tag()))
     }
 
