@@ -16,6 +16,6 @@ The leader's record of scans, by which a copy was guessed at, is gone.
 **Test.** `crates/weir/tests/migrations/waits.rs`: `an_open_write_is_in_the_table_or_the_column_that_replaces_its_own`, `so_are_the_rows_of_a_copy`,
 `a_transaction_that_comes_to_a_table_after_its_rename_writes_the_new_one` and `a_writer_whose_worker_did_not_answer_is_refused`.
 
-**Cost.** A rename waits for as long as a writer of its table stays open, and for up to 5 s for a transaction that has only read it. A writer that it
+**Cost.** A rename waits for as long as a writer of its table stays open, or a transaction that has read it and may write. A writer that it
 [misses](4.6-migration-fails-a-valid-write.md) gets `40001` even if nothing is copied. Each change of the schema asks every worker, and waits 0.8 s (a rename or a rival 2 s) for one that is silent
 and not yet marked down. Each statement of a block takes a lock that its worker's sessions share. `Migration` has a new field in the log, and `Submission` one fewer.

@@ -10,23 +10,26 @@ DDL too. A delete got `42P01` when a table that referred to its own was dropped,
 **Fix.** Such a migration waits (`worker/migration/wait.rs` and `writers.rs`). Old rivals fade into pairs of a table and a premise. A check against a table
 that has been dropped is forgotten.
 
-Still open. A transaction gets `40001`, and loses nothing, if
+That left the transactions which came to a table late, or had DDL. Now each either is waited for or can get past the migration:
 
-- it used what a migration changes, and wrote the table in question only afterwards: over 5 s after its last statement, or without having named that table before;
-- it comes to the table after the migration and cannot move its snapshot, since it has a savepoint, an open cursor, a deferred check or DDL, or has read `pg_catalog`, or the table since; or
-- it has DDL, and the migration needs a backfill or a check and is published by the cluster.
+- One that has used nothing which has changed moves its snapshot on (`migration/drift.rs`, `session/transaction/moves.rs`), with its savepoints, cursors, deferred checks and DDL. It does so before it uses anything that would hold it back.
+- Any other that the migration could fail is waited for as long as it is open, and not for 5 s. A table that a cascade may reach counts as used.
+- One with DDL is carried over like any other. A rival records what it relied on, so that two changes which cross are still refused. Skipped DDL is tried again, and no longer relies on the whole schema.
+- A commit takes the actions of a new foreign key (`exec/write/late.rs`), forgets a cascade into a table that has been dropped, and tells a value that was given from a default by the statement, not by the value.
 
-A block whose delete cascades into a table gets `40001` from a rename of that table or its key, and `42P01` if it has been rebuilt. A delete still gets `23503` from a new foreign key that would have cascaded. A row that is deleted and inserted again gets `42703` for a dropped column that it never named.
-A read of a view whose stored table is dropped conflicts with more writes than it did.
+Two suspicions were true. Writers that always overlap and last over 8 s kept a rename waiting, so the closed rounds now have no longest. A `REVOKE` in a block that also reads the table
+waits for the open writers of the role. That stays: it is their rival, so either it waits or they fail. A lone `REVOKE` waits for nobody.
 
-The history fuzzer excuses a `40001` across any rename of a write's target (`renames_its_target` in `tools/fuzzer/src/history/record.rs`). That is wider
-than its excuse was before, and must go with this bug. Two suspicions have not been tried: that a `REVOKE` in a block that also reads the table waits for the
-role that it revokes, and that writers which always overlap and last over 8 s keep a rename waiting.
+Still open: a transaction that has read a view with a stored join conflicts with more writes than it did, if the join is dropped before the transaction's first write, or by Weir itself for a better one. It gets `40001` and loses nothing.
+Waiting for it would have every block that only reads hold up the replacement of a view. Expected to fail: `tests/known-bugs/dropped_join_widens_a_read.py`.
+So does a block that has read `pg_catalog`, then reads a table that has been renamed meanwhile, and only then writes it: until that write it must keep to the schema that it was shown. The same script shows this.
 
-**Test.** `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and
+**Test.** `crates/weir/tests/migrations/moves.rs`, all but its last test. `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and
 `a_writer_relies_on_the_names_that_it_used`. `waits.rs`: `migrations_end_among_transactions_that_always_overlap_and_fail_none`, `a_write_outlives_the_other_table_of_a_foreign_key` and
 `a_long_default_does_not_make_an_open_write_too_large`. `crates/cluster/src/rivals.rs`: `a_rival_that_is_forgotten_still_forbids_what_it_did`.
 
 **Cost.** That of [1.5](1.5-write-lost-across-a-rename.md). A migration in a block that has read rows which the writer changes now gets the `40001`.
 If it renames, that is so even for a writer that only might have written what it renames, where both used to commit.
 Blocks that are new to a table are stopped while a migration takes its turn, even at a read. The cluster's state has a new field.
+A rename waits for a block that has only read its table, and for one that an earlier migration has left unable to move on. A rival waits for one that may yet write what it read. Newcomers may be stopped for twice as long as such blocks have been seen to last.
+A change with work to do asks every worker before it is declared. `Rival` has a new field, so the log is `weirlogA` and the store's format 15.

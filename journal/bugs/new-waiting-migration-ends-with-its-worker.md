@@ -1,11 +1,14 @@
-# A migration that is waiting for open writers is undone if its worker dies
+# A migration that is waiting for open writers was undone if its worker dies
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** A rename was shown as `waiting`, and its worker was killed. The table kept its name. Its client lost the connection, so nobody was told anything false, but a change should go on if any node dies.
 
-**Cause.** The fix of [1.5](1.5-write-lost-across-a-rename.md) has the gateway wait, and declare the change only afterwards. What the log has until then is a notice with no edits.
+**Cause.** The fix of [1.5](1.5-write-lost-across-a-rename.md) had the gateway wait, and declare the change only afterwards. What the log had until then was a notice with no edits.
 
-**Fix.** None has been tried yet. A lone statement's edits could be declared first, and the wait be one of the cluster's jobs.
+**Fix.** The notice of a lone statement has its text, and running it is one of the cluster's jobs (`run_waiting`, in `worker/migration/commit.rs`). The entry that declares the change ends the notice, or takes its
+id, so it is made once. Edits would not have done: they would be in the way of the very transactions that it waits for. A migration that the cluster publishes waits for writers there too (`conclude.rs`).
 
-**Test.** Expected to fail: `tests/known-bugs/waiting_migration_ends_with_its_worker.py`.
+**Test.** `crates/weir/tests/migrations/waits.rs`: `a_statement_that_is_waiting_outlives_any_worker` and `a_publication_that_waits_heeds_the_lock_timeout`.
+
+**Cost.** A statement that meets any writer takes one more entry. One about a role, whose text may have a password, or of over 256 KiB, still waits at its gateway. `Migration` has new fields in the log.

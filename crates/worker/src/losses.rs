@@ -74,6 +74,8 @@ pub(crate) struct Losses {
     renewal: Option<JoinSet<()>>,
     /// Has clones while a statement or a commit is running.
     at_work: Arc<()>,
+    /// Whether it has [waited](Self::while_waiting) for a migration. Whoever it has held up would defeat it at once.
+    has_waited: bool,
     /// See [`MAX_OUTRUN`].
     outrun: u32,
     /// See [`MAX_FUTILE`].
@@ -152,9 +154,16 @@ impl Losses {
     /// The precedence by which a commit keeps its reads while it [waits](Submission::is_waiting). Its next
     /// submission that is accepted ends that.
     pub fn while_waiting(&mut self, stream: &Stream) -> Precedence {
-        (self.renewal, self.held) = (None, None);
+        (self.renewal, self.held, self.has_waited) = (None, None, true);
         let holder = *self.holder.get_or_insert_with(|| stream.next_id());
         Precedence { holder, duration: Precedence::MAX_TERM }
+    }
+
+    /// Gives up that precedence, if it has it.
+    pub fn end_waiting(&mut self, stream: &Stream) {
+        if self.has_waited {
+            self.release(stream);
+        }
     }
 
     /// Has a transaction that reads much ask for precedence at its first loss.
@@ -196,6 +205,11 @@ impl Losses {
         let declares = submission.base().is_some();
         let is_wide = declares || are_wide(&submission.reads);
         let has_many_facts = submission.derived.facts.len() > NARROW_READS;
+        if self.has_waited {
+            submission.precedence =
+                self.holder.map(|holder| Precedence { holder, duration: Precedence::MAX_TERM });
+            return None;
+        }
         let (due, longest) = match retry {
             Retry::Urgent => (0, Duration::MAX),
             Retry::Ours if run > Precedence::MAX_TERM => (0, Duration::MAX),

@@ -22,6 +22,7 @@ use weir_types::{Error, Position, Result, Row, SequenceId, SqlState, TableId};
 
 use crate::Worker;
 use crate::grant::MemoryGrant;
+use crate::migration::shown_for;
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
 use crate::prefetch::{Prefetched, Prefetcher};
@@ -116,14 +117,11 @@ impl Workspace {
 
     /// The catalog that the system tables must go on showing after a move, across a visible change or not.
     pub(crate) fn shown(&self, is_visible: bool) -> Option<Arc<Catalog>> {
-        let own = (is_visible && self.has_read_schema()).then(|| self.transaction.catalog());
-        self.snapshot.stand_in.get().map(|(_, shown)| shown).or(own).cloned()
-    }
-
-    /// Whether the system tables cannot show what the transaction has made of the schema.
-    pub(crate) fn has_outgrown_shown(&self) -> bool {
-        let stand_in = self.snapshot.stand_in.get();
-        stand_in.is_some_and(|(moved, _)| !Arc::ptr_eq(moved, self.transaction.catalog()))
+        let catalog = self.transaction.catalog();
+        match self.snapshot.stand_in.get() {
+            Some((moved, shown)) => Some(shown_for(catalog, moved, shown)),
+            None => (is_visible && self.has_read_schema()).then(|| catalog.clone()),
+        }
     }
 
     /// Whether it has read a system table. That is among neither its reads nor its premises.
@@ -441,12 +439,8 @@ impl Snapshot for StoreAt {
 
     async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
         self.has_shown_schema.store(true, Ordering::Relaxed);
-        let catalog = match self.stand_in.get() {
-            Some((moved, shown)) if std::ptr::eq(&**moved, catalog) => shown,
-            // They could show its own changes only along with those of others.
-            Some(_) => return Err(crate::migration::concurrent_change()),
-            None => catalog,
-        };
+        let shown = self.stand_in.get().map(|(moved, shown)| shown_for(catalog, moved, shown));
+        let catalog = shown.as_deref().unwrap_or(catalog);
         crate::system::rows(&self.worker, table, &self.step, catalog).await
     }
 

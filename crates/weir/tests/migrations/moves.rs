@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use weir_harness::wait_for;
 
 use crate::transactions::{codes, rows};
@@ -294,7 +294,10 @@ fn a_commit_that_waits_for_a_constraint_loses_to_no_later_write() -> Result<()> 
         let waiting = || cluster.metrics()?.get("weir_commits_waited_total");
         let before = waiting()?;
         let commit = thread::spawn(move || codes(&mut writer, "COMMIT"));
-        wait_for("the commit to wait", || Ok(anyhow::ensure!(waiting()? > before)))?;
+        wait_for("the commit to wait", || {
+            ensure!(waiting()? > before, "it is on its way");
+            Ok(())
+        })?;
         admin.batch_execute("UPDATE p SET x = 8 WHERE id = 1")?;
         assert_eq!([commit, migration].map(|it| it.join().unwrap()), ["ok", "23505"], "{ddl}");
         assert_eq!(number(&mut admin, "SELECT count(*) FROM t WHERE b = -1")?, 2);

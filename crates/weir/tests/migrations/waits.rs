@@ -380,8 +380,18 @@ fn a_transaction_that_has_read_the_catalog_keeps_seeing_it() -> Result<()> {
     NEW_TABLE.iter().try_for_each(|step| admin.batch_execute(step))?;
     writer.batch_execute(INSERT)?;
     assert_eq!(number(&mut writer, old)?, 0);
+    writer.batch_execute("CREATE TABLE new (id int PRIMARY KEY)")?;
+    assert_eq!(
+        rows(&mut writer, "SELECT relname FROM pg_class WHERE relname IN ('old', 'new')")?,
+        "new"
+    );
     assert_eq!(codes(&mut writer, "COMMIT"), "ok");
     assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
+    // One that only reads finds the tables as the catalog has shown them.
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute(&format!("BEGIN; {old}"))?;
+    NEW_TABLE.iter().chain([&INSERT]).try_for_each(|step| admin.batch_execute(step))?;
+    assert_eq!(rows(&mut writer, TOTALS)?, "1,10");
     Ok(())
 }
 
@@ -591,7 +601,10 @@ fn a_statement_that_is_waiting_outlives_any_worker() -> Result<()> {
         writer.batch_execute(&format!("BEGIN; {work}"))?;
         let mut admin = connect(&cluster, victim)?;
         let statement = thread::spawn(move || code(admin.batch_execute(change)));
-        wait_for("it to wait", || Ok(ensure!(number(&mut watcher, WAITING)? > 0)))?;
+        wait_for("it to wait", || {
+            ensure!(number(&mut watcher, WAITING)? > 0, "it is not declared");
+            Ok(())
+        })?;
         cluster.workers[victim].kill()?;
         assert_ne!(statement.join().unwrap(), "ok");
         assert_eq!(codes(&mut writer, "COMMIT"), "ok");

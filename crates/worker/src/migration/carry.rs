@@ -165,9 +165,7 @@ impl Committing {
         guard: &Guard,
     ) -> Result<Position> {
         let outcome = self.try_commit(run, losses, guard).await;
-        if self.breach.is_some() {
-            losses.release(self.workspace.worker().stream());
-        }
+        losses.end_waiting(self.workspace.worker().stream());
         outcome
     }
 

@@ -6,12 +6,15 @@
 //! fenced table, and before they use anything else that has changed, which would *strand* them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use weir_cluster::ClusterState;
 use weir_exec::Transaction;
 use weir_plan::{Catalog, Column, Premise, Table};
 use weir_types::TableId;
 
+use super::footprint::Footprint;
+use super::phases::{difference, written};
 use super::writers::{Change, Usage};
 
 /// All the migrations between two catalogs, as one.
@@ -86,9 +89,9 @@ impl Drift {
     pub fn outdates(&self, usage: &Usage) -> bool {
         let is_altered = |premise: &Premise| self.change.altered.contains(premise);
         let mut defaults = usage.premises.iter().filter(|it| matches!(it, Premise::Default(..)));
-        let mut written = usage.written.iter().chain(&usage.reached);
+        let mut changed = usage.written.iter().chain(&usage.reached);
         defaults.any(is_altered)
-            || written.any(|&table| self.alters_referrers(table))
+            || changed.any(|&table| self.alters_referrers(table))
             || self.fenced.iter().any(|&table| usage.touches(table))
             || (!self.fenced.is_empty() && self.strands(usage))
     }
@@ -100,4 +103,16 @@ fn replaced_columns(table: &Table, successor: &Table) -> impl Iterator<Item = Pr
         successor.column_named(&old.name).is_some_and(|other| other != *number)
     };
     table.visible_columns().filter(is_replaced).map(|(it, _)| Premise::Assigned(table.id, it))
+}
+
+/// What the system tables show of a transaction's `catalog`, which its DDL has made of the one that it `moved` on to.
+/// That is what they had `shown`, with its own changes. If those build on the changes of others, they show all.
+pub(crate) fn shown_for(catalog: &Catalog, moved: &Catalog, shown: &Catalog) -> Arc<Catalog> {
+    let own = written(moved, catalog);
+    if !Footprint::can_follow(&own, &difference(moved, shown), moved) {
+        return Arc::new(catalog.clone());
+    }
+    let mut shown = shown.clone();
+    shown.apply(&own);
+    Arc::new(shown)
 }

@@ -52,7 +52,7 @@ use weir_views::AsideThreads;
 
 pub(crate) use self::carry::{Committing, Readiness};
 pub(crate) use self::draft::{Draft, Request};
-pub(crate) use self::drift::Drift;
+pub(crate) use self::drift::{Drift, shown_for};
 pub use self::load::Load;
 pub(crate) use self::pace::{Relief, Traffic};
 pub use self::progress::MigrationFacts;
@@ -190,6 +190,7 @@ impl Migrations {
             match &outcome {
                 // It is too rare to be a burden, and its client may not try often.
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {
+                    own.end_waiting(stream);
                     own.hurry();
                     own.worked += began.elapsed();
                     transaction.reserve_reads(run + began.elapsed(), &mut own, &guard).await;

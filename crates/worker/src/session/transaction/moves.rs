@@ -53,6 +53,12 @@ impl Session {
         let usage = self.with_grants(Usage::of(binding));
         if !drift.refuses(&usage) {
             let latest = self.worker.stream().head().state.catalog.clone();
+            // One that has read the system tables and only goes on reading must find the tables as those have shown them.
+            let data = self.data();
+            let only_reads = !data.has_written() && usage.written.is_empty();
+            if only_reads && data.workspace.has_read_schema() {
+                return Ok(false);
+            }
             if !drift.outdates(&usage) || self.data().stuck_before == Some(latest.version()) {
                 return Ok(false);
             }
@@ -139,7 +145,6 @@ impl Transaction {
             || may_draw
             || drift.strands(usage)
             || drift.changes_rows_of(transaction, latest)
-            || workspace.has_outgrown_shown()
         {
             return None;
         }
