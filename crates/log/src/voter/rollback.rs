@@ -161,13 +161,15 @@ impl Heads {
     }
 
     /// Chooses for a voter that has no log. A stray folder or two must not keep a new cluster from being
-    /// created, so that takes every member of the old one, unless it `is_forced`.
+    /// created, so that takes every member of the old one, unless it `is_forced`. A few may have lost their disks too.
     fn choose_for_blank(&mut self, is_forced: bool, now: Instant) -> Option<(Address, Stamp)> {
         let start = self.choose((Stamp::default(), &Placement::default()), |_| false, now);
         self.is_stuck = false;
         let Ok(Start::HeadOf(worker, head)) = start else { return None };
         let with_shards = self.latest.values().filter(|(head, _)| head.shards > 0).count();
-        (is_forced || with_shards >= self.latest[&worker].0.members).then_some((worker, head))
+        let members = self.latest[&worker].0.members;
+        let all_spoke = with_shards * 2 > members && self.latest.len() >= members;
+        (is_forced || all_spoke).then_some((worker, head))
     }
 }
 

@@ -205,6 +205,21 @@ impl Cluster {
         self.crashed.insert(node.into());
     }
 
+    /// Crashes every voter, before their disks are lost. Only what has reached a worker can outlast that, so the
+    /// disks first hang for a moment: writes are still under way, but all that was acknowledged has spread.
+    pub fn crash_voters_with_nothing_to_tell(&mut self) {
+        self.disks.values().for_each(|disk| disk.set_delay(PATIENCE));
+        self.run_for(Duration::from_millis(300));
+        self.voters().iter().for_each(|voter| self.crash(voter));
+        self.disks.values().for_each(|disk| disk.set_delay(Duration::ZERO));
+    }
+
+    /// Likewise, and empties their disks.
+    pub fn lose_log(&mut self) {
+        self.crash_voters_with_nothing_to_tell();
+        self.disks.values().for_each(SimulatedDisk::wipe);
+    }
+
     pub fn stop_gracefully(&mut self, voter: &str) {
         self.voters.borrow_mut().stopping = Some(voter.into());
         self.run_until("the handover", |cluster| cluster.voters.borrow().stopping.is_none());

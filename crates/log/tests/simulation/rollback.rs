@@ -27,7 +27,7 @@ fn a_log_that_has_gone_back_goes_on_from_the_workers() {
         let disks = Vec::from_iter(old.iter().map(|voter| cluster.disk(voter).copy()));
         cluster.crash("w9");
         cluster.run_for(3 * SECOND);
-        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+        cluster.crash_voters_with_nothing_to_tell();
         for (voter, disk) in old.iter().zip(&disks) {
             cluster.disk(voter).restore(disk);
             cluster.restart(voter);
@@ -47,6 +47,7 @@ fn a_log_that_may_have_gone_back_waits_for_a_replica_of_every_shard() {
     let mut cluster = Cluster::running(21, 1, 2);
     let old = cluster.disk("v0").copy();
     cluster.run_for(2 * SECOND);
+    cluster.crash_voters_with_nothing_to_tell();
     cluster.nodes().iter().for_each(|node| cluster.crash(node));
     cluster.disk("v0").restore(&old);
     cluster.restart("v0");
@@ -158,10 +159,18 @@ fn a_disk_from_before_two_replacements_recovers_by_the_list() {
 fn voters_that_have_all_lost_their_disks_go_on_from_the_workers() {
     for voters in [1, 3] {
         let mut cluster = Cluster::running(26, voters, 3);
-        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
-        cluster.voters().iter().for_each(|voter| cluster.disk(voter).wipe());
+        cluster.lose_log();
         cluster.converge();
     }
+}
+
+#[test]
+fn a_worker_that_has_lost_its_disk_too_does_not_keep_the_log_from_going_on() {
+    let mut cluster = Cluster::running(32, 1, 3);
+    cluster.lose_log();
+    cluster.crash("w2");
+    cluster.record().saved.remove("w2");
+    cluster.converge();
 }
 
 /// Has the log go on twice from one point, first with clocks that are ahead. Every node is then down, and the
@@ -215,20 +224,30 @@ fn a_voter_of_an_ended_history_does_not_prevail_by_the_clock() {
 #[test]
 fn a_cluster_that_is_created_over_lost_disks_takes_nothing_from_the_old_workers() {
     let mut cluster = Cluster::running(29, 3, 3);
-    let wipe = |cluster: &mut Cluster| {
-        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
-        cluster.voters().iter().for_each(|voter| cluster.disk(voter).wipe());
+    let init = async |endpoint, voters: Vec<_>| {
+        drop(tokio::time::timeout(3 * SECOND, weir_log::init(&endpoint, &voters, 3)).await);
     };
     for delay_ms in (0..400).step_by(80) {
-        wipe(&mut cluster);
+        cluster.lose_log();
         cluster.mend();
         cluster.run_for(Duration::from_millis(delay_ms));
-        cluster.operate(async |endpoint, voters: Vec<_>| {
-            drop(tokio::time::timeout(3 * SECOND, weir_log::init(&endpoint, &voters, 3)).await);
-        });
-        wipe(&mut cluster);
+        cluster.operate(init);
+        cluster.lose_log();
         cluster.converge();
     }
+    // It is sure to be created only while the workers cannot be heard.
+    cluster.lose_log();
+    cluster.mend();
+    for (voter, worker) in cluster.voters().iter().flat_map(|v| ["w0", "w1", "w2"].map(|w| (v, w)))
+    {
+        cluster.cut(voter, worker, false);
+    }
+    cluster.operate(init);
+    cluster.heal();
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.status().cluster.unwrap().workers.is_empty());
+    cluster.lose_log();
+    cluster.converge();
 }
 
 /// As a script would that starts the nodes and runs `weir init`, whatever has become of them.
@@ -238,8 +257,7 @@ fn init_creates_no_cluster_while_the_workers_have_one() {
         let mut cluster = Cluster::running(30, voters, 3);
         let id = |cluster: &mut Cluster| cluster.status().cluster.unwrap().cluster;
         let before = id(&mut cluster);
-        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
-        cluster.voters().iter().for_each(|voter| cluster.disk(voter).wipe());
+        cluster.lose_log();
         cluster.mend();
         let init = async |endpoint, voters: Vec<_>| weir_log::init(&endpoint, &voters, 3).await;
         cluster.operate(init).unwrap();
@@ -251,8 +269,8 @@ fn init_creates_no_cluster_while_the_workers_have_one() {
 #[test]
 fn init_waits_for_a_worker_that_is_missing_from_a_cluster_with_no_log() {
     let mut cluster = Cluster::running(31, 1, 3);
-    ["v0", "w2"].iter().for_each(|node| cluster.crash(node));
-    cluster.disk("v0").wipe();
+    cluster.lose_log();
+    cluster.crash("w2");
     cluster.restart("v0");
     cluster.operate(async |endpoint, voters: Vec<_>| {
         drop(tokio::time::timeout(5 * SECOND, weir_log::init(&endpoint, &voters, 3)).await);
