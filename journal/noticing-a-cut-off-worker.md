@@ -1,6 +1,6 @@
 # Noticing a worker that is cut off from the others
 
-**Partly superseded:** such a worker is now [marked down](bugs/5.10-cut-off-worker-stops-migrations.md), unless half of the workers say the same.
+**Partly superseded:** such a worker is now [marked down](bugs/5.10-cut-off-worker-stops-migrations.md), unless half of the workers say the same. So is [the smaller side of a split](bugs/new-two-cut-off-workers-stop-migrations.md).
 
 **Problem.** In an audit on separate machines, a worker lost every other worker and kept the voters. Its clients got nothing, while `weir status`
 said healthy and `/ready` said 200. Both went by the stream and the reports, and a worker that loses its parent takes both straight to the voters.

@@ -215,7 +215,7 @@ impl Controller {
         let straggling = front_before(STRAGGLING).unwrap_or_default().min(front);
         let caught_up = front_before(CAUGHT_UP).unwrap_or(front).min(front);
         let is_fit = |report: &Report| report.progress.applied >= caught_up;
-        // A worker that reaches no other can do no job and serve no peer. But if many say that they
+        // A worker that reaches few others can do no job and serve few peers. But if many say that they
         // are cut off, the network is at fault, and there is nobody better to turn to.
         let is_cut_off = |report: &Report| report.connectivity == Connectivity::CutOff;
         let members = placement.workers.values();

@@ -70,9 +70,9 @@ pub enum Connectivity {
     /// The worker that it watches answers, or there is none to watch.
     #[default]
     Good,
-    /// This worker has not answered for some seconds, though another does.
+    /// This worker has not answered for some seconds, though enough others do.
     Lost(Address),
-    /// None that it has tried answers.
+    /// None that it has tried answers, or it is on the smaller side of a split.
     CutOff,
 }
 

@@ -53,7 +53,7 @@ pub struct WorkerStatus {
     pub unsound: bool,
     /// How many of its shards still lack the older rows of an index.
     pub indexing: usize,
-    /// Whether it reaches the voters, but no other worker.
+    /// Whether it reaches the voters, but few other workers or none.
     pub cut_off: bool,
     /// A worker that is up and does not answer it, unless one of the two is cut off.
     pub cannot_reach: Option<Address>,

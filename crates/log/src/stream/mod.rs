@@ -338,7 +338,7 @@ impl Stream {
         self.0.news.lock().own.disk_stalled = is_stalled;
     }
 
-    /// Whether other workers are up, and for some seconds none has answered this one.
+    /// Whether other workers are up, and for some seconds most have not answered this one.
     pub fn is_cut_off(&self) -> bool {
         self.0.news.lock().own.connectivity == Connectivity::CutOff
     }

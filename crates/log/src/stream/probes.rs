@@ -5,7 +5,8 @@
 //!
 //! The workers that are up form a ring, and each probes only the next. That is one call a second for
 //! each worker in a cluster of any size. However the network splits the workers in two, the ring
-//! crosses the split, so some worker finds it.
+//! crosses the split, so some worker finds it. If that one is on the smaller side it is cut off, and is
+//! marked down. The ring then closes without it, and the next worker of that side finds the split in turn.
 
 use std::{sync::Arc, time::Duration};
 
@@ -54,7 +55,7 @@ impl Shared {
                 _ => 0,
             };
             let connectivity = match next.filter(|_| failures == FAILURES) {
-                Some(next) if self.any_answers(peers.collect()).await => {
+                Some(next) if self.reaches_half(peers.collect()).await => {
                     Connectivity::Lost(next.clone())
                 }
                 Some(_) => Connectivity::CutOff,
@@ -69,10 +70,20 @@ impl Shared {
         self.endpoint.call(peer, Probe, PROBE_INTERVAL).await.is_ok()
     }
 
-    /// Tries a few of `peers`, from all round the ring.
-    async fn any_answers(&self, peers: Vec<&Address>) -> bool {
-        let tried = peers.iter().step_by(peers.len().div_ceil(OTHERS_TRIED).max(1));
-        join_all(tried.map(|peer| self.answers(peer))).await.contains(&true)
+    /// Whether this worker and those of `others` that answer are at least half of them all, with the one that
+    /// did not. It tries a few from all round the ring, and every one only if those leave a doubt.
+    async fn reaches_half(&self, others: Vec<&Address>) -> bool {
+        let count = async |step| {
+            let answers =
+                join_all(others.iter().step_by(step).map(|peer| self.answers(peer))).await;
+            let reached = answers.iter().filter(|&&answered| answered).count();
+            (reached, reached > 0 && reached * 2 >= answers.len())
+        };
+        let step = others.len().div_ceil(OTHERS_TRIED).max(1);
+        match count(step).await {
+            (1.., false) if step > 1 => count(1).await.1,
+            (_, is_half) => is_half,
+        }
     }
 
     fn note_connectivity(&self, found: Connectivity) {

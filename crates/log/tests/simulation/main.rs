@@ -298,3 +298,21 @@ fn random_faults(seed: u64, voter_count: usize, truncating: bool) {
     cluster.converge();
     println!("seed {seed}: {:?}", cluster.record());
 }
+
+#[test]
+fn workers_that_are_cut_off_from_most_are_marked_down_though_they_reach_each_other() {
+    for (workers, few) in [(5, 2), (12, 4)] {
+        let mut cluster = Cluster::running(40, 1, workers);
+        let members = |cluster: &mut Cluster| cluster.status().cluster.unwrap().workers;
+        let names =
+            Vec::from_iter(members(&mut cluster).iter().map(|it| cluster::name(&it.address)));
+        for (a, b) in names[..few].iter().flat_map(|a| names[few..].iter().map(move |b| (a, b))) {
+            cluster.cut(a, b, false);
+        }
+        cluster.run_for(30 * SECOND);
+        for (nth, member) in members(&mut cluster).iter().enumerate() {
+            assert_eq!((member.cut_off, member.up), (nth < few, nth >= few), "{member:?}");
+        }
+        cluster.converge();
+    }
+}
