@@ -61,6 +61,8 @@ pub enum Scene {
     BesideChangesOfTheCatalog,
     /// A slow write commits, though a row that its stored tables go by keeps changing.
     WriteBesideBusyPartner,
+    /// Migrations end, whichever link between two workers is broken.
+    BrokenLink,
     /// A schema change does not wait for a worker that is down.
     ChangeWhileDown,
     /// Nor does that worker serve the old schema when it returns, before it knows that it was down.
@@ -129,6 +131,7 @@ impl Scene {
             Scene::MigrationsBesideWrites => precedence::migrations_beside_writes(world),
             Scene::BesideChangesOfTheCatalog => precedence::beside_changes_of_the_catalog(world),
             Scene::WriteBesideBusyPartner => precedence::write_beside_busy_partner(world),
+            Scene::BrokenLink => broken_link(world),
             Scene::ChangeWhileDown => change_while_down(world),
             Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::ChangeWhileCutOff => change_while_cut_off(world),
@@ -245,6 +248,23 @@ fn deaf_leader(world: &mut World) -> Result<String> {
     let insert = |worker| format!("INSERT INTO quiet VALUES ({worker}, 0)");
     (0..4).try_for_each(|worker| execute(world, worker, &insert(worker)))?;
     Ok(format!("every worker writes without {leader}"))
+}
+
+fn broken_link(world: &mut World) -> Result<String> {
+    execute(world, 0, "INSERT INTO quiet SELECT g, g FROM generate_series(1, 50) g")?;
+    for (a, b) in (0..4).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        let links = [(a, b), (b, a)].map(|(from, to)| (Name::Worker(from), Name::Worker(to)));
+        links.iter().for_each(|&link| world.network.cut(link));
+        for text in [
+            "CREATE MATERIALIZED VIEW sums AS SELECT n % 3 k, sum(id) FROM quiet GROUP BY 1",
+            "ALTER TABLE quiet ADD CONSTRAINT once UNIQUE (n)",
+            "DROP MATERIALIZED VIEW sums; ALTER TABLE quiet DROP CONSTRAINT once",
+        ] {
+            execute(world, a, text)?;
+        }
+        links.iter().for_each(|&link| world.network.mend(link));
+    }
+    Ok("no link was needed".to_owned())
 }
 
 fn change_while_down(world: &mut World) -> Result<String> {

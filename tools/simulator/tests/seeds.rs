@@ -47,6 +47,7 @@ fn every_scene_passes() {
         "long-transaction",
         "slow-scan",
         "setval-while-cut-off",
+        "broken-link",
         "change-while-down",
         "change-while-cut-off",
         "change-through-new-worker",

@@ -74,6 +74,8 @@ impl Migrations {
     /// constraint, or one for which an expression of a stored table fails.
     pub(super) async fn for_each_shard(&self, task: Task) -> Result<()> {
         let checked = Mutex::new(BTreeSet::new());
+        // A worker that is up may still be out of this one's reach, and then another replica must do.
+        let failures = Mutex::new(BTreeMap::<WorkerId, u32>::new());
         loop {
             let step = self.0.stream.head();
             if !task.is_running(&step) {
@@ -84,14 +86,19 @@ impl Migrations {
             for (shard, _) in placement.shards().filter(|(s, _)| !checked.lock().contains(s)) {
                 // A build mostly waits for the log, so a worker takes several shards at once.
                 let lanes = if matches!(task, Task::Build(..)) { BUILDS_PER_WORKER } else { 1 };
-                left.entry((placement.shard_home(shard), shard.0 % lanes)).or_default().push(shard);
+                let replicas = placement.live_replicas(shard);
+                let home = replicas.min_by_key(|worker| failures.lock().get(worker).copied());
+                left.entry((home, shard.0 % lanes)).or_default().push(shard);
             }
             let in_turn = async |((home, _), shards): ((Option<WorkerId>, u16), Vec<ShardId>)| {
                 let Some(home) = home else { return Ok(()) };
                 for shard in shards {
                     match self.ask(&step, home, Check { task, since: step.position, shard }).await {
                         Ok(()) => checked.lock().insert(shard),
-                        Err(error) if passes(&error) => break,
+                        Err(error) if passes(&error) => {
+                            *failures.lock().entry(home).or_default() += 1;
+                            break;
+                        }
                         Err(error) => return Err(error),
                     };
                 }
