@@ -8,6 +8,7 @@ use std::{fs, io};
 use proptest::prelude::*;
 use weir_store::engine::{Batch, Snapshot, Write};
 use weir_store::{Engine, EngineError, MemoryEngine, RocksEngine};
+use weir_types::fuel;
 
 const MEMORY: u64 = 8 << 20;
 
@@ -341,4 +342,34 @@ fn a_deleted_prefix_gives_back_its_room_once_no_snapshot_has_it() {
     // Files are unlinked in the background, which closing waits for.
     drop((after, engine));
     assert!(room() < 1 << 20);
+}
+
+/// A small read begins as an attempt on the thread that serves clients, where it must not stay for long.
+#[test]
+fn an_attempt_does_not_walk_through_many_deleted_rows() {
+    let folder = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(folder.path(), 8 * MEMORY).unwrap();
+    let (start, end) = (key(0, 0, 0, 0), key(0, 0, 0, 1));
+    let row = |number: u16| [&start[..], &number.to_be_bytes()].concat();
+    let write = |write: Write| engine.write(&Batch::from_iter([write])).unwrap();
+    let first_rows = || {
+        let (disk, mut found) = (engine.snapshot(), Vec::new());
+        let mut visit = |key: &[u8], _: &[u8]| {
+            found.push(key.to_vec());
+            ControlFlow::Break(())
+        };
+        let mut scan = |way| match way {
+            None => disk.scan(&start, &start, &mut visit).unwrap(),
+            Some(reverse) => disk.scan_between((&start, &end), reverse, &mut visit).unwrap(),
+        };
+        let ways = [None, Some(false), Some(true)];
+        let attempts = ways.map(|way| fuel::attempt(fuel::SLICE, || scan(way)).is_some());
+        ways.into_iter().for_each(scan);
+        (attempts, found.split_off(found.len() - ways.len()))
+    };
+    (0..20_000).for_each(|number| write(Write::Put(&row(number), b"")));
+    assert_eq!(first_rows(), ([true; 3], [0, 0, 19_999].map(row).into()));
+    let deleted = (0..20_000).filter(|number| !(10_000..10_010).contains(number));
+    deleted.for_each(|number| write(Write::Delete(&row(number))));
+    assert_eq!(first_rows(), ([false; 3], [10_000, 10_000, 10_009].map(row).into()));
 }

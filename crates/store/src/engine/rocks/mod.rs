@@ -21,6 +21,7 @@ use rust_rocksdb::{
     SnapshotWithThreadMode, WriteBatch, properties,
 };
 use rustix::process::{Resource, getrlimit};
+use weir_types::fuel;
 
 use self::generations::{Generation, Generations};
 use self::parcel::RocksParcel;
@@ -54,6 +55,8 @@ const LEVELS: usize = 7;
 /// How many of its first rows a backward scan reads forwards, unless so many deleted ones are in the way.
 const ROWS_READ_FORWARDS: usize = 4;
 const MAX_SKIPPED_FORWARDS: u64 = 64;
+/// How many deleted rows in a row an [attempt](fuel::attempt) steps over. There may be millions.
+const MAX_SKIPPED_IN_ATTEMPT: u64 = 1024;
 
 /// RocksDB in a directory of its own.
 pub struct RocksEngine {
@@ -356,7 +359,7 @@ impl Snapshot for RocksSnapshot {
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
-        let mut options = ReadOptions::default();
+        let mut options = scan_options();
         options.set_iterate_upper_bound(end_of(prefix));
         if keys::through_first_column(prefix).is_none() {
             // The bloom filters cannot help a scan of a whole shard, and the cache should not.
@@ -368,7 +371,7 @@ impl Snapshot for RocksSnapshot {
         while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
             rows.next();
         }
-        Ok(rows.status()?)
+        end_scan(rows.status())
     }
 
     fn scan_between(
@@ -388,7 +391,7 @@ impl Snapshot for RocksSnapshot {
         while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
             rows.next();
         }
-        Ok(rows.status()?)
+        end_scan(rows.status())
     }
 }
 
@@ -423,16 +426,36 @@ impl RocksSnapshot {
                 }
                 rows.prev();
             }
-            rows.status()?;
+            end_scan(rows.status())?;
         }
         let _ = first.iter().rev().try_for_each(|(key, value)| visit(key, value));
         Ok(())
     }
 }
 
+fn scan_options() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    if fuel::is_attempt() {
+        options.set_max_skippable_internal_keys(MAX_SKIPPED_IN_ATTEMPT);
+    }
+    options
+}
+
+/// A scan that stopped among deleted rows has missed some others, so it uses up its attempt's fuel, and
+/// whatever was made of it is thrown away.
+fn end_scan(status: Result<(), rust_rocksdb::Error>) -> Result<(), EngineError> {
+    match status {
+        Err(error) if error.kind() == ErrorKind::Incomplete && fuel::is_attempt() => {
+            fuel::spend(u64::MAX).expect_err("no attempt has that much");
+            Ok(())
+        }
+        status => Ok(status?),
+    }
+}
+
 /// How to read the keys from `start` and below `end`.
 fn between(start: &[u8], end: &[u8]) -> ReadOptions {
-    let mut options = ReadOptions::default();
+    let mut options = scan_options();
     options.set_iterate_lower_bound(start);
     options.set_iterate_upper_bound(end);
     // The bloom filters can help only if all the keys have one first column.
