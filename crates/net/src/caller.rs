@@ -49,6 +49,7 @@ struct Calls {
     silent_intervals: u32,
     /// How long large frames have been on their way, in either direction.
     transit: Duration,
+    is_receiving_bulk: bool,
     is_retired: bool,
     closed: bool,
 }
@@ -79,6 +80,11 @@ impl Caller {
     /// How long large frames have been on their way, since the connection began.
     pub fn transit(&self) -> Duration {
         self.calls.lock().transit
+    }
+
+    pub fn is_receiving_bulk(&self) -> bool {
+        let calls = self.calls.lock();
+        calls.is_receiving_bulk && !calls.closed
     }
 
     pub async fn call<R: Request>(&self, to: Addressee, request: R, traffic: &Traffic) -> Outcome {
@@ -131,7 +137,7 @@ impl Caller {
     /// Hands out replies. Returns the peer's reason if it turns us away.
     async fn receive(&self, mut socket: impl AsyncRead + Unpin) -> io::Result<String> {
         let reason = |body: &[u8]| postcard::from_bytes::<String>(body).unwrap_or_default();
-        let mut frames = Frames::default();
+        let (mut frames, mut was_receiving_bulk) = (Frames::default(), false);
         loop {
             frames.fill(&mut socket).await?;
             self.calls.lock().heard(frames.take_transit());
@@ -155,6 +161,10 @@ impl Caller {
                 if let Some(sender) = self.calls.lock().waiting.remove(&call) {
                     let _ = sender.send(outcome);
                 }
+            }
+            if was_receiving_bulk != frames.awaits_bulk() {
+                was_receiving_bulk = !was_receiving_bulk;
+                self.calls.lock().is_receiving_bulk = was_receiving_bulk;
             }
         }
     }

@@ -15,7 +15,7 @@ use weir_types::decode;
 use crate::{Address, Host, caller::Caller, frame::Addressee, server::Server};
 
 /// The most that large frames add to a call's time. The largest takes this long at about 400 KiB a second.
-const MAX_TRANSIT: Duration = Duration::from_secs(600);
+pub const MAX_TRANSIT: Duration = Duration::from_secs(600);
 
 /// A message that one node sends to another, and the reply that it gets.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
@@ -211,6 +211,11 @@ impl Endpoint {
             return Err(CallError::Lost("this node has entered another epoch".into()));
         }
         decode(&body).map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
+    }
+
+    /// Whether a large reply from `peer` is arriving just now, which any other must wait for.
+    pub fn is_receiving_bulk(&self, peer: &Address) -> bool {
+        self.0.callers.lock().get(&(peer.clone(), false)).is_some_and(|it| it.is_receiving_bulk())
     }
 
     fn caller(&self, peer: &Address, control: bool) -> Arc<Caller> {

@@ -91,8 +91,7 @@ impl Frames {
     /// Waits for more bytes. Safe to cancel.
     pub async fn fill(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
         self.buffer.reserve(READ_BYTES);
-        let began =
-            self.awaited_bytes().filter(|&bytes| bytes > BULKY_BYTES).map(|_| Instant::now());
+        let began = self.awaits_bulk().then(Instant::now);
         let read = socket.read_buf(&mut self.buffer).await?;
         self.transit += began.map_or(Duration::ZERO, |began| began.elapsed());
         match read {
@@ -137,6 +136,11 @@ impl Frames {
     /// The length of the frame that [`next`](Self::next) has just found to be incomplete, if it is known.
     pub fn awaited_bytes(&self) -> Option<u32> {
         self.buffer.get(..PREFIX_BYTES).map(|mut prefix| prefix.get_u32_le())
+    }
+
+    /// Whether that frame is a large one.
+    pub fn awaits_bulk(&self) -> bool {
+        self.awaited_bytes().is_some_and(|bytes| bytes > BULKY_BYTES)
     }
 
     /// Whether part of a frame has arrived.

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use turmoil::net::{TcpListener, TcpStream};
 
 use crate::{Address, Host, Listener, Machine, Socket};
@@ -28,6 +29,36 @@ pub fn slow_host(seed: u64, delay_ms: Arc<AtomicU64>) -> Host {
     host_of(SimulatedMachine { delay_ms, ..SimulatedMachine::default() }, seed)
 }
 
+/// Like [`host`], but each connection that it makes carries about `bytes_per_second` each way.
+pub fn narrow_host(seed: u64, bytes_per_second: usize) -> Host {
+    let bytes_per_second = Some(bytes_per_second);
+    host_of(SimulatedMachine { bytes_per_second, ..SimulatedMachine::default() }, seed)
+}
+
+/// The near end of a link to `far` that is no faster than that.
+fn narrow(far: TcpStream, bytes_per_second: usize) -> DuplexStream {
+    const STEPS_PER_SECOND: u32 = 100;
+    async fn pass(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, step: usize) {
+        let (mut buffer, mut passed) = (vec![0; step], 0);
+        while let Ok(length @ 1..) = from.read(&mut buffer).await
+            && to.write_all(&buffer[..length]).await.is_ok()
+        {
+            passed += length;
+            if passed >= step {
+                passed -= step;
+                tokio::time::sleep(Duration::from_secs(1) / STEPS_PER_SECOND).await;
+            }
+        }
+        let _ = to.shutdown().await;
+    }
+    let step = bytes_per_second / STEPS_PER_SECOND as usize;
+    let ((near, middle), far) = (tokio::io::duplex(step), far.into_split());
+    let middle = tokio::io::split(middle);
+    tokio::spawn(pass(middle.0, far.1, step));
+    tokio::spawn(pass(far.0, middle.1, step));
+    near
+}
+
 fn host_of(machine: SimulatedMachine, seed: u64) -> Host {
     let life = elapsed_micros() as u64;
     Host::seeded(machine, seed ^ life.rotate_left(32))
@@ -41,6 +72,7 @@ fn elapsed_micros() -> i64 {
 struct SimulatedMachine {
     delay_ms: Arc<AtomicU64>,
     skew_micros: i64,
+    bytes_per_second: Option<usize>,
 }
 
 #[async_trait]
@@ -52,7 +84,11 @@ impl Machine for SimulatedMachine {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
-        Ok(Box::new(TcpStream::connect(address.as_str()).await?))
+        let socket = TcpStream::connect(address.as_str()).await?;
+        Ok(match self.bytes_per_second {
+            Some(rate) => Box::new(narrow(socket, rate)),
+            None => Box::new(socket),
+        })
     }
 
     fn wall_clock_micros(&self) -> i64 {

@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::WorkerId;
-use weir_net::{Address, Endpoint};
+use weir_net::{Address, Endpoint, MAX_TRANSIT};
 use weir_plan::Lookup;
 use weir_types::{Error, Position, Result, SqlState};
 
@@ -27,9 +27,12 @@ use crate::{Page, Priority};
 
 /// How long a call goes on with no page coming. A write is delayed rather than refused.
 /// The time does not run while a live replica is applying the entries that the call waits for: a large
-/// write makes reads slow, and must not make them fail.
+/// write makes reads slow, and must not make them fail. Nor does it end while a large page is arriving.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
 const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How much longer it is given each time that it finds one arriving.
+const ARRIVAL_POLL: Duration = Duration::from_secs(1);
 
 /// The wait before the replicas of a shard are all tried again.
 const BACKOFF: Duration = Duration::from_millis(50);
@@ -130,11 +133,21 @@ impl<'a> Fetch<'a> {
         self.probe();
         let patience =
             if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
+        let mut next_look = self.last_progress;
         while self.unfinished > 0 {
             self.route()?;
             self.send();
-            let event = timeout_at(self.last_progress + patience, self.events.next()).await;
-            match event.map_err(|_| unavailable())?.expect("a live token leads to an event") {
+            let deadline = self.last_progress + patience;
+            let Ok(event) = timeout_at(deadline.max(next_look), self.events.next()).await else {
+                let is_arriving =
+                    |lane: &Lane| self.shared.endpoint.is_receiving_bulk(&lane.address);
+                if !self.lanes.values().any(is_arriving) || deadline.elapsed() > MAX_TRANSIT {
+                    return Err(unavailable());
+                }
+                next_look = Instant::now() + ARRIVAL_POLL;
+                continue;
+            };
+            match event.expect("a live token leads to an event") {
                 Event::Rested(tokens) => self.ready.extend(tokens),
                 Event::Replied(batch, answers) => self.receive(batch, answers)?,
                 Event::Slow(batch, reply) => {

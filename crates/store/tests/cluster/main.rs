@@ -318,3 +318,37 @@ fn a_restarted_stream_knows_the_time_at_its_position() {
     let recovered = world.on(1, async |node| node.stream.head());
     assert!(recovered.position >= earlier.position && recovered.entry.time >= earlier.entry.time);
 }
+
+/// Stands for a page with a very large row.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct LargePage;
+
+impl weir_net::Request for LargePage {
+    const METHOD: &'static str = "test.large_page";
+    type Reply = Vec<u8>;
+}
+
+#[test]
+fn a_read_waits_for_a_large_page_on_a_slow_link() {
+    let mut world = World::new(4, 40);
+    for worker in 0..3 {
+        world.on(worker, async |node| node.endpoint.serve(async |LargePage| vec![0; 2 << 20]));
+    }
+    world.model.borrow_mut().pause = true;
+    world.machines[3].bytes_per_second.set(Some(300 << 10));
+    world.restart(3);
+    world.until_healthy();
+    world.on(3, async |node| {
+        let head = node.stream.head();
+        let placement = &head.state.placement;
+        let me = placement.worker_at(node.endpoint.address()).unwrap();
+        let mut shards = placement.shards().map(|(shard, _)| shard);
+        let shard = shards.find(|&shard| placement.shards_of(me).all(|own| own != shard)).unwrap();
+        let lookup =
+            Lookup { index: BY_ID, target: Target::Shard(shard), selection: Default::default() };
+        let large = async |worker| node.endpoint.call(&address(worker), LargePage, SECOND).await;
+        let read = node.shards.page(head.position, lookup, None, Priority::Scan);
+        let (_, page) = tokio::join!(biased; futures::future::join_all((0..3).map(large)), read);
+        page.unwrap();
+    });
+}

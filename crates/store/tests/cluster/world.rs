@@ -81,6 +81,8 @@ pub struct Machine {
     pub disk: RefCell<MemoryEngine>,
     jobs: RefCell<Vec<Job>>,
     pub thread_delay_ms: Arc<AtomicU64>,
+    /// The speed of its links from its next start, if that is limited.
+    pub bytes_per_second: Cell<Option<usize>>,
     pub reads_checked: Cell<u64>,
     pub reads_failed: Cell<u64>,
 }
@@ -318,7 +320,10 @@ async fn live(
     machine: Rc<Machine>,
     model: Rc<RefCell<Model>>,
 ) -> turmoil::Result {
-    let host = sim::slow_host(seed, machine.thread_delay_ms.clone());
+    let host = match machine.bytes_per_second.get() {
+        Some(rate) => sim::narrow_host(seed, rate),
+        None => sim::slow_host(seed, machine.thread_delay_ms.clone()),
+    };
     let endpoint = Endpoint::bind(host.clone(), &address(number), address(number)).await?;
     let store = Store::open(Arc::new(machine.disk.borrow().clone()))?;
     let config = StreamConfig {
