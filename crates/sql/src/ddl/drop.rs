@@ -144,7 +144,23 @@ impl Editor {
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
             }
             Object::Index(index) => self.foreign_keys_to(index),
-            Object::Sequence(sequence) => self.defaults_from(sequence.id),
+            Object::Sequence(sequence) => {
+                let defaults = self.defaults_from(sequence.id);
+                let is_identity = |dependent: &&Dependent| {
+                    matches!(**dependent, Dependent::Default(table, column)
+                        if self.table(table).columns[column].identity.is_some())
+                };
+                if let Some(&Dependent::Default(table, column)) = defaults.iter().find(is_identity)
+                {
+                    let table = self.table(table);
+                    let message = format!(
+                        "cannot drop sequence {} because column {} of table {} requires it",
+                        sequence.name, table.columns[column].name, table.name
+                    );
+                    return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
+                }
+                defaults
+            }
             Object::View(_) => Vec::new(),
         });
         Ok(dependents)
