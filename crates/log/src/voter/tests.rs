@@ -118,6 +118,21 @@ async fn refusal(disk: SimulatedDisk) -> String {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_with_a_hole_among_its_entries_is_refused() {
+    let blank =
+        |index| Record::Entry(RaftEntry { log_id: id(1, index), payload: EntryPayload::Blank });
+    for (last, is_whole) in [(2, true), (3, false)] {
+        let records =
+            [Record::Base(base(id(0, 0))), Record::Purge(id(0, 0)), blank(1), blank(last)];
+        let segment =
+            [&super::record::HEADER[..], &records.map(|it| it.encode()).concat()].concat();
+        let disk = SimulatedDisk::new(0);
+        disk.append(0, 0, segment.into()).await.unwrap();
+        assert_eq!(Storage::open(Box::new(disk)).await.is_ok(), is_whole);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_before_the_tail_and_unknown_formats_are_refused() {
     let disk = SimulatedDisk::new(0);
     let storage = founded(disk.clone()).await;
