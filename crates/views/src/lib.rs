@@ -52,8 +52,8 @@ pub use crate::keeping::Keeping;
 pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
 use crate::limits::{
-    ANSWERS_SHARE, ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE,
-    MAX_UNREAD_REFRESH, REGROWTH_DELAY, RESIZE_INTERVAL, SHORT_QUEUE,
+    ANSWERS_SHARE, ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_UNREAD_REFRESH, REGROWTH_DELAY,
+    RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
@@ -220,9 +220,7 @@ impl Views {
         }
         let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
         let Some((turn, place)) = self.0.scheduler.ask(work, fuel) else { return Ok(false) };
-        // A pool of connections can only wait, and refusing it would not help. A storm makes a long queue.
-        let patience = if place > SHORT_QUEUE { MAX_QUEUE_AGE } else { MAX_SHORT_QUEUE_AGE };
-        if scheduler::comes_in_time(turn, patience, || self.0.shards.held_by_writes()).await {
+        if scheduler::comes_in_time(turn, place, || self.0.shards.held_by_writes()).await {
             return Ok(true);
         }
         self.0.metrics.shed.inc();

@@ -9,14 +9,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 use weir_types::{HashMap, ReaderId};
 
-use crate::limits::{MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, ROUND_FUEL};
+use crate::limits::{
+    MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE, ROUND_FUEL, SHORT_QUEUE,
+};
 
 /// What a turn is for. Each has a queue of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -180,13 +181,15 @@ impl Scheduler {
     }
 }
 
-/// Waits for `turn`, and gives up after a period of `patience` in which `held_by_writes` has not risen.
+/// Waits for `turn`, at this `place` in its queue, and gives up after a period in which `held_by_writes` has not risen.
 /// A queue that stands still behind a large write is no sign of too many reads.
 pub async fn comes_in_time(
     mut turn: oneshot::Receiver<()>,
-    patience: Duration,
+    place: usize,
     held_by_writes: impl Fn() -> u64,
 ) -> bool {
+    // A pool of connections can only wait, and refusing it would not help. A storm makes a long queue.
+    let patience = if place > SHORT_QUEUE { MAX_QUEUE_AGE } else { MAX_SHORT_QUEUE_AGE };
     loop {
         let before = held_by_writes();
         if timeout(patience, &mut turn).await.is_ok() {
@@ -210,6 +213,8 @@ impl Drop for InFlight {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     const BUSY: ReaderId = ReaderId(1);
@@ -237,8 +242,40 @@ mod tests {
     async fn a_read_is_not_shed_until_a_large_write_has_been_applied() {
         let (began, second) = (tokio::time::Instant::now(), Duration::from_secs(1));
         let (_sender, turn) = oneshot::channel();
-        assert!(!comes_in_time(turn, second, || began.elapsed().as_secs().min(5)).await);
+        assert!(!comes_in_time(turn, SHORT_QUEUE + 1, || began.elapsed().as_secs().min(5)).await);
         assert_eq!(began.elapsed(), 6 * second);
+    }
+
+    /// Which of so many `reads` of a view are shed, if its fills are all under way for the time of `stall`.
+    async fn shed(reads: usize, stall: Duration) -> Vec<usize> {
+        let scheduler = Scheduler::start(1);
+        let flights =
+            Vec::from_iter((0..MAX_FLIGHTS_PER_VIEW).map(|_| scheduler.begin_flight(BUSY)));
+        let waits = Vec::from_iter((0..reads).map(|_| {
+            let (turn, place) = scheduler.ask(Work::Fill(BUSY), 1).expect("the view has no room");
+            tokio::spawn(comes_in_time(turn, place, || 0))
+        }));
+        assert!(scheduler.ask(Work::Fill(QUIET), 1).is_none(), "another view is held up");
+        tokio::time::sleep(stall).await;
+        drop(flights);
+        let mut shed = Vec::new();
+        for (read, wait) in waits.into_iter().enumerate() {
+            shed.extend((!wait.await.unwrap()).then_some(read));
+        }
+        shed
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_a_burst_nor_a_few_slow_reads_are_shed() {
+        assert_eq!(shed(10 * SHORT_QUEUE, MAX_QUEUE_AGE / 2).await, []);
+        assert_eq!(shed(SHORT_QUEUE, MAX_SHORT_QUEUE_AGE / 2).await, []);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_queue_sheds_its_tail_and_one_that_stands_still_sheds_all() {
+        let reads = 2 * SHORT_QUEUE;
+        assert_eq!(shed(reads, 2 * MAX_QUEUE_AGE).await, Vec::from_iter(SHORT_QUEUE..reads));
+        assert_eq!(shed(reads, 2 * MAX_SHORT_QUEUE_AGE).await, Vec::from_iter(0..reads));
     }
 
     /// Law 12: however many reads of one view are waiting, a round is short and another view's is next.
