@@ -10,10 +10,11 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
+use crate::causes::{Mishaps, Rivals};
 use crate::connection::{Connect, Connection, DEFAULT_STALENESS, Failure, Outcome};
 use crate::history::{Consistency, Event, Session};
 use crate::migrations::Views;
-use crate::model::{Reply, Rows, Source, Statement};
+use crate::model::{Part, Query, Reply, Rows, Shape, Source, Statement};
 use crate::report::{Counts, Kind, Report, Violation};
 use crate::script::Transaction;
 use crate::sql::Sql;
@@ -28,6 +29,8 @@ pub struct Run<C> {
     pub report: RefCell<Report>,
     pub views: RefCell<Views>,
     pub sessions: Cell<u64>,
+    pub mishaps: Mishaps,
+    pub rivals: Rivals,
 }
 
 impl<C: Connect> Run<C> {
@@ -48,6 +51,18 @@ impl<C: Connect> Run<C> {
         self.report.borrow_mut().add(Violation { kind, detail });
     }
 
+    /// Reports the mishaps that are now known to have had no cause.
+    pub fn judge_mishaps(&self) {
+        for (kind, detail) in self.mishaps.judge(&self.cluster) {
+            self.violated(kind, detail);
+        }
+        let (mut report, now) = (self.report.borrow_mut(), self.now());
+        report.unanswered = self.mishaps.left_over(&self.cluster);
+        if let Some(refusal) = self.mishaps.take_refusal() {
+            report.first_refusal.get_or_insert(format!("at {now:.1?}: {refusal}"));
+        }
+    }
+
     /// Connects with random settings, to the given worker or to any.
     pub async fn connect(&self, worker: Option<usize>, timeout: Duration) -> Option<Connection> {
         use Consistency::{Bounded, Session as Own, Strict};
@@ -62,7 +77,7 @@ impl<C: Connect> Run<C> {
                 DEFAULT_STALENESS
             },
         };
-        Connection::open(&self.cluster, session, timeout).await
+        Connection::open(&self.cluster, session, timeout, self.mishaps.clone()).await
     }
 }
 
@@ -111,7 +126,12 @@ impl<'a, C: Connect> Client<'a, C> {
         let sent = run.now();
         let views = run.views.borrow().clone();
         let send = async |sql| (connection.send(sql).await, run.now());
+        run.rivals.begin(round, session.id);
         let outcomes = join_all(texts.iter().map(send)).await;
+        let has_write = |is_such: fn(&Outcome) -> bool| {
+            statements.iter().zip(&outcomes).any(|(it, (end, _))| it.writes() && is_such(end))
+        };
+        run.rivals.end(session.id, has_write(may_have_effect), has_write(is_in_doubt));
         let (mut complete, mut keep) = (true, true);
         for (statement, (mut outcome, answered)) in statements.into_iter().zip(outcomes) {
             if let Statement::Select(query) = &statement
@@ -148,17 +168,31 @@ impl<'a, C: Connect> Client<'a, C> {
         let Some(connection) = self.take_connection().await else { return };
         let (run, session) = (self.run, connection.session);
         let mut event = Event { session, sent: run.now(), answered: None, steps: Vec::new() };
-        let commits = transaction.commits;
+        let (commits, began) = (transaction.commits, Instant::now());
         let body = Self::run_body(&connection, round, transaction, &mut event).await;
         let commits = commits && body == Ok(true);
+        let tried = event.steps.iter().map(|(statement, _)| statement.clone()).collect_vec();
+        event.steps.pop_if(|(_, reply)| reply.is_none());
         let end = match body {
             Err(Failure::Unknown) => Err(Failure::Unknown),
+            _ if commits && event.writes() => {
+                run.rivals.begin(round, session.id);
+                let end = connection.command("COMMIT").await;
+                run.rivals.end(session.id, may_have_effect(&end), is_in_doubt(&end));
+                end
+            }
             _ => connection.command(if commits { "COMMIT" } else { "ROLLBACK" }).await,
         };
         let mut keep = true;
         for failure in body.as_ref().err().into_iter().chain(end.as_ref().err()) {
             match failure {
-                Failure::Conflict { .. } => run.count(|counts| &mut counts.conflicts),
+                Failure::Conflict { .. } => {
+                    run.count(|counts| &mut counts.conflicts);
+                    if !has_rival(&run.rivals, round, session, &tried, began.elapsed()) {
+                        let detail = format!("40001 and no rival for {session:?}: {tried:?}");
+                        run.mishaps.note(began, Kind::NoCause, detail);
+                    }
+                }
                 failure => keep &= self.survives(failure, session, &event.steps),
             }
         }
@@ -186,9 +220,9 @@ impl<'a, C: Connect> Client<'a, C> {
         event: &mut Event,
     ) -> Result<bool, Failure> {
         let mut step = async |statement: Statement| -> Outcome {
-            let reply = connection.send(&Sql::of(round, &statement)).await?;
-            event.steps.push((statement, Some(reply.clone())));
-            Ok(reply)
+            let sql = Sql::of(round, &statement);
+            let (_, reply) = event.steps.push_mut((statement, None));
+            Ok(reply.insert(connection.send(&sql).await?).clone())
         };
         connection.command("BEGIN").await?;
         let mut last_read = Rows::new();
@@ -216,12 +250,8 @@ impl<'a, C: Connect> Client<'a, C> {
     /// refused mostly stays, since a worker that is cut off is the likeliest to answer wrongly.
     fn survives(&mut self, failure: &Failure, session: Session, of: &impl std::fmt::Debug) -> bool {
         match failure {
-            Failure::Refused(reason) => {
+            Failure::Refused(_) => {
                 self.run.count(|counts| &mut counts.refusals);
-                let now = self.run.now();
-                self.run.report.borrow_mut().first_refusal.get_or_insert_with(|| {
-                    format!("{reason:?} at {now:.1?} on worker {} for {of:?}", session.worker)
-                });
                 self.rng.random_ratio(3, 4)
             }
             Failure::Unknown => false,
@@ -232,4 +262,34 @@ impl<'a, C: Connect> Client<'a, C> {
             }
         }
     }
+}
+
+fn is_in_doubt(outcome: &Outcome) -> bool {
+    *outcome == Err(Failure::Unknown)
+}
+
+fn may_have_effect(outcome: &Outcome) -> bool {
+    matches!(outcome, Ok(Reply::Rows(_))) || is_in_doubt(outcome)
+}
+
+/// Whether another write may have defeated a block of this `age`, which has `tried` these statements.
+fn has_rival(
+    rivals: &Rivals,
+    round: i64,
+    session: Session,
+    tried: &[Statement],
+    age: Duration,
+) -> bool {
+    // Other reads may scan a table, and then any round's write is a rival.
+    let keeps_to_its_round = |statement: &Statement| match statement {
+        Statement::Select(Query { shape, source, part }) => {
+            matches!((shape, source, part), (Shape::Accounts, Source::OneOff, Part::Ids(_)))
+        }
+        _ => true,
+    };
+    let is_fresh =
+        session.consistency == Consistency::Strict || tried.first().is_some_and(Statement::writes);
+    let staleness = if is_fresh { Duration::ZERO } else { session.max_staleness };
+    let round = tried.iter().all(keeps_to_its_round).then_some(round);
+    tried.iter().any(Statement::writes) && rivals.has_any(round, age + staleness)
 }

@@ -1,26 +1,34 @@
 //! One connection to a worker. Every call ends in bounded time, and every failure is sorted into
-//! "had no effect" or "may have had one".
+//! "had no effect" or "may have had one". Those that only a fault excuses are noted as [`Mishaps`].
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout};
 use tokio_postgres::types::Type;
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
+use crate::causes::Mishaps;
 use crate::history::{Consistency, Session};
 use crate::model::{Reply, Rows};
+use crate::report::Kind;
 use crate::sql::Sql;
 
 /// The default of `weir.max_staleness`.
 pub const DEFAULT_STALENESS: Duration = Duration::from_secs(1);
 /// Stands for a NULL or a value of the wrong type, which no query of the workload may give.
 const NOT_A_NUMBER: i64 = i64::MIN;
+/// How often a connection that has timed out asks whether its worker is ready again.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The way to a cluster's SQL ports.
 pub trait Connect {
@@ -32,6 +40,12 @@ pub trait Connect {
 
     /// Opens a socket to one of them.
     fn connect(&self, worker: usize) -> impl Future<Output = io::Result<Self::Stream>>;
+
+    /// The time for which the cluster is known to have been healthy, with no fault, if none has come since.
+    /// Nothing may be refused in that time.
+    fn calm(&self) -> Option<Range<Instant>> {
+        None
+    }
 }
 
 /// Why a statement has no reply.
@@ -70,12 +84,28 @@ fn sort_error(error: &tokio_postgres::Error) -> Outcome {
     }
 }
 
-pub struct Connection {
-    pub session: Session,
+/// A client, whose socket is closed at once when it is dropped.
+struct Link {
     client: tokio_postgres::Client,
     socket: AbortHandle,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.socket.abort();
+    }
+}
+
+pub struct Connection {
+    pub session: Session,
+    link: Arc<Link>,
     prepared: BTreeMap<String, tokio_postgres::Statement>,
     timeout: Duration,
+    mishaps: Mishaps,
+    /// When the last statement that had a reply was sent. A fault since then may show only now.
+    last_sound: Cell<Instant>,
+    /// Whether it is to stay open after a timeout, until the reply comes. The others hang up.
+    lingers: Cell<bool>,
 }
 
 impl Connection {
@@ -83,16 +113,31 @@ impl Connection {
     pub async fn open(
         to: &impl Connect,
         session: Session,
-        timeout: Duration,
+        patience: Duration,
+        mishaps: Mishaps,
     ) -> Option<Connection> {
+        let began = Instant::now();
         let handshake = async {
-            let stream = to.connect(session.worker).await.ok()?;
+            let stream = to.connect(session.worker).await?;
             let mut config = tokio_postgres::Config::new();
-            config.user("weir").dbname("weir").connect_raw(stream, NoTls).await.ok()
+            let login = config.user("weir").dbname("weir").connect_raw(stream, NoTls);
+            login.await.map_err(io::Error::other)
         };
-        let (client, socket) = tokio::time::timeout(timeout, handshake).await.ok()??;
-        let socket = tokio::spawn(socket).abort_handle();
-        let connection = Connection { session, client, socket, prepared: BTreeMap::new(), timeout };
+        let refused = |error: &io::Error| {
+            let detail = format!("no connection to worker {}: {error:?}", session.worker);
+            mishaps.note(began, Kind::NoCause, detail);
+        };
+        let (client, socket) =
+            timeout(patience, handshake).await.ok()?.inspect_err(refused).ok()?;
+        let connection = Connection {
+            session,
+            link: Arc::new(Link { client, socket: tokio::spawn(socket).abort_handle() }),
+            prepared: BTreeMap::new(),
+            timeout: patience,
+            mishaps,
+            last_sound: Cell::new(began),
+            lingers: Cell::new(!session.id.is_multiple_of(3)),
+        };
         if session.consistency != Consistency::Session {
             let level = format!("{:?}", session.consistency).to_lowercase();
             connection.command(&format!("SET weir.consistency = '{level}'")).await.ok()?;
@@ -108,9 +153,8 @@ impl Connection {
     pub async fn prepare(&mut self, sql: &Sql) -> Result<(), Failure> {
         if !self.prepared.contains_key(&sql.text) {
             let types = vec![Type::INT8; sql.parameters.len()];
-            let prepare = self.client.prepare_typed(&sql.text, &types);
-            let statement = tokio::time::timeout(self.timeout, prepare).await;
-            let statement = statement.map_err(|_| Failure::Unknown)?;
+            let prepare = self.link.client.prepare_typed(&sql.text, &types);
+            let statement = self.watched(&sql.text, prepare).await?;
             let statement =
                 statement.map_err(|error| sort_error(&error).err().unwrap_or(Failure::Unknown))?;
             self.prepared.insert(sql.text.clone(), statement);
@@ -121,16 +165,18 @@ impl Connection {
     /// Sends a statement when first polled, so several can be pipelined.
     pub async fn send(&self, sql: &Sql) -> Outcome {
         match self.prepared.get(&sql.text) {
-            Some(statement) => self.bounded(self.execute(statement, &sql.parameters)).await,
+            Some(statement) => {
+                self.bounded(&sql.text, self.execute(statement, &sql.parameters)).await
+            }
             None => self.command(&sql.with_literals()).await,
         }
     }
 
     /// Sends text by the simple protocol.
     pub async fn command(&self, text: &str) -> Outcome {
-        self.bounded(async {
+        self.bounded(text, async {
             let (mut rows, mut described) = (Rows::new(), false);
-            for message in self.client.simple_query(text).await? {
+            for message in self.link.client.simple_query(text).await? {
                 match message {
                     SimpleQueryMessage::RowDescription(_) => described = true,
                     SimpleQueryMessage::Row(row) => {
@@ -152,8 +198,8 @@ impl Connection {
 
     /// Sends a `COPY ... FROM STDIN` and its lines.
     pub async fn copy(&self, text: &str, lines: String) -> Outcome {
-        self.bounded(async {
-            let mut sink = pin!(self.client.copy_in(text).await?);
+        self.bounded(text, async {
+            let mut sink = pin!(self.link.client.copy_in(text).await?);
             sink.feed(Bytes::from(lines)).await?;
             Ok(vec![vec![sink.finish().await? as i64]])
         })
@@ -165,7 +211,7 @@ impl Connection {
         statement: &tokio_postgres::Statement,
         parameters: &[i64],
     ) -> Result<Rows, tokio_postgres::Error> {
-        let mut stream = pin!(self.client.query_raw(statement, parameters).await?);
+        let mut stream = pin!(self.link.client.query_raw(statement, parameters).await?);
         let mut rows = Rows::new();
         while let Some(row) = stream.try_next().await? {
             rows.push((0..row.len()).map(|c| row.try_get(c).unwrap_or(NOT_A_NUMBER)).collect());
@@ -178,21 +224,54 @@ impl Connection {
 
     async fn bounded(
         &self,
+        text: &str,
         call: impl Future<Output = Result<Rows, tokio_postgres::Error>>,
     ) -> Outcome {
-        match tokio::time::timeout(self.timeout, call).await {
-            Ok(Ok(mut rows)) => {
+        match self.watched(text, call).await? {
+            Ok(mut rows) => {
                 rows.sort();
                 Ok(Reply::Rows(rows))
             }
-            Ok(Err(error)) => sort_error(&error),
-            Err(_) => Err(Failure::Unknown),
+            Err(error) => sort_error(&error),
         }
+    }
+
+    /// Waits for `call` until the timeout, and notes what needs a fault.
+    async fn watched<T>(
+        &self,
+        text: &str,
+        call: impl Future<Output = Result<T, tokio_postgres::Error>>,
+    ) -> Result<Result<T, tokio_postgres::Error>, Failure> {
+        let (sent, worker) = (Instant::now(), self.session.worker);
+        let Ok(outcome) = timeout(self.timeout, call).await else {
+            // A statement may be slow without a fault. But it must end.
+            if self.lingers.take() {
+                self.mishaps.follow(worker, text, tokio::spawn(await_reply(self.link.clone())));
+            }
+            return Err(Failure::Unknown);
+        };
+        let detail = |error: &tokio_postgres::Error| match error.as_db_error() {
+            Some(e) => {
+                format!("{} {:?} on worker {worker} for {text}", e.code().code(), e.message())
+            }
+            None => format!("{error:?} on worker {worker} for {text}"),
+        };
+        let since = self.last_sound.get();
+        match outcome.as_ref().map_err(|error| (error, sort_error(error))) {
+            Err((error, Err(Failure::Refused(_)))) => {
+                self.mishaps.note_refusal(since, detail(error))
+            }
+            Err((error, Err(Failure::Unknown))) => {
+                self.mishaps.note(since, Kind::NoCause, detail(error));
+            }
+            _ => self.last_sound.set(sent),
+        }
+        Ok(outcome)
     }
 }
 
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.socket.abort();
-    }
+/// Ends once the worker has answered all that it was sent, or has closed the connection.
+async fn await_reply(link: Arc<Link>) {
+    // A machine that has lost power resets a connection only when it is spoken to.
+    while timeout(PROBE_INTERVAL, link.client.batch_execute("")).await.is_err() {}
 }

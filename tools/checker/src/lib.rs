@@ -8,6 +8,7 @@
 //! [`Connect`], so it runs unchanged against real processes and in a simulator.
 
 mod ballast;
+mod causes;
 mod client;
 mod connection;
 mod drill;

@@ -4,7 +4,7 @@
 //! A race is a row with a tally, and its claims, of which a partial unique index lets one hold it. A few
 //! runners set off together. What they are told, and every later read, must follow from one order of them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use tokio::time::Instant;
 
 use crate::client::Run;
 use crate::connection::{Connect, Connection, Failure, Outcome};
@@ -213,14 +214,26 @@ impl Races {
 
         let runners = (0..RUNNERS).map(|_| prepare(run, timeout, "SET weir.copy = 'staged'"));
         let runners = join_all(runners).await.into_iter().flatten().zip(1..);
+        let (began, loser) = (Instant::now(), Cell::new(None));
         let enter = async |((connection, runner), step): ((Connection, i64), Move)| {
-            let told = step.interpret(step.make(&connection, race as i64, runner).await);
+            let outcome = step.make(&connection, race as i64, runner).await;
+            if matches!(outcome, Err(Failure::Conflict { .. })) {
+                loser.set(Some(step));
+            }
+            let told = step.interpret(outcome);
             let report = |e| run.violated(Kind::UnexpectedError, format!("{e:?} for {step:?}"));
             Some((runner, step, told.map_err(report).ok()??))
         };
         let moves = MOVES.choose_multiple(&mut rng, RUNNERS as usize).copied();
         let entrants = join_all(runners.zip(moves).map(enter)).await;
-        self.0.borrow_mut()[race] = Some(entrants.into_iter().flatten().collect());
+        let entrants = entrants.into_iter().flatten().collect_vec();
+        if let Some(step) = loser.get()
+            && entrants.iter().all(|&(_, _, told)| told == Told::Barred)
+        {
+            let detail = format!("40001 for {step:?}, and no winner among {entrants:?}");
+            run.mishaps.note(began, Kind::NoCause, detail);
+        }
+        self.0.borrow_mut()[race] = Some(entrants);
         self.read(run, &judge, race).await;
         self.read(run, &judge, rng.random_range(0..=race)).await;
     }

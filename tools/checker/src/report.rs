@@ -22,6 +22,8 @@ pub enum Kind {
     FailedWrite,
     /// A statement failed with an error that no fault excuses.
     UnexpectedError,
+    /// With no fault and no rival, a statement was refused, conflicted, was left in doubt or never ended.
+    NoCause,
     /// With every fault over, a worker does not serve, or deleted rows are back.
     NoConvergence,
     /// The search gave up, or the database was not fresh, so nothing is known.
@@ -77,6 +79,8 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// The first statement that got `57P03`: why, when and where.
     pub first_refusal: Option<String>,
+    /// How many statements have been without a reply since before the cluster was calm.
+    pub unanswered: usize,
 }
 
 impl Report {

@@ -5,6 +5,7 @@
 //! a table that nobody alters, which begins earlier, ends later and reads every shard. If the control
 //! commits, one fault alone can excuse the other: that the replicas which had its snapshot were down,
 //! and the control had to wait for them to come back. What Weir says of that is not enough.
+//! And neither may fail unless there really was a fault.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -83,8 +84,15 @@ async fn commit_across<C: Connect>(
     let writer = run.connect(Some(control.session.worker), timeout).await?;
     let insert = |id| format!("INSERT INTO {table} (id, n) VALUES ({id}, {id})");
     let touch = "INSERT INTO controls VALUES (0, 0) ON CONFLICT (id) DO UPDATE SET n = 1";
-    send_all(&control, &["BEGIN", touch]).await.ok()?;
-    send_all(&writer, &["BEGIN", &insert(2 * turn)]).await.ok()?;
+    let opened = Instant::now();
+    let needs_a_fault = |failure: &Failure| {
+        let detail = format!("{failure:?} for a transaction with no rival, beside {change}");
+        if *failure != Failure::Unknown {
+            run.mishaps.note(opened, Kind::FailedWrite, detail);
+        }
+    };
+    send_all(&control, &["BEGIN", touch]).await.inspect_err(needs_a_fault).ok()?;
+    send_all(&writer, &["BEGIN", &insert(2 * turn)]).await.inspect_err(needs_a_fault).ok()?;
 
     let is_changed = Cell::new(false);
     let changing = async {
@@ -107,6 +115,7 @@ async fn commit_across<C: Connect>(
         let detail = format!("{outcome:?} for a transaction with no rival, across {change}");
         run.violated(Kind::FailedWrite, detail);
     }
+    outcome.as_ref().err().into_iter().chain(controlled.as_ref().err()).for_each(needs_a_fault);
     outcome.ok().filter(|_| applied == Applied::Once)?;
 
     // The writer's rows, and those of the turns before, must have outlasted the change.

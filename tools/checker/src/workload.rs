@@ -5,9 +5,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join5};
+use futures::future::{join, join_all, join5, select};
 use itertools::{Itertools, chain};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -26,6 +27,7 @@ use crate::races::{self, Races};
 use crate::report::{Kind, Report, Violation};
 use crate::script::Script;
 use crate::tickets::Tickets;
+use crate::tide::Tide;
 use crate::{recipes, search, sql, tide, uncontended};
 
 // These keep a round small enough to search. Each writer leaves at most two writes in doubt.
@@ -122,6 +124,8 @@ impl<C: Connect> Workload<C> {
             report: RefCell::default(),
             views: RefCell::default(),
             sessions: Cell::new(0),
+            mishaps: Default::default(),
+            rivals: Default::default(),
         };
         let shapes = recipes::all().map(Shape::Drawn);
         let drawn = shapes.choose_multiple(&mut run.fork_rng(), config.recipes);
@@ -161,6 +165,24 @@ impl<C: Connect> Workload<C> {
 
     /// Plays rounds and migrates until `stop` is true or a promise is broken.
     pub async fn run(&self, stop: impl Fn() -> bool) {
+        // The cluster may not have been ready for the schema.
+        self.run.mishaps.take_refusal();
+        self.judging(self.play(stop)).await;
+    }
+
+    /// Judges the mishaps of `work` as they happen.
+    async fn judging(&self, work: impl Future<Output = ()>) {
+        let judge = async {
+            loop {
+                self.run.judge_mishaps();
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        select(pin!(work), pin!(judge)).await;
+        self.run.judge_mishaps();
+    }
+
+    async fn play(&self, stop: impl Fn() -> bool) {
         let stop = || stop() || self.has_failed();
         let groups = (0..self.groups.len()).map(|group| self.play_rounds(group, &stop));
         let migrations = async {
@@ -182,8 +204,9 @@ impl<C: Connect> Workload<C> {
             }
         });
         let tide = async {
+            let mut tide = Tide::default();
             while !stop() {
-                tide::watch(&self.run, self.config.timeout).await;
+                tide.watch(&self.run, self.config.timeout).await;
                 sleep(self.config.pause * 5).await;
             }
         };
@@ -243,6 +266,11 @@ impl<C: Connect> Workload<C> {
 
     /// Demands that every worker give the right answer to every query, for every round kept.
     pub async fn settle(&self) -> Report {
+        self.judging(self.read_again()).await;
+        self.report()
+    }
+
+    async fn read_again(&self) {
         let mut rounds = self.in_doubt.take();
         for group in &self.groups {
             rounds.extend(group.kept.borrow().iter().map(|history| history.round));
@@ -260,7 +288,6 @@ impl<C: Connect> Workload<C> {
         {
             self.run.report.borrow_mut().add(violation);
         }
-        self.report()
     }
 
     /// Gives the group's rounds, each with the answers of every worker added.

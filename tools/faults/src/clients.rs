@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -12,14 +13,19 @@ use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use weir_checker::{Config, Connect, Counts, Report, Workload};
+use weir_harness::LoadWatch;
 
 /// The SQL addresses of the cluster's members, which may change during the run.
 #[derive(Clone)]
-pub struct Workers(pub Arc<Mutex<BTreeMap<usize, SocketAddr>>>);
+pub struct Workers(
+    pub Arc<Mutex<BTreeMap<usize, SocketAddr>>>,
+    /// While there is no fault, what would show that the machine cannot keep up.
+    pub Arc<Mutex<Option<LoadWatch>>>,
+);
 
 impl Workers {
     pub fn new(addresses: impl IntoIterator<Item = SocketAddr>) -> Workers {
-        Workers(Arc::new(Mutex::new(addresses.into_iter().enumerate().collect())))
+        Workers(Arc::new(Mutex::new(addresses.into_iter().enumerate().collect())), Arc::default())
     }
 }
 
@@ -35,6 +41,11 @@ impl Connect for Workers {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         Ok(stream)
+    }
+
+    fn calm(&self) -> Option<Range<tokio::time::Instant>> {
+        let Range { start, end } = self.1.lock().as_ref()?.calm()?;
+        Some(start.into()..end.into())
     }
 }
 
@@ -90,6 +101,11 @@ impl Clients {
 
     pub fn first_refusal(&self) -> Option<String> {
         self.shared.report.lock().first_refusal.clone()
+    }
+
+    /// How many statements have had no reply since before the cluster was calm.
+    pub fn unanswered(&self) -> usize {
+        self.shared.report.lock().unanswered
     }
 
     pub fn progress(&self) -> String {

@@ -16,11 +16,16 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_checker::Config;
-use weir_harness::{Cluster, Options};
+use weir_harness::{Cluster, LoadWatch, Options};
 
 use crate::clients::{Clients, Workers};
 use crate::schedule::{Kind, Schedule};
 use crate::stage::Stage;
+
+/// How long faults go on between two rests.
+const STORM: Duration = Duration::from_secs(60);
+/// How long a rest lasts, once the cluster has healed.
+const REST: Duration = Duration::from_secs(8);
 
 /// Checks Weir's promises while its nodes fail
 #[derive(Parser)]
@@ -174,15 +179,24 @@ fn inject_faults(run: &Run) -> Result<()> {
 
 fn play(run: &Run, config: Config, mut schedule: Schedule, stage: &mut Stage) -> Result<()> {
     let clients = Clients::start(stage.workers(), config)?;
-    std::thread::sleep(Duration::from_secs(run.calm_seconds));
+    let mut calm = keep_calm(stage, &clients, Duration::from_secs(run.calm_seconds));
     if let Some(refusal) = clients.first_refusal() {
         bail!("a healthy cluster refused: {}; first {refusal}", clients.progress());
     }
-    let end = Instant::now() + Duration::from_secs(run.load.seconds);
-    while clients.is_running() && Instant::now() < end {
-        schedule.episode(stage, &|what| println!("{}  {what}", clients.progress()))?;
+    let mut left = Duration::from_secs(run.load.seconds);
+    while clients.is_running() && !left.is_zero() {
+        let began = Instant::now();
+        while clients.is_running() && began.elapsed() < left.min(STORM) {
+            schedule.episode(stage, &|what| println!("{}  {what}", clients.progress()))?;
+        }
+        left = left.saturating_sub(began.elapsed());
+        stage.wait_until_whole()?;
+        // That answer may have rested on reports from before a short fault.
+        std::thread::sleep(Duration::from_secs(3));
+        stage.wait_until_whole()?;
+        calm += keep_calm(stage, &clients, REST);
     }
-    stage.wait_until_whole()?;
+    println!("for {calm:.0?} there was no fault and the machine kept up, so nothing was excused");
     let verdict = clients.finish(run.load.min_rounds());
     stage.check_alive()?;
     let total: usize = schedule.injected().values().sum();
@@ -190,4 +204,20 @@ fn play(run: &Run, config: Config, mut schedule: Schedule, stage: &mut Stage) ->
     verdict?;
     ensure!(total >= run.min_faults, "{total} faults are fewer than {}", run.min_faults);
     Ok(())
+}
+
+/// Does no harm for `time`, and then until every statement has had its reply. Gives how much of that
+/// counted: on a machine that cannot keep up, a cluster is right to refuse.
+fn keep_calm(stage: &Stage, clients: &Clients, time: Duration) -> Duration {
+    let (pids, watch) =
+        (stage.nodes().into_iter().filter_map(|id| stage.node(id).pid()), stage.workers().1);
+    *watch.lock() = Some(LoadWatch::start(pids));
+    std::thread::sleep(time);
+    let calm = || watch.lock().as_ref().and_then(LoadWatch::calm);
+    while clients.is_running() && clients.unanswered() > 0 && calm().is_some() {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let counted = calm().map_or(Duration::ZERO, |calm| calm.end - calm.start);
+    *watch.lock() = None;
+    counted
 }

@@ -5,6 +5,7 @@
 //! line, the SQL port and the HTTP port. Every call blocks.
 
 mod cluster;
+mod load;
 mod metrics;
 mod network;
 mod node;
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 pub use crate::cluster::{Cluster, Options};
+pub use crate::load::LoadWatch;
 pub use crate::metrics::{Metrics, http_get};
 pub use crate::node::Node;
 pub use crate::oracle::Postgres;

@@ -30,7 +30,7 @@ const MAX_INDEXES: u64 = 6;
 /// With fewer, no shard could be fully replicated.
 const MIN_WORKERS: usize = 3;
 /// A status asked for this long after a loss owes nothing to reports from before it.
-const REPORTS_EXPIRE: Millis = 3000;
+pub const REPORTS_EXPIRE: Millis = 3000;
 
 pub type Remedy = Box<dyn FnOnce(&mut World)>;
 
@@ -238,6 +238,9 @@ impl Nemesis {
 impl Nemesis {
     fn inflict(&mut self, world: &mut World, fault: Fault) {
         self.faults += 1;
+        if !matches!(fault, Fault::BuildAnIndex) {
+            world.calm_since.set(None);
+        }
         match fault {
             Fault::Crash => self.crash(world),
             Fault::Terminate => self.terminate(world),

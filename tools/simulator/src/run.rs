@@ -1,16 +1,17 @@
 //! One seed from start to finish: a cluster, clients under faults, then calm, and the verdict.
 
 use std::cell::{Cell, RefCell};
-use std::{io, rc::Rc, time::Duration};
+use std::{io, ops::Range, rc::Rc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use rand::Rng;
+use tokio::time::Instant;
 use weir_checker::{Config, Connect, Counts, Workload};
 use weir_net::Socket;
 
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::editions::Editions;
-use crate::faults::{Fault, Nemesis};
+use crate::faults::{Fault, Nemesis, REPORTS_EXPIRE};
 use crate::network::{Millis, Name, Network};
 use crate::shape::one_of;
 use crate::world::World;
@@ -20,6 +21,8 @@ pub const MIN_ROUNDS: u64 = 4;
 const CALM_WRITES: u64 = 30;
 /// Long enough for a round to end, unless a fault holds it up.
 const ROUND_MS: Millis = 5000;
+/// How long the clients go on once the cluster has healed, with no excuse for any error.
+const CALM_MS: Millis = 4000;
 
 /// Runs a seed, and describes what it did. The description ends in a digest of all that clients saw.
 pub fn run(
@@ -55,6 +58,7 @@ fn play(
     (faults, half_alive): (&[Fault], bool),
 ) -> Result<String> {
     let stop = Rc::new(Cell::new(false));
+    world.calm_since.set(Some(world.now()));
     let clients = world.outside.spawn({
         let (workload, stop) = (workload.clone(), stop.clone());
         async move { workload.run(|| stop.get()).await }
@@ -67,8 +71,16 @@ fn play(
     nemesis.rage(world)?;
     let faults = nemesis.faults;
     nemesis.relent(world)?;
+    // Until then, `healthy` may rest on reports from before the last fault.
+    world.run_for(REPORTS_EXPIRE);
     await_health(world)?;
+    world.calm_since.update(|since| since.or(Some(world.now())));
+    world.run_for(CALM_MS);
     await_service(world, workload)?;
+    world.until(100, |_| {
+        ensure!(workload.report().unanswered == 0, "statements are never answered");
+        Ok(())
+    })?;
     stop.set(true);
     let rebuilds = world.rebuilds;
     world.join("the clients stop", clients)?;
@@ -120,11 +132,13 @@ pub fn await_service(world: &mut World, workload: &Workload<Gateways>) -> Result
 pub struct Gateways {
     network: Network,
     roster: Rc<RefCell<Vec<usize>>>,
+    calm_since: Rc<Cell<Option<Millis>>>,
 }
 
 impl Gateways {
     pub fn of(world: &World) -> Self {
-        Self { network: world.network.clone(), roster: world.roster.clone() }
+        let (roster, calm_since) = (world.roster.clone(), world.calm_since.clone());
+        Self { network: world.network.clone(), roster, calm_since }
     }
 }
 
@@ -137,5 +151,10 @@ impl Connect for Gateways {
 
     async fn connect(&self, worker: usize) -> io::Result<Self::Stream> {
         self.network.connect(Name::Outside, &Name::Worker(worker).sql_address()).await
+    }
+
+    fn calm(&self) -> Option<Range<Instant>> {
+        let length = Duration::from_millis(self.network.now() - self.calm_since.get()?);
+        Some(Instant::now() - length..Instant::now())
     }
 }

@@ -1,6 +1,6 @@
 //! The whole cluster and its clients on one thread, a millisecond at a time.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -41,6 +41,8 @@ pub struct World {
     pub endpoint: Endpoint,
     /// The numbers of the workers among `nodes`, for clients to choose from.
     pub roster: Rc<RefCell<Vec<usize>>>,
+    /// Since when the cluster has been healthy, with no fault. The clients then excuse no error.
+    pub calm_since: Rc<Cell<Option<Millis>>>,
     /// Fails once the clients have seen a promise broken.
     pub verdict_so_far: Box<dyn Fn() -> Result<()>>,
     pub editions: Option<Editions>,
@@ -69,6 +71,7 @@ impl World {
             outside,
             endpoint,
             roster,
+            calm_since: Rc::default(),
             verdict_so_far: Box::new(|| Ok(())),
             editions,
             rebuilds: 0,

@@ -21,6 +21,11 @@ fn a_sample_passes() {
 }
 
 #[test]
+fn with_no_fault_nothing_is_refused_beside_migrations() {
+    simulate(&["0..3", "--faults", "build-an-index"]);
+}
+
+#[test]
 fn a_sample_passes_with_each_way_of_keeping_keys_forced() {
     std::thread::scope(|scope| {
         for (way, _) in &weir_worker::Keeping::ALL[1..] {

@@ -1,6 +1,7 @@
-//! How long a worker may take to come back when a run settles. The clock is simulated.
+//! How long a worker may take to come back when a run settles, and what needs a fault. The clock is simulated.
 
 use std::io;
+use std::ops::Range;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 
@@ -73,4 +74,91 @@ async fn a_worker_gains_no_time_by_being_surveyed_late() {
 #[tokio::test(start_paused = true)]
 async fn a_run_does_not_pass_unless_every_worker_is_asked_every_query_in_time() {
     assert_eq!(violations_of_late_survey(Duration::ZERO, true).await, [Kind::NoConvergence]);
+}
+
+/// A cluster of one worker, which is calm from some time on, and has one answer to all but `SET`.
+struct Obstinate {
+    calm_from: Instant,
+    /// A SQLSTATE, or `hang`, or `close`.
+    answer: &'static str,
+}
+
+impl Connect for Obstinate {
+    type Stream = DuplexStream;
+
+    fn workers(&self) -> Vec<usize> {
+        vec![0]
+    }
+
+    async fn connect(&self, _: usize) -> io::Result<DuplexStream> {
+        let (ours, theirs) = duplex(1 << 16);
+        tokio::spawn(answer_always(theirs, self.answer));
+        Ok(ours)
+    }
+
+    fn calm(&self) -> Option<Range<Instant>> {
+        (self.calm_from <= Instant::now()).then(|| self.calm_from..Instant::now())
+    }
+}
+
+async fn answer_always(mut socket: DuplexStream, answer: &str) -> io::Result<()> {
+    let error = format!("SERROR\0C{answer}\0Mno\0\0");
+    loop {
+        let mut body = vec![0; socket.read_u32().await? as usize - 4];
+        socket.read_exact(&mut body).await?;
+        let reply: (u8, &[u8]) = match answer {
+            _ if body.starts_with(&[0, 3]) => (b'R', &[0; 4]),
+            _ if [b"SET", b"BEG", b"ROL"].iter().any(|it| body.starts_with(*it)) => {
+                (b'C', b"SET\0")
+            }
+            "hang" => std::future::pending().await,
+            "close" => return Ok(()),
+            _ => (b'E', error.as_bytes()),
+        };
+        for (tag, body) in [reply, (b'Z', b"I")] {
+            socket.write_u8(tag).await?;
+            socket.write_u32(body.len() as u32 + 4).await?;
+            socket.write_all(body).await?;
+        }
+        socket.read_u8().await?;
+    }
+}
+
+/// The violations of a block that gets `answer`, in a cluster that is calm after so many seconds.
+async fn violations_of(answer: &'static str, calm_after_s: u64, has_rival: bool) -> Vec<Kind> {
+    let calm_from = Instant::now() + Duration::from_secs(calm_after_s);
+    let workload = Workload::new(Obstinate { calm_from, answer }, Config::new(0));
+    workload.run.sessions.set(1);
+    if has_rival {
+        workload.run.rivals.begin(1, 0);
+    }
+    let then = Box::new(|_: &_| vec![Statement::Open]);
+    let block = crate::script::Transaction { reads: Vec::new(), then, commits: true };
+    let work = async {
+        Client::new(&workload.run, None, workload.config.timeout).transact(1, block).await;
+        sleep(Duration::from_secs(60)).await;
+    };
+    workload.judging(work).await;
+    workload.report().violations.iter().map(|violation| violation.kind).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_a_doubt_and_a_lost_connection_each_need_a_fault() {
+    for answer in ["57P03", "40003", "close"] {
+        assert_eq!(violations_of(answer, 0, true).await, [Kind::NoCause], "{answer}");
+        assert_eq!(violations_of(answer, 1, true).await, [], "{answer}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_needs_a_rival_or_a_fault() {
+    assert_eq!(violations_of("40001", 0, false).await, [Kind::NoCause]);
+    assert_eq!(violations_of("40001", 0, true).await, []);
+    assert_eq!(violations_of("40001", 1, false).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_must_end_once_the_faults_have() {
+    assert_eq!(violations_of("hang", 20, false).await, [Kind::NoCause]);
+    assert_eq!(violations_of("hang", 100, false).await, []);
 }
