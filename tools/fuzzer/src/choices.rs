@@ -1,8 +1,11 @@
-//! Statements that have several right answers: limits with ties or no order, samples, and chains of writes.
+//! Statements that have several right answers: limits with ties or no order, samples, [`chains`] of writes, and [`failures`].
 //!
 //! PostgreSQL cannot say which rows those must keep. So each is judged by a *law* that holds of any right answer,
 //! such as that a batch which is copied and deleted is still all there. PostgreSQL is held to the same laws, which
 //! tests the laws, unless it keeps one only by the luck of its plans.
+
+mod chains;
+mod failures;
 
 use anyhow::Result;
 use itertools::Itertools;
@@ -14,6 +17,8 @@ use crate::{Dice, Pair};
 const COLUMNS: [&str; 4] = ["id", "day", "name", "code"];
 const JOBS: usize = 60;
 const LAWS_PER_ROUND: usize = 50;
+const CHAINS_PER_ROUND: usize = 25;
+const FAILURES_PER_ROUND: usize = 10;
 
 /// A statement, and what must hold after it.
 struct Law {
@@ -27,8 +32,11 @@ struct Law {
 pub fn play(pair: &mut Pair, seed: u64) -> Result<Vec<String>> {
     let (dice, mut broken) = (&Dice::new(seed), Vec::new());
     let schema = schema(dice);
-    for (_, client) in pair.both() {
-        schema.iter().try_for_each(|statement| client.batch_execute(statement))?;
+    // PostgreSQL would not keep a materialized view up to date.
+    for ((_, client), view) in pair.both().into_iter().zip(["MATERIALIZED VIEW", "VIEW"]) {
+        for statement in &schema {
+            client.batch_execute(&statement.replace("MATERIALIZED VIEW", view))?;
+        }
     }
     for Law { statements, is_ours } in (0..LAWS_PER_ROUND).map(|_| law(dice)) {
         for (name, client) in pair.both().into_iter().take(if is_ours { 1 } else { 2 }) {
@@ -44,7 +52,25 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<Vec<String>> {
                 .extend(breach.map(|it| format!("-- Seed {seed}\n{};\n-- {name}: {it}", script())));
         }
     }
+    let report = |script| format!("-- Seed {seed}\n{};\n{script}", schema.join(";\n"));
+    for _ in 0..CHAINS_PER_ROUND {
+        broken.extend(chains::play(pair, dice)?.map(report));
+    }
+    let fill = schema.iter().find(|sql| sql.starts_with("INSERT INTO jobs")).expect("there is one");
+    for _ in 0..FAILURES_PER_ROUND {
+        broken.extend(failures::play(pair, dice)?.map(report));
+        // That has changed some days.
+        for (_, client) in pair.both() {
+            client.batch_execute(&format!("DELETE FROM jobs; {fill}"))?;
+        }
+    }
     Ok(broken)
+}
+
+/// The SQLSTATE of an error of [`text_rows`], or else all that it says.
+fn code_of(error: &anyhow::Error) -> String {
+    let code = error.downcast_ref().and_then(postgres::Error::code);
+    code.map_or_else(|| format!("{error:#}"), |code| code.code().to_owned())
 }
 
 /// The tables that the laws are about, with rows that tie in `day` and are in another order by each other column.
