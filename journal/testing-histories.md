@@ -132,4 +132,16 @@ Each ran on VMs, with three clusters for every four cores. The first two lasted 
   as a failure. The limit is now 400, and a report says when it was reached.
 - That the `postgres` crate would do. It loses its place in the protocol when a `COPY` is refused at its start.
 
-It makes no faults, uses only the simple protocol, and has no cursors, prepared statements, views of `now()` or primary keys of several columns.
+## The extended protocol
+
+For long it used only simple queries, and the bugs of [a statement's binding](bugs/2.5-copy-to-with-old-columns.md) hid there. Now each session behaves as one kind of driver. A statement is sent as text, or parsed, bound and run in one go, or
+by a name that was prepared before the migrations, or through a portal that is read in pages. A batch is a pipeline, and each of its statements' replies is compared. There are cursors, `COPY TO`, and primary keys of up to three columns.
+
+PostgreSQL is still given only the text, since the manner must not show in the reply. So only constants whose type cannot matter become parameters. And "cached plan must not change result type", which text never gets, needs a
+cause instead: a change of the schema since the statement was described, after which its columns really differ.
+
+On `22a265a` it found the prepared `COPY TO` with old columns twice in its first 49 histories, and that a cursor was no portal in its first seven.
+
+`57P03` and `40003` now need a starved machine, and `0A000` must be one of three known refusals.
+
+It makes no faults, and has no views of `now()`, binary parameters or `PREPARE` in SQL.

@@ -46,6 +46,7 @@ fn keeps_its_promises(view_memory: &str, seeds: Range<u64>) {
         tally.failures.iter().map(|it| format!("{it}\n")).collect::<String>()
     );
     assert!(tally.undecided.values().sum::<usize>() <= 1, "{tally}");
+    assert!(tally.extended > tally.statements / 10, "{tally}");
     assert!(tally.while_pending > 0 && tally.migrations > 5 * tally.histories, "{tally}");
 }
 
@@ -63,6 +64,29 @@ fn accepts(script: &str) {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
     let tally = tester.replay(&script.parse().unwrap()).unwrap();
     assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
+}
+
+#[test]
+fn the_manner_of_a_statement_shows_only_if_its_columns_have_changed() {
+    let script = "a: CREATE TABLE t0 (id int, i1 int, PRIMARY KEY (i1, id))\n\
+                  a: [extended] COPY t0 (id, i1) FROM STDIN CSV -- 1,1;2,1;3,1;1,2\n\
+                  b: [prepared] SELECT * FROM t0 WHERE i1 = 1\n\
+                  b: [prepared] COPY t0 TO STDOUT CSV HEADER\n\
+                  c: BEGIN\n\
+                  c: [portal] DECLARE p CURSOR FOR SELECT * FROM t0 ORDER BY id, i1\n\
+                  c: [portal] FETCH 1 FROM p\n\
+                  a: [extended] SELECT * FROM t0; DELETE FROM t0 WHERE id = 2 RETURNING *\n\
+                  c: FETCH ALL FROM p\n\
+                  c: COMMIT\n\
+                  b: ALTER TABLE t0 ADD i2 int\n\
+                  b: [prepared] COPY t0 TO STDOUT CSV HEADER\n\
+                  b: [prepared] SELECT * FROM t0 WHERE i1 = 2\n\
+                  b: [prepared] SELECT * FROM t0 WHERE i1 = 2\n\
+                  b: [portal] SELECT * FROM t0";
+    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    let tally = tester.replay(&script.parse().unwrap()).unwrap();
+    assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
+    assert_eq!(tally.errors, [("0A000".to_owned(), 1)].into(), "{tally}");
 }
 
 #[test]

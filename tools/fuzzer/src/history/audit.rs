@@ -6,7 +6,7 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use super::catalog::{self, Catalog, Relation, is_opaque};
-use super::connection::Reply;
+use super::reply::Reply;
 use super::session::{Exchange, Session};
 
 /// How many values of a column are looked up. A small table has fewer.

@@ -26,7 +26,7 @@ const NAMES: &str = "SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid =
 pub const COMPARED: [&str; 3] = [COLUMNS, CONSTRAINTS, NAMES];
 
 const DEFINITIONS: &str = "SELECT relname, conname, pg_get_constraintdef(k.oid) FROM pg_constraint \
-    k JOIN pg_class c ON c.oid = conrelid WHERE contype <> 'p' UNION ALL SELECT tablename, \
+    k JOIN pg_class c ON c.oid = conrelid WHERE relname ~ '^t' UNION ALL SELECT tablename, \
     indexname, indexdef FROM pg_indexes WHERE schemaname = 'public' AND indexname ~ '^[xk]' \
     UNION ALL SELECT relname, 'key', reloptions[1] FROM pg_class WHERE reloptions IS NOT NULL \
     UNION ALL SELECT relname, relname, '' FROM pg_class WHERE relname ~ '^z' ORDER BY 1, 2";
@@ -89,10 +89,16 @@ impl Catalog {
         self.parts.iter().filter(|part| part.name != "key" && is_of(&part.name, letters)).collect()
     }
 
-    /// The columns of each index, key and foreign key of `relation`, but for its primary key.
+    /// The columns of each index, key and foreign key of `relation`.
     pub fn keys(&self, relation: &Relation) -> Vec<Vec<String>> {
         let own = self.parts.iter().filter(|part| part.relation == relation.name);
         own.filter(|part| !part.definition.starts_with("CHECK")).map(Part::columns).collect()
+    }
+
+    /// The columns of the primary key of `table`. One is `id`.
+    pub fn primary_key(&self, table: &Relation) -> Vec<String> {
+        let is_it = |it: &&Part| it.relation == table.name && it.definition.starts_with("PRIMARY");
+        self.parts.iter().find(is_it).map(Part::columns).unwrap_or_else(|| vec!["id".into()])
     }
 
     pub fn has(&self, name: &str) -> bool {

@@ -7,10 +7,15 @@
 //! order in which PostgreSQL (`oracle`) repeats them all. PostgreSQL enforces the constraints and
 //! computes each view from its query, so equal replies mean that Weir's hold and are right too.
 //!
+//! A statement is sent in any [manner](script::Manner): as text, with parameters, prepared long before, in a
+//! pipeline or through a portal. PostgreSQL is always given the text, so the manner must not show in the reply.
+//!
 //! A transaction that changes something takes its place in the order while its `COMMIT` runs. Any
 //! other may take one at any moment of its life. These are allowed, and the [`Tally`] counts each error:
 //!
-//! - A refusal: `0A000`, `57P03`, or `2BP01` for a change beneath a view that PostgreSQL could not make.
+//! - `0A000` for a few things that Weir lacks, or `2BP01` for a change beneath a view that PostgreSQL could not make.
+//! - `0A000` for a statement that was prepared earlier, if its columns may have changed since.
+//! - `57P03` for a wait that ran out, or `40003`, if the machine did not keep up with the cluster.
 //! - `40001` in a block, if another transaction wrote rows near its own, or both changed the schema.
 //!   Or if another changed a part of the schema that it may have relied on, and read a table that it writes.
 //! - `57014`, if something was cancelled or dropped while the statement ran.
@@ -42,16 +47,19 @@ mod generate;
 mod oracle;
 mod player;
 mod record;
+mod reply;
 mod script;
 mod search;
 mod session;
 mod shrink;
 mod tally;
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::Result;
-use weir_harness::{Cluster, Options};
+use weir_harness::{Cluster, LoadWatch, Node, Options};
 
 use self::oracle::Oracle;
 use self::player::Player;
@@ -67,7 +75,7 @@ pub struct Tester {
     /// One in so many of the steps that could change something is followed by an audit. At first it is 1.
     pub audit_odds: usize,
     /// `None` after a history that may have left it unusable.
-    cluster: Option<Cluster>,
+    cluster: Option<(Cluster, LoadWatch)>,
     oracle: Oracle,
 }
 
@@ -99,11 +107,15 @@ impl Tester {
     }
 
     fn judge(&mut self, steps: impl FnOnce(&mut Player) -> Result<()>) -> Result<Tally> {
-        let mut cluster = match self.cluster.take() {
+        let (mut cluster, load) = match self.cluster.take() {
             Some(cluster) => cluster,
             None => {
                 let view_memory = Some(self.view_memory.clone());
-                Cluster::start(Options { voters: 1, view_memory, ..Options::new(&self.weir) })?
+                let cluster =
+                    Cluster::start(Options { voters: 1, view_memory, ..Options::new(&self.weir) })?;
+                let nodes = cluster.voters.iter().chain(&cluster.workers);
+                let load = LoadWatch::start(nodes.filter_map(Node::pid));
+                (cluster, load)
             }
         };
         let mut player = Player::connect(&cluster)?;
@@ -118,9 +130,10 @@ impl Tester {
         } else if let Err(error) = outcome {
             tally.failures.push(Failure::new("no reply", format!("{error:#}")));
         } else {
-            self.cluster = Some(cluster);
             let transactions = record.transactions();
-            record.check_refusals(&transactions, &mut tally);
+            let was_starved = |time: &Range<Instant>| !load.vouches_for(time);
+            record.check_refusals(&transactions, was_starved, &mut tally);
+            self.cluster = Some((cluster, load));
             search::explain(&mut self.oracle, &transactions, &self.ignored, &mut tally)?;
         }
         tally.failures.retain(|failure| !tally::is_ignored(&self.ignored, &failure.kind));

@@ -6,10 +6,10 @@ use itertools::Itertools;
 use weir_harness::Postgres;
 
 use super::audit::IN_POSTGRES;
-use super::catalog::is_opaque;
-use super::connection::{Connection, Reply, show};
+use super::connection::Connection;
 use super::record::Transaction;
-use super::script::{BATCH, Kind};
+use super::reply::{Reply, show};
+use super::script::{BATCH, Kind, is_load};
 use super::session::{Exchange, Status};
 use crate::pair::Row;
 
@@ -77,24 +77,23 @@ impl Oracle {
             let was = status;
             status = status.after(ours);
             // A staged `COPY` is the last statement of its block, and checks deferred keys itself.
-            let is_failed_copy = ours.sql.starts_with("COPY") && ours.reply.code() == Some("23503");
+            let is_failed_copy = is_load(&ours.sql) && ours.reply.code() == Some("23503");
             let theirs = match (was, ours.kind()) {
                 _ if at < resume_at => continue,
                 _ if is_skipped(at) => {
-                    self.client.execute(FAIL)?;
+                    self.client.simple(FAIL)?;
                     continue;
                 }
                 (_, Kind::Begin | Kind::Rollback) | (Status::Failed, Kind::Commit) => continue,
-                (_, Kind::Commit) => self.client.execute(AS_IF_COMMIT)?,
+                (_, Kind::Commit) => self.client.simple(AS_IF_COMMIT)?,
                 // Outside a block these can only fail, and a shortened script may have them there.
                 (Status::Idle, Kind::Savepoint | Kind::RollbackTo | Kind::Other) => continue,
                 (_, Kind::Write | Kind::Ddl) if was == Status::Idle || is_failed_copy => {
-                    let reply =
-                        self.client.execute(&ours.sql.split(BATCH).map(translate).join(BATCH))?;
-                    let commit = self.client.execute(AS_IF_COMMIT)?;
+                    let reply = self.translated(&ours.sql)?;
+                    let commit = self.client.simple(AS_IF_COMMIT)?;
                     if reply.code().is_none() && commit.code().is_some() { commit } else { reply }
                 }
-                _ => self.client.execute(&ours.sql.split(BATCH).map(translate).join(BATCH))?,
+                _ => self.translated(&ours.sql)?,
             };
             if is_left_to_commit(ours, &theirs)
                 && let Some(undone) = transaction.undoing(at).filter(|&undone| undone < length)
@@ -105,11 +104,26 @@ impl Oracle {
                 return Ok(Some(Mismatch { at, theirs }));
             }
         }
+        // Another transaction may be run after it. These fail, harmlessly, if the block has failed.
+        if transaction.statements.iter().any(|it| it.sql.starts_with("DECLARE")) {
+            self.client.simple("CLOSE ALL")?;
+        }
         if transaction.is_guest() {
-            // Another transaction may be run after it. This fails, harmlessly, if the block has failed.
-            self.client.execute("RESET SESSION AUTHORIZATION")?;
+            self.client.simple("RESET SESSION AUTHORIZATION")?;
         }
         Ok(None)
+    }
+
+    fn translated(&mut self, sql: &str) -> Result<Reply> {
+        let mut replies = Vec::new();
+        for statement in sql.split(BATCH) {
+            let reply = self.client.simple(&translate(statement))?;
+            if reply.code().is_some() || !sql.contains(BATCH) {
+                return Ok(reply);
+            }
+            replies.push(reply);
+        }
+        Ok(Reply::of_batch(sql, replies))
     }
 }
 
@@ -162,7 +176,11 @@ pub fn agree(ours: &Exchange, theirs: &Reply) -> bool {
         (Reply::Failed { code, .. }, Reply::Failed { code: other, .. }) => {
             same_error(&ours.sql, code, other)
         }
-        (Reply::Done { .. }, Reply::Done { .. }) if ours.kind() == Kind::Ddl => true,
+        (Reply::Done { .. }, Reply::Done { .. })
+            if ours.kind() == Kind::Ddl && !ours.sql.contains(BATCH) =>
+        {
+            true
+        }
         (Reply::Done { columns, count, .. }, Reply::Done { columns: names, count: all, .. }) => {
             let limit = any_rows_of(&ours.sql).map_or(u64::MAX, |(_, limit)| limit as u64);
             columns == names
@@ -206,22 +224,11 @@ pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
 
 /// The rows that `reply` has more often than `other`, as text.
 pub fn extra_rows(reply: &Reply, other: &Reply) -> Vec<String> {
-    let others = comparable_rows(other);
+    let others = other.comparable_rows();
     let mut others = others.iter().peekable();
     let is_extra = |row: &&Row| {
         while others.next_if(|other| other < row).is_some() {}
         others.next_if(|other| other == row).is_none()
     };
-    comparable_rows(reply).iter().filter(is_extra).map(show).collect()
-}
-
-/// The rows in order, with `?` for each time and each value of a sequence.
-fn comparable_rows(reply: &Reply) -> Vec<Row> {
-    let Reply::Done { columns, rows, .. } = reply else { return Vec::new() };
-    let mut rows = rows.clone();
-    for at in columns.iter().positions(|name| is_opaque(name)) {
-        rows.iter_mut().filter_map(|row| row[at].as_mut()).for_each(|value| *value = "?".into());
-    }
-    rows.sort();
-    rows
+    reply.comparable_rows().iter().filter(is_extra).map(show).collect()
 }

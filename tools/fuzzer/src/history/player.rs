@@ -12,7 +12,7 @@ use weir_harness::{Cluster, PATIENCE};
 use super::audit::Auditor;
 use super::catalog::Catalog;
 use super::record::Record;
-use super::script::{GUEST, SESSIONS, Script, Step};
+use super::script::{GUEST, Manner, SESSIONS, Script, Step};
 use super::session::{Exchange, Session, Status};
 use super::tally::Tally;
 
@@ -59,7 +59,9 @@ impl Player {
     pub fn play(&mut self, step: Step) -> Result<()> {
         self.script.steps.push(step.clone());
         match step {
-            Step::Send { session, sql, races } => self.send(session, &sql, races)?,
+            Step::Send { session, sql, manner, races } => {
+                self.send(session, &sql, manner, races)?
+            }
             Step::Hold => self.hold(true)?,
             Step::Release => self.release()?,
             Step::Cancel => {
@@ -86,7 +88,7 @@ impl Player {
         self.receive_all(Duration::ZERO)
     }
 
-    fn send(&mut self, session: usize, sql: &str, races: bool) -> Result<()> {
+    fn send(&mut self, session: usize, sql: &str, manner: Manner, races: bool) -> Result<()> {
         // A script that is played again may find a session busy which was free the first time.
         self.receive(session, WAIT_WHILE_HELD)?;
         if self.sessions[session].running.is_some() {
@@ -94,8 +96,9 @@ impl Player {
             self.wait_for(session)?;
         }
         self.tally.statements += 1;
+        self.tally.extended += usize::from(manner != Manner::Simple);
         self.tally.while_pending += usize::from(self.is_held && self.is_anything_running());
-        self.sessions[session].send(sql)?;
+        self.sessions[session].send(sql, manner)?;
         if !races {
             self.receive(session, if self.is_held { WAIT_WHILE_HELD } else { WAIT })?;
         }

@@ -6,11 +6,28 @@ use std::time::Instant;
 
 use itertools::Itertools;
 
-use super::connection::Reply;
 use super::oracle::changes_beneath_views;
-use super::script::{BATCH, GUEST, Kind, SESSIONS};
+use super::reply::Reply;
+use super::script::{BATCH, GUEST, Kind, SESSIONS, is_load};
 use super::session::{Exchange, Status};
 use super::tally::{Failure, Tally};
+
+/// The refusals with `57P03` that come of waiting too long.
+const TIMEOUTS: [&str; 7] = [
+    "cannot prove that its data is fresh",
+    "is behind the log",
+    "cannot reach the log",
+    "no replica of a shard is answering",
+    "too few replicas of a shard",
+    "cannot read the view now",
+    "snapshot too old",
+];
+/// What histories ask that `docs/sql.md` lists as not supported.
+const UNSUPPORTED: [&str; 3] = [
+    "a statement after a COPY too large for memory",
+    "adding a column whose default differs for each row",
+    "changing a column from",
+];
 
 #[derive(Default)]
 pub struct Record {
@@ -163,7 +180,7 @@ impl Transaction<'_> {
                 if s.kind() == Kind::Ddl || (s.kind() == Kind::Write && count > 0))
                 && self.undoing(earlier).is_none_or(|undone| undone > at)
         };
-        self.statements[at].sql.starts_with("COPY")
+        is_load(&self.statements[at].sql)
             && all.iter().any(asks)
             && !self.statements[..at].iter().enumerate().any(has_changed)
     }
@@ -179,7 +196,7 @@ impl Transaction<'_> {
     pub fn may_rely_on(&self, migration: &Transaction, are_linked: bool) -> bool {
         let says = |text: &str| self.texts().any(|sql| sql.contains(text));
         let (ours, names) = (BTreeSet::from_iter(self.texts().flat_map(words)), self.relations());
-        let has_star = says("SELECT *") || says("RETURNING *") || says(".*");
+        let has_star = says("SELECT *") || says("RETURNING *") || says(".*") || says(" TO STDOUT");
         let has_view = names.iter().any(|name| is_view(name));
         let inserts = says("INSERT") || says("FROM STDIN");
         let has_keys = says("ON CONFLICT") || says("TRUNCATE");
@@ -269,7 +286,7 @@ impl Transaction<'_> {
         let Some(name) = SESSIONS.get(self.session) else {
             return format!("audit: {}", self.statements[at].sql);
         };
-        let line = |s: &Exchange| format!("{name}: {}\n     => {}", s.sql, s.reply);
+        let line = |s: &Exchange| format!("{name}: {}{}\n     => {}", s.manner, s.sql, s.reply);
         self.statements[..=at].iter().map(line).join("\n")
     }
 }
@@ -306,6 +323,7 @@ fn overlap(a: &Range<Instant>, b: &Range<Instant>) -> bool {
 pub fn is_refused(exchange: &Exchange) -> bool {
     match exchange.reply.code() {
         Some("40001" | "57014" | "57P03") => true,
+        Some("0A000") if exchange.reply.is_outdated() => true,
         // PostgreSQL has errors with this code too, and those are compared.
         Some("0A000") => exchange.reply.to_string().contains(" not supported"),
         Some("2BP01" | "42P17") => exchange.sql.split(BATCH).any(changes_beneath_views),
@@ -334,14 +352,21 @@ impl Record {
         transactions
     }
 
-    /// Counts the outcomes, and fails each `40001` and `57014` that had no cause.
-    pub fn check_refusals(&self, all: &[Transaction], tally: &mut Tally) {
-        for transaction in all.iter().filter(|t| t.session < SESSIONS.len()) {
+    /// Counts the outcomes, and fails each refusal that had no cause. `was_starved` says whether the
+    /// machine may have failed to keep up with the cluster at some time.
+    pub fn check_refusals(
+        &self,
+        all: &[Transaction],
+        was_starved: impl Fn(&Range<Instant>) -> bool,
+        tally: &mut Tally,
+    ) {
+        for transaction in all {
             tally.commits += usize::from(transaction.is_writer());
             tally.migrations += usize::from(transaction.is_committed && transaction.has(Kind::Ddl));
             for (at, statement) in transaction.statements.iter().enumerate() {
                 let Reply::Failed { code, message } = &statement.reply else { continue };
-                let is_unsupported = code == "0A000" && is_refused(statement);
+                let is_unsupported =
+                    code == "0A000" && is_refused(statement) && !statement.reply.is_outdated();
                 let (counts, key) = match is_unsupported {
                     true => (&mut tally.refusals, message),
                     false => (&mut tally.errors, code),
@@ -365,6 +390,15 @@ impl Record {
                         others.iter().any(drops)
                             || self.cancels.iter().any(|cancel| overlap(cancel, &time))
                     }
+                    "57P03" => TIMEOUTS.iter().any(|it| message.contains(it)) && was_starved(&time),
+                    "40003" => was_starved(&time),
+                    "0A000" if statement.reply.is_outdated() => {
+                        statement.prepared_since.is_some_and(|since| {
+                            let time = since.min(time.start)..time.end;
+                            all.iter().any(|it| it.has(Kind::Ddl) && overlap(&it.life(), &time))
+                        })
+                    }
+                    "0A000" if is_unsupported => UNSUPPORTED.iter().any(|it| message.contains(it)),
                     _ => true,
                 };
                 if !has_cause {

@@ -4,6 +4,7 @@
 //! hold                             -- backfills crawl from here on
 //! a: CREATE INDEX x0 ON t0 (i1)    -- stays pending, and the next step is taken meanwhile
 //! b& DELETE FROM t0                -- the next step is taken at once, to race with this one
+//! c: [prepared] SELECT * FROM t0   -- is sent in that manner, and not as a simple query
 //! audit on 2
 //! release
 //! ```
@@ -21,10 +22,41 @@ pub const GUEST: usize = 4;
 /// What stands between the statements of a batch.
 pub const BATCH: &str = "; ";
 
+/// How a statement is sent. That must not change its reply.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Manner {
+    Simple,
+    /// Parsed, bound and run in one go, with parameters. A batch is a pipeline with one Sync.
+    Extended,
+    /// The same, but the statement has a name, and is parsed and described only the first time.
+    Prepared,
+    /// Its rows are fetched a few at a time. A cursor is a named portal.
+    Portal,
+}
+
+/// What stands before a statement in a script.
+const MANNERS: [(Manner, &str); 4] = [
+    (Manner::Extended, "[extended] "),
+    (Manner::Prepared, "[prepared] "),
+    (Manner::Portal, "[portal] "),
+    (Manner::Simple, ""),
+];
+
+impl fmt::Display for Manner {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(MANNERS.iter().find(|(manner, _)| manner == self).expect("each has one").1)
+    }
+}
+
+/// Whether `sql` is a `COPY FROM`.
+pub fn is_load(sql: &str) -> bool {
+    sql.starts_with("COPY") && !sql.contains(" TO STDOUT")
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
     /// A statement. The rows of a `COPY` follow it in a comment, as CSV with `;` between lines.
-    Send { session: usize, sql: String, races: bool },
+    Send { session: usize, sql: String, manner: Manner, races: bool },
     /// Slows backfills to a row a second, which keeps any migration with a new index pending.
     Hold,
     /// Lifts that limit, and waits for the statements that are running.
@@ -58,10 +90,10 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// A batch, which is several statements in one message, counts as DDL if it has any.
+    /// A batch, which is several statements in one message, counts as DDL if it has any, or else as a write.
     pub fn of(sql: &str) -> Kind {
-        let mut kinds = sql.split(BATCH).map(Kind::of_one);
-        kinds.clone().find(|&kind| kind == Kind::Ddl).or(kinds.next()).unwrap_or(Kind::Other)
+        let has = |kind: &Kind| sql.split(BATCH).any(|one| Kind::of_one(one) == *kind);
+        [Kind::Ddl, Kind::Write].into_iter().find(has).unwrap_or_else(|| Kind::of_one(sql))
     }
 
     fn of_one(sql: &str) -> Kind {
@@ -71,7 +103,8 @@ impl Kind {
             "ROLLBACK" if sql == "ROLLBACK" => Kind::Rollback,
             "ROLLBACK" => Kind::RollbackTo,
             "SAVEPOINT" => Kind::Savepoint,
-            "SELECT" => Kind::Read,
+            "SELECT" | "DECLARE" | "FETCH" => Kind::Read,
+            "COPY" if !is_load(sql) => Kind::Read,
             "INSERT" | "UPDATE" | "DELETE" | "WITH" | "COPY" | "TRUNCATE" => Kind::Write,
             "CREATE" | "ALTER" | "DROP" | "GRANT" | "REVOKE" | "COMMENT" => Kind::Ddl,
             _ => Kind::Other,
@@ -82,8 +115,8 @@ impl Kind {
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Step::Send { session, sql, races } => {
-                write!(f, "{}{} {sql}", SESSIONS[*session], if *races { '&' } else { ':' })
+            Step::Send { session, sql, manner, races } => {
+                write!(f, "{}{} {manner}{sql}", SESSIONS[*session], if *races { '&' } else { ':' })
             }
             Step::Hold => write!(f, "hold"),
             Step::Release => write!(f, "release"),
@@ -109,7 +142,12 @@ impl FromStr for Step {
             ("interrupt", name) => Step::Interrupt { session: session(name)? },
             ("audit", on) => Step::Audit { worker: on.trim_start_matches("on ").parse()? },
             (name, sql) => {
-                Step::Send { session: session(name)?, sql: sql.into(), races: name.ends_with('&') }
+                let mut manners = MANNERS.iter();
+                let found =
+                    manners.find_map(|&(manner, tag)| Some((manner, sql.strip_prefix(tag)?)));
+                let ((manner, sql), races) =
+                    (found.expect("the last fits all"), name.ends_with('&'));
+                Step::Send { session: session(name)?, sql: sql.into(), manner, races }
             }
         })
     }

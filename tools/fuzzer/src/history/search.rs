@@ -14,10 +14,10 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use super::catalog;
-use super::connection::Reply;
 use super::oracle::{Mismatch, Oracle, agree, extra_rows, is_left_to_commit, same_error};
 use super::record::{Transaction, are_linked, is_refused};
-use super::script::{Kind, SESSIONS};
+use super::reply::Reply;
+use super::script::{Kind, SESSIONS, is_load};
 use super::session::Exchange;
 use super::tally::{Failure, Tally, is_ignored};
 
@@ -127,7 +127,7 @@ fn is_late_error(all: &[Transaction], transaction: &Transaction, at: usize) -> b
     let statement = &transaction.statements[at];
     let Some(code) = statement.reply.code() else { return false };
     let is_commit = statement.kind() == Kind::Commit;
-    let is_copy = |other: &Exchange| other.sql.starts_with("COPY");
+    let is_copy = |other: &Exchange| is_load(&other.sql);
     // A lone `COPY` keeps the names that it began with, and meets the constraints added since.
     let is_carried = transaction.is_block() || (is_copy(statement) && code.starts_with("23"));
     // Only a staged `COPY` finds out before the commit that a column of its snapshot is gone.

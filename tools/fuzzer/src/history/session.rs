@@ -7,14 +7,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 
-use super::connection::{Connection, Reply};
-use super::script::Kind;
+use super::connection::Connection;
+use super::reply::Reply;
+use super::script::{Kind, Manner};
 use crate::pair::Row;
 
 /// A statement and its reply. It took effect, if it did, between the two times.
 #[derive(Clone, Debug)]
 pub struct Exchange {
     pub sql: String,
+    pub manner: Manner,
+    /// If it had been prepared earlier, since when its columns may have changed.
+    pub prepared_since: Option<Instant>,
     pub reply: Reply,
     pub sent: Instant,
     pub answered: Instant,
@@ -48,7 +52,7 @@ impl Status {
 }
 
 pub struct Session {
-    statements: Sender<(String, Instant)>,
+    statements: Sender<(String, Manner, Instant)>,
     exchanges: Receiver<Result<Exchange>>,
     address: SocketAddr,
     cancel_request: Vec<u8>,
@@ -63,14 +67,16 @@ impl Session {
         let mut connection = Connection::open(address, user)?;
         connection.must("SET weir.consistency = strict")?;
         let cancel_request = connection.cancel_request.to_vec();
-        let (statements, to_run) = channel::<(String, Instant)>();
+        let (statements, to_run) = channel::<(String, Manner, Instant)>();
         let (answers, exchanges) = channel();
         std::thread::spawn(move || {
-            for (sql, sent) in to_run {
-                let reply = connection.execute(&sql);
-                let answered = Instant::now();
+            for (sql, manner, sent) in to_run {
+                let reply = connection.execute(&sql, manner);
+                let (answered, prepared_since) = (Instant::now(), connection.prepared_since);
+                let exchange =
+                    |reply| Exchange { sql, manner, prepared_since, reply, sent, answered };
                 // Nobody listens once the history has been given up.
-                let _ = answers.send(reply.map(|reply| Exchange { sql, reply, sent, answered }));
+                let _ = answers.send(reply.map(exchange));
             }
         });
         Ok(Session {
@@ -83,10 +89,10 @@ impl Session {
         })
     }
 
-    pub fn send(&mut self, sql: &str) -> Result<()> {
+    pub fn send(&mut self, sql: &str, manner: Manner) -> Result<()> {
         assert!(self.running.is_none(), "a session runs one statement at a time");
         self.running = Some(sql.to_owned());
-        Ok(self.statements.send((sql.to_owned(), Instant::now()))?)
+        Ok(self.statements.send((sql.to_owned(), manner, Instant::now()))?)
     }
 
     /// The reply to the running statement, if there is one and it comes within `wait`.
@@ -104,7 +110,7 @@ impl Session {
 
     /// Runs a statement that nothing should hold up.
     pub fn ask(&mut self, sql: &str) -> Result<Exchange> {
-        self.send(sql)?;
+        self.send(sql, Manner::Simple)?;
         self.receive(weir_harness::PATIENCE / 2)?.with_context(|| format!("stuck in {sql}"))
     }
 

@@ -44,6 +44,8 @@ pub struct Tally {
     pub statements: usize,
     /// Those that were sent while another was held pending.
     pub while_pending: usize,
+    /// Those that were sent by the extended protocol.
+    pub extended: usize,
     /// Transactions that committed a write or a change of the schema.
     pub commits: usize,
     /// Those that changed the schema.
@@ -70,6 +72,7 @@ impl Tally {
         self.histories += other.histories;
         self.statements += other.statements;
         self.while_pending += other.while_pending;
+        self.extended += other.extended;
         self.commits += other.commits;
         self.migrations += other.migrations;
         self.reordered += other.reordered;
@@ -91,7 +94,8 @@ impl fmt::Display for Tally {
         writeln!(f, "histories    {histories}")?;
         writeln!(
             f,
-            "statements   {statements}, {while_pending} of them while another was pending"
+            "statements   {statements}, {while_pending} while another was pending, {} by the extended protocol",
+            self.extended
         )?;
         writeln!(
             f,

@@ -18,7 +18,7 @@ use itertools::Itertools;
 use self::statement::{Focus, Habits, Statements};
 use super::catalog::Catalog;
 use super::player::Player;
-use super::script::{GUEST, Kind, SESSIONS, Step};
+use super::script::{BATCH, GUEST, Kind, Manner, SESSIONS, Step, is_load};
 use super::session::Status;
 use crate::dice::Dice;
 
@@ -28,6 +28,18 @@ const TURNS: usize = 70;
 const LARGE_ROWS: usize = 200;
 /// The rows of a table that the executor cannot take in one batch.
 const HUGE_ROWS: usize = 2500;
+
+/// The ways of several kinds of client.
+const DRIVERS: [&[Manner]; 5] = {
+    use Manner::*;
+    [
+        &[Simple],
+        &[Simple],
+        &[Prepared],
+        &[Extended, Prepared],
+        &[Simple, Extended, Prepared, Portal],
+    ]
+};
 
 /// What a seed chooses for its whole history.
 struct Profile {
@@ -42,6 +54,8 @@ struct Profile {
     contention: usize,
     /// The odds of a read, a write and a change of the schema.
     mix: [usize; 3],
+    /// How each session sends its statements, by turns.
+    manners: Vec<&'static [Manner]>,
 }
 
 /// The plan for an open block.
@@ -56,6 +70,9 @@ struct Block {
     next: Option<String>,
     /// Those that are to come before the end, the last one first.
     planned: Vec<String>,
+    /// The fetches that are to come from its cursor, the last one first.
+    fetches: Vec<String>,
+    has_cursor: bool,
     has_savepoint: bool,
     has_ddl: bool,
     has_written: bool,
@@ -98,6 +115,7 @@ pub fn history(player: &mut Player, seed: u64, audit_odds: usize) -> Result<()> 
         } else {
             dice.pick(&[[1, 3, 3], [1, 3, 3], [1, 2, 4], [2, 4, 1]])
         },
+        manners: SESSIONS.iter().map(|_| dice.pick(&DRIVERS)).collect(),
     };
     let mut generator = Generator {
         player,
@@ -151,12 +169,31 @@ impl Generator<'_> {
         for session in self.profile.sessions.clone().into_iter().filter(|_| !dice.one_in(3)) {
             self.send(session, "SET weir.copy = 'staged'".into())?;
         }
+        // An application prepares its statements when it starts, and migrations come later.
+        for session in self.profile.sessions.clone() {
+            let prepares = self.profile.manners[session].contains(&Manner::Prepared);
+            for _ in (0..3).filter(|_| prepares) {
+                if let Some(sql) = self.statements(&self.catalog).read_whole() {
+                    self.player.play(Step::Send {
+                        session,
+                        sql,
+                        manner: Manner::Prepared,
+                        races: false,
+                    })?;
+                }
+            }
+        }
         self.player.play(Step::Audit { worker: 0 })
     }
 
     fn prepare(&mut self, draw: impl Fn(&Statements) -> Option<String>) -> Result<()> {
         if let Some(sql) = draw(&self.statements(&self.catalog)) {
-            self.player.play(Step::Send { session: 0, sql, races: false })?;
+            self.player.play(Step::Send {
+                session: 0,
+                sql,
+                manner: Manner::Simple,
+                races: false,
+            })?;
             self.notice_replies()?;
         }
         Ok(())
@@ -245,7 +282,44 @@ impl Generator<'_> {
         block.has_unchecked_rows |= kind == Kind::Write;
         let commits = kind == Kind::Commit || (kind != Kind::Begin && !self.is_in_block(session));
         let races = self.profile.races && commits && self.dice.one_in(2);
-        self.player.play(Step::Send { session, sql, races })
+        let manner = self.manner(session, &sql);
+        self.player.play(Step::Send { session, sql, manner, races })
+    }
+
+    fn manner(&self, session: usize, sql: &str) -> Manner {
+        if sql.starts_with("DECLARE") || sql.starts_with("FETCH") {
+            // As in PostgreSQL, a prepared `FETCH` would not notice that its cursor is another.
+            return self.dice.pick(&[
+                Manner::Simple,
+                Manner::Extended,
+                Manner::Portal,
+                Manner::Portal,
+            ]);
+        }
+        // An implicit transaction that writes cannot be run again once its client has seen a reply.
+        let may_be_paged = !sql.contains(BATCH)
+            && !sql.starts_with("COPY")
+            && (Kind::of(sql) == Kind::Read || self.is_in_block(session));
+        match self.dice.pick(self.profile.manners[session]) {
+            Manner::Portal if !may_be_paged => Manner::Extended,
+            manner => manner,
+        }
+    }
+
+    /// Now and then, a statement with rows that `session` has prepared. Its schema may have changed since.
+    fn again(&self, session: usize) -> Option<String> {
+        let has_rows = |sql: &str| match Kind::of(sql) {
+            Kind::Read => true,
+            Kind::Write => sql.starts_with("INSERT") && sql.ends_with(" RETURNING *"),
+            _ => false,
+        };
+        let prepared = self.player.exchanges(session).iter().filter(|it| {
+            it.manner == Manner::Prepared
+                && it.reply.code().is_none()
+                && has_rows(&it.sql)
+                && !it.sql.contains(BATCH)
+        });
+        Some(self.dice.any(prepared).filter(|_| self.dice.one_in(4))?.sql.clone())
     }
 
     fn act(&mut self, session: usize) -> Result<()> {
@@ -259,8 +333,9 @@ impl Generator<'_> {
             }
             if dice.one_in(2) {
                 let statements = self.statements(&self.catalog);
-                let batch = dice.one_in(5).then(|| statements.batch(mix, session == GUEST));
-                let sql = batch.flatten().unwrap_or_else(|| statements.any(mix, session == GUEST));
+                let batch = dice.one_in(4).then(|| statements.batch(mix, session == GUEST));
+                let sql = batch.flatten().or_else(|| self.again(session));
+                let sql = sql.unwrap_or_else(|| statements.any(mix, session == GUEST));
                 return self.send(session, sql);
             }
             let without =
@@ -371,7 +446,7 @@ impl Generator<'_> {
                 .into();
         }
         if block.statements_left == 0 {
-            if let Some(sql) = block.planned.pop() {
+            if let Some(sql) = block.planned.pop().or_else(|| block.fetches.pop()) {
                 return sql;
             }
             // Any change can be kept pending, by a new index in the same transaction.
@@ -389,16 +464,31 @@ impl Generator<'_> {
             2 | 3 if std::mem::take(&mut block.has_savepoint) => {
                 return dice.pick(&["ROLLBACK TO s", "ROLLBACK TO s", "RELEASE s"]).into();
             }
+            4 | 5 if let Some(fetch) = block.fetches.pop() => return fetch,
+            4..8 if !block.has_cursor
+                && block.mix[2] == 0
+                && statements.habit("cursors", 2)
+                && let Some((declare, fetches)) = statements.cursor() =>
+            {
+                (block.has_cursor, block.fetches) = (true, fetches);
+                return declare;
+            }
             _ => block.statements_left -= 1,
         }
-        let sql = statements.any(block.mix, session == GUEST);
+        let sql =
+            self.again(session).unwrap_or_else(|| statements.any(block.mix, session == GUEST));
+        let is_barred = Kind::of(&sql) == Kind::Ddl || sql.starts_with("TRUNCATE") || is_load(&sql);
+        if block.has_cursor && is_barred {
+            // PostgreSQL alters no table that a cursor is reading, and a staged `COPY` ends its block.
+            return "FETCH ALL FROM p".into();
+        }
         if let Some(undo) = statements.undo(&sql).filter(|_| dice.one_in(2)) {
             // Taking something away and putting it back must not hide what was written in between.
             block.planned.push(undo);
             block.planned.extend(statements.write_one_row());
             block.statements_left = block.statements_left.min(1);
         }
-        if sql.starts_with("COPY") && !block.has_written && !block.has_ddl {
+        if is_load(&sql) && !block.has_written && !block.has_ddl {
             // It may be staged, and then the block can only end.
             block.statements_left = 0;
         }

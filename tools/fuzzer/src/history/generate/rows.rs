@@ -13,10 +13,7 @@ impl<'a> Statements<'a> {
     pub fn read(&self) -> Option<String> {
         self.choose(&[
             ("read by key", 6, Self::read_by_key),
-            ("read rows", 2, |s| {
-                let from = s.relation("tvm")?;
-                Some(format!("SELECT * FROM {}{}", from.name, s.filter(from, "")))
-            }),
+            ("read rows", 2, Self::read_rows),
             ("count", 2, |s| {
                 let from = s.relation("tvm")?;
                 let (column, filter) = (s.integer(from)?, s.filter(from, ""));
@@ -34,8 +31,45 @@ impl<'a> Statements<'a> {
                     from.name
                 ))
             }),
+            ("export", 2, Self::export),
             ("read a query", 1, |s| s.query(&["id".into(), "i1".into(), "i2".into()], "")),
         ])
+    }
+
+    /// A read whose columns are those of its relation.
+    pub fn read_whole(&self) -> Option<String> {
+        self.dice.pick(&[Self::read_by_key, Self::read_rows, Self::export])(self)
+    }
+
+    fn read_rows(&self) -> Option<String> {
+        let from = self.relation("tvm")?;
+        Some(format!("SELECT * FROM {}{}", from.name, self.filter(from, "")))
+    }
+
+    fn export(&self) -> Option<String> {
+        let from = self.relation("tvm")?;
+        let source = match self.dice.below(3) {
+            0 if from.name.starts_with('t') => from.name.clone(),
+            1 if from.name.starts_with('t') => format!("{} ({})", from.name, self.integer(from)?),
+            _ => format!("(SELECT * FROM {}{})", from.name, self.filter(from, "")),
+        };
+        Some(format!("COPY {source} TO STDOUT CSV HEADER"))
+    }
+
+    /// A `DECLARE`, and the fetches that are to follow it, the last one first.
+    pub fn cursor(&self) -> Option<(String, Vec<String>)> {
+        let from = self.relation("tvm")?;
+        let mut declare =
+            format!("DECLARE p CURSOR FOR SELECT * FROM {}{}", from.name, self.filter(from, ""));
+        let mut fetches = vec!["FETCH ALL FROM p".to_owned()];
+        // Only in a total order is there one right page.
+        if !self.dice.one_in(3) {
+            let order = from.columns("ins").into_iter().map(|column| column.name.clone());
+            declare += &format!(" ORDER BY {}", self.dice.order(order));
+            let pages = 0..self.dice.within(1..=2);
+            fetches.extend(pages.map(|_| format!("FETCH {} FROM p", self.dice.within(1..=3))));
+        }
+        Some((declare, fetches))
     }
 
     fn read_by_key(&self) -> Option<String> {
@@ -195,7 +229,7 @@ impl<'a> Statements<'a> {
             (Some(key), 3..6) => key.columns().join(", "),
             // This fails unless such an index has been published.
             (_, 6) => column.clone(),
-            _ => "id".into(),
+            _ => self.catalog.primary_key(table).join(", "),
         };
         let update = format!("UPDATE SET {column} = excluded.{column}");
         Some(format!(
@@ -232,10 +266,17 @@ impl<'a> Statements<'a> {
             _ => self.new_value(column),
         };
         let returning = self.maybe(6, " RETURNING *");
-        Some(format!(
-            "UPDATE {} SET {} = {value} WHERE id = {id}{returning}",
-            table.name, column.name
-        ))
+        let test = |column: &String| match column.as_str() {
+            "id" => format!("id = {id}"),
+            // That is what a row has that was there from the start.
+            _ if let (Ok(id), true) = (id.parse::<i32>(), self.dice.one_in(2)) => {
+                let quote = if column.starts_with('s') { "'" } else { "" };
+                format!("{column} = {quote}{}{quote}", id % 3 + 1)
+            }
+            _ => format!("{column} = {}", self.constant(column)),
+        };
+        let key = self.catalog.primary_key(table).iter().map(test).join(" AND ");
+        Some(format!("UPDATE {} SET {} = {value} WHERE {key}{returning}", table.name, column.name))
     }
 
     fn update_many(&self) -> Option<String> {

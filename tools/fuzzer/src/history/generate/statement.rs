@@ -7,8 +7,8 @@ use itertools::Itertools;
 
 use crate::dice::Dice;
 use crate::history::catalog::{Catalog, Column, Relation, is_of};
-use crate::history::connection::Reply;
-use crate::history::script::BATCH;
+use crate::history::reply::Reply;
+use crate::history::script::{BATCH, Kind};
 
 /// How many relations and columns stay in focus.
 const FOCUS: usize = 2;
@@ -21,7 +21,7 @@ pub type Choice<'a> = (&'static str, usize, fn(&Statements<'a>) -> Option<String
 /// What a history chooses once, when it is first needed, and then keeps to.
 #[derive(Default)]
 pub struct Habits {
-    /// What the usual weight of each kind of statement is multiplied by.
+    /// What the usual weight of each kind of statement is multiplied by, or whether a feature is used.
     factors: RefCell<BTreeMap<&'static str, usize>>,
 }
 
@@ -85,14 +85,26 @@ impl<'a> Statements<'a> {
             .unwrap_or_else(|| "SELECT 1".into())
     }
 
-    /// A few statements that return no rows, as one implicit transaction.
-    pub fn batch(&self, [_, writes, changes]: [usize; 3], is_guest: bool) -> Option<String> {
-        let draws = (0..self.dice.within(2..=3)).map(|_| self.any([0, writes, changes], is_guest));
-        let is_silent = |sql: &String| {
-            !["COPY", "SELECT", "CREATE INDEX IF"].iter().any(|start| sql.starts_with(start))
-                && !sql.contains(" RETURNING ")
+    /// A few statements as one implicit transaction. Each has one right reply.
+    pub fn batch(&self, mix: [usize; 3], is_guest: bool) -> Option<String> {
+        let draws = (0..self.dice.within(2..=4)).map(|_| self.any(mix, is_guest));
+        let fits = |sql: &String| {
+            !["COPY", "CREATE INDEX IF"].iter().any(|start| sql.starts_with(start))
+                && (!sql.contains(" LIMIT ") || sql.contains("ORDER BY"))
         };
-        Some(draws.filter(is_silent).join(BATCH)).filter(|batch| !batch.is_empty())
+        let mut batch = draws.filter(fits).collect_vec();
+        // A batch whose replies fill a buffer cannot be run again, and if it conflicts it gets `57P03`.
+        // That is a known issue, with a test of its own.
+        if self.is_large && batch.iter().any(|sql| Kind::of(sql) != Kind::Read) {
+            batch.retain(|sql| Kind::of(sql) != Kind::Read && !sql.ends_with(" RETURNING id"));
+        }
+        Some(batch.join(BATCH)).filter(|batch| !batch.is_empty())
+    }
+
+    /// Whether this history uses a feature, as one in `odds` does.
+    pub fn habit(&self, name: &'static str, odds: usize) -> bool {
+        let mut factors = self.habits.factors.borrow_mut();
+        *factors.entry(name).or_insert_with(|| self.dice.one_in(odds).into()) > 0
     }
 
     fn weighted(&self, weights: &[usize]) -> Option<usize> {
