@@ -65,6 +65,7 @@ fn play(
     });
     let mut nemesis = Nemesis::new(world, faults);
     if half_alive {
+        world.calm_since.set(None);
         crate::ailments::one_at_a_time(world)?;
         nemesis.add_ailments();
     }
