@@ -8,7 +8,8 @@ use weir_types::{Error, Result, SqlState};
 
 /// The most that one transaction may change and read, as encoded, however large the nodes are.
 pub const MAX_SUBMISSION_BYTES: usize = 64 << 20;
-/// How many times over a node holds an entry while it receives, checks, stores and relays it.
+/// How many entries a node may hold at once. At the leader one is arriving, one is held twice while it is checked,
+/// and one is being sent, and the history of the conflict check takes as much as another.
 const COPIES: u64 = 5;
 /// Only a simulated node is so small that this is more than it can hold.
 const MIN_CAPACITY_BYTES: u64 = 16 << 20;

@@ -67,7 +67,7 @@ impl Caller {
     /// A connection that takes calls at once. They leave when [`Caller::run`] has connected.
     pub fn new(peer: &Address) -> Self {
         let outbox = Outbox::default();
-        outbox.push(GREETING.to_vec());
+        outbox.push(GREETING.to_vec().into());
         outbox.push(frame::encode(&Header::Seeking { node: peer.checksum() }, &()));
         Self { outbox, calls: Mutex::default(), called: Notify::new(), misdirected: Notify::new() }
     }
@@ -103,6 +103,9 @@ impl Caller {
         }
         traffic.sent(R::METHOD, frame::body_bytes(&frame));
         self.outbox.push(frame);
+        if self.calls.lock().closed {
+            self.outbox.clear();
+        }
         let body = reply.await.map_err(|_| CallError::Lost("the node is stopping".into()))??;
         traffic.received(R::METHOD, body.len());
         Ok(body)
@@ -120,7 +123,7 @@ impl Caller {
                         Ok(reason) => CallError::Refused(reason),
                         Err(error) => CallError::Lost(error.to_string()),
                     },
-                    error = self.outbox.drain(writer, host.traffic()) => CallError::Lost(error.to_string()),
+                    error = self.outbox.drain(writer, host.traffic(), None) => CallError::Lost(error.to_string()),
                     () = self.silence() => CallError::Lost("the peer fell silent".into()),
                     () = self.retirement() => CallError::Lost("the name leads to another node".into()),
                 }
@@ -129,6 +132,7 @@ impl Caller {
         tracing::debug!(%peer, %error, "connection ended");
         let mut calls = self.calls.lock();
         calls.closed = true;
+        self.outbox.clear();
         for sender in std::mem::take(&mut calls.waiting).into_values() {
             let _ = sender.send(Err(error.clone()));
         }

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use weir_types::decode;
+use weir_types::{decode, shared};
 
 use crate::{Address, Host, caller::Caller, frame::Addressee, server::Server};
 
@@ -210,7 +210,8 @@ impl Endpoint {
         if to.epoch.is_some() && to.epoch != self.0.server.epoch.get() {
             return Err(CallError::Lost("this node has entered another epoch".into()));
         }
-        decode(&body).map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
+        shared::decode(&body)
+            .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
     }
 
     /// Whether a large reply from `peer` is arriving just now, which any other must wait for.

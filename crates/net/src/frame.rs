@@ -14,6 +14,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::Instant;
+use weir_types::shared::Pieces;
 
 /// The protocol's name and version. The version changes with any message's encoding.
 pub const GREETING: &[u8; 8] = b"weir/014";
@@ -25,6 +26,8 @@ const PREFIX_BYTES: usize = 12;
 const READ_BYTES: usize = 16 << 10;
 /// The time that a longer frame takes to arrive says more of the link than of the peer.
 const BULKY_BYTES: u32 = 1 << 20;
+/// A frame's length is believed once one part in this many of it has arrived.
+const BELIEF_DIVISOR: usize = 16;
 
 /// What a frame is. `call` pairs a reply with its request.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -62,24 +65,26 @@ pub struct Addressee {
 }
 
 /// Encodes one frame.
-pub fn encode(header: &Header, body: &impl Serialize) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(128);
-    frame.resize(PREFIX_BYTES, 0);
-    let mut frame =
-        postcard::to_extend(&(header, body), frame).expect("every message can be encoded");
-    let (prefix, content) = frame.split_at_mut(PREFIX_BYTES);
-    let length = u32::try_from(content.len()).unwrap_or(u32::MAX);
-    let words = [length, !length, crc32fast::hash(content)];
-    prefix.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+pub fn encode(header: &Header, body: &impl Serialize) -> Pieces {
+    let mut prefix = Vec::with_capacity(128);
+    prefix.resize(PREFIX_BYTES, 0);
+    let (mut frame, mut checksum) =
+        (Pieces::encode(prefix, &(header, body)), crc32fast::Hasher::new());
+    frame.after(PREFIX_BYTES).for_each(|stretch| checksum.update(stretch));
+    let length = u32::try_from(frame.len() - PREFIX_BYTES).unwrap_or(u32::MAX);
+    let words = [length, !length, checksum.finalize()];
+    frame.head()[..PREFIX_BYTES].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
     frame
 }
 
 /// The size of the body of a frame that [`encode`] made.
-pub fn body_bytes(frame: &[u8]) -> usize {
-    postcard::take_from_bytes::<Header>(&frame[PREFIX_BYTES..]).map_or(0, |(_, body)| body.len())
+pub fn body_bytes(frame: &Pieces) -> usize {
+    let head = frame.after(PREFIX_BYTES).next().unwrap_or_default();
+    let header = postcard::take_from_bytes::<Header>(head);
+    header.map_or(0, |(_, rest)| frame.len() - PREFIX_BYTES - (head.len() - rest.len()))
 }
 
-/// Cuts a byte stream into frames. Its buffer grows with what has arrived, never with what a
+/// Cuts a byte stream into frames. Its buffer is in proportion to what has arrived, whatever a
 /// length field claims.
 #[derive(Default)]
 pub struct Frames {
@@ -90,7 +95,11 @@ pub struct Frames {
 impl Frames {
     /// Waits for more bytes. Safe to cancel.
     pub async fn fill(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
-        self.buffer.reserve(READ_BYTES);
+        // A buffer that doubled all the way would be held twice over while it did.
+        let (arrived, length) = (self.buffer.len(), self.awaited_bytes().unwrap_or(0) as usize);
+        let is_believed = arrived >= READ_BYTES && arrived >= length / BELIEF_DIVISOR;
+        self.buffer
+            .reserve(READ_BYTES + if is_believed { length.saturating_sub(arrived) } else { 0 });
         let began = self.awaits_bulk().then(Instant::now);
         let read = socket.read_buf(&mut self.buffer).await?;
         self.transit += began.map_or(Duration::ZERO, |began| began.elapsed());
@@ -161,7 +170,7 @@ mod tests {
     #[test]
     fn a_frame_appears_once_its_last_byte_has_arrived() {
         let mut frames = Frames::default();
-        for byte in encode(&Header::Reply { call: 7 }, &"answer") {
+        for byte in encode(&Header::Reply { call: 7 }, &"answer").to_vec() {
             assert!(frames.next().unwrap().is_none());
             frames.buffer.extend([byte]);
         }
@@ -174,7 +183,7 @@ mod tests {
 
     #[test]
     fn any_flipped_bit_is_noticed_without_more_bytes() {
-        let frame = encode(&Header::Reply { call: 7 }, &"answer");
+        let frame = encode(&Header::Reply { call: 7 }, &"answer").to_vec();
         for bit in 0..frame.len() * 8 {
             let mut frames = Frames { buffer: BytesMut::from(&frame[..]), ..Frames::default() };
             frames.buffer[bit / 8] ^= 1 << (bit % 8);

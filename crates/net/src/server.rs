@@ -10,12 +10,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{collections::BTreeMap, io, task::Poll, time::Duration};
 
+use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
-use weir_types::decode;
+use weir_types::shared::{Pieces, decode};
 
 use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
 use crate::{
@@ -29,13 +30,14 @@ const PONG_INTERVAL: Duration = Duration::from_millis(500);
 /// A request of up to this size is read without waiting for room.
 const SMALL_FRAME_BYTES: u32 = 256 << 10;
 /// A caller that holds room and sends nothing for this long is hung up on, since others may be waiting.
+/// So is one that reads nothing of a large reply.
 const MAX_STALL: Duration = Duration::from_secs(3);
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 /// Takes a call's number and its encoded request, and gives the frame that answers it.
 type Handler =
-    Arc<dyn Fn(u64, &[u8]) -> postcard::Result<BoxFuture<'static, Vec<u8>>> + Send + Sync>;
+    Arc<dyn Fn(u64, &Bytes) -> postcard::Result<BoxFuture<'static, Pieces>> + Send + Sync>;
 
 pub struct Server {
     traffic: Traffic,
@@ -168,7 +170,7 @@ impl Server {
         tokio::select! {
             biased;
             ended = self.receive(reader, &outbox) => ended,
-            error = outbox.drain(writer, &self.traffic) => Err(error),
+            error = outbox.drain(writer, &self.traffic, Some(MAX_STALL)) => Err(error),
         }
     }
 
@@ -207,9 +209,13 @@ impl Server {
                     continue;
                 }
                 let slot = slots.clone().acquire_owned().await;
-                let outbox = outbox.clone();
+                // A slow request must not keep alive the replies that a connection left unsent when it ended.
+                let outbox = Arc::downgrade(outbox);
                 tokio::spawn(async move {
-                    outbox.push(reply.await);
+                    let frame = reply.await;
+                    if let Some(outbox) = outbox.upgrade() {
+                        outbox.push(frame);
+                    }
                     drop(slot);
                 });
             }
@@ -225,8 +231,8 @@ impl Server {
         call: u64,
         method: u32,
         Addressee { cluster, node, epoch, term }: Addressee,
-        body: &[u8],
-    ) -> BoxFuture<'static, Vec<u8>> {
+        body: &Bytes,
+    ) -> BoxFuture<'static, Pieces> {
         let refuse = |reason: &str| std::future::ready(refusal_frame(call, reason)).boxed();
         let ours = self.cluster.load(Ordering::Relaxed);
         if let Some(reason) = mismatch(ours, cluster) {
@@ -280,7 +286,7 @@ async fn greet(mut socket: Box<dyn Socket>, tls: Option<Tls>) -> io::Result<Box<
     let (ours, theirs) = (GREETING.escape_ascii(), greeting.escape_ascii());
     let reason = format!("this port speaks {ours} between nodes, not \"{theirs}\"");
     tracing::warn!("refused a connection: {reason}");
-    socket.write_all(&frame::encode(&Header::Unwelcome, &reason)).await?;
+    socket.write_all(&frame::encode(&Header::Unwelcome, &reason).to_vec()).await?;
     socket.flush().await?;
     Err(frame::damaged(&reason))
 }
@@ -291,16 +297,16 @@ fn mismatch(ours: u64, theirs: u64) -> Option<String> {
     })
 }
 
-fn reply_frame(call: u64, reply: &impl serde::Serialize) -> Vec<u8> {
+fn reply_frame(call: u64, reply: &impl serde::Serialize) -> Pieces {
     let frame = frame::encode(&Header::Reply { call }, reply);
     if frame.len() > MAX_FRAME_BYTES { void_frame(call) } else { frame }
 }
 
 /// An empty body fails to decode, so the caller learns that the request may have had its effect.
-fn void_frame(call: u64) -> Vec<u8> {
+fn void_frame(call: u64) -> Pieces {
     frame::encode(&Header::Reply { call }, &())
 }
 
-fn refusal_frame(call: u64, reason: &str) -> Vec<u8> {
+fn refusal_frame(call: u64, reason: &str) -> Pieces {
     frame::encode(&Header::Refused { call }, &reason)
 }

@@ -138,7 +138,7 @@ impl Tls {
         let (mut socket, trust) = self.accept_if_offered(socket).await?;
         if trust != Trust::Certified {
             let reason = "it demands a certificate of its cluster: pass --certs";
-            socket.write_all(&frame::encode(&Header::Unwelcome, &reason)).await?;
+            socket.write_all(&frame::encode(&Header::Unwelcome, &reason).to_vec()).await?;
             socket.flush().await?;
             return Err(self.refusal("a caller has no certificate".into()));
         }

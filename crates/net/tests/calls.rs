@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 use turmoil::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use turmoil::net::{TcpListener, TcpStream};
-use weir_net::{Address, CallError, Endpoint, GREETING, Request, sim};
+use weir_net::{Address, CallError, Endpoint, GREETING, Host, Request, sim};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const ARRIVING_BYTES: u32 = 400 << 10;
@@ -26,6 +26,18 @@ struct Echo {
 impl Request for Echo {
     const METHOD: &'static str = "test.echo";
     type Reply = Vec<u8>;
+}
+
+/// Asks for bytes that the server goes on holding.
+#[derive(Serialize, Deserialize)]
+struct Borrow;
+
+#[derive(Serialize, Deserialize)]
+struct Lent(#[serde(with = "weir_types::shared")] bytes::Bytes);
+
+impl Request for Borrow {
+    const METHOD: &'static str = "test.borrow";
+    type Reply = Lent;
 }
 
 fn server() -> Address {
@@ -65,6 +77,40 @@ fn replies_find_their_callers_in_any_order() {
             assert_eq!(reply, Ok(vec![n as u8; 1000 * n]));
         }
     });
+}
+
+#[tokio::test]
+async fn a_reply_that_is_not_read_does_not_keep_its_memory() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let relay = Address::from(listener.local_addr().unwrap().to_string());
+    let (server, address) = loop {
+        let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = Address::from(free.to_string());
+        if let Ok(server) = Endpoint::bind(Host::real(), &address, relay.clone()).await {
+            break (server, free);
+        }
+    };
+    let (asked, mut was_asked) = tokio::sync::mpsc::unbounded_channel();
+    server.serve(move |Borrow| {
+        let bytes = bytes::Bytes::from(vec![0; 64 << 20]);
+        asked.send(bytes.clone()).unwrap();
+        std::future::ready(Lent(bytes))
+    });
+    // It passes the request on, and nothing back.
+    std::thread::spawn(move || {
+        let mut onward = std::net::TcpStream::connect(address).unwrap();
+        let _ = std::io::copy(&mut listener.accept().unwrap().0, &mut onward);
+        std::thread::sleep(2 * PATIENCE);
+    });
+    tokio::spawn(async move {
+        Endpoint::client(Host::real()).call(&relay, Borrow, PATIENCE).await.is_ok()
+    });
+    let (bytes, began) = (was_asked.recv().await.unwrap(), Instant::now());
+    assert!(!bytes.is_unique(), "the reply is no copy");
+    while !bytes.is_unique() {
+        assert!(began.elapsed() < PATIENCE);
+        tokio::time::sleep(MAX_LATENCY).await;
+    }
 }
 
 #[test]

@@ -15,6 +15,9 @@ use weir_types::{Change, Digest, Key, PackedRow, TableId};
 
 use crate::{Catalog, Table};
 
+/// What the length of a row of under 256 MiB takes.
+const MAX_LENGTH_BYTES: usize = 4;
+
 /// The changes of one entry.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Changes(Vec<Run>);
@@ -25,6 +28,7 @@ struct Run {
     table: TableId,
     count: usize,
     /// [`Sides`], one after another.
+    #[serde(with = "weir_types::shared")]
     bytes: Bytes,
     #[serde(skip)]
     guide: OnceLock<Guide>,
@@ -86,7 +90,14 @@ impl Changes {
 
 impl FromIterator<Change> for Changes {
     fn from_iter<I: IntoIterator<Item = Change>>(changes: I) -> Self {
-        let mut runs = BTreeMap::<TableId, (usize, Vec<u8>)>::new();
+        // A buffer that grew would be held twice over while it did.
+        let (changes, mut sizes) = (Vec::from_iter(changes), BTreeMap::<TableId, usize>::new());
+        for Change { table, before, after } in &changes {
+            let rows = before.iter().chain(after).map(|row| row.as_bytes().len());
+            *sizes.entry(*table).or_default() += rows.sum::<usize>() + 2 * MAX_LENGTH_BYTES;
+        }
+        let empty = |(table, size)| (table, (0, Vec::with_capacity(size)));
+        let mut runs = BTreeMap::from_iter(sizes.into_iter().map(empty));
         for Change { table, before, after } in changes {
             let sides: Sides =
                 [&before, &after].map(|row| row.as_ref().map_or(&[][..], PackedRow::as_bytes));

@@ -17,6 +17,7 @@ mod numeric;
 mod packed;
 pub mod panics;
 mod row;
+pub mod shared;
 mod ty;
 mod value;
 

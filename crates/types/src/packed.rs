@@ -24,7 +24,7 @@ const OTHER: u8 = 7;
 
 /// A [`Row`] for the wire and the disk.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PackedRow(Bytes);
+pub struct PackedRow(#[serde(with = "crate::shared")] Bytes);
 
 /// What a transaction did to one row: an insert has no `before`, and a delete no `after`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -285,7 +285,7 @@ impl Cells {
                     for step in &steps {
                         self.apply(step, &mut spent).await;
                     }
-                    self.publish(steps.last().expect("there is at least one").clone());
+                    self.publish(steps.last().expect("there is at least one").outline());
                 }
                 Err(gap) => {
                     self.applying.store(gap.restart.position.0, SeqCst);

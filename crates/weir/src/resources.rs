@@ -114,6 +114,10 @@ pub fn tune_allocator(total: u64) {
     use mimalloc::{option_set, sys};
     // With the default of a second, bursts add up past `--memory`.
     option_set(sys::mi_option_purge_delay, if total < HUGE_PAGES_MEMORY { 10 } else { 100 });
+    // Larger blocks go back to the system as they are freed. Otherwise a few large entries, one after another,
+    // are all resident at once.
+    let largest_kept_kib = if total < HUGE_PAGES_MEMORY { 4 << 10 } else { 16 << 10 };
+    option_set(sys::mi_option_arena_max_object_size, largest_kept_kib);
     if total < HUGE_PAGES_MEMORY {
         option_set(sys::mi_option_allow_thp, 0);
         #[cfg(target_os = "linux")]

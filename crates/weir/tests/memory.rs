@@ -293,6 +293,47 @@ fn a_write_into_many_indexes_is_applied_within_memory_and_survives_a_restart() {
     site.assert_within_memory("restarting");
 }
 
+#[test]
+fn the_largest_writes_keep_voters_within_memory_through_catching_up_and_restarts() {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let options = Options { memory: "1GiB".to_owned(), voters: 3, workers: 3, ..options };
+    let mut cluster = Cluster::start(options).unwrap();
+    let small = format!("{MEMORY_MIB}MiB");
+    cluster.voters.iter_mut().for_each(|voter| voter.restart_with_memory(&small).unwrap());
+    let run = |cluster: &Cluster, worker: usize, sql: &str| {
+        let run = || Ok(cluster.workers[worker].connect()?.batch_execute(sql)?);
+        weir_harness::wait_for(sql, run).unwrap();
+    };
+    let write_at_once = |cluster: &Cluster, round: usize| {
+        scope(|scope| {
+            for worker in 0..3 {
+                let first = (3 * round + worker) * 1000;
+                let rows = format!(
+                    "SELECT n, repeat('x', 100000) FROM generate_series({first}, {first} + 179) n"
+                );
+                let sql = format!("INSERT INTO t {rows} ON CONFLICT DO NOTHING");
+                scope.spawn(move || run(cluster, worker, &sql));
+            }
+        });
+    };
+    let assert_within_memory = |cluster: &Cluster| {
+        cluster.wait_healthy().unwrap();
+        for voter in &cluster.voters {
+            let peak_mib = voter.peak_resident_bytes().unwrap() >> 20;
+            assert!(peak_mib < MEMORY_MIB, "{} took {peak_mib} MiB", voter.name());
+        }
+    };
+    run(&cluster, 0, "CREATE TABLE IF NOT EXISTS t (id int PRIMARY KEY, body text)");
+    write_at_once(&cluster, 0);
+    assert_within_memory(&cluster);
+
+    cluster.voters[2].kill().unwrap();
+    write_at_once(&cluster, 1);
+    cluster.voters[2].start().unwrap();
+    write_at_once(&cluster, 2);
+    assert_within_memory(&cluster);
+}
+
 /// One voter and two workers, with plenty of memory.
 fn roomy_cluster() -> Cluster {
     let options = Options::new(env!("CARGO_BIN_EXE_weir"));

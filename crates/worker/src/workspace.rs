@@ -375,7 +375,7 @@ impl StoreAt {
         let (_pin, prefetched) = (worker.pins().pin(step.position), OnceLock::new());
         Arc::new(StoreAt {
             worker: worker.clone(),
-            step,
+            step: step.outline(),
             purpose,
             grant,
             prefetched,

@@ -188,7 +188,7 @@ fn damage<Name>(files: &mut Files<Name>, input: &[u8]) {
 fn start_on(segments: Files<u64>, stores: Vec<MemoryEngine>) -> Option<Cluster> {
     let (machines, log) = (Machines::new(), SimulatedDisk::new(0));
     for (number, bytes) in segments {
-        machines.run(log.append(number, 0, bytes.into())).expect("it is in memory");
+        machines.run(log.append(number, 0, vec![bytes.into()])).expect("it is in memory");
     }
     Cluster::start(Image { logs: vec![log], stores }, machines).ok()
 }

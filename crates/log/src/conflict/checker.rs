@@ -5,6 +5,7 @@
 //! are written in the log beside the entry: they are then backed by a majority, and a delayed copy
 //! of a refused submission is refused again by any later leader.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeSet, VecDeque};
 use std::{fmt, sync::Arc};
 
@@ -99,11 +100,11 @@ impl Checker {
     }
 
     /// Makes the next entry, and a verdict for each envelope that is not damaged. One with commands
-    /// must come alone.
+    /// must come alone. Envelopes that are given up are freed before the entry is encoded.
     pub fn propose(
         &mut self,
         history: &History,
-        envelopes: &[Envelope],
+        envelopes: impl IntoIterator<Item = impl Borrow<Envelope>>,
         wall_clock_micros: i64,
         floor: Position,
     ) -> (Proposal, Vec<Option<Verdict>>) {
@@ -123,7 +124,8 @@ impl Checker {
             history,
             wall_clock_micros,
         };
-        let verdicts = envelopes.iter().map(|envelope| batch.judge(envelope)).collect();
+        let verdicts =
+            envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
         let Batch { mut entry, changes, stored, span, refused, .. } = batch;
         entry.changes = changes.into_iter().chain(stored.finish()).collect();
         self.proposed.push_back(span);

@@ -79,12 +79,16 @@ impl LogDisk for FileDisk {
         .await
     }
 
-    async fn append(&self, segment: u64, end: u64, bytes: Bytes) -> io::Result<()> {
+    async fn append(&self, segment: u64, end: u64, pieces: Vec<Bytes>) -> io::Result<()> {
         self.with_file(segment, move |path, directory| {
             let file = patiently(|| {
                 File::options().write(true).create(end == 0).truncate(false).open(path)
             })?;
-            file.write_all_at(&bytes, end)?;
+            let mut offset = end;
+            for piece in pieces {
+                file.write_all_at(&piece, offset)?;
+                offset += piece.len() as u64;
+            }
             file.sync_data().map_err(failed_sync)?;
             if end == 0 { sync_directory(directory) } else { Ok(()) }
         })

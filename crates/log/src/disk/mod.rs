@@ -24,11 +24,11 @@ pub trait LogDisk: Send + Sync + 'static {
     /// Exactly these bytes of a segment.
     async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Vec<u8>>;
 
-    /// Writes at `end`, the segment's length, creating it if that is zero.
+    /// Writes `pieces` at `end`, the segment's length, creating it if that is zero.
     ///
     /// After [`io::ErrorKind::StorageFull`] the same call may be made again. After any other
     /// error nothing is known about the disk.
-    async fn append(&self, segment: u64, end: u64, bytes: bytes::Bytes) -> io::Result<()>;
+    async fn append(&self, segment: u64, end: u64, pieces: Vec<bytes::Bytes>) -> io::Result<()>;
 
     /// The bytes that are free, and all that the disk has, if that can be told.
     async fn space(&self) -> Option<(u64, u64)>;

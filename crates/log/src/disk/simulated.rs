@@ -108,7 +108,8 @@ impl LogDisk for SimulatedDisk {
         Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
     }
 
-    async fn append(&self, segment: u64, end: u64, bytes: Bytes) -> io::Result<()> {
+    async fn append(&self, segment: u64, end: u64, pieces: Vec<Bytes>) -> io::Result<()> {
+        let bytes = pieces.concat();
         let delay = {
             let contents = &mut *self.0.lock();
             if let Some(fault) = contents.fault {

@@ -34,11 +34,15 @@ use crate::protocol::{
     Beat, Confirm, Envelope, Fetch, Fetched, HOLD, Parting, Refusal, Submit, Ticket, Verdict,
 };
 use crate::size::{SubmissionSize, capacity_of};
+use crate::voter::intake::Intake;
 use route::Route;
 use window::Window;
 pub use window::{Follower, Gap, Step};
 
 const QUEUED_SUBMISSIONS: usize = 4096;
+/// One part in this many of the memory is for the large submissions of the workers below, and as much for large
+/// requests that are still arriving.
+const RELAYING_DIVISOR: u64 = 16;
 
 /// While there is a proof this recent, there is a leader to send to.
 const IN_TOUCH: Duration = Duration::from_secs(1);
@@ -168,7 +172,7 @@ impl Stream {
             endpoint,
         });
         shared.note_head();
-        shared.serve_children();
+        shared.serve_children(config.memory_bytes / RELAYING_DIVISOR);
         shared.serve_roll_calls();
         shared.serve_probes();
         shared.serve_head();
@@ -187,7 +191,8 @@ impl Stream {
         self.0.window.head()
     }
 
-    /// The step at `position`, if it has been received and is still held.
+    /// The step at `position`, if it has been received and is still held. It is sure to have its changes only
+    /// if the step before it is still held afterwards.
     pub fn at(&self, position: Position) -> Option<Arc<Step>> {
         self.0.window.at(position)
     }
@@ -448,7 +453,8 @@ impl Shared {
         }
     }
 
-    fn serve_children(self: &Arc<Self>) {
+    fn serve_children(self: &Arc<Self>, room_bytes: u64) {
+        self.endpoint.limit_arriving(room_bytes);
         let shared = self.clone();
         self.endpoint.serve(move |Fetch { after }| {
             let shared = shared.clone();
@@ -464,10 +470,14 @@ impl Shared {
             let shared = shared.clone();
             async move { shared.proofs.answer(urgent, || shared.epoch()).await }
         });
-        let queue = self.submissions.clone();
+        let (queue, intake) =
+            (self.submissions.clone(), Arc::new(Intake::new(room_bytes as usize)));
         self.endpoint.serve(move |request: Submit| {
-            let queue = queue.clone();
-            async move { request.answer(|_| &queue).await }
+            let (queue, intake) = (queue.clone(), intake.clone());
+            async move {
+                let Some(_stay) = intake.admit_relayed(&request) else { return Vec::new() };
+                request.answer(|_| &queue).await
+            }
         });
     }
 }

@@ -21,6 +21,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(50);
 /// go up in the same round of proofs, and do not grow a round older at every level.
 const GATHERING: Duration = Duration::from_millis(12);
 const RETRY_PAUSE: Duration = Duration::from_millis(15);
+/// Submissions pause that long again for every so many of their bytes.
+const RETRY_BYTES: usize = 4 << 20;
 
 /// Bounds on the time allowed for a reply to travel, on top of [`HOLD`].
 const MIN_SLACK: Duration = Duration::from_millis(100);
@@ -172,6 +174,7 @@ impl Shared {
             let Some(first) = queue.recv().await else { return };
             let batch = first.gather(&mut queue).into_iter().map(|t| (t.envelope, t.verdict));
             let (envelopes, senders): (Vec<_>, Vec<_>) = batch.unzip();
+            let bytes: usize = envelopes.iter().map(|envelope| envelope.submission.size()).sum();
             let shared = self.clone();
             tokio::spawn(async move {
                 let endpoint = &shared.endpoint;
@@ -180,7 +183,8 @@ impl Shared {
                 let verdicts =
                     shared.with_parent(call).await.and_then(Result::ok).unwrap_or_default();
                 if verdicts.iter().all(Option::is_none) {
-                    sleep(RETRY_PAUSE).await;
+                    // A large one that is turned away has cost its receiver memory and time.
+                    sleep(RETRY_PAUSE * (1 + bytes / RETRY_BYTES) as u32).await;
                 }
                 for (sender, verdict) in senders.into_iter().zip(verdicts) {
                     verdict.map(|verdict| sender.send(verdict));

@@ -17,13 +17,16 @@ const EXPANSION: usize = 2;
 /// For the place and the digests that its readers work out for each change.
 const CHANGE_OVERHEAD_BYTES: usize = 24;
 const STEP_OVERHEAD_BYTES: usize = 512;
+/// The most changes that an outline keeps.
+const OUTLINE_BYTES: usize = 16 << 10;
 
 /// One position of the log.
 #[derive(Debug)]
 pub struct Step {
     /// Where it is.
     pub position: Position,
-    /// What happened there. It has only its time in the step that a stream starts or restarts from.
+    /// What happened there. It has only its time in the step that a stream starts or restarts from,
+    /// and may lack its changes in the oldest step that is held.
     pub entry: Entry,
     /// The state after the entry.
     pub state: Arc<ClusterState>,
@@ -33,6 +36,18 @@ impl Step {
     /// Names this step, and the history that leads to it.
     pub fn stamp(&self) -> Stamp {
         Stamp { term: self.state.lineage.term(), position: self.position }
+    }
+
+    /// The same step, but without its changes unless those are few. It is for whoever may keep it long, as an
+    /// open transaction does its snapshot.
+    pub fn outline(self: &Arc<Self>) -> Arc<Step> {
+        let Step { position, entry: Entry { time, commands, changes, ids }, state } = &**self;
+        if changes.size() <= OUTLINE_BYTES {
+            return self.clone();
+        }
+        let (time, commands, ids) = (*time, commands.clone(), ids.clone());
+        let entry = Entry { time, commands, ids, ..Entry::default() };
+        Arc::new(Step { position: *position, entry, state: state.clone() })
     }
 }
 
@@ -56,6 +71,16 @@ impl Slot {
         let state = self.step.state.bytes_added_by(&self.step.entry);
         self.encoded.size() * EXPANSION + changes + state + STEP_OVERHEAD_BYTES
     }
+
+    fn is_large(&self) -> bool {
+        self.encoded.size() > BATCH_BYTES
+    }
+
+    /// Lets go of its changes, and gives them.
+    fn empty(&mut self) -> Slot {
+        let outline = Slot { step: self.step.outline(), encoded: Encoded::default() };
+        std::mem::replace(self, outline)
+    }
 }
 
 struct Steps {
@@ -74,6 +99,13 @@ impl Steps {
     /// The newest step stays however large it is, or every reader but the follower would miss it.
     fn is_over(&self, max_bytes: usize) -> bool {
         self.bytes > max_bytes && self.slots.len() > 2
+    }
+
+    /// While the follower is at one large entry and another waits for it, a third is not fetched.
+    fn has_room(&self, max_bytes: usize, followed_to: Position) -> bool {
+        let waits = |slot: &Slot| slot.is_large() && slot.step.position > followed_to;
+        !self.is_over(max_bytes)
+            && (self.bytes <= max_bytes || !self.slots.back().is_some_and(waits))
     }
 
     fn head(&self) -> &Arc<Step> {
@@ -155,12 +187,14 @@ impl Window {
             let mut dropped = Vec::new();
             self.steps.send_if_modified(|steps| {
                 while steps.is_over(self.max_bytes) && steps.slots[0].step.position < followed_to {
-                    dropped.push(steps.slots.pop_front());
+                    let oldest = steps.slots.pop_front();
                     steps.bytes -= steps.slots[0].bytes();
+                    dropped.push((oldest, steps.slots[0].empty()));
                 }
                 false
             });
-            if !self.steps.borrow().is_over(self.max_bytes) {
+            drop(dropped);
+            if self.steps.borrow().has_room(self.max_bytes, followed_to) {
                 return;
             }
             let _ = followed.changed().await;
@@ -213,8 +247,10 @@ impl Drop for Follower {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use weir_cluster::Command;
     use weir_plan::{Edit, RoleId};
+    use weir_types::{Change, PackedRow, TableId};
 
     use super::*;
 
@@ -231,5 +267,28 @@ mod tests {
             window.make_room().await;
         }
         assert!(window.at(Position(100)).is_none() && window.at(Position(150)).is_some());
+    }
+
+    #[tokio::test]
+    async fn at_most_two_large_entries_are_held() {
+        let window = Arc::new(Window::new(Position(0), 0, Arc::default(), 1 << 20));
+        let mut follower = Follower(window.clone());
+        let after = Some(PackedRow::from_bytes(vec![0; 2 * BATCH_BYTES]));
+        let changes = [Change { table: TableId(1), before: None, after }].into_iter().collect();
+        let entry = Entry { changes, ..Entry::default() };
+        let add = |position| {
+            let step = Arc::new(Step { position, entry: entry.clone(), state: Arc::default() });
+            window.extend(vec![Slot { step, encoded: Encoded::of(&entry) }]);
+        };
+        add(Position(1));
+        let (snapshot, applying) =
+            (window.head().outline(), follower.next().await.unwrap().remove(0));
+        assert!(snapshot.entry.changes.is_empty() && applying.entry.changes.len() == 1);
+        assert!(window.make_room().now_or_never().is_some());
+        add(Position(2));
+        assert!(window.make_room().now_or_never().is_none(), "a third must wait");
+        assert_eq!(Arc::strong_count(&applying), 1, "only the follower has the first");
+        follower.next().await.unwrap();
+        assert!(window.make_room().now_or_never().is_some());
     }
 }

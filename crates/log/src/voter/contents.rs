@@ -5,12 +5,14 @@
 
 use std::{collections::VecDeque, io, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use openraft::EntryPayload;
 use weir_cluster::Roster;
 
 use super::record::{HEADER, Record, check_header, damaged, irreplaceable, was_synced};
 use super::types::{Checkpoint, LogId, Vote, stamp};
 use crate::LogDisk;
+use crate::protocol::BATCH_BYTES;
 
 /// A place on the disk. Later records have greater places.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +26,13 @@ pub struct Slot {
     pub id: LogId,
     pub place: Place,
     pub length: u32,
+}
+
+impl Slot {
+    /// Whether its entry is read and sent by itself.
+    pub fn is_large(&self) -> bool {
+        self.length as usize > BATCH_BYTES
+    }
 }
 
 #[derive(Default)]
@@ -54,7 +63,7 @@ impl Contents {
             if segment != expected {
                 return Err(damaged(expected));
             }
-            let bytes = disk.read(segment, 0..length).await?;
+            let bytes = Bytes::from(disk.read(segment, 0..length).await?);
             contents.replay(segment, &bytes)?;
             let (intact, is_last) =
                 (contents.end.offset, segments.last() == Some(&(segment, length)));
@@ -81,11 +90,13 @@ impl Contents {
         self.base.as_ref().is_some_and(|base| base.voters.seats().len() > 1)
     }
 
-    fn replay(&mut self, segment: u64, bytes: &[u8]) -> io::Result<()> {
+    fn replay(&mut self, segment: u64, bytes: &Bytes) -> io::Result<()> {
         self.end = Place { segment, offset: 0 };
         if check_header(bytes)? {
             self.end.offset = HEADER.len() as u64;
-            while let Some((record, length)) = Record::decode(&bytes[self.end.offset as usize..])? {
+            while let Some((record, length)) =
+                Record::decode(&bytes.slice(self.end.offset as usize..))?
+            {
                 if !self.may_follow(&record) {
                     return Err(damaged(segment));
                 }

@@ -1,11 +1,11 @@
-//! Bounds the bytes of submissions that wait at the leader, however many workers send them.
+//! Bounds the bytes of submissions that wait at the leader, or at a node on their way there, however many workers send them.
 //!
 //! A request that finds no room gets no verdicts, so its worker keeps it and sends it again. Any request
 //! is let in while there is room at all, or a large one would wait for ever behind the small.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::protocol::{Envelope, Submit};
+use crate::protocol::{BATCH_BYTES, Envelope, Submit};
 
 /// About what a submission takes in a queue, besides its encoding.
 const TICKET_BYTES: usize = 256;
@@ -32,6 +32,13 @@ impl Intake {
         let limit = self.limit_bytes * if has_commands { ROOM_FOR_COMMANDS } else { 1 };
         let join = |waiting| (waiting < limit).then_some(waiting + bytes);
         self.waiting_bytes.fetch_update(Relaxed, Relaxed, join).ok().map(|_| Stay(self, bytes))
+    }
+
+    /// For a node that only passes requests on. It counts none but the large, so that one of those which has
+    /// long to wait holds up no small writes here.
+    pub fn admit_relayed(&self, request: &Submit) -> Option<Stay<'_>> {
+        let is_large = request.0.iter().any(|envelope| envelope.submission.size() > BATCH_BYTES);
+        if is_large { self.admit(request) } else { Some(Stay(self, 0)) }
     }
 }
 

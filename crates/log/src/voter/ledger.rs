@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc, time::Duration};
 
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, StoredMembershipOf};
@@ -30,6 +30,8 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 /// is retried in an outage, and a voter that restarts still knows every verdict that matters.
 const CHECKPOINTS_KEPT: usize = 4;
 const MAX_CHECKPOINTS: usize = 64;
+/// The most entries that are read at once to be applied.
+const APPLY_ENTRIES: usize = 1024;
 
 /// Clones are the same ledger.
 #[derive(Clone)]
@@ -96,7 +98,7 @@ impl Ledger {
         let (after, mut applied) = (last.position, self.0.applied.subscribe());
         let _ = timeout(HOLD, applied.wait_for(|applied| applied.position() > after)).await.is_ok();
         let head = applied.borrow().position();
-        let read = self.0.storage.read(after.0 + 1..head.0 + 1).await;
+        let read = self.0.storage.read_to_send(after.0 + 1..head.0 + 1).await;
         let notes = self.0.notes.lock();
         if applied.borrow().contradicts(last) {
             return Fetched::Forgotten;
@@ -193,14 +195,25 @@ impl RaftStateMachine<Types> for Ledger {
         Ok((Some(applied.id), applied.membership()))
     }
 
-    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    async fn apply<S>(&mut self, outlines: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        while let Some((entry, responder)) = entries.try_next().await? {
-            self.apply_entry(entry).await;
-            if let Some(responder) = responder {
-                responder.send(());
+        // Raft has only their ids, so that a long log takes little memory to replay.
+        let mut chunks = outlines.ready_chunks(APPLY_ENTRIES);
+        while let Some(chunk) = chunks.next().await {
+            let (count, mut read) = (chunk.len() as u64, VecDeque::new());
+            for (left, outline) in (1..=count).rev().zip(chunk) {
+                let (RaftEntry { log_id, .. }, responder) = outline?;
+                if read.is_empty() {
+                    read = self.0.storage.read(log_id.index..log_id.index + left).await?.into();
+                }
+                let entry = read.pop_front().filter(|entry| entry.log_id == log_id);
+                self.apply_entry(entry.expect("an entry is kept until it is applied")).await;
+                self.0.storage.note_applied(log_id.index);
+                if let Some(responder) = responder {
+                    responder.send(());
+                }
             }
         }
         Ok(())

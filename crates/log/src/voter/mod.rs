@@ -8,9 +8,10 @@ mod backoff;
 mod contents;
 mod fitness;
 mod headroom;
-mod intake;
+pub(crate) mod intake;
 mod leadership;
 mod ledger;
+mod loans;
 mod peers;
 mod record;
 mod recovery;
@@ -36,6 +37,7 @@ use weir_types::Position;
 
 use crate::LogDisk;
 use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict};
+use intake::Intake;
 use leadership::Leadership;
 use ledger::Ledger;
 use peers::Peers;
@@ -56,6 +58,8 @@ const HISTORY_DIVISOR: u64 = 5;
 const INTAKE_DIVISOR: u64 = 8;
 /// And this part for large requests that are still arriving.
 const ARRIVING_DIVISOR: u64 = 8;
+/// And this part for large entries that are on their way to others.
+const SENDING_DIVISOR: u64 = 8;
 
 /// A running voter. It runs until its runtime ends, and panics if its disk fails.
 #[derive(Clone)]
@@ -69,6 +73,8 @@ struct Shared {
     storage: Storage,
     /// The largest submission that it can hold.
     capacity_bytes: u64,
+    /// For the submissions that it passes on to the leader.
+    relayed: Intake,
     /// Why recovery has not ended yet.
     obstacle: Mutex<String>,
     forced: AtomicBool,
@@ -139,6 +145,7 @@ impl Voter {
         }
         endpoint.limit_arriving(memory_bytes / ARRIVING_DIVISOR);
         let storage = Storage::open(disk).await?;
+        storage.limit_sending(memory_bytes / SENDING_DIVISOR);
         storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
         let heads = Heads::new(Instant::now(), storage.contents().base.is_none()).into();
         let shared = Arc::new(Shared {
@@ -147,6 +154,7 @@ impl Voter {
             listed: Arc::new(Roster::founding(&voters)),
             storage,
             capacity_bytes: crate::size::capacity_of(memory_bytes),
+            relayed: Intake::new((memory_bytes / INTAKE_DIVISOR) as usize),
             obstacle: Mutex::new("it has just started".into()),
             forced: AtomicBool::new(false),
             parted: AtomicBool::new(false),
@@ -286,6 +294,7 @@ impl Shared {
 
     /// Passes submissions on, giving up as soon as another voter leads.
     async fn relay(&self, leader: &Address, request: Submit) -> Option<Vec<Option<Verdict>>> {
+        let _stay = self.relayed.admit_relayed(&request)?;
         let replaced = async {
             while self.find_leader().await.err().as_ref() == Some(leader) {
                 sleep(LEADER_POLL).await;

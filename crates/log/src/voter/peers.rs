@@ -4,9 +4,14 @@
 //! and votes have a connection of their own, where no large entry can hold them up. Each message says
 //! which voter it is for, and no other answers, so no voter counts twice however names resolve.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 
-use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use openraft::EntryPayload;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::impls::EmptyNode;
@@ -17,18 +22,23 @@ use openraft::raft::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 use weir_net::{Address, Endpoint, Request};
 
 use super::Shared;
 use super::storage::Storage;
 use super::types::{Checkpoint, LogId, Snapshot, Types, Vote};
+use crate::protocol::BATCH_BYTES;
 
 const CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
+const PROBE_PAUSE: Duration = Duration::from_millis(50);
 
 /// Generous, for a very large entry or a slow disk. The network notices a dead peer sooner.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const APPENDS_IN_FLIGHT: usize = 8;
+/// No more is read for a follower, or sent to it, while it has yet to store this much. Both hold it meanwhile.
+const BYTES_IN_FLIGHT: usize = APPENDS_IN_FLIGHT * BATCH_BYTES;
 
 /// Requests start in the order sent, so one waits only moments for the one before it.
 const REORDER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -81,17 +91,21 @@ requests! {
     TellTime: "log.tell_time", control true -> (i64, u64);
 }
 
+fn bytes_of(request: &AppendEntriesRequest<Types>) -> usize {
+    let bytes = request.entries.iter().map(|entry| match &entry.payload {
+        EntryPayload::Normal(proposal) => proposal.entry.size(),
+        _ => 0,
+    });
+    bytes.sum()
+}
+
 impl Shared {
     pub(super) fn serve_raft(self: &Arc<Self>) {
         self.serve(|voter, Append { request, pipelined }| async move {
             if pipelined {
                 timeout(REORDER_TIMEOUT, voter.storage.reached(request.prev_log_id)).await.ok()?;
             }
-            let bytes = request.entries.iter().map(|entry| match &entry.payload {
-                EntryPayload::Normal(proposal) => proposal.entry.size() as u64,
-                _ => 0,
-            });
-            voter.storage.can_take(bytes.sum()).then_some(())?;
+            voter.storage.can_take(bytes_of(&request) as u64).then_some(())?;
             voter.append(request).await
         });
         self.serve(|voter, Heartbeat(request)| async move { voter.append(request).await });
@@ -148,7 +162,8 @@ impl RaftNetworkFactory<Types> for Peers {
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Peer {
         let (endpoint, storage) = (self.endpoint.clone(), self.storage.clone());
-        Peer { endpoint, storage, seat: target as usize, candidacy: self.candidacy.clone() }
+        let (seat, candidacy) = (target as usize, self.candidacy.clone());
+        Peer { endpoint, storage, seat, candidacy, has_missed_large: AtomicBool::new(false) }
     }
 }
 
@@ -157,6 +172,8 @@ pub struct Peer {
     storage: Storage,
     seat: usize,
     candidacy: Arc<Candidacy>,
+    /// Whether a large entry failed to reach it, and it has not answered since.
+    has_missed_large: AtomicBool,
 }
 
 fn unreachable(reason: impl ToString) -> Unreachable<Types> {
@@ -204,16 +221,34 @@ impl RaftNetworkV2<Types> for Peer {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let peer = &*self;
-        let calls = requests.enumerate().map(move |(earlier, request)| async move {
-            let pipelined = earlier > 0;
+        let state = (requests, watch::Sender::new(0));
+        let requests = stream::unfold(state, |(mut requests, in_flight)| async move {
+            let _ = in_flight.subscribe().wait_for(|&bytes| bytes < BYTES_IN_FLIGHT).await.is_ok();
+            let request = requests.next().await?;
+            in_flight.send_modify(|bytes| *bytes += bytes_of(&request));
+            Some(((request, in_flight.clone()), (requests, in_flight)))
+        });
+        let calls = requests.enumerate().map(move |(earlier, (request, in_flight))| async move {
+            let (pipelined, size) = (earlier > 0, bytes_of(&request));
             let appended = if request.entries.is_empty() && !pipelined {
                 peer.call(Heartbeat(request), CONTROL_TIMEOUT).await
             } else {
                 peer.call(Append { request, pipelined }, TRANSFER_TIMEOUT).await
             };
+            in_flight.send_modify(|bytes| *bytes -= size);
+            peer.has_missed_large.fetch_or(appended.is_err() && size > BATCH_BYTES, Relaxed);
             Ok(appended?.map_err(Into::into))
         });
-        std::future::ready(Ok(calls.buffered(APPENDS_IN_FLIGHT).boxed())).boxed()
+        let start = async move {
+            // A large entry takes a turn that others wait for, so none is read for a voter that is away.
+            if peer.has_missed_large.load(Relaxed) {
+                sleep(PROBE_PAUSE).await;
+                peer.call(TellTime, CONTROL_TIMEOUT).await?;
+                peer.has_missed_large.store(false, Relaxed);
+            }
+            Ok(calls.buffered(APPENDS_IN_FLIGHT).boxed())
+        };
+        start.boxed()
     }
 
     async fn vote(

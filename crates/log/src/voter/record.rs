@@ -5,7 +5,9 @@
 
 use std::io;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use weir_types::shared::{self, Pieces};
 
 use super::types::{Checkpoint, LogId, RaftEntry, Vote};
 
@@ -29,18 +31,19 @@ pub enum Record {
 }
 
 impl Record {
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes =
-            postcard::to_extend(self, vec![0; PREFIX_BYTES]).expect("it can be encoded");
-        let (prefix, body) = bytes.split_at_mut(PREFIX_BYTES);
-        let length = u32::try_from(body.len()).expect("a submission's size is limited");
-        prefix[..4].copy_from_slice(&length.to_le_bytes());
-        prefix[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    pub fn encode(&self) -> Pieces {
+        let (mut bytes, mut checksum) =
+            (Pieces::encode(vec![0; PREFIX_BYTES], self), crc32fast::Hasher::new());
+        bytes.after(PREFIX_BYTES).for_each(|stretch| checksum.update(stretch));
+        let length =
+            u32::try_from(bytes.len() - PREFIX_BYTES).expect("a submission's size is limited");
+        let words = [length, checksum.finalize()].map(u32::to_le_bytes);
+        bytes.head()[..PREFIX_BYTES].copy_from_slice(words.as_flattened());
         bytes
     }
 
     /// The record that `bytes` start with, and its length. `None` if it is torn or damaged.
-    pub fn decode(bytes: &[u8]) -> io::Result<Option<(Self, usize)>> {
+    pub fn decode(bytes: &Bytes) -> io::Result<Option<(Self, usize)>> {
         let intact_body = || {
             let (length, rest) = bytes.split_first_chunk()?;
             let (checksum, rest) = rest.split_first_chunk()?;
@@ -49,14 +52,14 @@ impl Record {
             (!body.is_empty() && crc32fast::hash(body).to_le_bytes() == *checksum).then_some(body)
         };
         let Some(body) = intact_body() else { return Ok(None) };
-        let record = weir_types::decode(body).map_err(|_| unknown_format())?;
+        let record = shared::decode(&bytes.slice_ref(body)).map_err(|_| unknown_format())?;
         Ok(Some((record, PREFIX_BYTES + body.len())))
     }
 }
 
 /// Whether the bytes of a segment at `offset` were once durable, so that no crash can have torn them.
 pub fn was_synced(segment: &[u8], offset: usize) -> bool {
-    let mark = |at: usize| Record::Synced((at as u64).to_le_bytes()).encode();
+    let mark = |at: usize| Record::Synced((at as u64).to_le_bytes()).encode().to_vec();
     let length = mark(0).len();
     let mut later = segment.windows(length).enumerate().skip(offset + 1);
     later.any(|(at, bytes)| bytes.ends_with(&(at as u64).to_le_bytes()) && bytes == mark(at))

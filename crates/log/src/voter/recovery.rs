@@ -273,7 +273,7 @@ impl Shared {
         if Some(id) != after {
             return Some(Copied::Diverged(id));
         }
-        let entries = self.storage.read(id.index + 1..u64::MAX).await.ok()?;
+        let entries = self.storage.read_to_send(id.index + 1..u64::MAX).await.ok()?;
         // The log may have been truncated meanwhile, from either end.
         let last = entries.last()?.log_id;
         let unchanged = nearest() == after && self.storage.contents().at_most(last) == Some(last);

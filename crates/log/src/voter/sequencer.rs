@@ -117,7 +117,7 @@ impl<'a> Sequencer<'a> {
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let now = self.leadership.now();
         checker.lock().observe(self.leadership.rooms());
-        let check = move || checker.lock().propose(&history, &envelopes, now, floor);
+        let check = move || checker.lock().propose(&history, envelopes, now, floor);
         let (proposal, verdicts) = process(host, bytes, check).await;
 
         let metrics = &member.metrics;

@@ -12,18 +12,26 @@
 //! durable until such a mark follows it on the disk. That takes one more fsync.
 
 use std::ops::{Bound, Range, RangeBounds};
-use std::{collections::VecDeque, fmt::Debug, io, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    fmt::Debug,
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use openraft::EntryPayload;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use weir_planted::Bug;
+use weir_types::shared::Pieces;
 
 use super::backoff::Backoff;
 use super::contents::{Contents, Place, Slot};
+use super::loans::Loans;
 use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
 use crate::LogDisk;
@@ -50,6 +58,7 @@ pub struct Storage(Arc<Shared>);
 struct Shared {
     disk: Box<dyn LogDisk>,
     state: Mutex<State>,
+    loans: OnceLock<Loans>,
     has_work: Notify,
     has_grown: Notify,
 }
@@ -60,6 +69,8 @@ struct State {
     /// The newest entries written, by their place: at least all that are not yet on the disk.
     cache: VecDeque<(Slot, RaftEntry)>,
     cache_bytes: usize,
+    /// The index of the last entry that has been applied in this life.
+    applied: u64,
     jobs: Vec<Job>,
     /// To be called once the jobs are done.
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
@@ -80,7 +91,7 @@ struct State {
 }
 
 enum Job {
-    Append(Place, Vec<u8>),
+    Append(Place, Pieces),
     Remove(u64),
 }
 
@@ -92,6 +103,7 @@ impl Storage {
         let storage = Self(Arc::new(Shared {
             disk,
             state,
+            loans: OnceLock::new(),
             has_work: Notify::new(),
             has_grown: Notify::new(),
         }));
@@ -100,6 +112,16 @@ impl Storage {
         tokio::spawn(storage.clone().write_behind());
         tokio::spawn(storage.clone().measure_space());
         Ok(storage)
+    }
+
+    /// From now on, the large entries that it is sending take turns to have this much memory.
+    pub fn limit_sending(&self, bytes: u64) {
+        self.0.loans.get_or_init(|| Loans::new(bytes));
+    }
+
+    /// Says that the entries up to `index` need not be kept in memory for being applied.
+    pub fn note_applied(&self, index: u64) {
+        self.0.state.lock().applied = index;
     }
 
     pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {
@@ -219,6 +241,15 @@ impl Storage {
         }
     }
 
+    /// Like [`read`](Self::read), for entries that stay in memory until a peer has taken them.
+    pub async fn read_to_send(&self, indexes: Range<u64>) -> io::Result<Vec<RaftEntry>> {
+        let large = self.contents().slots(indexes.clone()).next().copied().filter(Slot::is_large);
+        match large.zip(self.0.loans.get()) {
+            Some((slot, loans)) => loans.lend(slot, self.read(indexes)).await,
+            None => self.read(indexes).await,
+        }
+    }
+
     /// One batch from the first of the entries that are held among `indexes`.
     pub async fn read(&self, indexes: Range<u64>) -> io::Result<Vec<RaftEntry>> {
         let slots = {
@@ -235,9 +266,9 @@ impl Storage {
         };
         let (first, last) = (slots[0].place, slots[slots.len() - 1]);
         let range = first.offset..last.place.offset + u64::from(last.length);
-        let bytes = self.0.disk.read(first.segment, range).await?;
+        let bytes = Bytes::from(self.0.disk.read(first.segment, range).await?);
         let decode = |slot: &Slot| match Record::decode(
-            &bytes[(slot.place.offset - first.offset) as usize..],
+            &bytes.slice((slot.place.offset - first.offset) as usize..),
         ) {
             Ok(Some((Record::Entry(entry), _))) if entry.log_id == slot.id => entry,
             _ => panic!("{}", damaged(first.segment)),
@@ -262,7 +293,7 @@ impl Storage {
                 self.0.state.lock().busy_since = Some(Instant::now());
                 let (bytes, done) = match job {
                     Job::Append(place, bytes) => {
-                        (bytes.len(), self.append_patiently(place, bytes.into()).await)
+                        (bytes.len(), self.append_patiently(place, bytes.freeze()).await)
                     }
                     Job::Remove(segment) => (0, self.0.disk.remove(segment).await),
                 };
@@ -285,7 +316,7 @@ impl Storage {
         }
     }
 
-    async fn append_patiently(&self, place: Place, bytes: Bytes) -> io::Result<()> {
+    async fn append_patiently(&self, place: Place, bytes: Vec<Bytes>) -> io::Result<()> {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         loop {
             match self.0.disk.append(place.segment, place.offset, bytes.clone()).await {
@@ -304,13 +335,13 @@ impl Storage {
 }
 
 impl State {
-    fn push(&mut self, record: Record, bytes: Vec<u8>, segment_bytes: u64) {
+    fn push(&mut self, record: Record, bytes: Pieces, segment_bytes: u64) {
         let end = &mut self.contents.end;
         if end.offset >= segment_bytes {
             *end = Place { segment: end.segment + 1, offset: 0 };
         }
         if end.offset == 0 {
-            self.queue(HEADER.to_vec());
+            self.queue(HEADER.to_vec().into());
             self.contents.end.offset = HEADER.len() as u64;
         }
         self.begin_append();
@@ -342,12 +373,12 @@ impl State {
         }
     }
 
-    fn queue(&mut self, bytes: Vec<u8>) {
+    fn queue(&mut self, bytes: Pieces) {
         let end = self.contents.end;
         self.queued_bytes += bytes.len() as u64;
         match self.jobs.last_mut() {
             Some(Job::Append(place, earlier)) if place.segment == end.segment => {
-                earlier.extend(bytes)
+                earlier.append(bytes)
             }
             _ => self.jobs.push(Job::Append(end, bytes)),
         }
@@ -356,7 +387,7 @@ impl State {
     fn batch(&self, indexes: Range<u64>) -> Vec<Slot> {
         let mut bytes = 0;
         let fits = |slot: &Slot| {
-            let had_room = bytes < BATCH_BYTES;
+            let had_room = bytes == 0 || (bytes < BATCH_BYTES && !slot.is_large());
             bytes += slot.length as usize;
             had_room
         };
@@ -368,10 +399,21 @@ impl State {
         Some(self.cache[found.ok()?].1.clone())
     }
 
+    /// Whether the oldest entry in the cache is all that overfills it, and would only have to be read again.
+    fn awaits_applying(&self) -> bool {
+        self.cache.front().is_some_and(|(slot, _)| {
+            slot.is_large()
+                && slot.id.index > self.applied
+                && self.cache_bytes - slot.length as usize <= CACHE_BYTES
+                && self.cache.len() <= CACHE_ENTRIES
+        })
+    }
+
     fn trim_cache(&mut self, durable: Place) {
         // The newest stays whatever its size: followers and workers are about to ask for it.
         while (self.cache_bytes > CACHE_BYTES || self.cache.len() > CACHE_ENTRIES)
             && self.cache.len() > 1
+            && !self.awaits_applying()
             && let Some((slot, _)) = self.cache.pop_front_if(|(slot, _)| slot.place < durable)
         {
             self.cache_bytes -= slot.length as usize;
@@ -389,36 +431,29 @@ fn half_open(range: impl RangeBounds<u64>) -> Range<u64> {
 }
 
 impl RaftLogReader<Types> for Storage {
+    /// Gives only the entries' ids. Raft asks this for all that it is about to apply, which after a restart is
+    /// the whole log, and the [ledger](super::ledger) reads their contents a batch at a time. Otherwise it asks
+    /// in search of ids, or of changes to its members, of which there are none.
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<RaftEntry>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
-        self.entries_stream(range).await.collect::<Vec<_>>().await.into_iter().collect()
+        let outline = |slot: &Slot| RaftEntry { log_id: slot.id, payload: EntryPayload::Blank };
+        Ok(self.contents().slots(half_open(range)).map(outline).collect())
     }
 
-    /// Reads a batch at a time, so that replaying a long log takes little memory.
-    async fn entries_stream<R>(
-        &mut self,
-        range: R,
-    ) -> impl Stream<Item = io::Result<RaftEntry>> + Send
-    where
-        R: RangeBounds<u64> + Clone + Debug + Send,
-    {
-        let batches =
-            stream::try_unfold((self.clone(), half_open(range)), async |(storage, rest)| {
-                let entries = storage.read(rest.clone()).await?;
-                let next = entries.last().map(|last| last.log_id.index + 1..rest.end);
-                io::Result::Ok(next.map(|next| (stream::iter(entries).map(Ok), (storage, next))))
-            });
-        futures::TryStreamExt::try_flatten(batches).boxed()
-    }
-
+    /// What is sent to a follower.
     async fn limited_get_log_entries(
         &mut self,
         start: u64,
         end: u64,
     ) -> io::Result<Vec<RaftEntry>> {
-        self.read(start..end).await
+        // Commits wait for a follower that keeps up, so it does not wait behind those who are catching up.
+        let is_cached = {
+            let state = self.0.state.lock();
+            state.contents.slots(start..end).next().is_some_and(|slot| state.cached(slot).is_some())
+        };
+        if is_cached { self.read(start..end).await } else { self.read_to_send(start..end).await }
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -2,13 +2,14 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use futures::{FutureExt, StreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{RaftLogReader, RaftStateMachine};
 use weir_cluster::Roster;
 use weir_net::{Address, Host};
 use weir_types::Position;
 
-use super::ledger::Ledger;
+use super::ledger::{Ledger, proposal_of};
 use super::record::Record;
 use super::recovery::suffices;
 use super::standing::Standing;
@@ -16,6 +17,7 @@ use super::storage::Storage;
 use super::types::{Checkpoint, LeaderId, LogId, RaftEntry, Vote};
 use crate::conflict::Proposal;
 use crate::encoded::Encoded;
+use crate::protocol::BATCH_BYTES;
 use crate::{FileDisk, LogDisk, SimulatedDisk};
 
 fn id(term: u64, index: u64) -> LogId {
@@ -45,8 +47,15 @@ async fn founded(disk: impl LogDisk) -> Storage {
 }
 
 async fn ids(storage: &Storage) -> Vec<LogId> {
-    let entries = storage.clone().try_get_log_entries(..).await.unwrap();
-    entries.iter().map(|entry| entry.log_id).collect()
+    let mut ids: Vec<LogId> = Vec::new();
+    loop {
+        let next = ids.last().map_or(0, |last| last.index + 1);
+        let entries = storage.read(next..u64::MAX).await.unwrap();
+        if entries.is_empty() {
+            return ids;
+        }
+        ids.extend(entries.iter().map(|entry| entry.log_id));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,6 +122,50 @@ async fn a_base_from_another_history_discards_the_log() {
     assert_eq!(reopened.contents().last(), Some(id(2, 5)));
 }
 
+/// A log that has just been opened, with three large entries that are only on its disk.
+async fn with_large_entries() -> Storage {
+    let disk = SimulatedDisk::new(0);
+    let storage = founded(disk.clone()).await;
+    for index in 1..=3 {
+        let (position, entry) = (Position(index), Encoded::of(&"x".repeat(2 * BATCH_BYTES)));
+        let proposal =
+            Proposal { position, entry, refused: vec![], floor: Position(0), voters: None };
+        let payload = EntryPayload::Normal(proposal);
+        storage.write(Record::Entry(RaftEntry { log_id: id(1, index), payload }));
+    }
+    storage.flush().await;
+    Storage::open(Box::new(disk)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn raft_is_given_no_contents_to_hold_while_the_log_is_replayed() {
+    let mut storage = with_large_entries().await;
+    let entries: Vec<_> = storage.entries_stream(..).await.map(Result::unwrap).collect().await;
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.log_id)), ids(&storage).await);
+    assert!(entries.into_iter().all(|entry| proposal_of(entry).is_none()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_who_are_sent_a_large_entry_share_it_and_the_next_waits_for_the_last_of_them() {
+    let storage = with_large_entries().await;
+    storage.limit_sending(3 * BATCH_BYTES as u64);
+    let message = async |index| {
+        let entries = storage.read_to_send(index..u64::MAX).await.unwrap();
+        assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.log_id)), [id(1, index)]);
+        weir_types::shared::Pieces::encode(Vec::new(), &entries)
+    };
+    let (first, second) = (message(1).await, message(1).await);
+    let mut next = message(2).boxed_local();
+    drop(first);
+    assert!((&mut next).now_or_never().is_none());
+    assert_eq!(storage.read(3..4).await.unwrap().len(), 1, "applying does not wait");
+    let mut latecomer = message(1).boxed_local();
+    assert!((&mut latecomer).now_or_never().is_none(), "it would prolong the turn");
+    drop(second);
+    assert!(next.now_or_never().is_some());
+    assert!(latecomer.now_or_never().is_some());
+}
+
 async fn refusal(disk: SimulatedDisk) -> String {
     Storage::open(Box::new(disk)).await.err().expect("it is refused").to_string()
 }
@@ -125,9 +178,9 @@ async fn a_log_with_a_hole_among_its_entries_is_refused() {
         let records =
             [Record::Base(base(id(0, 0))), Record::Purge(id(0, 0)), blank(1), blank(last)];
         let segment =
-            [&super::record::HEADER[..], &records.map(|it| it.encode()).concat()].concat();
+            [&super::record::HEADER[..], &records.map(|it| it.encode().to_vec()).concat()].concat();
         let disk = SimulatedDisk::new(0);
-        disk.append(0, 0, segment.into()).await.unwrap();
+        disk.append(0, 0, vec![segment.into()]).await.unwrap();
         assert_eq!(Storage::open(Box::new(disk)).await.is_ok(), is_whole);
     }
 }
@@ -148,7 +201,7 @@ async fn damage_before_the_tail_and_unknown_formats_are_refused() {
     assert!(refusal(headless).await.contains("segment 0 of the log is damaged"));
 
     disk.wipe();
-    disk.append(0, 0, "weirlog0".into()).await.unwrap();
+    disk.append(0, 0, vec!["weirlog0".into()]).await.unwrap();
     assert!(refusal(disk).await.contains("format"));
 }
 
@@ -172,7 +225,7 @@ async fn a_lone_voter_does_not_take_damage_for_a_torn_tail() {
             let mut bytes = disk.read(0, 0..length as u64).await.unwrap();
             bytes[offset] ^= 1;
             let damaged = SimulatedDisk::new(0);
-            damaged.append(0, 0, bytes.into()).await.unwrap();
+            damaged.append(0, 0, vec![bytes.into()]).await.unwrap();
             Some(ids(&Storage::open(Box::new(damaged)).await.ok()?).await.len())
         };
         assert_eq!(kept_after_damage_at(ends[0] + 100, ends[2]).await, (voters > 1).then_some(2));

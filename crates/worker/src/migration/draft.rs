@@ -119,7 +119,7 @@ impl Draft {
     /// No changes yet to the catalog at `origin`.
     pub fn new(origin: &Arc<Step>) -> Draft {
         let base = published(&origin.state);
-        let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.clone());
+        let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.outline());
         let (settled, scanned, requests, footprint, skipped) = Default::default();
         Draft { origin, base, catalog, reserved, settled, scanned, requests, footprint, skipped }
     }

@@ -121,7 +121,7 @@ impl Session {
         let stream = self.worker.stream();
         let fresh = stream.required(self.max_staleness(&stream.head()))?;
         // An earlier head may be from while this worker was marked down.
-        Some(Horizon { fresh, step: stream.head(), now: self.worker.now() })
+        Some(Horizon { fresh, step: stream.head().outline(), now: self.worker.now() })
     }
 
     pub(super) fn floor_for(&self, fresh: Position) -> Position {
@@ -138,7 +138,7 @@ impl Session {
     fn accept(&mut self, binding: &Binding, position: Position) -> bool {
         let Some(horizon) = &mut self.horizon else { return false };
         if position > horizon.step.position {
-            horizon.step = self.worker.stream().head();
+            horizon.step = self.worker.stream().head().outline();
         }
         let step = &horizon.step;
         let known = position <= step.position && Arc::ptr_eq(&binding.catalog, &step.state.catalog);
@@ -199,7 +199,7 @@ impl Session {
             self.check_only_reads(&binding)?;
             // It is read after the step, so it is no earlier than that of any write there.
             let now = self.worker.now();
-            self.horizon = Some(Horizon { fresh, step: step.clone(), now });
+            self.horizon = Some(Horizon { fresh, step: step.outline(), now });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
             let asked = match (&binding.view_read, &binding.timed_read) {
                 (Some(read), _) if self.batch_admits(&binding, company) => {

@@ -79,8 +79,9 @@ impl Session {
             self.guard.check()?;
             // The catalog may change faster than a large statement can be bound. So after the first time, it
             // runs on the snapshot that it was bound for, and the log decides whether the changes matter.
-            let pin =
-                |step: Arc<Step>| (self.worker.pins().pin(step.position), step, Instant::now());
+            let pin = |step: Arc<Step>| {
+                (self.worker.pins().pin(step.position), step.outline(), Instant::now())
+            };
             let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
             let binding = self.binding_of_write(statement, input).await?;
             let migrations = self.worker.migrations();
