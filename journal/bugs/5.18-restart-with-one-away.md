@@ -1,21 +1,28 @@
 # 5.18 With one voter of three away, restarting another stops the cluster
 
-**Status:** open
+**Status:** partly fixed. A voter that is stopped on purpose now comes back. For one that crashes no safe fix exists.
 
-**How it showed.** Voter A is down, and B restarts on its intact folder. B and C are a majority with every write, but B waits for A or for `weir force-recovery`.
+**How it showed.** Voter A is down, and B restarts on its intact folder. B and C are a majority with every write, but B waited for A or for `weir force-recovery`.
 
-**Cause.** B cannot tell that its folder is intact, and no fix is safe while the same command line must also start it on an old copy. Take two runs.
+**Cause.** B cannot tell that its folder is intact, since the same command line must also start it on an old copy.
+
+**Fix.** On SIGTERM, B stops Raft, gets a token from one other voter, writes it last in its log, and tells that *witness* so. A start that finds the token, and is the first to ask the witness about it, within a minute, goes on as after a pause.
+`crates/log/src/voter/farewell.rs` argues why no copy of a folder can pass for the latest. A mark of a clean stop alone would not do, since it would be in a copy too. Nor would two witnesses, since each could confirm it to another life.
+
+**What remains, and why.** If B crashes, or its witness restarts or is the one away, B still waits. Take two runs.
 
 1. A leads, and C is cut off. B is killed, and then A, and a worker restarts. C's links heal, and B starts again.
 2. The same, but B's folder is only copied at that moment. A commits one more write with B, acknowledges it, and dies before any worker has the entry. So does the worker that passed the acknowledgement on, which restarts. B starts again on the copy.
 
 In both, B has the same bytes, and C and the workers can have seen the same. Going on is right in the first, and in the second loses an acknowledged write
-to faults that the contract allows. So B must wait in both.
+to faults that the contract allows. So B must wait in both. It is no better if A was already down, and C led, when B crashed. C cannot tell that from a run in which B was only cut off from it, A came back, and the two went on as in the second run.
 
-A mark of a clean stop would be in a copy too. The workers can show that a log is short, but not that it is whole. Telling C of each start, or of each stop, would
-mend the planned restart: B could go on if C confirmed that this very folder ended B's last life. But C may forget, or be the one that is away when B next starts,
-so that needs its own proof, and does nothing for a crash.
+Whatever B does must rest on its folder, on C, or on the workers. The folder is the same by construction. C and the workers can differ only if one of them hears of each commit of A and B *before* it is acknowledged, and cannot forget it.
+That is a third durable copy on the path of every write, and so a larger cluster of voters: five already allow one away and one restarting. Promising C not to go on without it would end the tolerance of one failure.
+Marks of the file system, such as inode numbers and times, come back with a snapshot of the volume.
 
-**Fix.** None. Five voters allow one away and one restarting. A forced recovery now goes on from the workers (see 1.7), so it loses only what no running worker has.
+One thing is left to try, for a planned stop only: a farewell that lasts longer than a minute, such as through a reboot. The price is that a forced recovery without the witness waits as long.
 
-**Test.** `crates/log/tests/simulation/main.rs`, `a_rolled_back_voter_cannot_help_a_stale_one_to_lead`, shows the run in which waiting is right.
+**Test.** `crates/log/tests/simulation/farewells.rs`. `a_rolled_back_voter_cannot_help_a_stale_one_to_lead`, in `main.rs` there, shows the run in which waiting is right. Expected to fail: `tests/known-bugs/crash_with_one_away.py`.
+
+**Cost.** The log has a new record, and is `weirlogA`; recovery has new messages. A voter's stop takes two more round trips and a sync. A voter that stopped on purpose, and is forced while its witness is silent, goes ahead only a minute after its start.

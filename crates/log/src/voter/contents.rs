@@ -9,6 +9,7 @@ use bytes::Bytes;
 use openraft::EntryPayload;
 use weir_cluster::Roster;
 
+use super::farewell::Farewell;
 use super::record::{HEADER, Record, check_header, damaged, irreplaceable, was_synced};
 use super::types::{Checkpoint, LogId, Vote, stamp};
 use crate::LogDisk;
@@ -38,6 +39,7 @@ impl Slot {
 #[derive(Default)]
 pub struct Contents {
     pub vote: Option<Vote>,
+    pub farewell: Option<Farewell>,
     /// `None` only on a disk that has never been part of a cluster.
     pub base: Option<Checkpoint>,
     base_segment: u64,
@@ -115,7 +117,7 @@ impl Contents {
             }
             Record::Base(Checkpoint { id, .. }) | Record::Purge(id) => id.index < u64::MAX,
             Record::Synced(offset) => *offset == self.end.offset.to_le_bytes(),
-            Record::Vote(_) | Record::Truncate(_) => true,
+            Record::Vote(_) | Record::Truncate(_) | Record::Farewell(_) => true,
         }
     }
 
@@ -145,6 +147,7 @@ impl Contents {
                 self.slots.drain(..self.count_before(id.index + 1));
                 self.purged = Some(*id);
             }
+            Record::Farewell(farewell) => self.farewell = farewell.clone(),
             Record::Synced(_) => {}
         }
         self.end.offset += length as u64;

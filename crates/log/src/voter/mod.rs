@@ -6,6 +6,7 @@
 mod admission;
 mod backoff;
 mod contents;
+mod farewell;
 mod fitness;
 mod headroom;
 pub(crate) mod intake;
@@ -30,6 +31,7 @@ use std::{io, time::Duration};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::Roster;
 use weir_net::{Address, Endpoint, Host, Request};
@@ -37,6 +39,7 @@ use weir_types::Position;
 
 use crate::LogDisk;
 use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict};
+use farewell::Tokens;
 use intake::Intake;
 use leadership::Leadership;
 use ledger::Ledger;
@@ -82,12 +85,23 @@ struct Shared {
     parted: AtomicBool,
     heads: Mutex<Heads>,
     founding: Mutex<()>,
+    /// Those of the voters whose witness it is.
+    tokens: Mutex<Tokens>,
+    phase: watch::Sender<Phase>,
     /// Set when recovery ends.
     member: OnceLock<Member>,
     leadership: Mutex<Option<Arc<Leadership>>>,
     leader_heard: Mutex<Option<(u64, Instant)>>,
     /// When it last tried to pass a worker's request on to the leader, if that failed.
     relay_failed: Mutex<Option<Instant>>,
+}
+
+/// How far a voter has come with its [farewell].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Running,
+    Leaving,
+    Left,
 }
 
 /// The parts of a voter that has caught up.
@@ -160,6 +174,8 @@ impl Voter {
             parted: AtomicBool::new(false),
             heads,
             founding: Mutex::new(()),
+            tokens: Mutex::default(),
+            phase: watch::Sender::new(Phase::Running),
             member: OnceLock::new(),
             leadership: Mutex::default(),
             leader_heard: Mutex::default(),
@@ -167,6 +183,7 @@ impl Voter {
         });
         shared.serve_standing();
         shared.serve_recovery();
+        shared.serve_farewells();
         shared.serve_heads();
         shared.serve_raft();
         shared.serve_workers();
@@ -182,8 +199,17 @@ impl Voter {
     }
 
     /// Prepares to stop: if this voter leads, it passes that on, so that writes pause for moments
-    /// instead of an election timeout. It will not stand again.
+    /// instead of an election timeout. It will not stand again. One of three then takes no more part at all,
+    /// so that it can start again with only one of the others.
     pub async fn hand_over(&self) {
+        self.pass_on_the_lead().await;
+        if self.0.can_say_farewell() {
+            self.0.phase.send_modify(|phase| *phase = Phase::Leaving.max(*phase));
+            self.0.until_phase(Phase::Left).await;
+        }
+    }
+
+    async fn pass_on_the_lead(&self) {
         let Some(member @ Member { raft, .. }) = self.0.member.get() else { return };
         raft.runtime_config().elect(false);
         let Some(heir) = member.furthest_follower() else { return };
@@ -210,7 +236,20 @@ impl Shared {
         tracing::info!("this voter has caught up");
         let member = self.member.get_or_init(|| Member { seat, raft, storage, ledger, metrics });
         let intake_bytes = (memory_bytes / INTAKE_DIVISOR) as usize;
-        tokio::join!(biased; self.lead_when_elected(member, intake_bytes), member.keep_house());
+        tokio::select! {
+            biased;
+            () = self.until_phase(Phase::Leaving) => {}
+            () = self.lead_when_elected(member, intake_bytes) => {}
+            () = member.keep_house() => {}
+        }
+        *self.leadership.lock() = None;
+        member.metrics.leading.set(0);
+        self.say_farewell(member).await;
+        self.phase.send_replace(Phase::Left);
+    }
+
+    async fn until_phase(&self, wanted: Phase) {
+        let _ = self.phase.subscribe().wait_for(|phase| *phase >= wanted).await;
     }
 
     async fn lead_when_elected(&self, member: &Member, intake_bytes: usize) {

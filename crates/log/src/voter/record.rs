@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_types::shared::{self, Pieces};
 
+use super::farewell::Farewell;
 use super::types::{Checkpoint, LogId, RaftEntry, Vote};
 
 /// The last byte is the version of the format.
@@ -28,6 +29,8 @@ pub enum Record {
     /// All before it was durable when it was written. It holds its own offset, so that it can be found
     /// beyond damage, where the bounds of records are lost.
     Synced([u8; 8]),
+    /// The voter has stopped on purpose, or has since taken part again.
+    Farewell(Option<Farewell>),
 }
 
 impl Record {

@@ -23,6 +23,8 @@
 //!
 //! Either way, what the earlier life promised is true again, or void, before the new one speaks.
 //!
+//! One of three that has stopped on purpose needs no survey if it can show that its disk is whole: see [`farewell`](super::farewell).
+//!
 //! All that holds while a majority keep their disks. Where the survey cannot show that they have, the
 //! voter also guards against a [rollback](super::rollback).
 //!
@@ -40,10 +42,11 @@ use weir_net::{Address, Request};
 use weir_planted::Bug;
 
 use super::Shared;
+use super::farewell::Survey;
 use super::peers::CANDIDACY_LIFETIME;
 use super::record::Record;
 use super::rollback::{LOG_IS_GONE, REPLACE_FOLDER, TWO_HISTORIES};
-use super::standing::{Inquire, Standing};
+use super::standing::Standing;
 use super::types::{Checkpoint, LogId, RaftEntry, stamp};
 
 /// With room for clocks that run at different rates.
@@ -101,10 +104,15 @@ impl Shared {
         {
             return seat;
         }
-        let started = Instant::now();
+        let (started, life) = (Instant::now(), self.host.random());
         while !self.has_parted() {
-            match self.try_to_recover(started.elapsed() >= QUARANTINE).await {
-                Ok(seat) => return seat,
+            match self.try_to_recover(life, started.elapsed()).await {
+                Ok(seat) => {
+                    if self.storage.contents().farewell.is_some() {
+                        self.storage.write(Record::Farewell(None));
+                    }
+                    return seat;
+                }
                 Err(obstacle) if self.has_parted() || *self.obstacle.lock() == obstacle => {}
                 Err(obstacle) => {
                     tracing::info!("this voter takes no part yet: {obstacle}");
@@ -116,11 +124,18 @@ impl Shared {
         std::future::pending().await
     }
 
-    async fn try_to_recover(&self, quarantined: bool) -> Result<u64, String> {
+    async fn try_to_recover(&self, life: u64, age: Duration) -> Result<u64, String> {
         let voters = self.voters();
-        let (answers, missing) = self.survey(&voters).await;
-        let enough = |seats: &[Address]| suffices(&answers, seats, quarantined);
+        let (answers, missing, is_whole) = self.survey(&voters, life).await;
+        let enough = |seats: &[Address]| suffices(&answers, seats, age >= QUARANTINE);
         let is_enough = enough(voters.seats()) && enough(&voters.next_seats());
+        if is_whole && !is_enough {
+            return self.seat(&voters);
+        }
+        let farewell = self.storage.contents().farewell.clone();
+        if self.is_forced() && farewell.is_some_and(|it| it.may_stand(&answers, age)) {
+            return Err("it is forced, and goes ahead a minute after its start".into());
+        }
         let is_sure = is_enough || self.is_forced();
         let ours = self.standing();
         let best = answers.iter().max_by_key(|answer| answer.last).filter(|b| b.last > ours.last);
@@ -180,8 +195,9 @@ impl Shared {
         }
     }
 
-    /// The answers of the other voters, and the names of those that gave none and why.
-    async fn survey(&self, voters: &Roster) -> (Vec<Standing>, Vec<String>) {
+    /// The answers of the other voters, and the names of those that gave none and why, and whether one has
+    /// confirmed this disk's farewell.
+    async fn survey(&self, voters: &Roster, life: u64) -> (Vec<Standing>, Vec<String>, bool) {
         let me = self.endpoint.address();
         let is_blank = self.storage.contents().base.is_none();
         // An heir whose copy of the log is still short, or a voter with an old disk, may know the present
@@ -195,20 +211,31 @@ impl Shared {
             (_, None) => *answer.voters == *voters || voters.heir() == Some(&answer.address),
         };
         let calls = known.into_iter().filter(|voter| *voter != me).map(async |voter| {
-            match self.endpoint.call(voter, Inquire, SURVEY_TIMEOUT).await {
-                Ok(answer) if answer.address == *voter && is_kin(&answer) => Ok(answer),
+            match self
+                .endpoint
+                .call(voter, Survey { voter: me.clone(), life }, SURVEY_TIMEOUT)
+                .await
+            {
+                Ok((answer, token)) if answer.address == *voter && is_kin(&answer) => {
+                    Ok((answer, token))
+                }
                 Ok(_) => Err(format!("{voter} (which lists other voters)")),
                 Err(error) => Err(format!("{voter} ({error})")),
             }
         });
         let (mut answers, mut missing) = (Vec::new(), Vec::new());
+        let (farewell, mut is_whole) = (self.storage.contents().farewell.clone(), false);
         for reply in join_all(calls).await {
             match reply {
-                Ok(answer) => answers.push(answer),
+                Ok((answer, token)) => {
+                    is_whole |=
+                        farewell.iter().any(|it| it.is_confirmed_by(&answer.address, token));
+                    answers.push(answer);
+                }
                 Err(name) => missing.push(name),
             }
         }
-        (answers, missing)
+        (answers, missing, is_whole)
     }
 
     /// Makes this log a copy of the one at `source`, at least up to `target`.

@@ -4,6 +4,7 @@
 //! see as they see it. `WEIR_SEEDS=100..200` runs other seeds of the random faults.
 
 mod cluster;
+mod farewells;
 mod leaders;
 mod record;
 mod rollback;

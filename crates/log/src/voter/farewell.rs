@@ -1,0 +1,194 @@
+//! How a voter that stops on purpose can start again while one of the other two is away.
+//!
+//! [Recovery](super::recovery) needs everyone because a voter cannot tell its disk from an older copy. But one that is
+//! about to stop can arrange to be told. It asks one other voter, its *witness*, for a random token. It stops Raft, so
+//! that it promises nothing more, and writes the token after all that it has promised. Then it tells the witness so.
+//! If its next life finds the token on its disk, and the witness confirms it, it goes on as if it had been paused.
+//!
+//! That is safe if no other life has taken part in between, since a disk with the token has every promise of the life
+//! that wrote it. A life can come to take part in three ways, and after each the witness confirms the token to no other:
+//!
+//! - **By this token.** There is only one witness, and it confirms a token only to the first life that asks.
+//! - **By a survey.** With three seats that needs the witness's answer, and the survey's question is that same request.
+//!   Nor can the witness lose its seat meanwhile: no seat is vacant at a farewell, and the third voter is no majority.
+//! - **By force,** without the witness. A voter that finds a token then waits until it has [lapsed](LIFETIME).
+//!
+//! A token is issued while the old life still runs, and any question from a later one voids it, so no late message can
+//! bring it back. A witness keeps it in memory only. Whatever is lost or forgotten, the voter merely recovers as usual.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use serde::{Deserialize, Serialize};
+use weir_net::{Address, Request};
+
+use super::record::Record;
+use super::standing::Standing;
+use super::{Member, Shared};
+
+/// How long a witness confirms a token. It is enough to restart a process, and is what a forced recovery may have to wait.
+const LIFETIME: Duration = Duration::from_secs(60);
+/// That wait, with room for clocks that run at different rates.
+const LAPSE: Duration = LIFETIME.saturating_add(Duration::from_secs(1));
+const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What a voter writes last, before it stops.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Farewell {
+    witness: Address,
+    token: u64,
+}
+
+/// Asks a voter that takes part for a token, for the sender that is named.
+#[derive(Serialize, Deserialize)]
+struct AskToken(Address);
+
+impl Request for AskToken {
+    const METHOD: &'static str = "log.ask_token";
+    const CONTROL: bool = true;
+    type Reply = Option<u64>;
+}
+
+/// Tells a voter that it is the witness, and that the sender has stopped with this token.
+#[derive(Serialize, Deserialize)]
+struct Leave(Address, u64);
+
+impl Request for Leave {
+    const METHOD: &'static str = "log.leave";
+    const CONTROL: bool = true;
+    type Reply = ();
+}
+
+/// The question of a survey. The reply has the token of the sender's farewell, if that holds for this life.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Survey {
+    pub voter: Address,
+    /// Drawn at random at each start.
+    pub life: u64,
+}
+
+impl Request for Survey {
+    const METHOD: &'static str = "log.survey";
+    const ANY_NODE: bool = true;
+    const CONTROL: bool = true;
+    type Reply = (Standing, Option<u64>);
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Issued,
+    Left,
+    /// By the life with this number.
+    Claimed(u64),
+}
+
+/// The last token that a witness has issued to each voter, and its uptime then.
+#[derive(Default)]
+pub struct Tokens(BTreeMap<Address, (u64, Duration, Stage)>);
+
+impl Tokens {
+    fn issue(&mut self, voter: Address, token: u64, now: Duration) {
+        self.0.insert(voter, (token, now, Stage::Issued));
+    }
+
+    fn note_left(&mut self, voter: &Address, token: u64) {
+        if let Some((issued, _, stage @ Stage::Issued)) = self.0.get_mut(voter)
+            && *issued == token
+        {
+            *stage = Stage::Left;
+        }
+    }
+
+    fn claim(&mut self, voter: &Address, life: u64, now: Duration) -> Option<u64> {
+        let (token, issued_at, stage) = self.0.remove(voter)?;
+        let is_due = stage == Stage::Left || stage == Stage::Claimed(life);
+        (is_due && now < issued_at + LIFETIME).then(|| {
+            // The reply may be lost.
+            self.0.insert(voter.clone(), (token, issued_at, Stage::Claimed(life)));
+            token
+        })
+    }
+}
+
+impl Farewell {
+    /// Whether this answer to a survey shows that no other life has followed the one that wrote it.
+    pub fn is_confirmed_by(&self, voter: &Address, token: Option<u64>) -> bool {
+        self.witness == *voter && token == Some(self.token)
+    }
+
+    /// Whether a later life could still have it confirmed, though this one has run for `age` and has these `answers`.
+    pub fn may_stand(&self, answers: &[Standing], age: Duration) -> bool {
+        age < LAPSE && answers.iter().all(|answer| answer.address != self.witness)
+    }
+}
+
+impl Shared {
+    pub(super) fn serve_farewells(self: &Arc<Self>) {
+        self.serve(|witness, AskToken(voter)| async move {
+            witness.member().and(witness.voters().seat_of(&voter))?;
+            let token = witness.host.random();
+            witness.tokens.lock().issue(voter, token, witness.host.uptime());
+            Some(token)
+        });
+        self.serve(|witness, Leave(voter, token)| async move {
+            witness.tokens.lock().note_left(&voter, token);
+        });
+        self.serve(|witness, Survey { voter, life }| async move {
+            let token = witness.tokens.lock().claim(&voter, life, witness.host.uptime());
+            (witness.standing(), token.filter(|_| !witness.has_parted()))
+        });
+    }
+
+    /// Whether a farewell would hold, by this voter's log.
+    pub(super) fn can_say_farewell(&self) -> bool {
+        let voters = self.voters();
+        self.member().is_some() && voters.seats().len() == 3 && voters.heir().is_none()
+    }
+
+    /// Stops Raft for good, and leaves word of that with a witness if there is one.
+    pub(super) async fn say_farewell(&self, member: &Member) -> Option<()> {
+        member.raft.shutdown().await.ok()?;
+        // The roster may have changed up to that moment.
+        self.can_say_farewell().then_some(())?;
+        let (voters, me) = (self.voters(), self.endpoint.address());
+        let asks = voters.seats().iter().filter(|voter| *voter != me).map(|witness| {
+            Box::pin(async move {
+                let token = self.endpoint.call(witness, AskToken(me.clone()), CALL_TIMEOUT).await;
+                token.ok().flatten().map(|token| (witness, token)).ok_or(())
+            })
+        });
+        let ((witness, token), _) = select_ok(asks).await.ok()?;
+        self.storage.write(Record::Farewell(Some(Farewell { witness: witness.clone(), token })));
+        self.storage.flush().await;
+        self.endpoint.call(witness, Leave(me.clone(), token), CALL_TIMEOUT).await.ok()
+    }
+}
+
+#[test]
+fn a_token_is_confirmed_to_the_first_life_alone_and_not_for_long() {
+    let (voter, now) = (&Address::from("v:1"), Duration::ZERO);
+    let issued = || {
+        let mut tokens = Tokens::default();
+        tokens.issue(voter.clone(), 7, now);
+        tokens
+    };
+    let mut tokens = issued();
+    tokens.note_left(voter, 7);
+    let claims = [1, 1, 2, 1].map(|life| tokens.claim(voter, life, now));
+    assert_eq!(claims, [Some(7), Some(7), None, None]);
+
+    // Word of the farewell comes only after the next life has asked, or comes twice.
+    for times in [0, 1] {
+        let mut tokens = issued();
+        (0..times).for_each(|_| tokens.note_left(voter, 7));
+        tokens.claim(voter, 1, now);
+        tokens.note_left(voter, 7);
+        assert_eq!(tokens.claim(voter, 2, now), None);
+    }
+
+    let mut tokens = issued();
+    tokens.note_left(voter, 7);
+    assert_eq!(tokens.claim(voter, 1, now + LIFETIME), None);
+}

@@ -1,0 +1,93 @@
+//! A voter of three that stops on purpose, and starts again while another is away.
+
+use weir_log::VoterRole;
+
+use crate::SECOND;
+use crate::cluster::Cluster;
+
+fn assert_waits(cluster: &mut Cluster, voter: usize) {
+    cluster.run_for(8 * SECOND);
+    assert_eq!(cluster.status().voters[voter].role, VoterRole::Recovering);
+}
+
+/// One in which `v1` has stopped with `v2` as its witness, since `v0` is down.
+fn after_a_farewell(seed: u64) -> Cluster {
+    let mut cluster = Cluster::running(seed, 3, 2);
+    cluster.crash("v0");
+    cluster.wait_for_writes();
+    cluster.stop_gracefully("v1");
+    cluster
+}
+
+#[test]
+fn with_one_voter_away_the_others_can_be_restarted_in_turn() {
+    let mut cluster = Cluster::running(60, 3, 2);
+    cluster.crash("v0");
+    for voter in ["v1", "v2", "v2", "v1"] {
+        cluster.wait_for_writes();
+        cluster.stop_gracefully(voter);
+        cluster.run_for(2 * SECOND);
+        cluster.restart(voter);
+    }
+    cluster.wait_for_writes();
+    cluster.converge();
+}
+
+#[test]
+fn a_disk_from_before_the_farewell_is_not_trusted() {
+    let mut cluster = Cluster::running(61, 3, 2);
+    cluster.crash("v0");
+    let old = cluster.disk("v1").copy();
+    cluster.wait_for_writes();
+    cluster.stop_gracefully("v1");
+    cluster.restart_on("v1", Some(&old));
+    assert_waits(&mut cluster, 1);
+    cluster.converge();
+}
+
+/// The life in between commits with the third voter alone, so going on from the copy would lose writes.
+#[test]
+fn a_copy_of_a_farewell_is_not_trusted_after_another_life() {
+    for way_back in ["token", "survey", "force"] {
+        let mut cluster = Cluster::running(62, 3, 2);
+        cluster.cut("v0", "v1", false);
+        cluster.stop_gracefully("v1");
+        cluster.heal();
+        let copy = cluster.disk("v1").copy();
+        match way_back {
+            "token" => cluster.cut("v0", "v1", false),
+            "force" => ["v0", "v1"].iter().for_each(|voter| cluster.cut(voter, "v2", false)),
+            _ => {}
+        }
+        cluster.restart("v1");
+        cluster.run_for(3 * SECOND);
+        if way_back == "force" {
+            let force = async |endpoint, voters: Vec<_>| {
+                weir_log::force_recovery(&endpoint, &voters[1]).await
+            };
+            cluster.operate(force).unwrap();
+            assert_waits(&mut cluster, 1);
+            cluster.run_for(55 * SECOND);
+        } else {
+            cluster.heal();
+            ["v0", "v1"].iter().for_each(|voter| cluster.cut(voter, "v2", false));
+            cluster.run_for(3 * SECOND);
+        }
+        cluster.wait_for_writes();
+
+        cluster.crash("v0");
+        cluster.restart_on("v1", Some(&copy));
+        cluster.heal();
+        assert_waits(&mut cluster, 1);
+        cluster.converge();
+    }
+}
+
+#[test]
+fn a_witness_that_has_restarted_confirms_nothing() {
+    let mut cluster = after_a_farewell(63);
+    cluster.restart("v2");
+    cluster.restart("v1");
+    assert_waits(&mut cluster, 1);
+    cluster.converge();
+}
