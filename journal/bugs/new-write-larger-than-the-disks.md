@@ -25,4 +25,4 @@ Removing what that program wrote is enough. A `DELETE` whose tombstones alone wo
 `one_small_disk_stops_no_write_and_is_freed_by_a_drop_that_it_could_not_reach`, `an_index_that_is_too_large_for_the_disks_fails`.
 
 **Cost.** Reports have changed: the node protocol is `weir/014`. Writes are refused once most replicas of a shard are full, and not only all. A write is counted before compression. A worker holds 4 MiB or more of its disk, up to
-its reserve and its memtables, and at most twice that for a moment. For about 300 ms after an election, writes beyond the first MiB wait. With under 1 GiB free, a backfill or a copy starts a second later, and meanwhile a write may take only half the room.
+its reserve and its memtables. For about 300 ms after an election, writes beyond the first MiB wait. With under 1 GiB free, a backfill or a copy starts a second later, and meanwhile a write may take only half the room.

@@ -308,9 +308,10 @@ fn a_disk_that_another_program_fills_after_a_write_is_freed_by_deleting_rows() {
     let Some((mut cluster, disks)) = cramped(1, 1) else { return };
     let mut client = cluster.workers[0].connect().unwrap();
     (0..8).for_each(|_| assert_eq!(add_noise(&mut client, 4).unwrap(), 40));
+    // The rows take 30.5 MiB, and the reserve is 16 MiB.
     wait_for("the room to be claimed", || {
         let disk = rustix::fs::statvfs(&disks[0].0)?;
-        ensure!(disk.f_bavail * disk.f_frsize < 30 << 20);
+        ensure!(disk.f_bavail * disk.f_frsize < 19 << 20);
         Ok(())
     })
     .unwrap();

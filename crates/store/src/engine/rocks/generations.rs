@@ -38,6 +38,8 @@ const MIN_RESERVE: u64 = 16 * MIB;
 const MAX_RESERVE: u64 = 256 * MIB;
 /// The ballast holds this much of the reserve, and half the size of the store besides.
 const MIN_HELD_RESERVE: u64 = 3 * MIB;
+/// A deletion may take half of what is left above this, which is for the compaction that applies it.
+const LAST_RESERVE: u64 = MIB;
 
 /// How long there are no compactions after one has failed. Each would fill the disk again for a moment.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(60);
@@ -61,6 +63,7 @@ pub struct Generations {
 
 /// A measure of the disk.
 struct Usage {
+    free: u64,
     /// What is free or in the ballast, less what is yet to be flushed.
     spare: u64,
     reserve: u64,
@@ -177,7 +180,9 @@ impl EventListener for FaultListener {
 
 impl Generations {
     /// Opens or creates the store in `root`, and waits for space if that takes any.
-    pub fn open(root: PathBuf, options: Options) -> Result<Self, EngineError> {
+    pub fn open(root: PathBuf, mut options: Options) -> Result<Self, EngineError> {
+        let ballast = Ballast::new(root.clone());
+        options.add_event_listener(ballast.clone());
         let mut failures = 0;
         let (current, next_number) = loop {
             match open_newest(&root, &options, failures + 1 >= OPEN_ATTEMPTS) {
@@ -190,7 +195,7 @@ impl Generations {
             }
         };
         let generations = Self {
-            ballast: Ballast::new(&root),
+            ballast,
             gives_up: AtomicBool::new(false),
             root,
             options,
@@ -311,7 +316,7 @@ impl Generations {
     pub fn space(&self) -> Space {
         let (for_rows, for_deletes) = self.usage().map_or((u64::MAX, u64::MAX), |usage| {
             let left_after = |bytes| usage.spare.saturating_sub(bytes);
-            (left_after(usage.reserve), left_after(usage.held_reserve / 2))
+            (left_after(usage.reserve), left_after(LAST_RESERVE) / 2)
         });
         Space { for_rows: if self.is_full() { 0 } else { for_rows }, for_deletes }
     }
@@ -324,8 +329,13 @@ impl Generations {
     /// Has the ballast cover what is yet to be flushed, and some of the reserve. What has been released is
     /// taken back only once the disk is no longer full.
     pub fn hold_room(&self) {
-        if let Some(usage) = self.usage().filter(|it| it.spare > it.reserve && !self.is_full()) {
-            self.ballast.hold(self.bytes_in_memory() + usage.held_reserve);
+        let usage = self.usage().filter(|usage| usage.spare > usage.reserve && !self.is_full());
+        let Some(Usage { free, held_reserve, .. }) = usage else { return };
+        let (wanted, current) = (self.bytes_in_memory() + held_reserve, self.current());
+        let jobs = [properties::NUM_RUNNING_FLUSHES, properties::NUM_RUNNING_COMPACTIONS];
+        // One of those may have just been given the room.
+        if free >= 3 * wanted || jobs.iter().all(|jobs| current.property(jobs) == 0) {
+            self.ballast.hold(wanted);
         }
     }
 
@@ -343,7 +353,8 @@ impl Generations {
         let in_memory = self.bytes_in_memory();
         // A disk with nothing free is full, however large the ballast still is.
         let spare = (free + held.min(in_memory + reserve)).saturating_sub(in_memory);
-        Some(Usage { spare, reserve, held_reserve: reserve.min(MIN_HELD_RESERVE + stored / 2) })
+        let held_reserve = reserve.min(MIN_HELD_RESERVE + (stored + in_memory) / 2);
+        Some(Usage { free, spare, reserve, held_reserve })
     }
 
     fn bytes_in_memory(&self) -> u64 {
