@@ -155,6 +155,13 @@ impl Transaction {
         blank
     }
 
+    /// Takes the writes of `other` for its own, so that they can be [rechecked](Self::recheck) on its snapshot under `catalog`.
+    pub fn imitate(&mut self, other: &Transaction, catalog: Arc<Catalog>) {
+        (self.scope.overlay, self.scope.catalog) =
+            (other.scope.overlay.clone(), other.scope.catalog.clone());
+        self.set_catalog(catalog);
+    }
+
     /// Moves on to a later `snapshot`, whose catalog is `stored`. Nothing that the transaction has
     /// read may have changed in between. Its rows get the columns of `catalog`, as older rows do.
     /// A savepoint is valid afterwards only if it is [moved](Savepoint::move_to) too. An open query

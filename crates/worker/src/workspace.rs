@@ -8,12 +8,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use weir_cluster::Submission;
-use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
+use weir_exec::{Page, Recheck, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{
-    Amendment, Catalog, Lookup, ObjectId, Plan, Prefix, Premise, Privilege, Range, Read, RoleId,
-    Table, Target,
+    Amendment, Catalog, Constraint, Lookup, ObjectId, Plan, Prefix, Premise, Privilege, Range,
+    Read, RoleId, Table, Target,
 };
 use weir_sql::Statement;
 use weir_store::Priority;
@@ -108,6 +108,30 @@ impl Workspace {
             true => Ok(()),
             false => Err(Refusal::Conflict { at }.into()),
         }
+    }
+
+    /// Whether its rows would meet the constraints that are new to it, if it moved on to `step` and `catalog`.
+    pub(crate) async fn fits(
+        &self,
+        step: &Arc<Step>,
+        catalog: &Arc<Catalog>,
+        now: i64,
+    ) -> Result<bool> {
+        let mut added = Constraint::added(self.transaction.catalog(), catalog);
+        added.retain(|it| it.tables(catalog).any(|table| self.transaction.has_written(table)));
+        if added.is_empty() {
+            return Ok(true);
+        }
+        let StoreAt { worker, purpose, grant, .. } = &*self.snapshot;
+        let mut trial =
+            Workspace::within(grant.clone(), worker, step.clone(), *purpose).transaction;
+        trial.imitate(&self.transaction, catalog.clone());
+        for constraint in &added {
+            if let Recheck::Broken(_) = trial.recheck(constraint, now).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Has the system tables go on showing the catalog `shown`, after a move from a snapshot where they have been read.

@@ -113,6 +113,20 @@ fn a_transaction_moves_on_before_it_uses_what_would_hold_it_back() -> Result<()>
 }
 
 #[test]
+fn a_transaction_may_mend_the_rows_that_break_a_new_constraint() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (mend, outcome) in [("DELETE FROM c WHERE id = 3", "ok"), ("TABLE c", "23503")] {
+        admin.batch_execute(FAMILY)?;
+        writer.batch_execute("BEGIN; INSERT INTO c VALUES (3, 9)")?;
+        admin.batch_execute("ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p INITIALLY DEFERRED")?;
+        let rest = format!("UPDATE p SET x = 1; {mend}; COMMIT");
+        assert_eq!(codes(&mut writer, &rest), format!("ok ok {outcome}"));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_migration_waits_for_a_transaction_that_could_not_move_past_it() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

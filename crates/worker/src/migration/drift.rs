@@ -61,11 +61,6 @@ impl Drift {
         self.change.strands(usage)
     }
 
-    /// Whether other foreign keys refer to `table`.
-    pub fn alters_referrers(&self, table: TableId) -> bool {
-        self.change.altered.contains(&Premise::Referrers(table))
-    }
-
     /// Whether the rows that `transaction` has inserted would have taken other defaults in the columns that `latest` adds.
     pub fn changes_rows_of(&self, transaction: &Transaction, latest: &Catalog) -> bool {
         transaction.later_defaults(latest).iter().any(|it| self.change.altered.contains(it))
@@ -91,7 +86,7 @@ impl Drift {
         let mut defaults = usage.premises.iter().filter(|it| matches!(it, Premise::Default(..)));
         let mut changed = usage.written.iter().chain(&usage.reached);
         defaults.any(is_altered)
-            || changed.any(|&table| self.alters_referrers(table))
+            || changed.any(|&table| is_altered(&Premise::Referrers(table)))
             || self.fenced.iter().any(|&table| usage.touches(table))
             || (!self.fenced.is_empty() && self.strands(usage))
     }

@@ -42,7 +42,7 @@ fn later_columns(table: TableId) -> Premise {
 }
 
 /// Whether a foreign key with this action writes its own table.
-pub(crate) fn acts(action: ReferentialAction) -> bool {
+pub(super) fn acts(action: ReferentialAction) -> bool {
     !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict)
 }
 

@@ -8,15 +8,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_exec::Recheck;
 use weir_log::Step;
-use weir_plan::{
-    Amendment, Catalog, Constraint, ForeignKey, ObjectId, OutputColumn, Premise, Read,
-};
+use weir_plan::{Amendment, Catalog, ObjectId, OutputColumn, Premise, Read};
 use weir_types::{Result, TableId};
 
 use super::{Data, Session, Transaction, expired};
-use crate::migration::{Draft, Drift, Usage, acts, concurrent_change};
+use crate::migration::{Draft, Drift, Usage};
 use crate::statement::{Binding, Source};
 
 /// The drafts of a transaction's savepoints at a later step, and last its own.
@@ -98,6 +95,13 @@ impl Session {
         let (transaction, known) =
             (&data.workspace.transaction, &data.workspace.step().state.catalog);
 
+        // Its next statements would be planned as if every constraint held. It may yet mend its rows, so that is for its commit to judge.
+        let catalog =
+            drafts.last().and_then(Option::as_ref).map_or(&step.state.catalog, Draft::catalog);
+        if !data.workspace.fits(&step, catalog, now).await.map_err(expired)? {
+            return Ok(false);
+        }
+
         let mut amendments = transaction.amendments_valid_in(&step.state.catalog);
         // A rollback could bring back a version of the row that was made from the older one.
         amendments.retain(|it| open.savepoints.is_empty() || it.revisions.len() == 1);
@@ -133,18 +137,7 @@ impl Transaction {
         let may_draw =
             transaction.has_open_query() && draft.as_ref().is_some_and(Draft::makes_a_sequence);
         let is_busy = *is_torn || load.is_some() || !seen_later.is_empty();
-        // Only its commit takes the actions of a new foreign key for the rows that it has written.
-        let may_act = |(_, key): (_, &ForeignKey)| {
-            let parent = latest.index(key.references).map(|index| index.table);
-            (acts(key.on_delete) || acts(key.on_update))
-                && parent
-                    .is_some_and(|it| transaction.has_written(it) && drift.alters_referrers(it))
-        };
-        if is_busy
-            || latest.foreign_keys().any(may_act)
-            || may_draw
-            || drift.strands(usage)
-            || drift.changes_rows_of(transaction, latest)
+        if is_busy || may_draw || drift.strands(usage) || drift.changes_rows_of(transaction, latest)
         {
             return None;
         }
@@ -165,7 +158,6 @@ impl Transaction {
         transaction.keeps_deferred_in(catalog).then_some(moved)
     }
 
-    /// Fails if its rows break a constraint that is new to it.
     async fn move_to(
         &mut self,
         step: Arc<Step>,
@@ -173,7 +165,6 @@ impl Transaction {
         amendments: Vec<Amendment>,
     ) -> Result<()> {
         let data = self.data.as_mut().expect("it has a snapshot");
-        let before = data.catalog().clone();
         let catalog_of = |draft: &Option<Draft>| {
             draft.as_ref().map_or(&step.state.catalog, Draft::catalog).clone()
         };
@@ -184,19 +175,8 @@ impl Transaction {
             savepoint.rows.iter_mut().for_each(|rows| rows.move_to(catalog_of(&draft)));
             savepoint.draft = draft;
         }
-        let catalog = catalog_of(&data.draft);
-        data.workspace.move_to(step.clone(), catalog.clone(), amendments).await?;
+        data.workspace.move_to(step.clone(), catalog_of(&data.draft), amendments).await?;
         shown.into_iter().for_each(|shown| data.workspace.keep_showing(shown));
-        // Its commit checks these again. But its next statements are planned as if they held.
-        let transaction = &data.workspace.transaction;
-        for constraint in Constraint::added(&before, &catalog) {
-            if constraint.tables(&catalog).any(|table| transaction.has_written(table))
-                && let Recheck::Broken(error) = transaction.recheck(&constraint, self.began).await?
-            {
-                // A batch that is run again may take another course.
-                return Err(if self.explicit { error } else { concurrent_change() });
-            }
-        }
         data.is_torn = false;
         Ok(())
     }
