@@ -1,6 +1,6 @@
 # 3.1 One accepted write into a table with a dozen indexes took every worker to several times `--memory`
 
-**Status:** partly fixed. Two cases remain, as bugs of their own: [large rows on a small worker](new-large-row-passes-small-worker.md), and [a large write on the voters](new-large-write-passes-voters-memory.md).
+**Status:** fixed. Two cases were found and fixed later, as bugs of their own: [large rows on a small worker](new-large-row-passes-small-worker.md), and [a large write on the voters](new-large-write-passes-voters-memory.md).
 
 **How it showed.** An `INSERT` of 30 MB into a table with 12 indexes took workers of 256 MiB past 1 GiB. Under a container's limit they were
 killed, and again at every restart, since the entry is in the log. And one of 58 MB, through a worker of 2 GiB, took voters and workers of 128 MiB to over twice that.

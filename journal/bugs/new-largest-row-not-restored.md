@@ -1,11 +1,13 @@
-# The largest row that small nodes accept cannot be restored into nodes of that size
+# The largest row that small nodes accepted could not be restored into nodes of that size
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** On nodes of 256 MiB a row of 35 to 38 MiB is inserted and backed up, and its restore fails with `53200`. Nothing is lost: the backup is whole, and needs workers with more `--memory`.
+**How it showed.** On nodes of 256 MiB a row of 35 to 38 MiB was inserted and backed up, and its restore failed with `53200`. Nothing was lost: the backup was whole, and needed workers with more `--memory`.
 
-**Cause.** Read from the code: `INSERT` leases such a row about twice. `COPY` leases the line and the row, and a staged load takes up to a quarter of what is free for its flights besides (`worker/src/migration/load.rs`).
+**Cause.** Only the gateway's leases limited a row, and `COPY` needs more of them than `INSERT`: for the line, which escapes can make twice as long as the row, for the row, and for a load's flights.
 
-**Fix.** None yet. Either a load gives up its flights' room to a long line, or a write is refused a row that a load could not take.
+**Fix.** Writes and loads now have [one limit on a row](new-large-row-passes-small-worker.md), at which a load has room for all of those. A backup of larger nodes that has a larger row gets `54000`, with the limit.
 
-**Test.** Expected to fail: `tests/known-bugs/largest_row_not_restored.py`.
+**Test.** `weir/tests/memory.rs`, `the_largest_row_key_and_transaction_survive_a_restart_a_lost_disk_and_a_restore`.
+
+**Cost.** That of the limit.

@@ -218,6 +218,13 @@ impl Placement {
         self.capacities.iter().map(|(node, &bytes)| (node, bytes)).min_by_key(|&(_, bytes)| bytes)
     }
 
+    /// Likewise, but of the workers alone.
+    pub fn least_worker_capacity(&self) -> Option<(&Address, u64)> {
+        let workers = self.workers.values().map(|member| &member.address);
+        let known = workers.filter_map(|worker| Some((worker, *self.capacities.get(worker)?)));
+        known.min_by_key(|&(_, bytes)| bytes)
+    }
+
     /// The shards that `worker` is to hold, in order.
     pub fn shards_of(&self, worker: WorkerId) -> impl Iterator<Item = ShardId> {
         let held = move |replicas: &[Replica]| replicas.iter().any(|r| r.worker == worker);

@@ -25,6 +25,6 @@ pub use admin::{
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk};
 pub use protocol::{Parting, Refusal};
-pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize};
+pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize, check_row_size};
 pub use stream::{Follower, Gap, Step, Stream, StreamConfig};
 pub use voter::Voter;

@@ -13,6 +13,9 @@ pub const MAX_SUBMISSION_BYTES: usize = 64 << 20;
 const COPIES: u64 = 5;
 /// Only a simulated node is so small that this is more than it can hold.
 const MIN_CAPACITY_BYTES: u64 = 16 << 20;
+/// An entry can be applied a row at a time, but a row is never split. The engine holds one from each of its files while
+/// it reads or compacts them, and several reads and copies go on at once. So a row gets this part of a submission's limit.
+const ROWS_PER_SUBMISSION: u64 = 4;
 /// What a row and a read take once decoded, besides their bytes, for each of the [`COPIES`].
 const ROW_BYTES: usize = 128;
 const READ_BYTES: usize = 32;
@@ -23,6 +26,21 @@ const _: () = assert!(weir_dataflow::MAX_BYTES <= MAX_SUBMISSION_BYTES / 4 * 3);
 /// The largest submission that a node with this much memory can hold.
 pub fn capacity_of(memory_bytes: u64) -> u64 {
     (memory_bytes / COPIES).max(MIN_CAPACITY_BYTES)
+}
+
+/// Fails with `54000` unless every worker can store, copy and serve a row of this many bytes.
+pub fn check_row_size(bytes: usize, placement: &Placement) -> Result<()> {
+    let Some((worker, capacity)) = placement.least_worker_capacity() else { return Ok(()) };
+    let limit = capacity / ROWS_PER_SUBMISSION;
+    if bytes as u64 <= limit {
+        return Ok(());
+    }
+    let (size, limit) = (bytes.div_ceil(1 << 10), limit >> 10);
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "a row is too large")
+        .with_detail(format!(
+            "It takes {size} KiB, and the memory of worker {worker} sets a limit of {limit} KiB."
+        ))
+        .with_hint("Use shorter values, or give that worker more --memory."))
 }
 
 /// The size of a submission, or an estimate of it.

@@ -212,8 +212,13 @@ impl Wire {
 
     /// The length of the frame that is arriving, if that is a large one.
     pub(crate) fn large_frame(&self) -> Option<usize> {
+        self.frame_over(UNCOUNTED_FRAME_BYTES)
+    }
+
+    /// The length of the frame that is arriving, if that is more than `bytes`.
+    fn frame_over(&self, bytes: usize) -> Option<usize> {
         let length = announced_length(&self.input).ok()??;
-        (length > UNCOUNTED_FRAME_BYTES.max(self.input.len())).then_some(length)
+        (length > bytes.max(self.input.len())).then_some(length)
     }
 
     /// Waits until there is room for the frame that is arriving. If there is none, skips the frame.
@@ -222,7 +227,9 @@ impl Wire {
             return Ok(());
         }
         self.leave_room();
-        let Some(length) = self.large_frame().filter(|_| self.input.len() >= EARNEST_BYTES) else {
+        // With no room for buffers, thousands of shorter frames would add up too.
+        let frame = if self.cramped { self.frame_over(EARNEST_BYTES) } else { self.large_frame() };
+        let Some(length) = frame.filter(|_| self.input.len() >= EARNEST_BYTES) else {
             return Ok(());
         };
         let missing = length - self.input.len();
@@ -249,7 +256,7 @@ impl Wire {
 
     /// Drops the large frame that is arriving, and gives the error to answer it with.
     async fn skip_frame(&mut self, refusal: Error) -> Error {
-        let missing = self.large_frame().expect("one is arriving") - self.input.len();
+        let missing = self.frame_over(0).expect("one is arriving") - self.input.len();
         (self.input, self.input_bytes) = (BytesMut::new(), 0);
         (self.room.frame, self.admitted) = (None, false);
         let mut rest = (&mut self.socket).take(missing as u64);
@@ -298,7 +305,12 @@ impl Wire {
 
     fn count_buffers(&mut self) {
         let bytes = self.input_bytes.min(KEPT_BYTES) + self.output.0.capacity();
-        self.cramped = self.lease.resize(bytes).is_err();
+        // Small buffers always have room, which is no reason to let them grow again.
+        let least = if self.cramped { 2 * FLUSH_BYTES } else { 0 };
+        self.cramped = self.lease.resize(bytes.max(least)).is_err();
+        if self.cramped && bytes < self.lease.used() {
+            self.lease.resize(bytes).expect("a lease can shrink");
+        }
     }
 
     /// Ends a reply.

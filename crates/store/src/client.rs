@@ -19,6 +19,7 @@ use weir_plan::{Lookup, Prefix, Range, RowOrder, Selection, Target};
 use weir_types::{Error, Position, Result, ShardId};
 
 use crate::fetch::Fetch;
+use crate::large_pages::LargePages;
 use crate::messages::{Keep, Question};
 use crate::ordered::merge;
 use crate::routing::Routing;
@@ -40,6 +41,7 @@ pub struct Shared {
     pub endpoint: Endpoint,
     pub stream: Stream,
     pub local: Arc<Server>,
+    pub large_pages: LargePages,
     backfills: Backfills,
     pub routing: Mutex<Routing>,
     /// Positions being scanned, each with when it was first seen or last kept.
@@ -48,6 +50,7 @@ pub struct Shared {
     pub next_request: AtomicU64,
     pub remote_requests: Counter,
     pub hedges: Counter,
+    pub pages_withheld: Counter,
     pub held_by_writes: Counter,
 }
 
@@ -62,6 +65,7 @@ impl Shards {
         Self(Arc::new(Shared {
             endpoint,
             stream,
+            large_pages: LargePages::within(local.memory.limit()),
             local,
             backfills,
             routing: Mutex::default(),
@@ -73,6 +77,10 @@ impl Shards {
                 .metric("store_remote_requests", "Batches of lookups sent to other workers"),
             hedges: host
                 .metric("store_hedges", "Batches that were slow, and went to another replica too"),
+            pages_withheld: host.metric(
+                "store_pages_withheld",
+                "Pages with a large row that had to wait for room on this worker",
+            ),
             held_by_writes: host.metric(
                 "store_held_by_writes",
                 "Batches that had to wait for a replica that was applying a large entry",
@@ -141,9 +149,19 @@ impl Shards {
             let mut rows =
                 range.rows.min(2 * range.rows / usize::from(count) + SPARE_ROWS_PER_SHARD);
             all.push(loop {
-                let each = (0..count)
-                    .map(|shard| question(ShardId(shard), Range { rows, ..range.clone() }));
-                let merged = merge(prefixes(each.collect()).await?, range, &order);
+                // If the rows are large only some shards are answered, and those are merged before the rest come.
+                let (mut unread, mut parts) = (Vec::from_iter((0..count).map(ShardId)), Vec::new());
+                while !unread.is_empty() {
+                    let each = unread
+                        .iter()
+                        .map(|&shard| question(shard, Range { rows, ..range.clone() }));
+                    let mut pages = self.0.fetch(at, each.collect(), priority).await?.into_iter();
+                    unread.retain(|_| {
+                        pages.next().and_then(|page| page.prefix).map(|it| parts.push(it)).is_none()
+                    });
+                    parts = vec![merge(parts, range, &order)];
+                }
+                let merged = merge(parts, range, &order);
                 if merged.is_complete
                     || merged.rows.len() >= range.rows / 2
                     || rows >= range.rows.min(MAX_ROWS_PER_SHARD)
@@ -197,7 +215,7 @@ impl Shared {
             Ok(version)
                 if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target)) =>
             {
-                self.local.answer_inline(&version, priority, &questions)
+                self.local.answer_inline(&version, priority, &questions, usize::MAX)
             }
             _ => Vec::new(),
         };

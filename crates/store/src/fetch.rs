@@ -6,6 +6,9 @@
 //!
 //! Each unfinished lookup has exactly one live [`Token`], which is ready, resting, queued for a
 //! worker, or in a request that has not been hedged. No replica is asked twice at once for a page.
+//!
+//! A page has at least one row, however large, and a call may be for hundreds of pages. Those that it has gathered
+//! are on a lease. If they are many bytes, or have no room, it ends early if the rest are scans, which are asked for again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,11 +18,12 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::WorkerId;
 use weir_net::{Address, Endpoint, MAX_TRANSIT};
-use weir_plan::Lookup;
-use weir_types::{Error, Position, Result, SqlState};
+use weir_plan::{Lookup, Target};
+use weir_types::{Error, Lease, Position, Result, SqlState};
 
 use crate::client::Shared;
 use crate::messages::{Answers, Ask, Declined, Question, RequestId, Run, Withdraw};
@@ -34,11 +38,22 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(10);
 /// How much longer it is given each time that it finds one arriving.
 const ARRIVAL_POLL: Duration = Duration::from_secs(1);
 
+/// How long a read waits in line for room for a large page. A write waits for as long as that takes.
+const ROOM_PATIENCE: Duration = Duration::from_secs(20);
+/// A large page is slow by nature, and a second copy would have no room.
+const LARGE_HEDGE_DELAY: Duration = Duration::from_millis(500);
+
 /// The wait before the replicas of a shard are all tried again.
 const BACKOFF: Duration = Duration::from_millis(50);
 
 /// Larger batches are split, so that none is sent again and again as budgets run out.
 const MAX_BATCH: usize = 512;
+
+/// A call gathers one part in this many of the memory for reads, or the least, before it stops or can be refused.
+const GATHERED_DIVISOR: usize = 16;
+const MIN_GATHERED_BYTES: usize = 1 << 20;
+/// So few are never a reason to stop.
+const FEW_BYTES: usize = 64 << 10;
 
 /// One lookup, and the search for its page.
 struct Item {
@@ -58,6 +73,8 @@ struct Round {
     forgotten: bool,
     /// One of them may do better next time.
     hopeful: bool,
+    /// One of them has too little memory ever to compute the page.
+    too_large: bool,
 }
 
 /// Stands for the need for one item's page. It is stale once that has come.
@@ -99,6 +116,11 @@ pub struct Fetch<'a> {
     events: FuturesUnordered<BoxFuture<'static, Event>>,
     unfinished: usize,
     last_progress: Instant,
+    gathered_bytes: usize,
+    lease: Lease,
+    /// The size of the largest page that has been withheld for want of [room](crate::large_pages), and that room.
+    withheld_bytes: usize,
+    room: Option<SemaphorePermit<'a>>,
 }
 
 impl<'a> Fetch<'a> {
@@ -122,10 +144,15 @@ impl<'a> Fetch<'a> {
             lanes: BTreeMap::new(),
             events: FuturesUnordered::new(),
             last_progress: Instant::now(),
+            gathered_bytes: 0,
+            withheld_bytes: 0,
+            room: None,
+            lease: shared.local.memory.lease(),
         }
     }
 
-    /// `inline` holds the answers that the first few questions have had already.
+    /// `inline` holds the answers that the first few questions have had already. A scan of a shard that is left for
+    /// later gets an empty page that resumes where it was, or none of the `prefix` that it asked for.
     pub async fn run(mut self, inline: Vec<Result<Page, Declined>>) -> Result<Vec<Page>> {
         for (item, answer) in inline.into_iter().enumerate() {
             answer.into_iter().for_each(|page| self.accept(item, page));
@@ -134,7 +161,8 @@ impl<'a> Fetch<'a> {
         let patience =
             if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
         let mut next_look = self.last_progress;
-        while self.unfinished > 0 {
+        while self.unfinished > 0 && self.may_gather_more()? {
+            self.make_room().await?;
             self.route()?;
             self.send();
             let deadline = self.last_progress + patience;
@@ -160,7 +188,49 @@ impl<'a> Fetch<'a> {
                 }
             }
         }
+        for item in self.items.iter_mut().filter(|item| !item.is_answered) {
+            item.answer.resume.get_or_insert_default();
+        }
         Ok(self.items.into_iter().map(|item| item.answer).collect())
+    }
+
+    /// Waits for room, if a page has been withheld for want of it. The call then keeps that for all its pages.
+    async fn make_room(&mut self) -> Result<()> {
+        if self.withheld_bytes > 0 && self.room.is_none() {
+            let room = self.shared.large_pages.room_for(self.withheld_bytes);
+            self.room = Some(match self.priority {
+                Priority::Write | Priority::Backfill => room.await,
+                Priority::Miss | Priority::Scan => {
+                    timeout(ROOM_PATIENCE, room).await.map_err(|_| crowded())?
+                }
+            });
+            self.last_progress = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// Whether to go on to the pages that have yet to come. Fails if it must, and has no room.
+    fn may_gather_more(&mut self) -> Result<bool> {
+        let bytes = self.gathered_bytes;
+        let share_bytes = (self.lease.limit() / GATHERED_DIVISOR).max(MIN_GATHERED_BYTES);
+        let is_modest = bytes <= share_bytes;
+        // Hundreds of scans, each waiting for its second page, would else take all the room.
+        let is_busy = bytes > FEW_BYTES && self.shared.local.memory.leased() > 2 * share_bytes;
+        let can_wait = |item: &Item| match &item.lookup.target {
+            Target::Shard(_) => true,
+            Target::Range(_, range) => range.key.is_empty(),
+            Target::Key(_) => false,
+        };
+        let may_stop = || self.items.iter().all(|item| item.is_answered || can_wait(item));
+        if (is_busy || !is_modest) && may_stop() {
+            return Ok(false);
+        }
+        match self.lease.resize(bytes) {
+            Ok(()) => Ok(true),
+            Err(_) if is_modest => Ok(!may_stop()),
+            Err(error) if bytes > self.lease.limit() / 2 => Err(error),
+            Err(_) => Err(crowded()),
+        }
     }
 
     /// Copies the last lookup to a replica that is passed over, so that it can clear its name.
@@ -172,7 +242,14 @@ impl<'a> Fetch<'a> {
         let worker = self.shared.routing.lock().to_probe(placement, shard);
         if let Some(worker) = worker.filter(|_| self.priority <= Priority::Miss) {
             let (address, questions) = (placement.address(worker), vec![(lookup.clone(), None)]);
-            tokio::spawn(ask(self.shared, worker, address, self.at, self.priority, questions));
+            tokio::spawn(ask(
+                self.shared,
+                (worker, address),
+                self.at,
+                self.priority,
+                questions,
+                false,
+            ));
         }
     }
 
@@ -208,6 +285,8 @@ impl<'a> Fetch<'a> {
                     busy: false,
                 };
                 self.lanes.entry(worker).or_insert_with(new).queue.push_back(token);
+            } else if round.too_large {
+                return Err(too_large());
             } else if round.forgotten
                 && !round.hopeful
                 && !round.awaited.iter().any(|&w| placement.is_up(w))
@@ -226,16 +305,21 @@ impl<'a> Fetch<'a> {
         Ok(())
     }
 
-    /// Gives a batch to each worker that has none and is wanted.
+    /// Gives a batch to each worker that has none and is wanted. Large pages come from one at a time.
     fn send(&mut self) {
+        let has_room = self.room.is_some();
+        let mut is_waiting = has_room && self.lanes.values().any(|lane| lane.busy);
         for (&worker, lane) in self.lanes.iter_mut().filter(|(_, lane)| !lane.busy) {
+            if is_waiting {
+                break;
+            }
             let queued = std::iter::from_fn(|| lane.queue.pop_front());
             let live = queued.filter(|token| !self.items[token.item].is_answered);
             let tokens: Vec<Token> = live.take(MAX_BATCH).collect();
             if tokens.is_empty() {
                 continue;
             }
-            lane.busy = true;
+            (lane.busy, is_waiting) = (true, has_room);
             let question = |token: &Token| {
                 let item = &mut self.items[token.item];
                 item.round.tried.push(worker);
@@ -243,9 +327,16 @@ impl<'a> Fetch<'a> {
                 (item.lookup.clone(), item.answer.resume.clone())
             };
             let questions = tokens.iter().map(question).collect();
-            let mut reply =
-                ask(self.shared, worker, &lane.address, self.at, self.priority, questions);
+            let mut reply = ask(
+                self.shared,
+                (worker, &lane.address),
+                self.at,
+                self.priority,
+                questions,
+                has_room,
+            );
             let delay = self.shared.routing.lock().hedge_delay(self.priority, tokens.len());
+            let delay = if has_room { delay.max(LARGE_HEDGE_DELAY) } else { delay };
             let batch = Batch { worker, tokens, sent: Instant::now(), hedged: false };
             self.events.push(Box::pin(async move {
                 match timeout(delay, &mut reply).await {
@@ -295,11 +386,16 @@ impl<'a> Fetch<'a> {
                 }
                 // The budget ran out before its turn.
                 None => round.tried.retain(|other| *other != worker),
+                Some(Err(Declined::NeedsRoom(bytes))) => {
+                    round.tried.retain(|other| *other != worker);
+                    self.shared.pages_withheld.inc();
+                    self.withheld_bytes = self.withheld_bytes.max(bytes);
+                }
                 Some(Err(Declined::NoSuchIndex(index))) => {
                     let message = format!("index {index} does not exist at position {}", self.at);
                     return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
                 }
-                Some(Err(Declined::TooLarge)) => return Err(too_large()),
+                Some(Err(Declined::TooLarge)) => round.too_large = true,
                 Some(Err(Declined::Forgotten)) => round.forgotten = true,
                 Some(Err(Declined::Behind | Declined::Applying | Declined::Overloaded)) => {
                     round.hopeful = true
@@ -325,6 +421,9 @@ impl<'a> Fetch<'a> {
     }
 
     fn accept(&mut self, number: usize, page: Page) {
+        if self.unfinished > 1 {
+            self.gathered_bytes += page.heap_size();
+        }
         let item = &mut self.items[number];
         (item.answer, item.is_answered) = (page, true);
         self.unfinished -= 1;
@@ -345,19 +444,25 @@ impl<'a> Fetch<'a> {
 
 fn ask(
     shared: &Shared,
-    worker: WorkerId,
-    address: &Address,
+    (worker, address): (WorkerId, &Address),
     at: Position,
     priority: Priority,
     questions: Vec<Question>,
+    has_room: bool,
 ) -> Reply {
+    let max_row_bytes = if has_room { usize::MAX } else { shared.large_pages.max_row_bytes };
     if address == shared.endpoint.address() {
-        return shared.local.clone().answer(at, priority, questions).map(Some).boxed();
+        return shared
+            .local
+            .clone()
+            .answer(at, priority, questions, max_row_bytes)
+            .map(Some)
+            .boxed();
     }
     shared.remote_requests.inc();
     let (endpoint, address) = (shared.endpoint.clone(), address.clone());
     let id = RequestId(shared.next_request.fetch_add(1, Relaxed));
-    let ask = Ask { id, at, priority, runs: Run::pack(questions) };
+    let ask = Ask { id, at, priority, runs: Run::pack(questions), max_row_bytes };
     let stopwatch = shared.routing.lock().time(worker, priority);
     Box::pin(async move {
         let mut awaited = Awaited { endpoint, address, id: Some(id) };
@@ -392,6 +497,11 @@ fn too_large() -> Error {
     Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
         .with_detail("A row is too large for the worker that computes it.")
         .with_hint("Work on shorter values, or raise --memory.")
+}
+
+fn crowded() -> Error {
+    Error::new(SqlState::CANNOT_CONNECT_NOW, "this worker has no room for the rows of a read")
+        .with_hint("Other reads are holding large rows. Try again.")
 }
 
 fn unavailable() -> Error {

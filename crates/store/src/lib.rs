@@ -13,6 +13,7 @@ mod fetch;
 mod history;
 mod holdings;
 mod keys;
+mod large_pages;
 #[cfg(test)]
 mod measurements;
 mod messages;

@@ -23,6 +23,8 @@ pub struct Ask {
     pub at: Position,
     pub priority: Priority,
     pub runs: Vec<Run>,
+    /// The asker has no room yet for a page with a larger row.
+    pub max_row_bytes: usize,
 }
 
 /// Names an [`Ask`]. Each worker counts up from a random number.
@@ -88,6 +90,8 @@ pub enum Declined {
     TooLarge,
     /// It has not reached the position, but is at work on the entries before it, and on time.
     Applying,
+    /// The page takes this many bytes, and has a larger row than the asker has made room for.
+    NeedsRoom(usize),
 }
 
 pub type Answers = Result<Vec<Result<Page, Declined>>, Declined>;

@@ -27,7 +27,7 @@ pub struct Page {
     /// What the selection made of the rows of this page.
     pub found: Found,
     /// Where the next page starts, if there may be one. It is good on any replica, and at any
-    /// later position.
+    /// later position. An empty one is the start.
     pub resume: Option<Bytes>,
     /// How many rows were read for it.
     pub scanned: u64,
@@ -35,9 +35,17 @@ pub struct Page {
     pub(crate) prefix: Option<Prefix>,
 }
 
+impl Page {
+    /// The memory that its rows take.
+    pub(crate) fn heap_size(&self) -> usize {
+        self.found.heap_size() + self.prefix.as_ref().map_or(0, |prefix| prefix.rows.heap_size())
+    }
+}
+
 /// Keys and rows as they are stored, for a new replica.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RawPage {
+    #[serde(with = "weir_types::shared::seconds")]
     pub rows: Vec<(Bytes, Bytes)>,
     /// The indexes that were passed over, because they lack rows here.
     pub lacking: Vec<IndexId>,
@@ -54,11 +62,13 @@ pub struct Budget {
     fuel: u64,
     /// How many rows have been read.
     pub scanned: u64,
+    /// The largest of those that were kept.
+    pub largest_bytes: usize,
 }
 
 impl Budget {
     pub const fn new(rows: usize, bytes: usize, fuel: u64) -> Self {
-        Self { rows, bytes, fuel, scanned: 0 }
+        Self { rows, bytes, fuel, scanned: 0, largest_bytes: 0 }
     }
 
     pub fn is_spent(&self) -> bool {
@@ -72,6 +82,7 @@ impl Budget {
 
     pub fn charge_row(&mut self, kept_bytes: usize) {
         self.scanned += 1;
+        self.largest_bytes = self.largest_bytes.max(kept_bytes);
         self.rows = self.rows.saturating_sub(1);
         self.bytes = self.bytes.saturating_sub(kept_bytes);
     }
@@ -154,6 +165,7 @@ impl Version {
             ControlFlow::Continue(())
         };
         if !is_whole_key {
+            let resume = resume.filter(|cursor| !cursor.is_empty());
             let from = resume.map(|cursor| keys::stored_under(layout.index, cursor)).or(start);
             self.rows.scan(&prefix, from.as_ref().unwrap_or(&prefix), &mut visit)?;
         } else if let Some(row) = self.rows.get(&prefix)? {

@@ -9,7 +9,7 @@ const ROWS_AT_ONCE: usize = 1024;
 
 /// For each shard, last first: two lengths, a key and a row, again and again in the keys' order.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Runs(Vec<(ShardId, Bytes)>);
+pub struct Runs(#[serde(with = "weir_types::shared::seconds")] Vec<(ShardId, Bytes)>);
 
 impl Runs {
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {

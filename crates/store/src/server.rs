@@ -44,8 +44,8 @@ pub struct Server {
     host: Host,
     pub history: Arc<History>,
     admission: Admission,
-    /// For the large values that selections compute.
-    memory: weir_types::Budget,
+    /// For the large values that selections compute, and for the pages that this worker's calls gather.
+    pub memory: weir_types::Budget,
     /// The peers' requests that are waiting. Dropping a sender ends its request.
     waiting: Mutex<HashMap<RequestId, oneshot::Sender<()>>>,
     no_inline_until: Mutex<Instant>,
@@ -106,6 +106,7 @@ impl Server {
         version: &Version,
         priority: Priority,
         questions: &[Question],
+        max_row_bytes: usize,
     ) -> Vec<Result<Page, Declined>> {
         let is_small = |(lookup, resume): &Question| match &lookup.target {
             Target::Key(_) => resume.is_none(),
@@ -119,7 +120,7 @@ impl Server {
             return Vec::new();
         }
         // The budget ends a page between rows. This ends it within a costly one, with no answer.
-        let read = || self.read(version, questions, INLINE);
+        let read = || self.read(version, questions, INLINE, max_row_bytes);
         self.inline(|| fuel::attempt(2 * fuel::SLICE, read)).flatten().unwrap_or_default()
     }
 
@@ -145,20 +146,23 @@ impl Server {
         at: Position,
         priority: Priority,
         questions: Vec<Question>,
+        max_row_bytes: usize,
     ) -> Answers {
         let version = self.version(at).await?;
-        let answers = self.answer_inline(&version, priority, &questions);
+        let answers = self.answer_inline(&version, priority, &questions, max_row_bytes);
         if !answers.is_empty() {
             return Ok(answers);
         }
         let budget = if priority == Priority::Backfill { BACKGROUND } else { QUEUED };
-        let read =
-            move |server: &Self| server.on_lease(|| server.read(&version, &questions, budget));
+        let read = move |server: &Self| {
+            server.on_lease(|| server.read(&version, &questions, budget, max_row_bytes))
+        };
         self.in_turn(priority, read).await?
     }
 
     /// Answers a peer's request, unless that is [withdrawn](Self::withdraw) first.
-    pub async fn answer_peer(self: Arc<Self>, Ask { id, at, priority, runs }: Ask) -> Answers {
+    pub async fn answer_peer(self: Arc<Self>, ask: Ask) -> Answers {
+        let Ask { id, at, priority, runs, max_row_bytes } = ask;
         let questions = runs.into_iter().flat_map(Run::unpack).collect();
         let withdrawn = async {
             let (sender, receiver) = oneshot::channel();
@@ -169,7 +173,7 @@ impl Server {
         // Most requests are answered when first polled, and so are never listed.
         let answers = tokio::select! {
             biased;
-            answers = self.clone().answer(at, priority, questions) => answers,
+            answers = self.clone().answer(at, priority, questions, max_row_bytes) => answers,
             _ = async { has_waited = true; withdrawn.await } => Err(Declined::Overloaded),
         };
         if has_waited {
@@ -251,6 +255,7 @@ impl Server {
         version: &Version,
         questions: &[Question],
         mut budget: Budget,
+        max_row_bytes: usize,
     ) -> Vec<Result<Page, Declined>> {
         let mut answers = Vec::with_capacity(questions.len());
         for (lookup, resume) in questions {
@@ -258,7 +263,13 @@ impl Server {
                 break;
             }
             let page = version.page(lookup, resume.as_deref(), &mut budget);
-            answers.push(page.map_err(|error| self.decline(error)));
+            let is_large = std::mem::take(&mut budget.largest_bytes) > max_row_bytes;
+            answers.push(match page {
+                Ok(page) if is_large && page.heap_size() > max_row_bytes => {
+                    Err(Declined::NeedsRoom(page.heap_size()))
+                }
+                page => page.map_err(|error| self.decline(error)),
+            });
         }
         self.lookups.inc_by(answers.iter().flatten().count() as u64);
         self.rows_scanned.inc_by(budget.scanned);
@@ -288,7 +299,13 @@ impl Server {
 async fn a_request_that_is_withdrawn_stops_waiting() {
     use futures::FutureExt;
     let server = Arc::new(Server::new(Host::real(), Arc::default(), 1, weir_types::Budget::new(0)));
-    let ask = |id| Ask { id, at: Position(9), priority: Priority::Scan, runs: Vec::new() };
+    let ask = |id| Ask {
+        id,
+        at: Position(9),
+        priority: Priority::Scan,
+        runs: Vec::new(),
+        max_row_bytes: 0,
+    };
     let [mut first, mut second] =
         [1, 2].map(|id| server.clone().answer_peer(ask(RequestId(id))).boxed());
     assert!((&mut first).now_or_never().is_none() && (&mut second).now_or_never().is_none());

@@ -11,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::de::{DeserializeOwned, Visitor};
-use serde::{Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Fewer bytes than this are copied, which is cheaper than a write of their own.
 pub const MIN_BYTES: usize = 64 << 10;
@@ -37,6 +37,30 @@ pub fn serialize<S: Serializer>(bytes: &Bytes, to: S) -> Result<S::Ok, S::Error>
 /// Decodes a marked field.
 pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Bytes, D::Error> {
     from.deserialize_bytes(Slicer)
+}
+
+/// For a list of pairs, of which the second are marked.
+pub mod seconds {
+    use super::{Bytes, Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct Marked(#[serde(with = "super")] Bytes);
+
+    /// Encodes such a list.
+    pub fn serialize<S: Serializer>(
+        pairs: &[(impl Serialize, Bytes)],
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        to.collect_seq(pairs.iter().map(|(first, bytes)| (first, Marked(bytes.clone()))))
+    }
+
+    /// Decodes such a list.
+    pub fn deserialize<'a, T: Deserialize<'a>, D: Deserializer<'a>>(
+        from: D,
+    ) -> Result<Vec<(T, Bytes)>, D::Error> {
+        let pairs = Vec::<(T, Marked)>::deserialize(from)?;
+        Ok(pairs.into_iter().map(|(first, Marked(bytes))| (first, bytes)).collect())
+    }
 }
 
 struct Slicer;
@@ -168,8 +192,6 @@ impl Flavor for Pieces {
 
 #[cfg(test)]
 mod tests {
-    use serde::Deserialize;
-
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]

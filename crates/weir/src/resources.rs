@@ -115,7 +115,7 @@ pub fn tune_allocator(total: u64) {
     // With the default of a second, bursts add up past `--memory`.
     option_set(sys::mi_option_purge_delay, if total < HUGE_PAGES_MEMORY { 10 } else { 100 });
     // Larger blocks go back to the system as they are freed. Otherwise a few large entries, one after another,
-    // are all resident at once.
+    // are all resident at once. The allocator's own pages, of up to 4 MiB, must stay within the limit to be reused.
     let largest_kept_kib = if total < HUGE_PAGES_MEMORY { 4 << 10 } else { 16 << 10 };
     option_set(sys::mi_option_arena_max_object_size, largest_kept_kib);
     if total < HUGE_PAGES_MEMORY {

@@ -1,6 +1,7 @@
 //! No node's resident size ever exceeds `--memory`, at the least that may be given.
 
 use std::io::Write;
+use std::process::Command;
 use std::thread::scope;
 
 use anyhow::Context;
@@ -415,6 +416,142 @@ fn a_staged_row_is_no_larger_than_a_transaction_could_delete() {
     // A row that has grown by an added column can still be restored.
     client.batch_execute(&format!("ALTER TABLE notes ADD more text DEFAULT '{added}'")).unwrap();
     assert_eq!(load(&mut client, format!("2\t{fitting}\t{added}")), Ok(1));
+}
+
+/// A twentieth of what a worker of 128 MiB has beyond 32, less a little for the other columns.
+const LARGEST_VALUE_BYTES: usize = (96 << 20) / 20 - 32;
+
+fn copy_line(client: &mut Client, table: &str, line: &str) -> Result<u64, SqlState> {
+    let mut copy = client.copy_in(&format!("COPY {table} FROM STDIN")).unwrap();
+    line.as_bytes().chunks(64 << 10).for_each(|chunk| copy.write_all(chunk).unwrap());
+    copy.finish().map_err(|error| error.code().expect("the server's").clone())
+}
+
+#[test]
+fn the_smallest_worker_sets_the_limit_on_a_row_but_strands_none() {
+    let mut cluster = roomy_cluster();
+    let mut client = cluster.workers[0].connect().unwrap();
+    let insert = |id, bytes| format!("INSERT INTO notes VALUES ({id}, 0, repeat('x', {bytes}))");
+    client.batch_execute("CREATE TABLE notes (id int PRIMARY KEY, n int, body text)").unwrap();
+    client.batch_execute(&insert(0, 8 << 20)).unwrap();
+    cluster.workers[1].restart_with_memory("128MiB").unwrap();
+    let refusal = || {
+        client.batch_execute("DELETE FROM notes WHERE id = 1")?;
+        code_of(&mut client, &insert(1, LARGEST_VALUE_BYTES + 64))
+            .filter(is_over_limit)
+            .context("not yet")
+    };
+    weir_harness::wait_for("the limit to change", refusal).unwrap();
+    client.batch_execute(&insert(1, LARGEST_VALUE_BYTES)).unwrap();
+    let line = format!("2\t0\t{}", "x".repeat(LARGEST_VALUE_BYTES + 64));
+    for way in ["RESET weir.copy", "SET weir.copy = 'staged'"] {
+        client.batch_execute(way).unwrap();
+        assert_eq!(copy_line(&mut client, "notes", &line), Err(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    }
+
+    // A row from before may stay as large, and a default does not count.
+    assert_eq!(text_rows(&mut client, "SELECT length(body) FROM notes WHERE id = 0"), ["8388608"]);
+    let grown = code_of(&mut client, "UPDATE notes SET body = body || 'x' WHERE id = 0");
+    assert_eq!(grown, Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    client.batch_execute(&format!("ALTER TABLE notes ADD more text DEFAULT '{:99}'", "")).unwrap();
+    for id in 0..2 {
+        assert_eq!(client.execute("UPDATE notes SET n = 1 WHERE id = $1", &[&id]).unwrap(), 1);
+    }
+    assert_eq!(client.execute("DELETE FROM notes", &[]).unwrap(), 2);
+}
+
+#[test]
+fn large_pages_wait_for_room_and_give_the_same_answers() {
+    const ROWS: usize = 48;
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let options = Options { memory: format!("{MEMORY_MIB}MiB"), voters: 1, workers: 4, ..options };
+    let cluster = Cluster::start(options).unwrap();
+    let client = cluster.workers[0].connect().unwrap();
+    let mut site = Site { cluster, client };
+    site.run("CREATE TABLE t (id int PRIMARY KEY, body text)");
+    // Every third row is small, so that some pages come at once.
+    let length = |id: usize| if id.is_multiple_of(3) { 1 } else { 1_500_000 + id };
+    (0..ROWS).for_each(|id| {
+        site.run(&format!("INSERT INTO t VALUES ({id}, repeat('x', {}))", length(id)))
+    });
+    let expected = Vec::from_iter((0..ROWS).map(|id| format!("{id} {}", length(id))));
+
+    let first = text_rows(&mut site.client, "SELECT id, length(body) FROM t ORDER BY id LIMIT 5");
+    assert_eq!(first, expected[..5]);
+    let mut all = text_rows(&mut site.client, "SELECT id, body FROM t");
+    all.sort_by_key(|row| row.split_once(' ').unwrap().0.parse::<usize>().unwrap());
+    let measure =
+        |row: &String| row.split_once(' ').map(|(id, body)| format!("{id} {}", body.len()));
+    assert_eq!(Vec::from_iter(all.iter().filter_map(measure)), expected);
+    site.in_parallel(2 * ROWS, |index, client| {
+        let read = format!(
+            "SET weir.consistency = 'strict'; SELECT id, length(body) FROM t WHERE id = {}",
+            index % ROWS
+        );
+        assert_eq!(text_rows(client, &read), [expected[index % ROWS].clone()]);
+    });
+    assert!(site.metric("weir_store_pages_withheld_total") > 0);
+}
+
+#[test]
+fn the_largest_row_key_and_transaction_survive_a_restart_a_lost_disk_and_a_restore() {
+    const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+    const TOTALS: &str = "SET weir.consistency = 'strict';
+        SELECT md5(body) FROM wide UNION ALL SELECT md5(name) FROM named UNION ALL SELECT count(*)::text FROM many ORDER BY 1";
+    let start = || {
+        let memory = format!("{MEMORY_MIB}MiB");
+        let options = Options { memory, voters: 1, workers: 3, threads: 2, ..Options::new(WEIR) };
+        let cluster = Cluster::start(options).unwrap();
+        Site { client: cluster.workers[0].connect().unwrap(), cluster }
+    };
+    let mut site = start();
+    site.run(
+        "CREATE TABLE wide (id int PRIMARY KEY, n int, body text); CREATE INDEX ON wide (n);
+         CREATE TABLE named (name text PRIMARY KEY); CREATE TABLE many (id int PRIMARY KEY, body text)",
+    );
+    // Each goes down from a size that is refused to the first that is not.
+    let mut largest = |mut size: usize, sql: &str| {
+        let mut refusals = 0;
+        while let Some(code) = code_of(&mut site.client, &sql.replace('#', &size.to_string())) {
+            assert!(is_over_limit(&code) || code == SqlState::OUT_OF_MEMORY, "{code:?}");
+            (size, refusals) = (size - size / 16, refusals + 1);
+        }
+        assert!(refusals > 0, "{sql}");
+    };
+    largest(LARGEST_VALUE_BYTES + 64, "INSERT INTO wide VALUES (1, 1, repeat('x', #))");
+    largest(LARGEST_VALUE_BYTES + 64, "INSERT INTO named VALUES (repeat('x', #))");
+    largest(
+        205,
+        "INSERT INTO many SELECT n, repeat('x', 100000) || n FROM generate_series(1, #) n",
+    );
+    let expected = text_rows(&mut site.client, TOTALS);
+    let check = |site: &mut Site, doing| {
+        site.cluster.wait_healthy().unwrap();
+        site.client = site.cluster.workers[1].connect().unwrap();
+        assert_eq!(text_rows(&mut site.client, TOTALS), expected, "{doing}");
+        site.assert_within_memory(doing);
+    };
+    check(&mut site, "writing");
+
+    let Cluster { voters, workers, .. } = &mut site.cluster;
+    voters.iter_mut().chain(&mut *workers).for_each(|node| node.kill().unwrap());
+    voters.iter_mut().chain(&mut *workers).for_each(|node| node.start().unwrap());
+    check(&mut site, "restarting");
+
+    let worker = &mut site.cluster.workers[1];
+    worker.kill().unwrap();
+    std::fs::remove_dir_all(worker.dir()).unwrap();
+    worker.start().unwrap();
+    worker.wait_ready().unwrap();
+    check(&mut site, "replacing a disk");
+
+    let folder = tempfile::tempdir().unwrap();
+    for (verb, site) in [("backup", &mut site), ("restore", &mut start())] {
+        let url = format!("--url=postgresql://weir@{}/weir", site.cluster.workers[0].sql());
+        let output = Command::new(WEIR).arg(verb).arg(folder.path()).arg(url).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        check(site, verb);
+    }
 }
 
 fn is_over_limit(code: &SqlState) -> bool {

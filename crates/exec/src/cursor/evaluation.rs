@@ -173,16 +173,20 @@ impl Run<'_> {
             && self.draws.is_empty())
     }
 
-    async fn make_requests(&mut self) -> Result<()> {
+    /// Says how many bytes of rows have come.
+    async fn make_requests(&mut self) -> Result<usize> {
+        let mut bytes = 0;
         let (snapshot, catalog) = (&self.scope.shared.snapshot, &self.scope.catalog);
         if !self.ranges.is_empty() {
             let (ranges, tickets): (Vec<_>, Vec<_>) = self.ranges.drain().unzip();
             let answers = snapshot.ranges(ranges).await?;
+            bytes += answers.iter().map(|answer| answer.rows.heap_size()).sum::<usize>();
             tickets.iter().zip(answers).for_each(|(ticket, answer)| _ = ticket.set(answer));
         }
         if !self.rounds.is_empty() {
             let all = self.rounds.iter().flat_map(|(round, _)| round.iter().cloned()).collect();
             let mut pages = snapshot.pages(all).await?.into_iter();
+            bytes += pages.as_slice().iter().map(|page| page.found.heap_size()).sum::<usize>();
             for (round, ticket) in self.rounds.drain(..) {
                 let _ = ticket.set(pages.by_ref().take(round.len()).collect());
             }
@@ -193,7 +197,7 @@ impl Run<'_> {
         for (sequence, count) in std::mem::take(&mut self.draws) {
             self.scope.stock_up(sequence, count).await?;
         }
-        Ok(())
+        Ok(bytes)
     }
 }
 
@@ -241,10 +245,13 @@ impl<'a> Evaluation<'a> {
         if self.cursor.is_none() {
             return Ok(false);
         }
+        // What comes is counted while this waits for its turn. In the slice, the cursors take it over.
+        let mut arrived = None;
         if self.run.has_requests() {
             // They may all be answered from this worker's disk, with no wait that would let others run.
             self.run.spent += REQUEST_FUEL * (self.run.ranges.len() + self.run.rounds.len()) as u64;
-            Box::pin(self.run.make_requests()).await?;
+            let bytes = Box::pin(self.run.make_requests()).await?;
+            arrived = self.run.charge(bytes)?;
         }
         // A slice that is run aside must be a whole one, or it could end before it came to the costly row.
         let is_aside = self.run.is_stuck.take();
@@ -253,7 +260,10 @@ impl<'a> Evaluation<'a> {
             self.run.spent = 0;
         }
         self.run.is_aside = is_aside;
-        let slice = || fuel::on_lease(&shared.budget, || self.slice(take));
+        let slice = || {
+            drop(arrived);
+            fuel::on_lease(&shared.budget, || self.slice(take))
+        };
         let (outcome, _) = if is_aside { aside::run(slice).await? } else { slice()? };
         outcome.map(|()| true)
     }

@@ -33,7 +33,7 @@ use weir_plan::{
 use weir_types::{Error, Position, Result, SqlState, TableId};
 
 use super::commit::{MAX_ATTEMPTS, harmless};
-use super::size::{check_keys, fits};
+use super::size::{check_keys, check_rows, fits};
 use super::writers::{Change, acts};
 use super::{Draft, Writer, concurrent_change};
 use crate::Keeping;
@@ -352,6 +352,7 @@ impl Committing {
             }
         }
         let mut submission = self.workspace.submission();
+        check_rows(&submission.changes, &state.catalog, &state.placement)?;
         check_keys(&submission.changes, &[], &state.catalog).await?;
         let read_by_statements = submission.reads.len();
         submission.reads.append(&mut reads);

@@ -2,7 +2,7 @@
 
 use weir_cluster::{ClusterState, Placement};
 use weir_exec::{Consequences, submitted_bytes};
-use weir_log::SubmissionSize;
+use weir_log::{SubmissionSize, check_row_size};
 use weir_plan::{Catalog, Read, Table};
 use weir_types::{Change, Error, Json, Numeric, PackedRow, Result, Row, SqlState, Value, aside};
 
@@ -16,15 +16,50 @@ const MAX_SPELLED_BYTES: usize = 2 << 20;
 /// A row that takes less memory than this fits in any transaction.
 const SMALL_ROW_BYTES: usize = 1 << 20;
 
-/// Fails if a row that bypasses the log is too large to go through it, as it must to be deleted. The defaults
-/// of added columns do not count, so that a row which has grown by them can still be restored.
+/// The packed size of a row. The defaults of added columns do not count, so that a row which has grown by them can
+/// still be updated and restored.
+fn own_bytes(row: &Row, table: &Table) -> usize {
+    let own = row.iter().zip(&table.columns).filter(|(value, column)| **value != column.missing);
+    let bytes = |(value, _): (&Value, _)| match value {
+        Value::Text(text) => text.as_str().len(),
+        other => PackedRow::pack(std::slice::from_ref(other)).as_bytes().len(),
+    };
+    own.map(bytes).sum()
+}
+
+/// Fails if a change makes a row too large for some worker. One that was so already may stay as large.
+pub(super) fn check_rows(
+    changes: &[Change],
+    catalog: &Catalog,
+    placement: &Placement,
+) -> Result<()> {
+    for Change { table, before, after } in changes {
+        let is_large = |row: &&PackedRow| {
+            let bytes = row.as_bytes().len();
+            bytes >= SMALL_ROW_BYTES && check_row_size(bytes, placement).is_err()
+        };
+        let Some((after, table)) = after.as_ref().filter(is_large).zip(catalog.table(*table))
+        else {
+            continue;
+        };
+        let own = |row: &PackedRow| own_bytes(&row.unpack(), table);
+        let bytes = own(after);
+        if before.as_ref().is_none_or(|before| own(before) < bytes) {
+            check_row_size(bytes, placement)?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a row that bypasses the log is too large for some worker, or to go through the log, as it must to be deleted.
 pub(super) fn check_staged(row: &Row, table: &Table, placement: &Placement) -> Result<()> {
     if row.heap_size() < SMALL_ROW_BYTES {
         return Ok(());
     }
-    let own = row.iter().zip(&table.columns).filter(|(value, column)| **value != column.missing);
-    let bytes =
-        PackedRow::pack(&Row::from_iter(own.map(|(value, _)| value.clone()))).as_bytes().len();
+    let bytes = own_bytes(row, table);
+    check_row_size(bytes, placement)?;
+    // Each column also has a tag and a length.
+    let bytes = bytes + 8 * row.len();
     SubmissionSize { bytes, rows: 1, reads: 0 }.check(placement).map_err(|error| {
         Error::new(error.code, "a row is too large for a transaction to delete")
             .with_detail(error.detail.clone().unwrap_or_default())

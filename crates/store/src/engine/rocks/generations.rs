@@ -43,6 +43,10 @@ const LAST_RESERVE: u64 = MIB;
 
 /// How long there are no compactions after one has failed. Each would fill the disk again for a moment.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(60);
+/// RocksDB compacts the files of level 0 once there are this many.
+const COMPACTED_FILES: u64 = 4;
+const LARGE_VALUE_PATIENCE: Duration = Duration::from_secs(1);
+const LARGE_VALUE_POLL: Duration = Duration::from_millis(5);
 
 const COPY_BATCH_BYTES: usize = 1 << 20;
 
@@ -533,6 +537,19 @@ impl Generation {
         *paused_at = pause.then(Instant::now);
         // It takes effect even if the disk refuses RocksDB's record of its options.
         let _ = self.db.set_options(&[("disable_auto_compactions", &pause.to_string())]);
+    }
+
+    /// Waits a while for flushes and compactions to keep up, before a very large value is written. Each of the files
+    /// that wait may hold one, and a read or a compaction has a block of each in memory at once.
+    pub fn make_way_for_large_value(&self) {
+        let began = Instant::now();
+        while began.elapsed() < LARGE_VALUE_PATIENCE
+            && self.compactions_paused_at.lock().is_none()
+            && (self.property(properties::NUM_IMMUTABLE_MEM_TABLE) > 0
+                || self.property(&properties::num_files_at_level(0)) >= COMPACTED_FILES)
+        {
+            std::thread::sleep(LARGE_VALUE_POLL);
+        }
     }
 
     pub fn note_damage(&self, damage: EngineError) {

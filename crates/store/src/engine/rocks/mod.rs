@@ -63,6 +63,8 @@ pub struct RocksEngine {
     options: Options,
     generations: Arc<Generations>,
     max_batch_bytes: usize,
+    /// A value that fills half a memtable is very large.
+    large_value_bytes: usize,
 }
 
 impl RocksEngine {
@@ -72,7 +74,8 @@ impl RocksEngine {
         let options = options(memory_bytes);
         let generations = Arc::new(Generations::open(root.into(), options.clone())?);
         let max_batch_bytes = memtable_bytes(memory_bytes).clamp(4 * MIB, 16 * MIB) as usize;
-        Ok(Self { options, generations, max_batch_bytes })
+        let large_value_bytes = memtable_bytes(memory_bytes) as usize / 2;
+        Ok(Self { options, generations, max_batch_bytes, large_value_bytes })
     }
 
     fn generation(&self) -> Arc<Generation> {
@@ -223,6 +226,9 @@ fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
 
 impl Engine for RocksEngine {
     fn write(&self, batch: &Batch) -> Result<(), EngineError> {
+        if batch.writes.iter().any(|&(_, _, value_bytes)| value_bytes > self.large_value_bytes) {
+            self.generation().make_way_for_large_value();
+        }
         let write = writer_of(batch);
         self.generations.persevere(&write)?;
         self.generations.mirror(write);
@@ -234,7 +240,11 @@ impl Engine for RocksEngine {
     }
 
     fn parcel(&self) -> Box<dyn Parcel> {
-        Box::new(RocksParcel::new(self.generations.clone(), self.options.clone()))
+        Box::new(RocksParcel::new(
+            self.generations.clone(),
+            self.options.clone(),
+            self.large_value_bytes,
+        ))
     }
 
     fn is_congested(&self) -> bool {

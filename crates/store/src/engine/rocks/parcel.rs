@@ -37,17 +37,31 @@ pub struct RocksParcel {
     files: Vec<PathBuf>,
     /// The last of the files, until it is finished.
     open: Option<OpenFile>,
+    large_value_bytes: usize,
+    has_large_value: bool,
 }
 
 impl RocksParcel {
-    pub(super) fn new(generations: Arc<Generations>, options: Options) -> Self {
+    pub(super) fn new(
+        generations: Arc<Generations>,
+        options: Options,
+        large_value_bytes: usize,
+    ) -> Self {
         let generation = generations.current();
-        Self { generations, generation, options, files: Vec::new(), open: None }
+        Self {
+            generations,
+            generation,
+            options,
+            files: Vec::new(),
+            open: None,
+            large_value_bytes,
+            has_large_value: false,
+        }
     }
 
     /// A parcel of the writes of a small batch.
     fn enclosure(&self, batch: &Batch) -> Result<Self, EngineError> {
-        let mut parcel = Self::new(self.generations.clone(), self.options.clone());
+        let mut parcel = Self::new(self.generations.clone(), self.options.clone(), usize::MAX);
         let mut keys = BTreeMap::new();
         for write in batch.iter() {
             match write {
@@ -78,7 +92,7 @@ impl RocksParcel {
             Err(damage @ EngineError::Corrupt(_)) => generation.note_damage(damage),
             outcome => return outcome,
         }
-        let mut ladder = Self::new(self.generations.clone(), self.options.clone());
+        let mut ladder = Self::new(self.generations.clone(), self.options.clone(), usize::MAX);
         for _ in 0..=LEVELS {
             ladder.delete(UNUSED_KEY).and_then(|()| ladder.seal())?;
         }
@@ -140,6 +154,7 @@ impl RocksParcel {
 
 impl Parcel for RocksParcel {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError> {
+        self.has_large_value |= value.len() > self.large_value_bytes;
         if self.write(|file| file.put(key, value))? < FILE_BYTES { Ok(()) } else { self.seal() }
     }
 
@@ -154,6 +169,9 @@ impl Parcel for RocksParcel {
 
     fn deliver(mut self: Box<Self>, batch: &Batch) -> Result<(), EngineError> {
         self.seal()?;
+        if self.has_large_value {
+            self.generations.current().make_way_for_large_value();
+        }
         self.generations.persevere(|generation| self.ingest(batch, generation))?;
         self.generations.mirror(|successor| self.ingest(batch, successor));
         Ok(())
