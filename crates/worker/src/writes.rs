@@ -399,19 +399,27 @@ impl Worker {
         let is_shared =
             ran.iter().any(|job| !job.guard.interrupt.is_same(&jobs[0].guard.interrupt));
         let guard = if is_shared { Guard::default() } else { jobs[0].guard.clone() };
-        let submission =
-            match Committing::new(workspace, self.now(), Retry::Ours).prepare(None).await? {
-                Readiness::Ready(submission) => submission,
-                // Only the job that breaks the constraint is to wait, so it is sought by halves.
-                Readiness::Awaits(_) if verdicts.len() > 1 => {
-                    let (half, head) = (&jobs[..verdicts.len() / 2], self.stream().head());
-                    return Box::pin(self.try_attempt(half, head)).await;
-                }
-                Readiness::Awaits(id) => {
-                    verdicts = vec![Verdict::Awaits(id)];
-                    Submission::new(self.stream().next_id(), position)
-                }
-            };
+        let prepared = match Committing::new(workspace, self.now(), Retry::Ours).prepare(None).await
+        {
+            Ok(Readiness::Ready(submission)) => Ok(submission),
+            Ok(Readiness::Awaits(id)) => Err(Verdict::Awaits(id)),
+            Err(error) if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED => {
+                Err(Verdict::failed(error))
+            }
+            Err(error) => return Err(error),
+        };
+        let submission = match prepared {
+            Ok(submission) => submission,
+            // Only the job that breaks the constraint is to wait, or the limit to fail, so it is sought by halves.
+            Err(_) if verdicts.len() > 1 => {
+                let (half, head) = (&jobs[..verdicts.len() / 2], self.stream().head());
+                return Box::pin(self.try_attempt(half, head)).await;
+            }
+            Err(verdict) => {
+                verdicts = vec![verdict];
+                Submission::new(self.stream().next_id(), position)
+            }
+        };
         Ok(Attempt {
             catalog,
             submission,
