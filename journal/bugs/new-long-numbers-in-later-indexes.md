@@ -7,8 +7,9 @@ and a delete of the row then got `54000`. A view grouped by an array of 50 numbe
 
 **Cause.** A key spelled a number in decimal, which takes time with the square of its length. The fix of [3.2](3.2-long-keys.md) bounded that for each transaction, over all indexes, and not for a backfill.
 
-**Fix.** A key has a whole part of over 16,384 bits (4,932 digits) in binary, as the number does, after a mark that sorts it above all smaller numbers. Only its fraction is spelled.
+**Fix.** A key has a whole part of over 512 bits (154 digits) in binary, as the number does, after a mark that sorts it above all smaller numbers. Only its fraction is spelled.
 So the limit now counts only numbers with over 1,000 digits after the point. It cannot go: without it, 16 MB of those in three indexes held up all writes for 19 s.
+(With 16,384 bits, 9,000 numbers of 4,800 digits still held up other writes for 4 s, and as much text for under one.)
 It leaves out the largest row that a transaction deletes, so every row can be deleted.
 
 **Test.** `crates/types/tests/properties.rs`: `the_keys_of_long_numbers_are_not_spelled_and_still_compare_as_sql_does`. `crates/weir/tests/memory.rs`:

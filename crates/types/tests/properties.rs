@@ -224,11 +224,11 @@ proptest! {
 #[test]
 fn the_keys_of_long_numbers_are_not_spelled_and_still_compare_as_sql_does() {
     // The last whole part that is spelled is one less than this.
-    let edge = num_bigint::BigUint::from(1_u8) << 16384_u32;
+    let edge = num_bigint::BigUint::from(1_u8) << 512_u32;
     let near = [&edge - 1_u8, edge.clone(), &edge + 1_u8, &edge + 46_u8, &edge << 7, &edge << 8];
     let mut wholes = Vec::from_iter(near.iter().map(ToString::to_string));
     wholes.extend(["0", "7"].map(String::from));
-    wholes.extend([format!("1{}", "0".repeat(6000)), "9".repeat(6000)]);
+    wholes.extend([format!("1{}", "0".repeat(6000)), "9".repeat(6000), "9".repeat(4800)]);
     let long = format!(".{}1", "0".repeat(2000));
     let mut values = vec![Numeric::INFINITY, Numeric::NEGATIVE_INFINITY, Numeric::NAN];
     for whole in &wholes {
@@ -247,8 +247,10 @@ fn the_keys_of_long_numbers_are_not_spelled_and_still_compare_as_sql_does() {
             assert_eq!(key.cmp(other_key), value.sql_cmp(other));
         }
     }
-    let longest: Numeric = "7".repeat(131_072).parse().unwrap();
-    assert!(Key::of([Value::from(longest)]).as_bytes().len() < 60_000);
+    for (digits, bytes) in [(1000, 500), (4800, 2200), (131_072, 60_000)] {
+        let number: Numeric = "7".repeat(digits).parse().unwrap();
+        assert!(Key::of([Value::from(number)]).as_bytes().len() < bytes, "{digits}");
+    }
 }
 
 /// Stored rows are found by these bytes and shards, so they must survive every change to the code.

@@ -21,7 +21,7 @@ const NEGATIVE_INFINITY: u16 = 0xf000;
 const CLASS_BIAS: i64 = 8;
 /// A key has a whole part of more bits than this in binary. To spell it in decimal would take time with the square
 /// of its length, at the leader and at each replica, for each index, while other writes wait.
-const MAX_SPELLED_BITS: u64 = 1 << 14;
+const MAX_SPELLED_BITS: u64 = 1 << 9;
 /// Stands in such a key for the exponent, and so sorts it after every smaller number.
 const UNSPELLED: i32 = i32::MAX;
 
