@@ -67,7 +67,7 @@ impl Binder<'_> {
     }
 }
 
-/// The error for a setting that Weir has not: a refusal, if it is in PostgreSQL's `pg_settings`.
+/// The error for a setting that Weir has not: a refusal, if it is in the `pg_settings` of PostgreSQL 15 to 18.
 pub fn unknown_setting(name: &str) -> Error {
     let mut known = include_str!("postgres_settings.txt").split_whitespace();
     if known.any(|known| known.eq_ignore_ascii_case(name)) {
