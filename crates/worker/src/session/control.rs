@@ -112,17 +112,6 @@ impl Session {
     }
 
     pub(super) fn set_modes(&mut self, modes: TransactionModes) -> Result<()> {
-        if modes.read_only == Some(false) && self.transaction.is_some() && self.is_read_only() {
-            // Its reads so far were made as those of a transaction that cannot write: no migration knows of them.
-            let is_nested = self.transaction.as_ref().is_some_and(|open| open.depth() > 0);
-            if is_nested || self.pinned_catalog().is_some() {
-                let message = match is_nested {
-                    true => "cannot set transaction read-write mode inside a read-only transaction",
-                    false => "transaction read-write mode must be set before any query",
-                };
-                return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
-            }
-        }
         match &mut self.transaction {
             // Whatever level it asks for, it is serializable.
             Some(open) => open.set_read_only(modes.read_only.unwrap_or(open.read_only))?,
