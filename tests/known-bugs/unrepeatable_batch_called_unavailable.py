@@ -1,5 +1,5 @@
-"""A batch that asked for no reply before its Sync, and cannot be run again after a conflict, gets 57P03 in a healthy cluster.
-The contract keeps that for faults and overload, and 40001 for transactions that their clients keep open."""
+"""A batch with no BEGIN that cannot be run again after a conflict gets 57P03 in a healthy cluster.
+The contract keeps that for faults and overload, and 40001 for blocks. PostgreSQL commits it."""
 from lab import Wire, main, run
 
 
@@ -7,12 +7,15 @@ def attack(cluster):
     db, wire = cluster.connect(), Wire(cluster.address())
     run(db, "CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 0), (2, 0)")
     wire.ask(wire.query("SET weir.consistency = 'strict'"))
-    # The reply is too long to be held back.
-    wire.ask(wire.execute("SELECT n, repeat('x', 100000) FROM t WHERE id = 1"), until=b"DE")
-    run(db, "UPDATE t SET n = 1 WHERE id = 1")
-    replies = wire.ask(wire.execute("UPDATE t SET n = 1 WHERE id = 2"), wire.SYNC)
-    if any(tag == b"E" and b"C57P03" in body for tag, body in replies):
-        yield "a batch that lost a conflict got 57P03"
+    for kind, messages, until in [
+            ("that flushed", [wire.execute("SELECT n FROM t WHERE id = 1"), wire.FLUSH], b"CE"),
+            ("whose reply was too long to hold back", [wire.execute("SELECT n, repeat('x', 100000) FROM t WHERE id = 1")], b"DE")]:
+        wire.ask(*messages, until=until)
+        run(db, "UPDATE t SET n = n + 1 WHERE id = 1")
+        replies = wire.ask(wire.execute("UPDATE t SET n = 1 WHERE id = 2"), wire.SYNC)
+        for code in [b"57P03", b"40001"]:
+            if any(tag == b"E" and b"C" + code in body for tag, body in replies):
+                yield f"a batch {kind} lost a conflict, and got {code.decode()}"
 
 
 main(attack)

@@ -165,7 +165,9 @@ impl Connection {
                 self.session.rest();
                 self.wire.leave_room();
                 // A reply that has not been sent can still be replaced, if its batch must be run again.
-                if !self.session.in_batch() || self.wire.is_awaited() {
+                if self.session.in_batch() {
+                    self.session.await_client(self.wire.flush_replies()).await?;
+                } else {
                     self.flush().await?;
                 }
                 let tag = self.wire.input.first().copied().unwrap_or_default();
@@ -241,10 +243,11 @@ impl Connection {
                 Ok(())
             }
             Message::Flush => {
-                if !self.is_sync_next() {
-                    self.session.hold_batch_open();
-                }
                 self.start_portals().await?;
+                // The Sync will send it all, once it is final.
+                if self.session.in_batch() && self.is_sync_next() {
+                    return Ok(());
+                }
                 self.flush().await
             }
             Message::FunctionCall => Err(Error::unsupported("the function call protocol")),

@@ -2,8 +2,7 @@
 //!
 //! A client that never said BEGIN does not expect 40001, so a batch that conflicts is run again
 //! from its start. Replies still in the buffer are replaced by the new ones. Those that have been
-//! sent must come out the same, or the batch fails after all, with no effect. It then gets 40001 if
-//! its client held it open with a Flush, and otherwise 57P03.
+//! sent must come out the same, or the batch fails after all, with no effect and 57P03.
 //!
 //! A read cannot know that no write will follow, so even hits are recorded, and that must be cheap:
 //! a reply is remembered by its length and a hash.

@@ -28,8 +28,6 @@ const READ_BYTES: usize = 4 << 10;
 const EARLY_BYTES: usize = 16 << 10;
 /// How much output may gather before it is sent.
 const FLUSH_BYTES: usize = 64 << 10;
-/// PostgreSQL holds back no more than this, so a client may be waiting for any more without having asked.
-const UNASKED_BYTES: usize = 8 << 10;
 /// A buffer that has grown past this for one large message is not kept.
 const KEPT_BYTES: usize = 4 * FLUSH_BYTES;
 /// A longer frame waits in the socket until the worker has room for it.
@@ -146,8 +144,8 @@ pub(crate) struct Wire {
     pub output: Output,
     /// How many bytes came before `output`.
     sent: usize,
-    /// Whether `output` holds a whole reply, which its client could act on.
-    reply_waiting: bool,
+    /// How much of `output` is whole replies, which its client could act on.
+    reply_bytes: usize,
     /// Set once nothing more can be understood or delivered.
     broken: bool,
 }
@@ -164,7 +162,7 @@ impl Wire {
             admitted: false,
             output: Output::default(),
             sent: 0,
-            reply_waiting: false,
+            reply_bytes: 0,
             broken: false,
         }
     }
@@ -316,7 +314,7 @@ impl Wire {
     /// Ends a reply.
     pub(crate) fn ready(&mut self, status: TransactionStatus) {
         self.output.ready(status);
-        self.reply_waiting = true;
+        self.reply_bytes = self.output.0.len();
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -324,8 +322,13 @@ impl Wire {
     }
 
     pub(crate) async fn flush(&mut self) -> Result<()> {
+        self.send(self.output.0.len()).await
+    }
+
+    /// Sends the first `bytes` of the output, which include all its whole replies.
+    async fn send(&mut self, bytes: usize) -> Result<()> {
         self.count_buffers();
-        let (socket, output) = (&mut self.socket, &self.output.0[..]);
+        let (socket, output) = (&mut self.socket, &self.output.0[..bytes]);
         let result = match self.room.is_held() {
             true => Box::pin(write_paced(socket, output, &mut self.room)).await,
             false => {
@@ -340,11 +343,12 @@ impl Wire {
             // Part of a message may have been sent, so nothing more can be.
             self.socket = Box::new(tokio::io::empty());
         }
-        self.sent = self.written();
-        self.reply_waiting = false;
-        self.output.0.clear();
+        (self.sent, self.reply_bytes) = (self.sent + bytes, 0);
+        let rest = self.output.0.len() - bytes;
+        self.output.0.copy_within(bytes.., 0);
+        self.output.0.truncate(rest);
         if self.cramped || self.output.0.capacity() > KEPT_BYTES {
-            self.output = Output::default();
+            self.output = Output(BytesMut::from(&self.output.0[..]));
         }
         result.map_err(|_| self.lose())
     }
@@ -431,14 +435,9 @@ impl Wire {
         }
     }
 
-    /// Sends the output if the client could act on it.
+    /// Sends the output that the client could act on. What follows it belongs to a batch that may yet be run again.
     pub(crate) async fn flush_replies(&mut self) -> Result<()> {
-        if self.reply_waiting { self.flush().await } else { Ok(()) }
-    }
-
-    /// Whether the client may be waiting for the output, though it has sent no Flush for it.
-    pub(crate) fn is_awaited(&self) -> bool {
-        self.reply_waiting || self.output.0.len() >= UNASKED_BYTES
+        if self.reply_bytes > 0 { self.send(self.reply_bytes).await } else { Ok(()) }
     }
 
     /// Awaits `work`, first sending the finished replies if it turns out not to be instant.
@@ -447,12 +446,12 @@ impl Wire {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let mut work = pin!(work);
-        if self.reply_waiting {
+        if self.reply_bytes > 0 {
             if let Poll::Ready(result) = futures::poll!(&mut work) {
                 return result;
             }
             // The work goes on while a slow client is written to, since others may depend on it.
-            let (result, flushed) = futures::join!(work, self.flush());
+            let (result, flushed) = futures::join!(work, self.flush_replies());
             return flushed.and(result);
         }
         work.await
@@ -486,7 +485,7 @@ async fn work_goes_on_while_its_client_does_not_read() {
     let (socket, _deaf) = tokio::io::duplex(4);
     let mut wire = Wire::new(Box::new(socket), Budget::new(1 << 20).lease());
     wire.output.0.extend_from_slice(b"a reply");
-    wire.reply_waiting = true;
+    wire.reply_bytes = wire.output.0.len();
     let mut has_ended = false;
     let work = async {
         tokio::time::sleep(3 * UNWATCHED).await;
@@ -503,7 +502,7 @@ async fn work_may_end_while_replies_to_a_lost_client_are_being_sent() {
     drop(client);
     let mut wire = Wire::new(Box::new(socket), Budget::new(1 << 20).lease());
     wire.output.0.extend_from_slice(b"a reply");
-    wire.reply_waiting = true;
+    wire.reply_bytes = wire.output.0.len();
     let work = async {
         tokio::task::yield_now().await;
         Ok(7)

@@ -76,7 +76,7 @@ fn a_replay_repeats_no_portal_before_a_commit_and_keeps_to_a_limit_of_rows() {
         rival.must(&format!("UPDATE t SET n = n + 1; {change}"));
         let reply = client.exchange(&[rest, sync()], 1);
         let is_whole = reply.contains(rows) || !reply.contains('(');
-        assert!(is_whole && reply.ends_with("ERROR 40001; ready I"), "{reply}");
+        assert!(is_whole && reply.ends_with("ERROR 57P03; ready I"), "{reply}");
     }
 }
 

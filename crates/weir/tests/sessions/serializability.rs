@@ -114,8 +114,6 @@ struct Transaction {
     /// How many statements have been sent.
     sent: usize,
     is_awaited: bool,
-    /// Whether it is a batch that was held open by a Flush.
-    has_flushed: bool,
     /// On a clock that counts the driver's steps: when its first and last pieces were sent, and when its
     /// end was seen.
     began: Option<usize>,
@@ -133,7 +131,6 @@ impl Transaction {
             error,
             sent: 0,
             is_awaited: false,
-            has_flushed: false,
             began,
             closed,
             ended,
@@ -174,7 +171,6 @@ impl Transaction {
             }
         }
         client.send(&frames);
-        self.has_flushed |= self.form == Form::Batch && !is_last;
         (self.sent, self.is_awaited) = (end, true);
         (self.began, self.closed) = (self.began.or(Some(now)), is_last.then_some(now));
     }
@@ -320,8 +316,8 @@ fn random_transactions_are_serializable_in_the_order_of_their_commits() {
 
         let story = || format!("seed {seed}, round {round}: {transactions:#?}\nand then {last:#?}");
         for transaction in &transactions {
-            let is_held_open = transaction.form == Form::Block || transaction.has_flushed;
-            let refusal = if is_held_open { "ERROR 40001" } else { "ERROR 57P03" };
+            let refusal =
+                if transaction.form == Form::Block { "ERROR 40001" } else { "ERROR 57P03" };
             let is_excused = |error| error == refusal && transaction.writes();
             assert!(transaction.error.as_deref().is_none_or(is_excused), "{}", story());
             let kind = (transaction.form, transaction.writes(), transaction.error.is_none());

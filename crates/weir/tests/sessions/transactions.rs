@@ -29,7 +29,7 @@ fn the_reads_before_a_batchs_first_write_are_checked_with_it() {
         a.step(run(read));
         b.must(INCREMENT);
         let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
-        assert!(end.ends_with("ERROR 40001; ready I"), "{read}: {end}");
+        assert!(end.ends_with("ERROR 57P03; ready I"), "{read}: {end}");
         // The client may try again, and a write that changes no reply costs it nothing.
         a.step(run(read));
         b.must("UPDATE counters SET n = n WHERE id = 1");
@@ -44,7 +44,7 @@ fn the_reads_before_a_batchs_first_write_are_checked_with_it() {
     }
     b.must(INCREMENT);
     let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
-    assert!(end.ends_with("ERROR 40001; ready I"), "{end}");
+    assert!(end.ends_with("ERROR 57P03; ready I"), "{end}");
 }
 
 /// Drivers send each statement of a pipeline as it is made, and no Flush.
@@ -74,6 +74,39 @@ fn a_batch_that_comes_in_pieces_is_run_again_unless_it_asked_for_its_replies() {
     a.begin_copy(&format!("{INCREMENT} RETURNING n; COPY counters FROM STDIN"));
     b.must(INCREMENT);
     assert_eq!(a.end_copy("5\t100\n"), "COPY 1; ERROR 57P03; ready I");
+}
+
+#[test]
+fn a_batch_is_run_again_whatever_is_sent_before_it_and_though_it_flushes_at_its_end() {
+    let (cluster, mut a, mut b) = counters();
+    let reads = || cluster.metrics().unwrap().get("weir_reads_total").unwrap();
+    let long = "SELECT n FROM counters, generate_series(1, 2000) WHERE id = 1";
+    let write = run("UPDATE counters SET n = 7 WHERE id = 2");
+    let flush = frame(b'H', &[]);
+    // A hit is answered before the reply to the batch ahead of it is sent.
+    a.exchange(&[parse("hit", READS[0]), call("hit", &[]), sync()], 1);
+    a.send(&[sync(), call("hit", &[])]);
+    assert_eq!(a.receive(1), "ready I");
+    b.must(INCREMENT);
+    let end = a.exchange(&[write.clone(), sync()], 1);
+    assert!(end.ends_with("UPDATE 1; ready I") && rows(&end) == ["(1)"], "{end}");
+
+    a.must("SET weir.consistency = 'strict'");
+    for (read, rest) in [(long, write.clone()), (READS[2], [write, flush].concat())] {
+        b.must("UPDATE counters SET n = 0");
+        a.must("SELECT 1");
+        let before = reads();
+        a.send(&[run(read)]);
+        wait_for("the read", || {
+            anyhow::ensure!(reads() > before);
+            Ok(())
+        })
+        .unwrap();
+        b.must(INCREMENT);
+        let end = a.exchange(&[rest, sync()], 1);
+        let is_new = rows(&end).iter().all(|&row| row == "(1)");
+        assert!(end.ends_with("UPDATE 1; ready I") && is_new, "{read}: {end}");
+    }
 }
 
 #[test]
@@ -299,7 +332,7 @@ fn an_execute_is_run_again_only_if_it_would_do_the_same() {
         a.step(run("EXECUTE p"));
         a.step([afterwards, run("UPDATE counters SET n = 0 WHERE id = 1 RETURNING id")].concat());
         b.must(INCREMENT);
-        assert_eq!(a.exchange(&[sync()], 1), "ERROR 40001; ready I", "{text}");
+        assert_eq!(a.exchange(&[sync()], 1), "ERROR 57P03; ready I", "{text}");
     }
     assert_eq!(rows(&a.ask("SELECT count(*) FROM counters")), ["(3)"]);
 }

@@ -136,10 +136,6 @@ pub struct Session {
     grant: MemoryGrant,
     /// Whether the error that is about to be reported has ended a block.
     has_lost_block: bool,
-    /// See [`hold_batch_open`](Self::hold_batch_open).
-    is_batch_held_open: bool,
-    /// Whether the batch has had anything but reads. Those alone cannot conflict.
-    may_batch_conflict: bool,
     /// Room for the last long text that was parsed, until the session rests.
     parsing: Option<Arc<Admission>>,
     notices: Vec<Notice>,
@@ -151,8 +147,6 @@ impl Session {
         Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
-            is_batch_held_open: false,
-            may_batch_conflict: false,
             id: worker.stream().next_id(),
             worker,
             process_id,
@@ -253,7 +247,6 @@ impl Session {
             }
         }
         if statement.may_change_what_queries_give() {
-            self.may_batch_conflict = true;
             self.start_portals().await?;
             self.start_clock();
         }
@@ -318,7 +311,6 @@ impl Session {
 
     /// Ends a batch, once any implicit transaction of it is over.
     pub fn end_batch(&mut self) {
-        (self.is_batch_held_open, self.may_batch_conflict) = (false, false);
         self.end_reads();
         if self.transaction.is_none() {
             self.portals.end_transaction();
@@ -343,9 +335,8 @@ impl Session {
         let mut error = self.grant.excuse(error);
         self.conceal_values(&mut error);
         let was_in_block = std::mem::take(&mut self.has_lost_block) || self.in_block();
-        // Only a client that kept its transaction open expects 40001. All else that can be run again has been.
-        let expects_conflict = was_in_block || (self.is_batch_held_open && self.may_batch_conflict);
-        if error.code == SqlState::SERIALIZATION_FAILURE && !expects_conflict {
+        // Only a client that said BEGIN expects 40001. All else that can be run again has been.
+        if error.code == SqlState::SERIALIZATION_FAILURE && !was_in_block {
             error.code = SqlState::CANNOT_CONNECT_NOW;
         }
         // A lone statement loses its snapshot when this worker is behind replicas that restarted.

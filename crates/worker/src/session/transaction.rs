@@ -192,12 +192,6 @@ impl Session {
         self.in_reads() || self.in_implicit_transaction()
     }
 
-    /// Notes that the client asks for the replies of its batch, if one is open, and has yet to end it. It may
-    /// act on them, as in a block, and so is told of a conflict as in a block.
-    pub fn hold_batch_open(&mut self) {
-        self.is_batch_held_open |= self.in_batch();
-    }
-
     /// Commits the transaction that a batch has opened.
     pub async fn commit_implicit(&mut self) -> Result<()> {
         if !self.in_implicit_transaction() {
