@@ -8,7 +8,7 @@ A default also committed under a name from before a rename, though the column ha
 
 **Cause.** A writer is carried over `ADD COLUMN`, so nothing made the copy come after it. And `renamed_destinations` refused a default only if it could recognize the column's successor.
 
-**Fix.** An `UPDATE` that computes one column from another first waits for the open writers of its table that know another definition of either (`worker/migration/copies.rs`).
+**Fix.** An `UPDATE` that computes one column from another first waits for the open writers of its table that know another definition of either (`worker/migration/copies.rs`). [So do other copies](new-copies-that-did-not-wait.md).
 A default is also refused if its column has both another name and another default. Refusing every default from before a rename was tried first, and failed a valid write under faults (`simulate 11`).
 
 Two writers are not waited for: one whose worker does not answer, and one whose column a client copies by reading it and sending the values back. Each then has the effect that it would have had

@@ -57,7 +57,10 @@ pub struct Update {
     pub source: Plan,
     /// What to return, computed from each source row that counted.
     pub returning: Option<Returning>,
-    /// The table's columns that it computes from other columns, and those of the others that are the table's too.
+    /// The last of the columns that it sets by other columns: from their values, or in rows that they choose.
+    pub filled: Option<usize>,
+    /// Unless it looks its rows up by a value: the columns that it computes from other columns, and those of
+    /// the others that are the table's too.
     pub copied: Vec<usize>,
 }
 

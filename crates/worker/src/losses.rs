@@ -10,6 +10,7 @@
 //! for a role that could write to those tables itself. A statement that is too slow for the wait that it
 //! may ask for fails in the end.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{Command, Precedence, Submission, SubmissionId};
 use weir_log::{Refusal, Stream};
 use weir_plan::{Catalog, Derived, Read, Upkeep};
-use weir_types::{Error, HashSet, Position, Result, SqlState};
+use weir_types::{Error, HashSet, Position, Result, SqlState, TableId};
 
 use crate::migration::suspend_if_outrun;
 
@@ -66,6 +67,8 @@ pub(crate) struct Losses {
     brief_until: Option<Instant>,
     /// How much of its latest run was the work of its statements, if it is a block.
     pub worked: Duration,
+    /// The tables whose older writers it has waited for, before it copied their rows.
+    pub outlasted: BTreeSet<TableId>,
     /// Its first submission that asked for precedence, by which the log knows it.
     holder: Option<SubmissionId>,
     /// When it last lost with a request for precedence, and for how long that was.

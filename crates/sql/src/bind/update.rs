@@ -8,7 +8,8 @@ use pg_query::protobuf::{
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Context, Expr, Typed};
 use weir_plan::{
-    Delete, Identity, ObjectId, OutputColumn, Plan, Premise, Privilege, Returning, Table, Update,
+    Catalog, Delete, Identity, ObjectId, OutputColumn, Plan, Premise, Privilege, Returning, Table,
+    Update,
 };
 use weir_types::{Error, Result, SqlState, TableId};
 
@@ -26,15 +27,17 @@ impl Binder<'_> {
         self.within(source.scope, |binder| {
             let mut stage = Stage::ordered(source.plan, source.order);
             binder.where_clause(&mut stage, update.where_clause.as_deref())?;
+            let choice = Choice::of(&stage.plan);
             let mut returning = binder.returning(&update.returning_clause)?;
             let new = binder.assignments(table, &update.target_list)?;
             new.iter().try_for_each(|expr| binder.require_per_row(expr, "UPDATE"))?;
             let new = binder.realize_all(&mut stage, new)?;
-            let copied = copied_columns(&new);
+            let filled = choice.filled_column(&new, table, binder.catalog);
+            let copied = if choice.is_lookup { Vec::new() } else { copied_columns(&new) };
             let row = [columns(0..new.len()), new].concat();
             let source =
                 binder.optimize(source_plan(stage.plan, row, table, returning.as_mut()))?;
-            Ok(Update { table: table.id, source, returning, copied })
+            Ok(Update { table: table.id, source, returning, filled, copied })
         })
     }
 
@@ -214,6 +217,50 @@ pub(super) fn read_draws_with(row: &mut Vec<Expr>, returning: &mut Returning) {
                 row.push(std::mem::replace(node, Expr::Column(row.len())));
             }
         });
+    }
+}
+
+/// How an `UPDATE` chooses its rows.
+struct Choice {
+    /// The table's columns that it tests, unless it joins the table with other rows.
+    tested: Option<BTreeSet<usize>>,
+    /// Whether it looks for a given value of a column.
+    is_lookup: bool,
+}
+
+impl Choice {
+    /// That of `plan`, which has had its `WHERE` and has not been optimized.
+    fn of(plan: &Plan) -> Choice {
+        let tests = || {
+            plan.operators().flat_map(|operator| match operator {
+                Plan::Filter { predicate, .. } => predicate.conjuncts(),
+                _ => Vec::new(),
+            })
+        };
+        let is_plain = |it: &Plan| matches!(it, Plan::Filter { .. } | Plan::Table { .. });
+        let is_lookup = |test: &Expr| {
+            test.as_equality().is_some_and(|(a, b)| a.is_constant() != b.is_constant())
+        };
+        let tested = || tests().flat_map(Expr::columns).collect();
+        Choice {
+            tested: plan.operators().all(is_plain).then(tested),
+            is_lookup: tests().any(is_lookup),
+        }
+    }
+
+    /// [`Update::filled`], if the `new` row of `table` is computed from columns of which the old row's come first.
+    fn filled_column(&self, new: &[Expr], table: &Table, catalog: &Catalog) -> Option<usize> {
+        // The primary key only names a row.
+        let key = &catalog.primary_key(table).columns;
+        let is_filled = |&number: &usize| {
+            let is_chosen = self.tested.as_ref().is_none_or(|tested| {
+                tested.iter().any(|other| *other != number && !key.contains(other))
+            });
+            !table.columns[number].dropped
+                && new[number].as_column() != Some(number)
+                && (is_chosen || new[number].columns().iter().any(|&other| other != number))
+        };
+        (0..new.len()).rfind(is_filled)
     }
 }
 

@@ -244,6 +244,102 @@ fn the_copy_of_a_column_waits_for_the_writers_that_did_not_know_its_successor() 
 }
 
 #[test]
+fn a_copy_waits_whether_it_goes_by_a_test_an_upsert_or_another_table() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (add, drop) = ("ALTER TABLE orders ADD sum bigint", "ALTER TABLE orders DROP total");
+    let tested = "UPDATE orders SET sum = 20 WHERE total = 20";
+    let among = "UPDATE orders SET sum = 20 WHERE id IN (SELECT id FROM orders WHERE total = 20)";
+    let upsert = "INSERT INTO orders (id, sum) SELECT id, total FROM orders
+                  ON CONFLICT (id) DO UPDATE SET sum = excluded.sum";
+    let side = "CREATE TABLE new (id int PRIMARY KEY REFERENCES orders, sum bigint)";
+    let (apart, moved) =
+        (side.replace("REFERENCES orders", ""), "INSERT INTO new SELECT id, total FROM orders");
+    let recipes: [(&[&str], &str); 7] = [
+        (&[add, tested, drop], "orders"),
+        (&["BEGIN", add, tested, drop, "COMMIT"], "orders"),
+        (&[add, among, drop], "orders"),
+        (&[add, upsert, drop], "orders"),
+        (&[side, moved, drop], "new"),
+        (&["BEGIN", side, moved, drop, "COMMIT"], "new"),
+        (&[&apart, add, moved, drop], "new"),
+    ];
+    for (steps, table) in recipes {
+        admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ALTER total SET DEFAULT 20"))?;
+        writer.batch_execute("BEGIN; INSERT INTO orders (id) VALUES (2)")?;
+        let migration = Migrating::start(&cluster, steps)?;
+        assert_eq!(migration.conduct, "waits", "{steps:?}");
+        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{steps:?}");
+        let copy = rows(&mut admin, &format!("SELECT sum FROM {table} WHERE id = 2"))?;
+        assert_eq!(copy, "20", "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn what_ran_before_a_change_does_not_wait_for_its_older_writers() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ADD tax int"))?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    let steps = [
+        "ALTER TABLE orders ALTER tax SET DEFAULT 1, ALTER total TYPE bigint",
+        "UPDATE orders SET tax = total / 10 WHERE id = 1",
+        "UPDATE orders SET tax = 0 WHERE total > 5",
+        // Nor does PostgreSQL wait for this.
+        "CREATE TABLE new (id int PRIMARY KEY); INSERT INTO new SELECT id FROM orders",
+        "ALTER TABLE orders ADD sum int",
+        "INSERT INTO archive SELECT id, total FROM orders",
+        "UPDATE orders SET sum = 1 WHERE id = 1",
+    ];
+    let migration = Migrating::start(&cluster, &steps)?;
+    assert_eq!(migration.conduct, "passes");
+    assert_eq!([migration.end(), codes(&mut writer, "COMMIT")], ["ok", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_copy_waits_though_its_block_has_taken_precedence_for_another_table() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let mut rival = connect(&cluster, 1)?;
+    admin.batch_execute(&format!("{ORDERS}; INSERT INTO archive VALUES (1, 1)"))?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    admin.batch_execute("BEGIN; ALTER TABLE orders ADD sum int")?;
+    rival.batch_execute("UPDATE archive SET total = 2")?;
+    admin.batch_execute("UPDATE archive SET total = total * 2; SET lock_timeout = 200")?;
+    assert_eq!(codes(&mut admin, "UPDATE orders SET sum = total"), "55P03");
+    Ok(())
+}
+
+#[test]
+fn a_writer_that_waits_for_a_copy_of_its_own_is_passed_only_then_and_only_by_a_block() -> Result<()>
+{
+    let cluster = cluster()?;
+    let (mut oldest, mut writer) = (connect(&cluster, 0)?, connect(&cluster, 0)?);
+    let mut admin = connect(&cluster, 1)?;
+    admin.batch_execute(&format!("{ORDERS}; SET lock_timeout = 200"))?;
+    oldest.batch_execute("BEGIN; INSERT INTO archive VALUES (1, 1)")?;
+    admin.batch_execute("ALTER TABLE archive ADD sum int")?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    let waiting = thread::spawn(move || {
+        writer.batch_execute("UPDATE archive SET sum = total").map(|()| writer)
+    });
+    wait_for("its copy to wait", || {
+        ensure!(number(&mut admin, WAITING)? > 0);
+        Ok(())
+    })?;
+    admin.batch_execute("ALTER TABLE orders ADD sum int")?;
+    let copy = "UPDATE orders SET sum = total";
+    let in_block = format!("BEGIN; {copy}; ROLLBACK");
+    assert_eq!(codes(&mut admin, &format!("{in_block}; {copy}")), "ok ok ok 55P03");
+    oldest.batch_execute("COMMIT")?;
+    let _writer = waiting.join().unwrap()?;
+    assert_eq!(codes(&mut admin, &in_block), "ok 55P03 ok");
+    Ok(())
+}
+
+#[test]
 fn only_a_copy_waits_for_an_older_writer_and_it_heeds_the_lock_timeout() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

@@ -1,8 +1,8 @@
-//! An `UPDATE` that copies a column waits for the open writers that are older than the change which it completes.
+//! A statement that copies a column waits for the open writers that are older than the change which it completes.
 //!
-//! A column is replaced by adding another, copying the values and dropping the first. In PostgreSQL the first step
-//! waits for the table's open writers, and so the copy has their rows. Here they are [carried over](super::carry)
-//! that step, so it is the copy that waits, for those that know another definition of one of its columns.
+//! A column is replaced by adding another, or a table, copying the values and dropping the first. In PostgreSQL the
+//! first step waits for the table's open writers, and so the copy has their rows. Here they are
+//! [carried over](super::carry) that step, so it is the copy that waits, for those that do not know its [`Successor`].
 //!
 //! Nobody is stopped meanwhile. A writer that comes later, or whose worker does not answer, is like one that began
 //! after the copy, which no database would have waited for.
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use weir_cluster::{SubmissionId, Waiting, WorkerId};
 use weir_net::Request;
-use weir_plan::{Catalog, Column, Update};
+use weir_plan::{Catalog, Column, Insert, ObjectId, Plan, Premise, Table, Update};
 use weir_sql::Statement;
 use weir_types::{Result, TableId};
 
@@ -22,24 +22,37 @@ use super::{Migrations, Writer};
 use crate::interrupt::Guard;
 use crate::statement::Binding;
 
-/// Columns by their tables and numbers.
-type Columns = BTreeMap<(TableId, usize), Column>;
+/// What a statement copies to, or by.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Successor {
+    /// A column that is filled. No statement that could run before it was added waits on its account.
+    Column(TableId, usize),
+    /// The definition of a column that is copied in bulk, or copied to.
+    Definition(TableId, usize),
+    /// A table that is filled from `source`. Unless it refers to that, its arrival did not wait in
+    /// PostgreSQL, and so it counts only together with the `newest` column there.
+    Table { source: TableId, destination: TableId, newest: Option<usize> },
+}
 
-/// The published definitions of which this worker has outlasted all older writers. So an everyday `UPDATE` asks only once.
+/// Each with its definition, if it is one.
+type Successors = BTreeMap<Successor, Option<Column>>;
+
+/// The published successors of which this worker has outlasted all older writers. So an everyday statement asks only once.
 #[derive(Default)]
-pub(super) struct Copied(Columns);
+pub(super) struct Copied(Successors);
 
-/// Asks a worker which of its transactions have written the table of one of `columns` by another definition of it.
+/// Asks a worker which of its transactions have written the source of one of `successors` without knowing it.
 #[derive(Clone, Serialize, Deserialize)]
 struct FindOlderWriters {
-    columns: Columns,
+    successors: Successors,
     /// Whose transaction would wait for them, unless it is a lone statement.
     session: Option<SubmissionId>,
 }
 
 impl Request for FindOlderWriters {
     const METHOD: &'static str = "migration.older_writers";
-    type Reply = BTreeSet<u64>;
+    /// Those to wait for, and whether there are any at all, with those that this transaction must not wait for.
+    type Reply = (BTreeSet<u64>, bool);
 }
 
 /// Whether a writer fills the two in the same way.
@@ -47,33 +60,103 @@ fn is_alike(a: &Column, b: &Column) -> bool {
     (&a.name, &a.ty, &a.default, a.dropped) == (&b.name, &b.ty, &b.default, b.dropped)
 }
 
-fn defines(catalog: &Catalog, (&(table, number), column): (&(TableId, usize), &Column)) -> bool {
-    let own = catalog.table(table).and_then(|table| table.columns.get(number));
-    own.is_some_and(|own| is_alike(own, column))
+impl Successor {
+    /// The table whose rows are copied.
+    fn source(self) -> TableId {
+        let (Self::Column(source, _) | Self::Definition(source, _) | Self::Table { source, .. }) =
+            self;
+        source
+    }
+
+    fn definition(self, catalog: &Catalog) -> Option<&Column> {
+        let Successor::Definition(table, number) = self else { return None };
+        catalog.table(table)?.columns.get(number)
+    }
+
+    fn is_known(self, definition: Option<&Column>, catalog: &Catalog) -> bool {
+        let columns = catalog.table(self.source()).map_or(&[][..], |table| &table.columns);
+        let has = |number: usize| columns.get(number).is_some_and(|column| !column.dropped);
+        match self {
+            Successor::Column(_, number) => has(number),
+            Successor::Definition(..) => {
+                self.definition(catalog).zip(definition).is_some_and(|(a, b)| is_alike(a, b))
+            }
+            Successor::Table { destination, newest, .. } => {
+                catalog.table(destination).is_some() || newest.is_some_and(has)
+            }
+        }
+    }
 }
 
-/// The columns that a statement copies, and copies to.
-fn copied_by(binding: &Binding) -> impl Iterator<Item = ((TableId, usize), &Column)> {
+/// What a statement copies to, or by.
+fn successors_of(binding: &Binding) -> Vec<Successor> {
     let steps = match &binding.statement {
         Statement::Chain { steps, .. } => &steps[..],
         statement => std::slice::from_ref(statement),
     };
-    let updates = steps.iter().filter_map(|step| match step {
-        Statement::Update(Update { table, copied, .. }) => Some((*table, copied)),
+    let mut successors = Vec::new();
+    for step in steps {
+        match step {
+            Statement::Update(Update { table, filled, copied, .. }) => {
+                successors.extend(filled.map(|number| Successor::Column(*table, number)));
+                successors.extend(copied.iter().map(|&it| Successor::Definition(*table, it)));
+            }
+            Statement::Insert(insert) => successors.extend(filled_by(insert, binding)),
+            _ => {}
+        }
+    }
+    // A binding that has let go of its catalog is renewed before it is run.
+    successors.retain(|successor| binding.catalog.table(successor.source()).is_some());
+    successors
+}
+
+/// What `insert`, which is in `binding`, fills from tables.
+fn filled_by(insert: &Insert, binding: &Binding) -> impl Iterator<Item = Successor> {
+    let (catalog, destination) = (&*binding.catalog, insert.table);
+    let reads_itself = |plan: &Plan| matches!(plan, Plan::Table { id, .. } if *id == destination);
+    let is_update = insert.on_conflict.is_some() && insert.source.operators().any(reads_itself);
+    let assigned = binding.premises.iter().filter_map(move |premise| match *premise {
+        Premise::Assigned(table, number) if table == destination => Some(number),
         _ => None,
     });
-    updates.flat_map(move |(id, copied)| {
-        // A binding that has let go of its catalog is renewed before it is run.
-        let column = move |number: usize| binding.catalog.table(id)?.columns.get(number);
-        copied.iter().filter_map(move |&number| Some(((id, number), column(number)?)))
-    })
+    let column = is_update.then(|| assigned.max()).flatten();
+
+    let used = binding.premises.iter().flat_map(|premise| match premise {
+        Premise::View(id) => catalog.view(*id).map_or(&[][..], |view| &view.uses),
+        Premise::Name(object) => std::slice::from_ref(object),
+        _ => &[],
+    });
+    let sources = used.filter_map(move |object| match *object {
+        ObjectId::Table(id) if id != destination => catalog.table(id),
+        _ => None,
+    });
+    let tables = sources.map(move |source| {
+        let keys = catalog.table(destination).into_iter().flat_map(|table| &table.foreign_keys);
+        let refers =
+            keys.filter_map(|key| catalog.index(key.references)).any(|it| it.table == source.id);
+        let newest = newest_column(source).filter(|_| !refers);
+        Successor::Table { source: source.id, destination, newest }
+    });
+    tables.chain(column.map(|number| Successor::Column(destination, number)))
+}
+
+fn newest_column(table: &Table) -> Option<usize> {
+    table.columns.iter().rposition(|column| !column.dropped)
+}
+
+/// The tables whose rows a statement copies.
+pub(crate) fn copied_tables(binding: &Binding) -> BTreeSet<TableId> {
+    successors_of(binding).into_iter().map(Successor::source).collect()
 }
 
 impl Migrations {
     /// Whether a statement must [outlast older writers](Self::outlast_older_writers) before it is run.
     pub fn may_leave_writers_behind(&self, binding: &Binding) -> bool {
-        copied_by(binding).any(|(id, column)| {
-            !self.0.copied.lock().0.get(&id).is_some_and(|known| is_alike(known, column))
+        successors_of(binding).into_iter().any(|successor| {
+            let is_same = |it: &Option<Column>| {
+                it.is_none() || successor.is_known(it.as_ref(), &binding.catalog)
+            };
+            !self.0.copied.lock().0.get(&successor).is_some_and(is_same)
         })
     }
 
@@ -85,19 +168,21 @@ impl Migrations {
         own: Option<&Writer>,
         guard: &Guard,
     ) -> Result<bool> {
-        let columns = Columns::from_iter(copied_by(binding).map(|(id, it)| (id, it.clone())));
-        let request = FindOlderWriters { columns, session: own.map(Writer::session) };
+        let defined = |it: Successor| (it, it.definition(&binding.catalog).cloned());
+        let successors = successors_of(binding).into_iter().map(defined).collect();
+        let request = FindOlderWriters { successors, session: own.map(Writer::session) };
         let waiting = || {
-            let tables = BTreeSet::from_iter(request.columns.keys().map(|(table, _)| *table));
-            let names = tables.into_iter().filter_map(|it| Some(&*binding.catalog.table(it)?.name));
+            let tables = copied_tables(binding).into_iter();
+            let names = tables.filter_map(|it| Some(&*binding.catalog.table(it)?.name));
             Waiting { objects: Vec::from_iter(names).join(", "), ..Waiting::default() }
         };
-        // A definition that only its own transaction knows will go on having older writers.
+        // A successor that only its own transaction knows will go on having older writers.
         let head = self.0.stream.head();
-        let mut published = request.columns.clone();
-        published.retain(|id, column| defines(&head.state.catalog, (id, column)));
+        let mut published = request.successors.clone();
+        published.retain(|it, definition| it.is_known(definition.as_ref(), &head.state.catalog));
 
-        let mut older = guard.run(async { Ok(self.find_older_writers(&request).await) }).await?;
+        let (mut older, mut are_any_left) =
+            guard.run(async { Ok(self.find_older_writers(&request).await) }).await?;
         let must_wait = !older.is_empty();
         if must_wait {
             own.into_iter().for_each(Writer::may_wait);
@@ -105,7 +190,8 @@ impl Migrations {
             let outlast = async {
                 loop {
                     sleep(OPEN_POLL).await;
-                    older = &older & &self.find_older_writers(&request).await;
+                    let (found, are_any) = self.find_older_writers(&request).await;
+                    (older, are_any_left) = (&older & &found, are_any);
                     if older.is_empty() {
                         return Ok(());
                     }
@@ -113,28 +199,45 @@ impl Migrations {
                 }
             };
             let outcome = guard.wait(Instant::now(), outlast).await;
+            own.into_iter().for_each(Writer::has_waited);
             wait.end(None).await;
             outcome?;
         }
         let Copied(copied) = &mut *self.0.copied.lock();
-        copied.retain(|(table, _), _| head.state.catalog.table(*table).is_some());
-        copied.append(&mut published);
+        let exists = |table| head.state.catalog.table(table).is_some();
+        copied.retain(|successor, _| match *successor {
+            Successor::Table { source, destination, .. } => exists(source) && exists(destination),
+            _ => exists(successor.source()),
+        });
+        // The next copy may be able to wait for those that this one could not.
+        if !are_any_left {
+            copied.append(&mut published);
+        }
         Ok(must_wait)
     }
 
     pub(super) fn serve_older_writers(&self) {
         let writers = self.0.writers.clone();
-        self.0.endpoint.serve(move |FindOlderWriters { columns, session }| {
-            std::future::ready(writers.older(session, |written, known| {
-                columns
-                    .iter()
-                    .any(|it @ ((table, _), _)| written.contains(table) && !defines(known, it))
-            }))
+        self.0.endpoint.serve(move |FindOlderWriters { successors, session }| {
+            let is_older = |written: &BTreeSet<TableId>, known: &Catalog| {
+                successors.iter().any(|(it, definition)| {
+                    written.contains(&it.source()) && !it.is_known(definition.as_ref(), known)
+                })
+            };
+            let are_any = !writers.older(None, is_older).is_empty();
+            std::future::ready((writers.older(session, is_older), are_any))
         });
     }
 
-    async fn find_older_writers(&self, request: &FindOlderWriters) -> BTreeSet<(WorkerId, u64)> {
-        let found = self.ask_workers(request, SEVERE_PATIENCE).await;
-        found.flat_map(|(at, numbers)| numbers.into_iter().map(move |it| (at, it))).collect()
+    async fn find_older_writers(
+        &self,
+        request: &FindOlderWriters,
+    ) -> (BTreeSet<(WorkerId, u64)>, bool) {
+        let (mut awaited, mut are_any) = (BTreeSet::new(), false);
+        for (at, (numbers, has_any)) in self.ask_workers(request, SEVERE_PATIENCE).await {
+            awaited.extend(numbers.into_iter().map(|number| (at, number)));
+            are_any |= has_any;
+        }
+        (awaited, are_any)
     }
 }

@@ -51,6 +51,7 @@ use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_views::AsideThreads;
 
 pub(crate) use self::carry::{Committing, Readiness};
+pub(crate) use self::copies::copied_tables;
 pub(crate) use self::draft::{Draft, Request};
 pub(crate) use self::drift::{Drift, shown_for};
 pub use self::load::Load;

@@ -425,6 +425,11 @@ impl Writer {
         self.writers.0.0.lock().entry(self).may_wait = true;
     }
 
+    /// Notes that a statement's wait is over, so that others may wait for it again.
+    pub(super) fn has_waited(&self) {
+        self.writers.0.0.lock().entry(self).may_wait = false;
+    }
+
     /// Takes back all that it has noted.
     pub fn withdraw(&self) {
         self.writers.0.0.lock().open.remove(&self.number);

@@ -29,7 +29,7 @@ use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
 use crate::losses::{MAX_IDLE, Retry, are_wide};
 use crate::migration::{
-    Committing, Draft, Load, Provisional, Request, Usage, Writer, concurrent_change,
+    Committing, Draft, Load, Provisional, Request, Usage, Writer, concurrent_change, copied_tables,
 };
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
@@ -440,12 +440,19 @@ impl Session {
     async fn admit_write(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
         let binding = self.admit(statement, false).await?;
         let (worker, guard) = (self.worker.clone(), self.guard.clone());
+        if !worker.migrations().may_leave_writers_behind(&binding) {
+            return Ok(binding);
+        }
         // Those that its precedence holds back could not end, and came after its first run.
-        if self.losses.has_asked() || !worker.migrations().may_leave_writers_behind(&binding) {
+        let tables = copied_tables(&binding);
+        if self.losses.has_asked() && tables.is_subset(&self.losses.outlasted) {
             return Ok(binding);
         }
         let writer = Some(&self.data().writer);
-        if !Box::pin(worker.migrations().outlast_older_writers(&binding, writer, &guard)).await? {
+        let outlast = worker.migrations().outlast_older_writers(&binding, writer, &guard);
+        let has_waited = Box::pin(outlast).await?;
+        self.losses.outlasted.extend(tables);
+        if !has_waited {
             return Ok(binding);
         }
         // Their rows are not in its snapshot.
