@@ -87,7 +87,7 @@ pub fn cut_off_at_commit(world: &mut World) -> Result<String> {
     // It changes nothing at its snapshot, and is redone on the rival's row.
     let blind =
         ["BEGIN", "UPDATE busy SET n = 0 WHERE id = 1", "rival:UPDATE busy SET n = 1 WHERE id = 1"];
-    let writes: [&[&str]; 10] = [
+    let writes: [&[&str]; 15] = [
         &["INSERT INTO quiet VALUES (1, 1)"],
         &["INSERT INTO quiet VALUES (2, 2); DELETE FROM quiet WHERE id = 1"],
         &[blind[0], blind[1], blind[2], "COMMIT"],
@@ -98,6 +98,11 @@ pub fn cut_off_at_commit(world: &mut World) -> Result<String> {
         &["CREATE INDEX ON quiet (n)"],
         &["BEGIN", "INSERT INTO quiet VALUES (3, 3)", "CREATE INDEX ON quiet (n, id)", "COMMIT"],
         &["ALTER SYSTEM SET weir.max_backfill_rate = 1000000"],
+        &["COPY quiet FROM STDIN"],
+        &["INSERT INTO quiet VALUES (7, 0) ON CONFLICT (id) DO UPDATE SET n = 8 RETURNING n"],
+        &["BEGIN", "SELECT * FROM quiet", "UPDATE quiet SET n = 9", "COMMIT"],
+        &["CREATE MATERIALIZED VIEW by_n WITH (key = 'n') AS SELECT n, id FROM busy"],
+        &["DROP TABLE another"],
     ];
     let mut codes = Vec::new();
     for steps in writes {
