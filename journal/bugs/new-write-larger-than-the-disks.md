@@ -14,7 +14,7 @@ written, and the `DROP TABLE` that would have made room lay behind it in the log
 - An index that did not fit waited for ever.
 
 **Fix.** Each worker reports its room, and the position at which it measured that. The leader takes off all that it has admitted since, and refuses with `53100` a write that does not fit on a majority of some shard's replicas, or on any live one
-(`log/conflict/space.rs`). If only the entries in between are in doubt, the write is deferred. Deletions may use most of the reserve, and commands need no room. Backfills and copies take only room that has not been reported, and a backfill that has had none for 20 s fails.
+(`log/conflict/space.rs`). Workers on one file system, as under `weir up`, share half of its room. If only the entries in between are in doubt, the write is deferred. Deletions may use most of the reserve, and commands need no room. Backfills and copies take only room that has not been reported, and a backfill that has had none for 20 s fails.
 A store holds the room for its memtables, and some of its reserve, in a nameless file that it gives up when the disk is full. On a disk that is nearly full it compacts tombstones by itself.
 One that has been stuck for `give_up_after`, while all the other replicas of its shards are sound, is emptied and copied anew.
 
@@ -22,7 +22,7 @@ Two things still need the operator, and no store can prevent them: a program tha
 Removing what that program wrote is enough. A `DELETE` whose tombstones alone would overrun the reserve is refused, since it could never be applied; smaller ones, and `TRUNCATE`, go through.
 
 **Test.** `crates/log/src/conflict/tests/space.rs`. `crates/weir/tests/disks.rs`: `no_write_and_no_burst_takes_more_room_than_most_replicas_have`, `a_disk_that_another_program_fills_after_a_write_is_freed_by_deleting_rows`,
-`one_small_disk_stops_no_write_and_is_freed_by_a_drop_that_it_could_not_reach`, `an_index_that_is_too_large_for_the_disks_fails`.
+`one_small_disk_stops_no_write_and_is_freed_by_a_drop_that_it_could_not_reach`, `workers_on_one_disk_do_not_each_count_all_its_room`, `an_index_that_is_too_large_for_the_disks_fails`.
 
 **Cost.** Reports have changed: the node protocol is `weir/014`. Writes are refused once most replicas of a shard are full, and not only all. A write is counted before compression. A worker holds 4 MiB or more of its disk, up to
 its reserve and its memtables. For about 300 ms after an election, writes beyond the first MiB wait. With under 1 GiB free, a backfill or a copy starts a second later, and meanwhile a write may take only half the room.

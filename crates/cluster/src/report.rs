@@ -50,12 +50,14 @@ pub struct Room {
     pub for_rows: u64,
     /// For writes that take away more than they add. They may use most of the reserve.
     pub for_deletes: u64,
+    /// The same for workers that have one file system, and so the same room.
+    pub disk: Option<u64>,
 }
 
 impl Room {
     /// That of a worker which keeps nothing.
     pub const UNLIMITED: Self =
-        Self { as_of: Position(u64::MAX), for_rows: u64::MAX, for_deletes: u64::MAX };
+        Self { as_of: Position(u64::MAX), for_rows: u64::MAX, for_deletes: u64::MAX, disk: None };
 
     /// Whether only the reserve is left, or the store is waiting for space.
     pub fn is_full(&self) -> bool {

@@ -68,10 +68,10 @@ impl Replica {
     pub fn report_space(
         &self,
         as_of: weir_types::Position,
-        Space { for_rows, for_deletes }: Space,
+        Space { for_rows, for_deletes, disk }: Space,
     ) {
         let for_rows = self.promises.lock().promise(for_rows, Instant::now());
-        self.stream.report_room(Room { as_of, for_rows, for_deletes });
+        self.stream.report_room(Room { as_of, for_rows, for_deletes, disk });
     }
 
     /// A task of its own, since on a full disk the writer and the flushes stand still.

@@ -304,6 +304,24 @@ fn no_write_and_no_burst_takes_more_room_than_most_replicas_have() {
 }
 
 #[test]
+fn workers_on_one_disk_do_not_each_count_all_its_room() {
+    let Some((mut cluster, disks)) = cramped(3, 1) else { return };
+    for (number, worker) in cluster.workers[..2].iter_mut().enumerate() {
+        worker.kill().unwrap();
+        let target = disks[0].0.join(format!("guest-{number}"));
+        assert!(Command::new("mv").args([worker.dir(), &target]).status().unwrap().success());
+        std::os::unix::fs::symlink(target, worker.dir()).unwrap();
+        worker.start().unwrap();
+        worker.wait_ready().unwrap();
+    }
+    cluster.wait_healthy().unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    // It would fit once, but not three times.
+    assert_disk_full(add_noise(&mut client, 25));
+    assert_freed(&mut cluster);
+}
+
+#[test]
 fn a_disk_that_another_program_fills_after_a_write_is_freed_by_deleting_rows() {
     let Some((mut cluster, disks)) = cramped(1, 1) else { return };
     let mut client = cluster.workers[0].connect().unwrap();

@@ -37,6 +37,8 @@ pub struct Space {
     /// The count after some entries, oldest first. Nothing is known of those before the first.
     counts: VecDeque<(Position, u64)>,
     rooms: Rooms,
+    /// How many workers are on each file system.
+    sharers: BTreeMap<u64, u64>,
     /// Up to this count every shard has room, so that nothing need be worked out more exactly.
     surely_fits: u64,
 }
@@ -51,13 +53,17 @@ enum Fit {
 
 impl Space {
     pub fn new(start: Position) -> Self {
-        let counts = [(start, 0)].into();
-        Self { start, admitted: 0, counts, rooms: Rooms::default(), surely_fits: 0 }
+        let (counts, sharers) = ([(start, 0)].into(), BTreeMap::new());
+        Self { start, admitted: 0, counts, rooms: Rooms::default(), sharers, surely_fits: 0 }
     }
 
     pub fn observe(&mut self, rooms: Rooms, placement: &Placement) {
         if Arc::ptr_eq(&rooms, &self.rooms) {
             return;
+        }
+        self.sharers.clear();
+        for disk in rooms.values().filter_map(|room| room.disk) {
+            *self.sharers.entry(disk).or_default() += 1;
         }
         self.rooms = rooms;
         let limit = |&worker| (worker, self.limits(worker, placement, true).1);
@@ -156,6 +162,9 @@ impl Space {
             Room { as_of: Position(0), for_rows, ..Room::UNLIMITED }
         });
         let bytes = if adds_rows { room.for_rows } else { room.for_deletes };
+        // Where workers share a disk the voters are likely to be on it too, and each has the write first.
+        let sharers = room.disk.map_or(1, |disk| self.sharers[&disk]);
+        let bytes = if sharers > 1 { bytes / (2 * sharers) } else { bytes };
         let known = self.counts.partition_point(|&(at, _)| at <= room.as_of);
         // One that is up will soon say more. One that is down may not, and cannot be waited for.
         let is_awaited = known == 0 && placement.is_up(worker);

@@ -113,7 +113,7 @@ impl Engine for MemoryEngine {
 
     fn space(&self) -> Space {
         let for_rows = if self.0.lock().room == Room::Reserve { 0 } else { u64::MAX };
-        Space { for_rows, for_deletes: u64::MAX }
+        Space { for_rows, for_deletes: u64::MAX, disk: None }
     }
 
     fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {

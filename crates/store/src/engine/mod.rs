@@ -39,6 +39,8 @@ pub struct Space {
     pub for_rows: u64,
     /// Leaving only what a compaction needs, to give back the room of what has been deleted.
     pub for_deletes: u64,
+    /// Tells its file system from that of any other machine, or on this one, if that is possible.
+    pub disk: Option<u64>,
 }
 
 /// An ordered map of bytes that survives a crash up to its last flush.

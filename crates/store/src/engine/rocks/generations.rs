@@ -5,7 +5,9 @@
 //! start after any crash takes the newest directory that has no such file, and that one is whole.
 
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::ControlFlow;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -63,6 +65,7 @@ pub struct Generations {
     /// Whether they are to fail instead.
     pub gives_up: AtomicBool,
     ballast: Ballast,
+    disk: Option<u64>,
 }
 
 /// A measure of the disk.
@@ -200,6 +203,7 @@ impl Generations {
         };
         let generations = Self {
             ballast,
+            disk: identify_disk(&root),
             gives_up: AtomicBool::new(false),
             root,
             options,
@@ -322,7 +326,7 @@ impl Generations {
             let left_after = |bytes| usage.spare.saturating_sub(bytes);
             (left_after(usage.reserve), left_after(LAST_RESERVE) / 2)
         });
-        Space { for_rows: if self.is_full() { 0 } else { for_rows }, for_deletes }
+        Space { for_rows: if self.is_full() { 0 } else { for_rows }, for_deletes, disk: self.disk }
     }
 
     /// Whether so little room is left that writes are refused, or soon will be.
@@ -416,6 +420,14 @@ impl Generations {
         old.directory.is_disposable.store(true, Ordering::Relaxed);
         Ok(())
     }
+}
+
+/// A number for the file system of `root`, which other processes of this machine give it too.
+fn identify_disk(root: &Path) -> Option<u64> {
+    let machine = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    let mut hasher = DefaultHasher::new();
+    (machine, fs::metadata(root).ok()?.dev()).hash(&mut hasher);
+    Some(hasher.finish())
 }
 
 fn pause(error: &EngineError) {
