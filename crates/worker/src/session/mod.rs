@@ -369,7 +369,7 @@ impl Session {
         if self.transaction.is_none() {
             request = request.alone(statement.source.parsed.text(), self.zone());
         }
-        self.migrate(request).await?;
+        Box::pin(self.migrate(request)).await?;
         Ok(Outcome::done(ddl.tag()))
     }
 
@@ -447,4 +447,16 @@ impl Drop for Session {
         self.end_reads();
         self.rest();
     }
+}
+
+/// Thousands of statements may be running, and their futures are on no lease.
+#[test]
+fn a_running_statement_is_small() {
+    fn size_of_future<'a, F>(
+        _: impl FnOnce(&'a mut Session, &'a Arc<Prepared>, &'a Input, Company) -> F,
+    ) -> usize {
+        size_of::<F>()
+    }
+    let bytes = size_of_future(Session::execute);
+    assert!(bytes <= 24 << 10, "{bytes}");
 }

@@ -793,9 +793,9 @@ impl Session {
             (transaction.writer, transaction.first) = (Some(data.writer), data.first);
             let committed = match data.draft {
                 Some(draft) => {
-                    self.worker
-                        .migrations()
-                        .commit(draft, transaction, (run, &mut self.losses), guard)
+                    // Boxed, or every statement's future would have room for a migration's.
+                    let migrations = self.worker.migrations();
+                    Box::pin(migrations.commit(draft, transaction, (run, &mut self.losses), guard))
                         .await
                 }
                 None => transaction.commit(run, &mut self.losses, &guard).await,
