@@ -7,6 +7,8 @@
 //! each worker in a cluster of any size. However the network splits the workers in two, the ring
 //! crosses the split, so some worker finds it. If that one is on the smaller side it is cut off, and is
 //! marked down. The ring then closes without it, and the next worker of that side finds the split in turn.
+//!
+//! The first worker has the jobs that need all the others, so it always tries a few more.
 
 use std::{sync::Arc, time::Duration};
 
@@ -48,19 +50,24 @@ impl Shared {
         loop {
             let due = Instant::now() + PROBE_INTERVAL;
             let placement = self.window.head().state.placement.clone();
-            let mut peers = ring_after(&placement, self.endpoint.address());
-            let next = peers.next();
-            failures = match next {
-                Some(next) if !self.answers(next).await => FAILURES.min(failures + 1),
-                _ => 0,
-            };
-            let connectivity = match next.filter(|_| failures == FAILURES) {
-                Some(next) if self.reaches_half(peers.collect()).await => {
-                    Connectivity::Lost(next.clone())
+            let peers = Vec::from_iter(ring_after(&placement, self.endpoint.address()));
+            let me = placement.worker_at(self.endpoint.address());
+            // One that is down counts if it would be first, or it would come up again at once.
+            let is_first = me.is_some_and(|me| placement.up_workers().iter().all(|&up| me <= up));
+            let mut connectivity = Connectivity::Good;
+            if let Some((&next, others)) = peers.split_first() {
+                let has_next = self.answers(next).await;
+                let is_well = has_next && (!is_first || self.reaches_half(true, others).await);
+                failures = if is_well { 0 } else { FAILURES.min(failures + 1) };
+                if failures == FAILURES {
+                    connectivity = match !has_next && self.reaches_half(false, others).await {
+                        true => Connectivity::Lost(next.clone()),
+                        false => Connectivity::CutOff,
+                    };
                 }
-                Some(_) => Connectivity::CutOff,
-                None => Connectivity::Good,
-            };
+            } else {
+                failures = 0;
+            }
             self.note_connectivity(connectivity);
             sleep_until(due).await;
         }
@@ -70,15 +77,19 @@ impl Shared {
         self.endpoint.call(peer, Probe, PROBE_INTERVAL).await.is_ok()
     }
 
-    /// Whether this worker and those of `others` that answer are at least half of them all, with the one that
-    /// did not. It tries a few from all round the ring, and every one only if those leave a doubt.
-    async fn reaches_half(&self, others: Vec<&Address>) -> bool {
+    /// Whether this worker, the next if it `has_next`, and those of the `others` that answer are at least half
+    /// of them all. It tries a few from all round the ring, and every one only if those leave a doubt.
+    async fn reaches_half(&self, has_next: bool, others: &[&Address]) -> bool {
+        let is_half = |reached: usize, tried: usize| reached > 0 && reached * 2 >= tried;
         let count = async |step| {
             let answers =
                 join_all(others.iter().step_by(step).map(|peer| self.answers(peer))).await;
-            let reached = answers.iter().filter(|&&answered| answered).count();
-            (reached, reached > 0 && reached * 2 >= answers.len())
+            let reached = answers.iter().chain([&has_next]).filter(|&&answered| answered).count();
+            (reached, is_half(reached, answers.len()))
         };
+        if is_half(has_next.into(), others.len()) {
+            return true;
+        }
         let step = others.len().div_ceil(OTHERS_TRIED).max(1);
         match count(step).await {
             (1.., false) if step > 1 => count(1).await.1,

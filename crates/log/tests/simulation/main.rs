@@ -317,3 +317,19 @@ fn workers_that_are_cut_off_from_most_are_marked_down_though_they_reach_each_oth
         cluster.converge();
     }
 }
+
+/// The ring shows it nothing wrong, and it has the jobs that need all the others.
+#[test]
+fn the_first_worker_is_marked_down_if_it_reaches_only_the_next() {
+    let mut cluster = Cluster::running(41, 1, 5);
+    let members = |cluster: &mut Cluster| cluster.status().cluster.unwrap().workers;
+    let names = Vec::from_iter(members(&mut cluster).iter().map(|it| cluster::name(&it.address)));
+    names[2..].iter().for_each(|other| cluster.cut(&names[0], other, false));
+    cluster.run_for(10 * SECOND);
+    for _ in 0..10 {
+        let up = Vec::from_iter(members(&mut cluster).iter().map(|member| member.up));
+        assert_eq!(up, [false, true, true, true, true]);
+        cluster.run_for(SECOND);
+    }
+    cluster.converge();
+}
