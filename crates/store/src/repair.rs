@@ -221,62 +221,66 @@ async fn rewrite_part(
 /// Whether an unsound store may be emptied before anything has taken its place.
 ///
 /// One that the log has left behind can never be a copy again, so a peer's word is enough. Any other
-/// may have the only readable copy of some rows. It goes only if all the other replicas of its shards
-/// are sound, and have just read them through.
+/// may have the only readable copy of some rows. It goes only if each of its shards lacks no replica but
+/// this one: the others are sound, and have just read it through.
 async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     let writer = replica.writer.lock().await;
     let Some(since) = writer.unsound_since() else { return false };
     let is_left_behind = writer.is_left_behind();
     let shards = Vec::from_iter(writer.holdings().whole());
     drop(writer);
-    let holders = Vec::from_iter(shards.into_iter().map(|shard| (shard, keepers(replica, shard))));
-    let are_vouched_for = async || are_vouched_for(replica, &holders, since, is_left_behind).await;
-    if !are_vouched_for().await {
+    let holders = Vec::from_iter(shards.into_iter().map(|shard| (shard, peers(replica, shard))));
+    let Some(holders) = vouching(replica, holders, since, is_left_behind).await else {
         return false;
-    }
+    };
     for (shard, peers) in holders.iter().filter(|_| !is_left_behind) {
         let reads = peers.iter().map(|peer| reads_through(replica, peer, *shard, backfills));
         if join_all(reads).await.contains(&false) {
             return false;
         }
     }
-    is_left_behind || are_vouched_for().await
+    is_left_behind || vouching(replica, holders, since, false).await.is_some()
 }
 
-/// Whether all the other replicas of this worker's shards are sound, and have saved more than `position`.
+/// Whether this worker's shards lack no replica but this one, and the others have saved more than `position`.
 /// It does not wait for the writer.
 pub async fn others_are_ahead(replica: &Replica, position: Position) -> bool {
     let shards = replica.history.latest().1.shards.clone();
-    let holders = Vec::from_iter(shards.iter().map(|&shard| (shard, keepers(replica, shard))));
-    are_vouched_for(replica, &holders, position.next(), false).await
+    let holders = Vec::from_iter(shards.iter().map(|&shard| (shard, peers(replica, shard))));
+    vouching(replica, holders, position.next(), false).await.is_some()
 }
 
-/// Whether the `holders` of each shard say that they have it as of `since`: all of them, unless `one_will_do`.
-async fn are_vouched_for(
+/// Shards, each with some of its other replicas.
+type Holders = Vec<(ShardId, Vec<Address>)>;
+
+/// Those of the `holders` of each shard that say that they have it as of `since`, if they are as many as
+/// it should have besides this one, or `one_will_do`. A shard that is moving has more. To wait for
+/// them all could be to wait for ever, since one that is dead or unsound is removed only once this one is sound.
+async fn vouching(
     replica: &Replica,
-    holders: &[(ShardId, Vec<Address>)],
+    mut holders: Holders,
     since: Position,
     one_will_do: bool,
-) -> bool {
-    let all: BTreeSet<&Address> = holders.iter().flat_map(|(_, peers)| peers).collect();
+) -> Option<Holders> {
+    let all: BTreeSet<Address> = holders.iter().flat_map(|(_, peers)| peers).cloned().collect();
     let ask =
         async |peer| Some((peer, replica.endpoint.call(peer, Inventory, CALL_TIMEOUT).await.ok()?));
     let inventories =
-        BTreeMap::from_iter(join_all(all.into_iter().map(ask)).await.into_iter().flatten());
-    holders.iter().all(|(shard, peers)| {
+        BTreeMap::from_iter(join_all(all.iter().map(ask)).await.into_iter().flatten());
+    let others = replica.stream.head().state.placement.replication() - 1;
+    for (shard, peers) in &mut holders {
+        let needed = if one_will_do { 1 } else { others.min(peers.len()).max(1) };
         // An unsound store says that it has saved nothing, so two of them cannot each rely on the
         // other. One that is far behind does not count, since the log may have left it behind too.
-        let mut saved = peers.iter().map(|peer| {
-            inventories.get(peer).filter(|it| it.applied >= since && it.saved.contains(shard))
-        });
-        match one_will_do {
-            true => saved.any(|progress| progress.is_some()),
-            false => {
-                let is_full = |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
-                !peers.is_empty() && saved.all(|progress| progress.is_some_and(is_full))
-            }
+        let has_saved = |it: &Progress| it.applied >= since && it.saved.contains(shard);
+        let is_full = |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
+        let vouches = |it: &Progress| has_saved(it) && (one_will_do || is_full(it));
+        peers.retain(|peer| inventories.get(peer).is_some_and(vouches));
+        if peers.len() < needed {
+            return None;
         }
-    })
+    }
+    Some(holders)
 }
 
 async fn reads_through(
@@ -301,18 +305,6 @@ async fn reads_through(
         }
     }
     true
-}
-
-/// The other replicas of a shard, but for those that are down and have been replaced. Such a one is removed
-/// only once this replica is sound, so to wait for it could be to wait for ever.
-fn keepers(replica: &Replica, shard: ShardId) -> Vec<Address> {
-    let head = replica.stream.head();
-    let placement = &head.state.placement;
-    let replicas = placement.replicas(shard);
-    let is_replaced = replicas.iter().filter(|r| !r.leaving).count() >= placement.replication();
-    let kept = replicas.iter().filter(|r| !(is_replaced && r.leaving) || placement.is_up(r.worker));
-    let addresses = kept.map(|r| placement.address(r.worker).clone());
-    addresses.filter(|address| address != replica.endpoint.address()).collect()
 }
 
 /// The other replicas of a shard, the likeliest to have it first.

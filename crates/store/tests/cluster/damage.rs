@@ -12,7 +12,7 @@ use weir_types::ShardId;
 
 use crate::SECOND;
 use crate::model::BY_ID;
-use crate::world::{GIVE_UP_AFTER, World, rows_on};
+use crate::world::{GIVE_UP_AFTER, World, address, rows_on};
 
 /// Makes every third row of the table's first shard unreadable: other rows on each of three workers.
 fn damage(world: &mut World, workers: &[usize]) {
@@ -98,6 +98,20 @@ fn a_damaged_store_with_no_room_does_not_wait_for_a_peer_that_has_been_replaced(
     world.run_for(3 * GIVE_UP_AFTER);
     assert_eq!(world.counter(1, "store_rebuilds"), 0, "it left a single copy");
     world.add_worker();
+    world.until_healthy();
+}
+
+#[test]
+fn two_damaged_stores_with_no_room_do_not_wait_for_each_other_once_two_others_are_sound() {
+    let mut world = World::new(3, 26);
+    (1..3).for_each(|worker| world.machines[worker].disk.borrow().set_room(Room::Tight));
+    damage(&mut world, &[1, 2]);
+    scan(&mut world);
+    world.run_for(20 * SECOND);
+    assert_eq!(rebuilds(&mut world), [0; 3]);
+    world.add_worker();
+    world.run_for(5 * SECOND);
+    world.command(Command::Drain(address(2)));
     world.until_healthy();
 }
 
