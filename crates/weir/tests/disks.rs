@@ -317,7 +317,7 @@ fn workers_on_one_disk_do_not_each_count_all_its_room() {
     cluster.wait_healthy().unwrap();
     let mut client = cluster.workers[0].connect().unwrap();
     // It would fit once, but not three times.
-    assert_disk_full(add_noise(&mut client, 25));
+    assert_disk_full(add_noise(&mut client, 14));
     assert_freed(&mut cluster);
 }
 
