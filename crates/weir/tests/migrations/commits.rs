@@ -67,6 +67,22 @@ fn a_view_of_whole_rows_and_a_new_column_do_not_both_commit() -> Result<()> {
 }
 
 #[test]
+fn nor_do_an_index_whose_predicate_takes_whole_rows_and_a_new_column() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let index = "CREATE UNIQUE INDEX ON p (a) WHERE to_jsonb(p) ? 'x'";
+    let add = "ALTER TABLE p ADD x int";
+    for (open, change) in [(index, add), (add, index)] {
+        second
+            .batch_execute("DROP TABLE IF EXISTS p; CREATE TABLE p (id int PRIMARY KEY, a int)")?;
+        first.batch_execute(&format!("BEGIN; {open}"))?;
+        second.batch_execute(change)?;
+        assert_eq!(codes(&mut first, "COMMIT"), "40001", "{open}, then {change}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_driver_can_tell_that_it_must_prepare_a_statement_again() -> Result<()> {
     let cluster = cluster()?;
     let mut client = connect(&cluster, 0)?;

@@ -146,6 +146,9 @@ impl Footprint {
             Object::Index(index) => {
                 self.needs.insert(ObjectId::Table(index.table));
                 self.name_columns_of(index, base);
+                if index.partial.as_ref().is_some_and(|it| it.definition.may_take_whole_rows()) {
+                    self.whole_rows.insert(Premise::Columns(index.table));
+                }
                 self.claims.extend(
                     index
                         .constraint
