@@ -61,6 +61,8 @@ pub struct Transaction {
     pub(crate) before_chain: Option<(Scope, Savepoint)>,
     pub(crate) queue_of_chain: crate::write::Queue,
     pub(crate) suspects: Suspects,
+    /// The tables that it has truncated, even if it has rolled that back.
+    pub(crate) truncated: BTreeSet<TableId>,
     pub(crate) lease: Lease,
 }
 
@@ -76,6 +78,7 @@ impl Transaction {
             before_chain: None,
             queue_of_chain: Default::default(),
             suspects: Suspects::default(),
+            truncated: BTreeSet::new(),
             lease,
         }
     }

@@ -44,8 +44,8 @@ impl Transaction {
         self.check_references(Due::AtCommit).await
     }
 
-    /// The edits by which rows have given up their keys in `index`. `None` if a row has done so more than
-    /// once, or another has taken its key.
+    /// The edits by which rows have given up their keys in `index`. `None` if a row was written again after
+    /// that, if another has taken its key, or if the table was truncated, which sets off no action.
     fn losses(&self, index: &Index) -> Option<Vec<Edit>> {
         let table = self.scope.catalog.table(index.table)?;
         let id = |row: &Row| row.key(&self.scope.catalog.primary_key(table).columns);
@@ -56,9 +56,13 @@ impl Transaction {
             _ => false,
         };
         let replaced = self.undo.iter().filter(|((of, _), _)| *of == table.id);
-        let replaced = replaced.filter_map(|(_, it)| it.as_ref()).filter(|it| !keeps_key(it));
-        let unclear = replaced.flat_map(|it| it.before.iter().chain(&it.moved_from)).map(id);
-        let unclear = HashSet::from_iter(unclear);
+        let mut replaced = replaced.filter_map(|(_, it)| it.as_ref()).filter(|it| !keeps_key(it));
+        // That goes for a row that has its key back too: acting only for the others would fit neither order.
+        if self.truncated.contains(&table.id)
+            || replaced.any(|it| it.before.is_some() || it.moved_from.is_some())
+        {
+            return None;
+        }
 
         let versions = || self.scope.overlay.versions(table.id);
         let moved = versions().filter_map(|it| Some((id(it.moved_from.as_ref()?), &it.after)));
@@ -72,7 +76,7 @@ impl Transaction {
             let new = moved.get(&id(old)).copied().unwrap_or(in_place).clone();
             let edit = Edit { old: Some(old.clone()), new, rewrites: None };
             if let Some(key) = edit.disturbs(&index.columns) {
-                if kept.contains(&key) || unclear.contains(&id(old)) {
+                if kept.contains(&key) {
                     return None;
                 }
                 edits.push(edit);

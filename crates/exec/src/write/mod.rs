@@ -149,6 +149,7 @@ impl Transaction {
 
     /// Deletes every row of some tables, to which no other table refers.
     pub async fn truncate(&mut self, tables: &[TableId]) -> Result<Written> {
+        self.truncated.extend(tables);
         let context = Context::default();
         let mut writer = Writer::new(self, &context);
         for &id in tables {

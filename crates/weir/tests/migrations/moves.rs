@@ -250,6 +250,11 @@ fn a_new_foreign_key_acts_for_an_open_write() -> Result<()> {
         // It has seen the rows that the action would have changed, or has lost track of the key.
         ("DELETE FROM p WHERE id = 1; TABLE c", "23503", "1,1 2,2"),
         ("UPDATE p SET id = 3 WHERE id = 1; DELETE FROM p WHERE id = 3", "23503", "1,1 2,2"),
+        // The action would have taken the first row as well, though its key is back.
+        ("DELETE FROM p; INSERT INTO p VALUES (1, 0)", "23503", "1,1 2,2"),
+        ("DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (1, 0)", "ok", "1,1 2,2"),
+        // This would have been refused, and sets off no action.
+        ("TRUNCATE p", "23503", "1,1 2,2"),
     ] {
         admin.batch_execute(FAMILY)?;
         writer.batch_execute(&format!("BEGIN; {write}"))?;
