@@ -259,9 +259,10 @@ impl Connection {
 
     /// Reports the failure of the message with this tag.
     fn fail(&mut self, tag: u8, error: Error) {
+        // What came before it had succeeded. If that cannot be said any more, the error will do.
+        _ = self.end_tentative();
         let error = self.session.abort(error);
         self.transcript.clear();
-        self.tentative = None;
         self.send_notices();
         self.wire.output.error(&error);
         match tag {

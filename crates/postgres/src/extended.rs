@@ -34,7 +34,9 @@ impl Connection {
             tentative.note_bind(bind, frame, &statement);
         }
         self.session.open_portal(bind.portal, statement, (params, formats))?;
-        self.wire.output.signal(Signal::BindComplete);
+        if !self.tentative.as_mut().is_some_and(|tentative| tentative.puts_off_bind()) {
+            self.wire.output.signal(Signal::BindComplete);
+        }
         Ok(())
     }
 

@@ -8,6 +8,7 @@
 use weir_types::Result;
 use weir_worker::{Format, Formats, Outcome, Portal, Prepared};
 
+use crate::backend::Signal;
 use crate::connection::{Connection, MAX_REBINDS, Ran};
 use crate::frontend::{Bind, Message, Target};
 
@@ -21,6 +22,8 @@ pub(crate) struct Tentative {
     /// The Bind, if it has parameters whose types were inferred, and has all of those as text.
     bind: Option<Vec<u8>>,
     owed: Option<Description>,
+    /// Whether the answer to the Bind is held back too, behind that of a Describe which came before it.
+    owes_bind: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -31,7 +34,7 @@ enum Description {
 
 impl Tentative {
     pub(crate) fn new(name: &str) -> Tentative {
-        Tentative { name: name.to_owned(), portal: None, bind: None, owed: None }
+        Tentative { name: name.to_owned(), portal: None, bind: None, owed: None, owes_bind: false }
     }
 
     pub(crate) fn note_bind(&mut self, bind: &Bind, frame: &[u8], statement: &Prepared) {
@@ -41,6 +44,12 @@ impl Tentative {
             && inferred.all(|index| bind.parameter_formats.get(index) == Format::Text);
         self.portal = Some(bind.portal.to_owned());
         self.bind = (is_open && frame.len() <= KEPT_BIND_BYTES).then(|| frame.to_vec());
+    }
+
+    /// Says whether the answer to a Bind that has succeeded is put off.
+    pub(crate) fn puts_off_bind(&mut self) -> bool {
+        self.owes_bind = self.owed.is_some();
+        self.owes_bind
     }
 }
 
@@ -55,7 +64,7 @@ impl Connection {
             (Message::Describe(Target::Portal(portal)), Some(own), None) if *portal == own => {
                 Some(Description::OfPortal)
             }
-            (Message::Describe(Target::Statement(other)), Some(_), None) if other == name => {
+            (Message::Describe(Target::Statement(other)), _, None) if other == name => {
                 Some(Description::OfStatement)
             }
             _ => None,
@@ -67,7 +76,13 @@ impl Connection {
         } else if let Some(Description::OfPortal) = description {
             return Ok(false);
         }
-        let Tentative { name, portal, owed, .. } = *self.tentative.take().expect("there is one");
+        self.end_tentative().map(|()| false)
+    }
+
+    /// Gives the answers that have been put off, for a statement that is not run next after all.
+    pub(crate) fn end_tentative(&mut self) -> Result<()> {
+        let Some(tentative) = self.tentative.take() else { return Ok(()) };
+        let Tentative { name, portal, owed, owes_bind, .. } = *tentative;
         match (owed, portal) {
             (Some(Description::OfStatement), _) => self.describe(Target::Statement(&name))?,
             (Some(Description::OfPortal), Some(portal)) => {
@@ -75,7 +90,10 @@ impl Connection {
             }
             _ => {}
         }
-        Ok(false)
+        if owes_bind {
+            self.wire.output.signal(Signal::BindComplete);
+        }
+        Ok(())
     }
 
     /// Runs the portal of a tentative statement. Also says whether the reply is to describe its rows.
@@ -142,6 +160,9 @@ impl Connection {
                 output.describe_parameters(statement.params());
                 output.describe_rows(statement.columns(), &Formats::TEXT);
             }
+        }
+        if tentative.owes_bind {
+            output.signal(Signal::BindComplete);
         }
         false
     }

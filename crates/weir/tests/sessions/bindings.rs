@@ -131,6 +131,33 @@ fn a_statement_that_is_parsed_and_run_in_one_go_follows_a_migration_in_between()
     assert_eq!(client.ask("FETCH ALL FROM c"), "(1, 2020-01-01); FETCH 1; ready T");
 }
 
+#[test]
+fn so_does_a_statement_that_is_described_before_it_is_bound() {
+    let (_cluster, mut admin, mut client) = start();
+    let begin = |id| {
+        let text = "INSERT INTO t VALUES ($1) RETURNING *";
+        [parse("", text), describe(b'S', ""), bind("", "", &[id], 0)]
+    };
+    let kinds = |reply: &str| {
+        Vec::from_iter(reply.split("; ").map(|it| it.split(' ').next().unwrap().to_owned()))
+    };
+    let usual = client.exchange(&[&begin("3")[..], &[execute("", 0), sync()]].concat(), 1);
+    assert_eq!(kinds(&usual)[3], "2", "the Bind is answered out of turn: {usual}");
+
+    client.send(&begin("4"));
+    assert_eq!(client.receive_until(b"1", 1), "1");
+    admin.must("ALTER TABLE t ADD a int");
+    let reply = client.exchange(&[execute("", 0), sync()], 1);
+    assert!(reply.contains(", a [") && reply.ends_with("INSERT 0 1; ready I"), "{reply}");
+    assert_eq!(kinds(&reply)[..3], kinds(&usual)[1..4], "{reply}");
+
+    // What was put off is still said, and in its order, if the statement is not run.
+    let unused = client.exchange(&[&begin("5")[..], &[sync()]].concat(), 1);
+    assert_eq!(kinds(&unused)[..4], kinds(&usual)[..4], "{unused}");
+    let failed = client.exchange(&[&begin("x")[..], &[execute("", 0), sync()]].concat(), 1);
+    assert!(kinds(&failed)[..2] == kinds(&usual)[..2] && failed.contains("22P02"), "{failed}");
+}
+
 /// The worker is paused so that it gets the statements before it hears of the migration. Should it hear
 /// first, the answers are the same.
 #[test]
