@@ -68,8 +68,10 @@ fn grows(size: usize, query: fn(usize) -> String) {
         for attempt in attempts {
             // A grammar that runs out of stack reports a syntax error, in PostgreSQL too.
             // A long chain of full joins is refused as unsupported.
-            let is_refusal =
-                |code: &String| matches!(&**code, "54000" | "54001" | "53200" | "42601" | "0A000");
+            let is_refusal = |code: &String| {
+                matches!(&**code, "54000" | "54001" | "53200" | "42601")
+                    || (code == "0A000" && query.contains("FULL JOIN"))
+            };
             let is_fine = attempt
                 .as_ref()
                 .map_or_else(|code| index > 0 && is_refusal(code), |rows| rows == "0");

@@ -131,7 +131,7 @@ fn compare(engine: &dyn Engine) {
     };
 
     let (mut found, all) = (0, [rows.clone(), gone].concat());
-    for index in indexes().iter().cycle().take(600) {
+    for index in indexes().iter().cycle().take(1200) {
         let layout = schema.index(index.id).unwrap();
         let by = &layout.order.columns;
         let usual = by.iter().take_while(|key| **key == SortKey::ascending(key.column)).count();
@@ -161,7 +161,7 @@ fn compare(engine: &dyn Engine) {
         assert!(read(&version, layout, range.clone()) == expected, "{range:?}");
         found += usize::from(!expected.is_empty());
     }
-    assert!(found > 300, "only {found} ranges had any rows");
+    assert!(found > 600, "only {found} ranges had any rows");
 }
 
 #[test]

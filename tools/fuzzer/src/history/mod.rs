@@ -17,7 +17,7 @@
 //! - `0A000` for a statement that was prepared earlier, if its columns may have changed since.
 //! - `57P03` for a wait that ran out, or `40003`, if the machine did not keep up with the cluster.
 //! - `40001` in a block, if another transaction wrote rows near its own, or both changed the schema.
-//!   Or if another changed a part of the schema that it may have relied on, and read a table that it writes.
+//!   That one must have committed. A migration alone fails no block that has no DDL.
 //! - `57014`, if something was cancelled or dropped while the statement ran.
 //! - A transaction that wrote rows and was open during a migration may come before it in the order, though
 //!   it committed later. Any transaction may also fail with the error that the two together give in PostgreSQL.

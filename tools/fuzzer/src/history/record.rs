@@ -434,13 +434,9 @@ fn renews_its_index(transaction: &Transaction, other: &Transaction, all: &[Trans
 /// Whether `other`, which ran at the same time, excuses a `40001`. Rows are told apart only by
 /// their tables, and not at all where a view, a foreign key or a new name could link two tables.
 fn may_conflict(transaction: &Transaction, other: &Transaction, are_linked: bool) -> bool {
-    if transaction.has(Kind::Ddl) && other.has(Kind::Ddl) {
-        return true;
-    }
+    let both_migrate = transaction.has(Kind::Ddl) && other.has(Kind::Ddl);
     let ours = transaction.relations();
     let wrote_nearby = other.has(Kind::Write)
         && (!ours.is_disjoint(&other.relations()) || ours.into_iter().any(is_view) || are_linked);
-    let is_rival = transaction.may_rely_on(other, are_linked)
-        && transaction.may_write_under(other, are_linked);
-    other.is_committed && (wrote_nearby || is_rival)
+    other.is_committed && (wrote_nearby || both_migrate)
 }

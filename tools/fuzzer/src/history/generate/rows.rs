@@ -7,7 +7,7 @@
 use itertools::Itertools;
 
 use super::statement::{IDS, Statements};
-use crate::history::catalog::{Column, Part, Relation};
+use crate::history::catalog::{Column, Relation};
 
 impl<'a> Statements<'a> {
     pub fn read(&self) -> Option<String> {
@@ -115,15 +115,7 @@ impl<'a> Statements<'a> {
                 Some(format!("DELETE FROM {} WHERE {} IN ({query})", table.name, s.integer(table)?))
             }),
             ("move a row", 1, |s| {
-                // With a chain of cascades, it matters whether the new row is checked before or after them.
-                let keys =
-                    s.catalog.parts.iter().filter(|part| part.definition.contains("REFERENCES"));
-                let is_loop = |key: &Part| {
-                    key.definition.contains(&key.relation)
-                        && key.definition.contains("DELETE CASCADE")
-                };
-                let has_chain = keys.clone().count() > 1 || keys.clone().any(is_loop);
-                let (from, to) = (s.table().filter(|_| !has_chain)?, s.table()?);
+                let (from, to) = (s.table()?, s.table()?);
                 let (source, target) =
                     (s.integer(from)?, s.integer(to).filter(|name| *name != "id")?);
                 let delete = format!(
