@@ -1,10 +1,13 @@
 //! A [`Host`] inside a turmoil simulation. Addresses are `name:port`, with turmoil's host names.
 
+use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, net::Ipv4Addr, pin::Pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::runtime::Handle;
 use turmoil::net::{TcpListener, TcpStream};
 
 use crate::{Address, Host, Listener, Machine, Socket};
@@ -36,7 +39,7 @@ pub fn narrow_host(seed: u64, bytes_per_second: usize) -> Host {
 }
 
 /// The near end of a link to `far` that is no faster than that.
-fn narrow(far: TcpStream, bytes_per_second: usize) -> DuplexStream {
+fn narrow(far: Box<dyn Socket>, bytes_per_second: usize) -> DuplexStream {
     const STEPS_PER_SECOND: u32 = 100;
     async fn pass(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, step: usize) {
         let (mut buffer, mut passed) = (vec![0; step], 0);
@@ -52,7 +55,7 @@ fn narrow(far: TcpStream, bytes_per_second: usize) -> DuplexStream {
         let _ = to.shutdown().await;
     }
     let step = bytes_per_second / STEPS_PER_SECOND as usize;
-    let ((near, middle), far) = (tokio::io::duplex(step), far.into_split());
+    let ((near, middle), far) = (tokio::io::duplex(step), tokio::io::split(far));
     let middle = tokio::io::split(middle);
     tokio::spawn(pass(middle.0, far.1, step));
     tokio::spawn(pass(far.0, middle.1, step));
@@ -61,6 +64,12 @@ fn narrow(far: TcpStream, bytes_per_second: usize) -> DuplexStream {
 
 fn host_of(machine: SimulatedMachine, seed: u64) -> Host {
     let life = elapsed_micros() as u64;
+    // Turmoil drops a node's local tasks after all the others.
+    let closing = CloseInOrder(machine.sockets.clone());
+    tokio::task::spawn_local(async move {
+        let _closing = closing;
+        std::future::pending::<()>().await
+    });
     Host::seeded(machine, seed ^ life.rotate_left(32))
 }
 
@@ -73,6 +82,61 @@ struct SimulatedMachine {
     delay_ms: Arc<AtomicU64>,
     skew_micros: i64,
     bytes_per_second: Option<usize>,
+    sockets: Arc<Sockets>,
+}
+
+/// Has a node that crashes close its sockets in the order of their opening.
+///
+/// Tokio drops its tasks in an order that depends on their numbers, which all runtimes of the process draw from one
+/// counter. Each closing sends a message with a random delay, so a run would else depend on the tests beside it.
+#[derive(Default)]
+struct Sockets {
+    opened: AtomicU64,
+    orphans: Mutex<BTreeMap<u64, TcpStream>>,
+}
+
+impl Sockets {
+    fn adopt(self: &Arc<Self>, stream: TcpStream) -> Box<dyn Socket> {
+        let number = self.opened.fetch_add(1, Relaxed);
+        Box::new(Pin::new(Numbered { number, stream: Some(stream), sockets: self.clone() }))
+    }
+}
+
+struct CloseInOrder(Arc<Sockets>);
+
+impl Drop for CloseInOrder {
+    fn drop(&mut self) {
+        self.0.orphans.lock().clear();
+    }
+}
+
+struct Numbered {
+    number: u64,
+    stream: Option<TcpStream>,
+    sockets: Arc<Sockets>,
+}
+
+impl Deref for Numbered {
+    type Target = TcpStream;
+
+    fn deref(&self) -> &TcpStream {
+        self.stream.as_ref().expect("it is open until it is dropped")
+    }
+}
+
+impl DerefMut for Numbered {
+    fn deref_mut(&mut self) -> &mut TcpStream {
+        self.stream.as_mut().expect("it is open until it is dropped")
+    }
+}
+
+impl Drop for Numbered {
+    fn drop(&mut self) {
+        // Only a runtime that is ending cancels a task as it is spawned.
+        if Handle::try_current().is_ok_and(|runtime| runtime.spawn(async {}).is_finished()) {
+            self.sockets.orphans.lock().extend(self.stream.take().map(|it| (self.number, it)));
+        }
+    }
 }
 
 #[async_trait]
@@ -80,14 +144,15 @@ impl Machine for SimulatedMachine {
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         let port = address.as_str().rsplit(':').next().and_then(|port| port.parse::<u16>().ok());
         let port = port.ok_or(io::ErrorKind::InvalidInput)?;
-        Ok(Box::new(TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).await?))
+        let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).await?;
+        Ok(Box::new(SimulatedListener(listener, self.sockets.clone())))
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
-        let socket = TcpStream::connect(address.as_str()).await?;
+        let socket = self.sockets.adopt(TcpStream::connect(address.as_str()).await?);
         Ok(match self.bytes_per_second {
             Some(rate) => Box::new(narrow(socket, rate)),
-            None => Box::new(socket),
+            None => socket,
         })
     }
 
@@ -107,9 +172,11 @@ impl Machine for SimulatedMachine {
     }
 }
 
+struct SimulatedListener(TcpListener, Arc<Sockets>);
+
 #[async_trait]
-impl Listener for TcpListener {
+impl Listener for SimulatedListener {
     async fn accept(&self) -> io::Result<Box<dyn Socket>> {
-        Ok(Box::new(TcpListener::accept(self).await?.0))
+        Ok(self.1.adopt(self.0.accept().await?.0))
     }
 }

@@ -333,3 +333,25 @@ fn the_first_worker_is_marked_down_if_it_reaches_only_the_next() {
     }
     cluster.converge();
 }
+
+/// Tokio numbers the tasks of all tests in one sequence, and a node that crashes drops its own by their numbers.
+#[test]
+fn a_seed_replays_whatever_other_tests_are_doing() {
+    let play = |other_tasks: usize| {
+        let mut cluster = Cluster::running(70, 3, 3);
+        for node in ["v0", "w1", "v1", "v2"] {
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    let other = tokio::runtime::Builder::new_current_thread().build().unwrap();
+                    (0..other_tasks).for_each(|_| drop(other.spawn(async {})));
+                });
+            });
+            cluster.restart(node);
+            cluster.converge();
+        }
+        let sizes = Vec::from_iter(cluster.voters().iter().map(|it| cluster.disk(it).bytes()));
+        (sizes, cluster.record().highest_seen())
+    };
+    let plays = [0, 1, 2, 3].map(play);
+    assert!(plays.iter().all(|play| *play == plays[0]), "{plays:?}");
+}
