@@ -6,7 +6,7 @@
 
 **Cause.** B cannot tell that its folder is intact, since the same command line must also start it on an old copy.
 
-**Fix.** On SIGTERM, B stops Raft, gets a token from one other voter, writes it last in its log, and tells that *witness* so. A start that finds the token, and is the first to ask the witness about it, within a minute, goes on as after a pause.
+**Fix.** On SIGTERM, B stops Raft, gets a token from one other voter, writes it last in its log, and tells that *witness* so. A start that finds the token, and is the first to ask the witness about it, within 15 s, goes on as after a pause.
 `crates/log/src/voter/farewell.rs` argues why no copy of a folder can pass for the latest. A mark of a clean stop alone would not do, since it would be in a copy too. Nor would two witnesses, since each could confirm it to another life.
 
 **What remains, and why.** If B crashes, or its witness restarts or is the one away, B still waits. Take two runs.
@@ -21,8 +21,8 @@ Whatever B does must rest on its folder, on C, or on the workers. The folder is 
 That is a third durable copy on the path of every write, and so a larger cluster of voters: five already allow one away and one restarting. Promising C not to go on without it would end the tolerance of one failure.
 Marks of the file system, such as inode numbers and times, come back with a snapshot of the volume.
 
-One thing is left to try, for a planned stop only: a farewell that lasts longer than a minute, such as through a reboot. The price is that a forced recovery without the witness waits as long.
+One thing is left to try, for a planned stop only: a farewell that lasts longer, such as through a reboot. The price is that [every forced recovery](new-farewell-outlives-a-forced-life.md) waits as long.
 
 **Test.** `crates/log/tests/simulation/farewells.rs`. `a_rolled_back_voter_cannot_help_a_stale_one_to_lead`, in `main.rs` there, shows the run in which waiting is right. Expected to fail: `tests/known-bugs/crash_with_one_away.py`.
 
-**Cost.** The log has a new record, and is `weirlogA`; recovery has new messages. A voter's stop takes two more round trips and a sync. A voter that stopped on purpose, and is forced while its witness is silent, goes ahead only a minute after its start.
+**Cost.** The log has a new record, and is `weirlogA`; recovery has new messages. A voter's stop takes two more round trips and a sync. A voter of three that is forced past another goes ahead only 16 s after its start.

@@ -11,7 +11,8 @@
 //! - **By this token.** There is only one witness, and it confirms a token only to the first life that asks.
 //! - **By a survey.** With three seats that needs the witness's answer, and the survey's question is that same request.
 //!   Nor can the witness lose its seat meanwhile: no seat is vacant at a farewell, and the third voter is no majority.
-//! - **By force,** without the witness. A voter that finds a token then waits until it has [lapsed](LIFETIME).
+//! - **By force,** without the witness. Its disk may be any, and need not show that there is a token. So whoever is
+//!   forced past a voter that could be a witness waits until every token has [lapsed](LIFETIME).
 //!
 //! A token is issued while the old life still runs, and any question from a later one voids it, so no late message can
 //! bring it back. A witness keeps it in memory only. Whatever is lost or forgotten, the voter merely recovers as usual.
@@ -28,10 +29,12 @@ use super::record::Record;
 use super::standing::Standing;
 use super::{Member, Shared};
 
-/// How long a witness confirms a token. It is enough to restart a process, and is what a forced recovery may have to wait.
-const LIFETIME: Duration = Duration::from_secs(60);
+/// How long a witness confirms a token. It is enough to restart a process, and is what a forced recovery has to wait.
+const LIFETIME: Duration = Duration::from_secs(15);
 /// That wait, with room for clocks that run at different rates.
-const LAPSE: Duration = LIFETIME.saturating_add(Duration::from_secs(1));
+pub(super) const LAPSE: Duration = LIFETIME.saturating_add(Duration::from_secs(1));
+/// Only a voter of so many says farewell.
+pub(super) const SEATS: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a voter writes last, before it stops.
@@ -117,11 +120,6 @@ impl Farewell {
     pub fn is_confirmed_by(&self, voter: &Address, token: Option<u64>) -> bool {
         self.witness == *voter && token == Some(self.token)
     }
-
-    /// Whether a later life could still have it confirmed, though this one has run for `age` and has these `answers`.
-    pub fn may_stand(&self, answers: &[Standing], age: Duration) -> bool {
-        age < LAPSE && answers.iter().all(|answer| answer.address != self.witness)
-    }
 }
 
 impl Shared {
@@ -144,7 +142,7 @@ impl Shared {
     /// Whether a farewell would hold, by this voter's log.
     pub(super) fn can_say_farewell(&self) -> bool {
         let voters = self.voters();
-        self.member().is_some() && voters.seats().len() == 3 && voters.heir().is_none()
+        self.member().is_some() && voters.seats().len() == SEATS && voters.heir().is_none()
     }
 
     /// Stops Raft for good, and leaves word of that with a witness if there is one.

@@ -36,13 +36,13 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use weir_cluster::Roster;
 use weir_net::{Address, Request};
 use weir_planted::Bug;
 
 use super::Shared;
-use super::farewell::Survey;
+use super::farewell::{self, Survey};
 use super::peers::CANDIDACY_LIFETIME;
 use super::record::Record;
 use super::rollback::{LOG_IS_GONE, REPLACE_FOLDER, TWO_HISTORIES};
@@ -106,7 +106,7 @@ impl Shared {
         }
         let (started, life) = (Instant::now(), self.host.random());
         while !self.has_parted() {
-            match self.try_to_recover(life, started.elapsed()).await {
+            match self.try_to_recover(life, started).await {
                 Ok(seat) => {
                     if self.storage.contents().farewell.is_some() {
                         self.storage.write(Record::Farewell(None));
@@ -124,17 +124,13 @@ impl Shared {
         std::future::pending().await
     }
 
-    async fn try_to_recover(&self, life: u64, age: Duration) -> Result<u64, String> {
-        let voters = self.voters();
+    async fn try_to_recover(&self, life: u64, started: Instant) -> Result<u64, String> {
+        let (voters, quarantined) = (self.voters(), started.elapsed() >= QUARANTINE);
         let (answers, missing, is_whole) = self.survey(&voters, life).await;
-        let enough = |seats: &[Address]| suffices(&answers, seats, age >= QUARANTINE);
+        let enough = |seats: &[Address]| suffices(&answers, seats, quarantined);
         let is_enough = enough(voters.seats()) && enough(&voters.next_seats());
         if is_whole && !is_enough {
             return self.seat(&voters);
-        }
-        let farewell = self.storage.contents().farewell.clone();
-        if self.is_forced() && farewell.is_some_and(|it| it.may_stand(&answers, age)) {
-            return Err("it is forced, and goes ahead a minute after its start".into());
         }
         let is_sure = is_enough || self.is_forced();
         let ours = self.standing();
@@ -182,6 +178,12 @@ impl Shared {
         let seat = self.seat(&voters)?;
         if !is_vouched_for {
             self.guard_against_rollback(seat).await?;
+        }
+        if !is_enough && voters.seats().len() == farewell::SEATS {
+            let lapse = farewell::LAPSE;
+            *self.obstacle.lock() =
+                format!("it is forced, and goes ahead {lapse:?} after its start");
+            sleep_until(started + lapse).await;
         }
         Ok(seat)
     }

@@ -91,3 +91,29 @@ fn a_witness_that_has_restarted_confirms_nothing() {
     assert_waits(&mut cluster, 1);
     cluster.converge();
 }
+
+/// The life in between finds no token, and so cannot know that there is one.
+#[test]
+fn a_farewell_is_not_trusted_after_a_life_that_was_forced_on_another_disk() {
+    for is_blank in [false, true] {
+        let mut cluster = Cluster::running(64, 3, 2);
+        let old = cluster.disk("v1").copy();
+        cluster.cut("v0", "v1", false);
+        cluster.stop_gracefully("v1");
+        cluster.heal();
+        let latest = cluster.disk("v1").copy();
+        ["v0", "v1"].iter().for_each(|voter| cluster.cut(voter, "v2", false));
+        cluster.restart_on("v1", Some(&old).filter(|_| !is_blank));
+        cluster.run_for(3 * SECOND);
+        let force =
+            async |endpoint, voters: Vec<_>| weir_log::force_recovery(&endpoint, &voters[1]).await;
+        cluster.operate(force).unwrap();
+        cluster.wait_for_writes();
+
+        cluster.crash("v0");
+        cluster.restart_on("v1", Some(&latest));
+        cluster.heal();
+        cluster.run_for(8 * SECOND);
+        cluster.converge();
+    }
+}
