@@ -176,6 +176,9 @@ impl Transaction {
         catalog: Arc<Catalog>,
     ) {
         self.rely_on(self.later_defaults(&catalog));
+        for table in self.tables_written().filter_map(|table| self.scope.catalog.table(table)) {
+            self.rely_on(Premise::of_uncopied_columns(table, &catalog));
+        }
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
         let mut reads = std::mem::replace(&mut *reads.lock(), Reads::new(budget));
         // Revisions were bound to the old columns, and checked against the old constraints.

@@ -36,7 +36,8 @@ pub use object::{
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
 pub use premise::{
-    Premise, Premises, RowsRead, is_redefined, loses_a_constraint, renamed_destinations,
+    Premise, Premises, RowsRead, changed_defaults, is_redefined, loses_a_constraint,
+    renamed_destinations,
 };
 pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};

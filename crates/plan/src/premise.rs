@@ -40,6 +40,8 @@ pub enum Premise {
     Constraints,
     /// All that SQL can see of the schema, for a statement that left no record of what it looked at.
     Everything,
+    /// That a column has not been copied, since it wrote the table before that column was added or changed.
+    Uncopied(TableId, usize),
 }
 
 /// The premises of a transaction.
@@ -107,6 +109,13 @@ impl Premise {
         let later =
             columns.filter(|(number, _)| old.columns.get(*number).is_none_or(|c| c.dropped));
         later.map(|(number, _)| Premise::Default(old.id, number))
+    }
+
+    /// What a write to `old` relies on, because `catalog` has other columns.
+    pub fn of_uncopied_columns(old: &Table, catalog: &Catalog) -> impl Iterator<Item = Premise> {
+        let columns = catalog.table(old.id).into_iter().flat_map(|new| new.visible_columns());
+        let other = columns.filter(|(number, new)| !old.fills_like(*number, new));
+        other.map(|(number, _)| Premise::Uncopied(old.id, number))
     }
 
     /// The object whose name this is about.
@@ -193,6 +202,24 @@ pub fn renamed_destinations(table: &Table, latest: &Catalog) -> BTreeSet<Premise
         }
     }
     premises
+}
+
+/// The premises of taking those defaults of `table` that `latest` has changed. One that has gone with its
+/// sequence is not among them: whoever took it may go on drawing.
+pub fn changed_defaults(table: &Table, latest: &Catalog) -> impl Iterator<Item = Premise> {
+    let has_sequences = |default: &Expr| {
+        let mut has_all = true;
+        default.visit(&mut |node| {
+            has_all &= !matches!(node, Expr::NextValue(id) if latest.sequence(*id).is_none());
+        });
+        has_all
+    };
+    let changed = table.visible_columns().filter(move |&(number, old)| {
+        let new = latest.table(table.id).and_then(|now| now.columns.get(number));
+        new.is_some_and(|new| !new.dropped && has_other_default(Some(old), new))
+            && old.default.as_ref().is_none_or(has_sequences)
+    });
+    changed.map(|(number, _)| Premise::Default(table.id, number))
 }
 
 /// Whether a `table` of `old` has some constraint that it lacks in `new`.

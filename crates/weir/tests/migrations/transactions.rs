@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use postgres::{Client, NoTls};
 use weir_harness::{Cluster, Options, text_rows, wait_for};
 
-use crate::waits::Migrating;
+use crate::waits::{Migrating, unheard};
 use crate::{assert_index_is_exact, cluster, code, connect, load, number, stalled};
 
 const RESUME: &str = "ALTER SYSTEM RESET weir.max_backfill_rate";
@@ -55,9 +55,10 @@ fn an_open_transaction_is_carried_over_a_migration() -> Result<()> {
             "BEGIN; INSERT INTO t (id, a, b) VALUES ({id}, 1, {id});
              UPDATE t SET a = (a + 1) % 50 WHERE id = {id} % 50; SELECT FROM t WHERE b = {id}"
         ))?;
-        // It has taken the default of the column that is renamed, which may be copied next.
+        // It has taken the default that is changed, and that of the column that is renamed, which may be copied next.
         let migration = Migrating::start(&cluster, &[change])?;
-        assert_eq!(migration.conduct == "waits", change.contains("RENAME"), "{change}");
+        let must_wait = change.contains("RENAME") || change.contains("SET DEFAULT");
+        assert_eq!(migration.conduct == "waits", must_wait, "{change}");
         // A write to another row shows that the transaction has not come to depend on the whole table.
         admin.batch_execute("UPDATE t SET a = (a + 1) % 50 WHERE id = 98")?;
         let end = "SAVEPOINT s; INSERT INTO p VALUES (1); ROLLBACK TO s; COMMIT";
@@ -160,8 +161,9 @@ fn a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second() ->
         (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", YIELDS),
         // The migration read nothing that the transaction writes, and so can come second.
         (reader, "", replace, PASSES),
-        (omits, "INSERT INTO o VALUES (1)", set, PASSES),
         ("SET TRANSACTION READ ONLY; SELECT FROM m, t", counts, replace, PASSES),
+        // Whoever found no row after it could not then find one with the old default.
+        (omits, "INSERT INTO o VALUES (1)", set, WAITS),
         // It has not written what the migration read, but may, and could not move past it.
         (reader, "SELECT FROM o", replace, WAITS),
         ("SELECT FROM m; INSERT INTO o VALUES (1)", counts, replace, WAITS),
@@ -315,7 +317,8 @@ fn checking_a_reference_to_a_new_key_fails_no_valid_write() -> Result<()> {
     ] {
         admin.batch_execute(&format!("{PREMISES_SCHEMA}; INSERT INTO u VALUES (1, 5)"))?;
         writer.batch_execute(&format!("BEGIN; {work}"))?;
-        admin.batch_execute(&format!("{migration}; COMMIT"))?;
+        // It would wait for a writer that had taken the default, if it knew of one.
+        unheard(&cluster, &mut admin, &[&format!("{migration}; COMMIT")])?;
         assert_eq!(codes(&mut writer, "COMMIT"), expected, "{work}");
     }
     // A write that comes first fails the migration, whose check has not seen it.
@@ -446,7 +449,7 @@ fn a_rename_waits_for_a_running_change_that_used_the_old_name() -> Result<()> {
 }
 
 #[test]
-fn a_copy_is_waited_for_or_takes_the_new_default_if_a_migration_has_read_its_table() -> Result<()> {
+fn a_copy_is_waited_for_or_takes_the_new_default() -> Result<()> {
     let cluster = cluster()?;
     let (mut loader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     let (set, rename) = ("ALTER TABLE t ALTER x SET DEFAULT 2", "ALTER TABLE t RENAME id TO k");
@@ -458,7 +461,7 @@ fn a_copy_is_waited_for_or_takes_the_new_default_if_a_migration_has_read_its_tab
             ("", "t", &format!("{set}; ALTER TABLE t ALTER id TYPE bigint"), "passes", "2"),
             ("", "t", rename, "waits", "1"),
             ("", "o", rename, "waits", "1"),
-            ("", "o", set, "passes", "1"),
+            ("", "o", set, "passes", "2"),
             ("BEGIN; SELECT FROM m", "t", set, "waits", "1"),
             ("BEGIN; SELECT FROM m", "t", replace, "waits", "1"),
             ("BEGIN; SELECT FROM m", "o", replace, "waits", "1"),

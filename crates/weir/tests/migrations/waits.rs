@@ -281,7 +281,7 @@ fn what_ran_before_a_change_does_not_wait_for_its_older_writers() -> Result<()> 
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ADD tax int"))?;
-    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    writer.batch_execute("BEGIN; INSERT INTO orders VALUES (2, 20, 2)")?;
     let steps = [
         "ALTER TABLE orders ALTER tax SET DEFAULT 1, ALTER total TYPE bigint",
         "UPDATE orders SET tax = total / 10 WHERE id = 1",
@@ -398,6 +398,32 @@ fn a_default_does_not_commit_once_its_column_has_another_name_and_another_defaul
     admin.batch_execute("UPDATE orders SET sum = old")?;
     codes(&mut writer, "INSERT INTO orders (id) VALUES (2); COMMIT");
     assert_eq!(rows(&mut admin, "SELECT id FROM orders WHERE sum IS DISTINCT FROM old")?, "");
+    Ok(())
+}
+
+#[test]
+fn no_row_comes_with_an_old_default_once_its_change_has_returned() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let set = "ALTER TABLE orders ALTER total SET DEFAULT 30";
+    let indexed = format!("{set}; CREATE INDEX ON orders (total)");
+    for change in [set, "ALTER TABLE orders ALTER total DROP DEFAULT", &indexed] {
+        for (write, conduct, expected) in [
+            ("INSERT INTO orders (id) VALUES (2)", "waits", "1,10 2,20"),
+            ("UPDATE orders SET total = DEFAULT", "waits", "1,20"),
+            (INSERT, "passes", "1,10 2,20"),
+        ] {
+            let case = format!("{write}, then {change}");
+            admin.batch_execute(&format!(
+                "{ORDERS}; ALTER TABLE orders ALTER total SET DEFAULT 20"
+            ))?;
+            writer.batch_execute(&format!("BEGIN; {write}"))?;
+            let migration = Migrating::start(&cluster, &[change])?;
+            assert_eq!(migration.conduct, conduct, "{case}");
+            assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{case}");
+            assert_eq!(rows(&mut admin, TOTALS)?, expected, "{case}");
+        }
+    }
     Ok(())
 }
 
@@ -558,6 +584,26 @@ fn a_writer_whose_worker_did_not_answer_is_refused() -> Result<()> {
         writer.batch_execute(&format!("BEGIN; {write}"))?;
         unheard(&cluster, &mut admin, steps)?;
         assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn so_is_one_that_the_copy_of_a_column_has_missed_but_none_that_knew_its_successor() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut older, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let mut newer = connect(&cluster, 0)?;
+    // A default that has changed makes it move on.
+    for last in ["SELECT", "INSERT INTO archive (id) VALUES (1)"] {
+        admin.batch_execute(ORDERS)?;
+        older.batch_execute(&format!("BEGIN; {INSERT}"))?;
+        admin.batch_execute("ALTER TABLE orders ADD sum bigint")?;
+        newer.batch_execute("BEGIN; INSERT INTO orders VALUES (3, 30, 30)")?;
+        unheard(&cluster, &mut admin, &["UPDATE orders SET sum = total"])?;
+        admin.batch_execute("ALTER TABLE archive ALTER total SET DEFAULT 1")?;
+        assert_eq!(codes(&mut older, &format!("{last}; COMMIT")), "ok 40001", "{last}");
+        assert_eq!(codes(&mut newer, "COMMIT"), "ok");
+        assert_eq!(rows(&mut admin, "SELECT id, sum FROM orders ORDER BY id")?, "1,10 3,30");
     }
     Ok(())
 }

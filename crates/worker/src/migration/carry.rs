@@ -217,6 +217,7 @@ impl Committing {
         let head = self.workspace.worker().stream().head();
         self.consequences.is_some()
             || head.state.catalog.version() != self.workspace.step().state.catalog.version()
+            || !Arc::ptr_eq(&head.state.rivals, &self.workspace.step().state.rivals)
             || head.state.pending_constraints().next().is_some()
     }
 
@@ -338,6 +339,7 @@ impl Committing {
             }
         }
         if !Arc::ptr_eq(&self.first, &state.catalog) {
+            self.check_copies(&state)?;
             reads = Box::pin(self.meet_published(&state.catalog)).await?;
         }
         let pending =
@@ -429,6 +431,16 @@ impl Committing {
             return Err(concurrent_change());
         }
         Ok(())
+    }
+
+    /// Fails if a column has been [copied](super::copies) without its writes, even if it has moved on since.
+    fn check_copies(&self, state: &ClusterState) -> Result<()> {
+        let (transaction, mut used) = (self.transaction(), self.transaction().premises());
+        used.retain(|premise| matches!(premise, Premise::Uncopied(..)));
+        let premises = Premises { version: self.first.version(), used };
+        let is_missed = !premises.used.is_empty()
+            && state.rivals.forbid(&premises, |rows| transaction.changes(rows));
+        if is_missed { Err(concurrent_change()) } else { Ok(()) }
     }
 
     async fn recheck(&self, constraint: &Constraint) -> Result<Recheck> {

@@ -4,19 +4,20 @@
 //! first step waits for the table's open writers, and so the copy has their rows. Here they are
 //! [carried over](super::carry) that step, so it is the copy that waits, for those that do not know its [`Successor`].
 //!
-//! Nobody is stopped meanwhile. A writer that comes later, or whose worker does not answer, is like one that began
-//! after the copy, which no database would have waited for.
+//! Nobody is stopped meanwhile. A writer that comes later is like one that began after the copy, which no database
+//! would have waited for. If some worker has not answered, the copy first logs a [`Rival`], which refuses those that it has missed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use weir_cluster::{SubmissionId, Waiting, WorkerId};
+use weir_cluster::{Command, Rival, SubmissionId, Waiting, WorkerId};
 use weir_net::Request;
-use weir_plan::{Catalog, Column, Insert, ObjectId, Plan, Premise, Table, Update};
+use weir_plan::{Catalog, Column, Insert, ObjectId, Plan, Premise, RowsRead, Table, Update};
 use weir_sql::Statement;
 use weir_types::{Result, TableId};
 
+use super::commit::harmless;
 use super::wait::{OPEN_POLL, SEVERE_PATIENCE, Wait};
 use super::{Migrations, Writer};
 use crate::interrupt::Guard;
@@ -55,17 +56,21 @@ impl Request for FindOlderWriters {
     type Reply = (BTreeSet<u64>, bool);
 }
 
-/// Whether a writer fills the two in the same way.
-fn is_alike(a: &Column, b: &Column) -> bool {
-    (&a.name, &a.ty, &a.default, a.dropped) == (&b.name, &b.ty, &b.default, b.dropped)
-}
-
 impl Successor {
     /// The table whose rows are copied.
     fn source(self) -> TableId {
         let (Self::Column(source, _) | Self::Definition(source, _) | Self::Table { source, .. }) =
             self;
         source
+    }
+
+    /// What the writers that do not know it rely on, if a column tells them from the others.
+    fn premise(self) -> Option<Premise> {
+        let column = match self {
+            Self::Column(_, number) | Self::Definition(_, number) => Some(number),
+            Self::Table { newest, .. } => newest,
+        };
+        Some(Premise::Uncopied(self.source(), column?))
     }
 
     fn definition(self, catalog: &Catalog) -> Option<&Column> {
@@ -79,7 +84,7 @@ impl Successor {
         match self {
             Successor::Column(_, number) => has(number),
             Successor::Definition(..) => {
-                self.definition(catalog).zip(definition).is_some_and(|(a, b)| is_alike(a, b))
+                self.definition(catalog).zip(definition).is_some_and(|(a, b)| a.is_filled_like(b))
             }
             Successor::Table { destination, newest, .. } => {
                 catalog.table(destination).is_some() || newest.is_some_and(has)
@@ -181,8 +186,9 @@ impl Migrations {
         let mut published = request.successors.clone();
         published.retain(|it, definition| it.is_known(definition.as_ref(), &head.state.catalog));
 
-        let (mut older, mut are_any_left) =
-            guard.run(async { Ok(self.find_older_writers(&request).await) }).await?;
+        let mut have_all_answered = true;
+        let ask = async { Ok(self.find_older_writers(&request, &mut have_all_answered).await) };
+        let (mut older, mut are_any_left) = guard.run(ask).await?;
         let must_wait = !older.is_empty();
         if must_wait {
             own.into_iter().for_each(Writer::may_wait);
@@ -190,7 +196,8 @@ impl Migrations {
             let outlast = async {
                 loop {
                     sleep(OPEN_POLL).await;
-                    let (found, are_any) = self.find_older_writers(&request).await;
+                    let (found, are_any) =
+                        self.find_older_writers(&request, &mut have_all_answered).await;
                     (older, are_any_left) = (&older & &found, are_any);
                     if older.is_empty() {
                         return Ok(());
@@ -203,6 +210,9 @@ impl Migrations {
             wait.end(None).await;
             outcome?;
         }
+        if !have_all_answered {
+            guard.run(self.refuse_older_writers(&published)).await?;
+        }
         let Copied(copied) = &mut *self.0.copied.lock();
         let exists = |table| head.state.catalog.table(table).is_some();
         copied.retain(|successor, _| match *successor {
@@ -214,6 +224,13 @@ impl Migrations {
             copied.append(&mut published);
         }
         Ok(must_wait)
+    }
+
+    async fn refuse_older_writers(&self, successors: &Successors) -> Result<()> {
+        let altered = successors.keys().filter_map(|it| it.premise()).collect();
+        let read = successors.keys().map(|it| RowsRead::all(it.source())).collect();
+        let Some(rival) = Rival::new(altered, read, BTreeSet::new()) else { return Ok(()) };
+        self.submit(Command::Rival(rival)).await.map_err(harmless)
     }
 
     pub(super) fn serve_older_writers(&self) {
@@ -232,9 +249,13 @@ impl Migrations {
     async fn find_older_writers(
         &self,
         request: &FindOlderWriters,
+        have_all_answered: &mut bool,
     ) -> (BTreeSet<(WorkerId, u64)>, bool) {
         let (mut awaited, mut are_any) = (BTreeSet::new(), false);
-        for (at, (numbers, has_any)) in self.ask_workers(request, SEVERE_PATIENCE).await {
+        let members = self.0.stream.head().state.placement.clone();
+        let replies = BTreeMap::from_iter(self.ask_workers(request, SEVERE_PATIENCE).await);
+        *have_all_answered &= members.workers.keys().all(|worker| replies.contains_key(worker));
+        for (at, (numbers, has_any)) in replies {
             awaited.extend(numbers.into_iter().map(|number| (at, number)));
             are_any |= has_any;
         }

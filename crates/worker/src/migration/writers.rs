@@ -21,8 +21,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use weir_cluster::{ClusterState, SubmissionId};
 use weir_plan::{
-    Catalog, Derivation, ObjectId, Premise, Privilege, ReferentialAction, RoleId, is_redefined,
-    renamed_destinations,
+    Catalog, Derivation, ObjectId, Premise, Privilege, ReferentialAction, RoleId, changed_defaults,
+    is_redefined, renamed_destinations,
 };
 use weir_sql::Statement;
 use weir_sql::ddl::unused;
@@ -155,6 +155,8 @@ pub(super) struct Change {
     /// For each table, the premises of the writes that must come first, whatever it has read.
     pub earlier: BTreeMap<TableId, BTreeSet<Premise>>,
     pub altered: BTreeSet<Premise>,
+    /// The defaults that it changes. A row with the old one, which was not there yet when it had ended, would fit no order.
+    defaults: BTreeSet<Premise>,
     /// The tables that its own transaction has read, and whether it has left any of those rows as they were.
     read: BTreeMap<TableId, bool>,
     /// The relations that it defines anew. A writer with DDL that has used one had better come first.
@@ -188,6 +190,7 @@ impl Change {
             if added.iter().any(|column| column.missing.heap_size() > MAX_CARRIED_DEFAULT_BYTES) {
                 earlier.insert(Premise::Name(ObjectId::Table(table.id)));
             }
+            change.defaults.extend(changed_defaults(table, new));
             change.earlier.extend((!earlier.is_empty()).then_some((table.id, earlier)));
             if Premise::of_later_columns(table, new).any(|it| change.altered.contains(&it)) {
                 change.altered.insert(later_columns(table.id));
@@ -238,9 +241,12 @@ impl Change {
         self.altered.is_empty() && self.edited.is_empty()
     }
 
-    /// Whether it could fail a transaction that has no DDL. Few changes can, and only those stop newcomers.
+    /// Whether it may have to wait for a transaction that has no DDL. Few changes may, and only those stop newcomers.
     pub fn is_severe(&self) -> bool {
-        !self.earlier.is_empty() || !self.read.is_empty() || !self.untraced.is_empty()
+        !(self.earlier.is_empty()
+            && self.defaults.is_empty()
+            && self.read.is_empty()
+            && self.untraced.is_empty())
     }
 
     /// Whether statements with this `usage` would have meant something else after it, so that their transaction
@@ -252,7 +258,8 @@ impl Change {
         !self.altered.is_disjoint(&usage.premises) || self.earlier.iter().any(is_early)
     }
 
-    /// Whether it could fail a transaction, now or after more statements. That `has_drifted` if other changes
+    /// Whether it could fail a transaction or leave it no place in the order, now or after more statements.
+    /// That `has_drifted` if other changes
     /// have stranded it already.
     fn could_fail(&self, usage: &Usage, has_drifted: bool) -> bool {
         let is_altered = !self.altered.is_disjoint(&usage.premises);
@@ -272,6 +279,7 @@ impl Change {
                 || used.any(|id| self.redefined.contains(&id))
         };
         self.earlier.keys().any(is_renamed)
+            || !self.defaults.is_disjoint(&usage.premises)
             || self.read.iter().any(is_rival)
             || (!usage.written.is_empty()
                 && (usage.edited.as_ref().is_some_and(is_outdated)

@@ -10,7 +10,8 @@ use tokio::time::Instant;
 use weir_expr::Expr;
 use weir_log::SubmissionSize;
 use weir_plan::{
-    Catalog, Column, CopyIn, OutputColumn, Premise, loses_a_constraint, renamed_destinations,
+    Catalog, Column, CopyIn, OutputColumn, Premise, changed_defaults, loses_a_constraint,
+    renamed_destinations,
 };
 use weir_sql::Statement;
 use weir_sql::ddl::widens;
@@ -74,6 +75,11 @@ impl Copying {
         !renamed_destinations(&self.plan().bound, catalog).is_disjoint(&self.0.premises)
     }
 
+    /// Whether `catalog` has another default for a column that it leaves out.
+    fn has_old_default_in(&self, catalog: &Catalog) -> bool {
+        changed_defaults(&self.plan().bound, catalog).any(|it| self.0.premises.contains(&it))
+    }
+
     /// Whether it can take the values that have been decoded for `older`.
     fn can_replace(&self, older: &Copying) -> bool {
         let (old, new) = (older.plan(), self.plan());
@@ -123,7 +129,8 @@ impl Session {
             && rivals.forbid(&premises, |rows| rows.table == copy.table);
         let is_second = is_second || begun.is_renamed_in(&catalog) || begun.is_stranded(&catalog);
         // If a column that it fills is gone, there may be another of that name.
-        if is_second || begun.lost_column(&catalog).is_some() {
+        if is_second || begun.lost_column(&catalog).is_some() || begun.has_old_default_in(&catalog)
+        {
             match self.bind_copy(&begun.1, &catalog).await {
                 Ok(anew)
                     if anew.can_replace(begun)
