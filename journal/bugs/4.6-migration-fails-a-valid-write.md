@@ -14,6 +14,7 @@ That left the transactions which came to a table late, or had DDL. Now each eith
 
 - One that has used nothing which has changed moves its snapshot on (`migration/drift.rs`, `session/transaction/moves.rs`), with its savepoints, cursors, deferred checks and DDL. It does so before it uses anything that would hold it back.
 - Any other that the migration could fail is waited for as long as it is open, and not for 5 s. A table that a cascade may reach counts as used.
+- A commit that is waiting for one migration is waited for by another, unless the two could be waiting for each other. Then the older goes ahead, and the commit may still get `40001`.
 - One with DDL is carried over like any other. A rival records what it relied on, so that two changes which cross are still refused. Skipped DDL is tried again, and no longer relies on the whole schema.
 - A commit takes the actions of a new foreign key (`exec/write/late.rs`), forgets a cascade into a table that has been dropped, and tells a value that was given from a default by the statement, not by the value.
 

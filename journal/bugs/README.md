@@ -63,8 +63,8 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 
 ## Crashes and ways in
 
-- [3.1](3.1-write-into-many-indexes.md) (**partly fixed**): One accepted write into a table with a dozen indexes took every worker to several times `--memory`
-- [3.2](3.2-long-keys.md) (**partly fixed**): Nothing bounded the key of an index
+- [3.1](3.1-write-into-many-indexes.md): One accepted write into a table with a dozen indexes took every worker to several times `--memory`
+- [3.2](3.2-long-keys.md): Nothing bounded the key of an index
 - [3.3](3.3-messages-too-long-to-send.md): A role with no grants aborted workers, by a long salt or a wide `COPY`
 - [3.4](3.4-strangers-stop-nodes.md): A stranger with no certificate stopped nodes through the HTTP port
 - [3.5](3.5-load-on-full-disk.md): A full disk at a large `COPY` was a panic, at every restart
@@ -90,7 +90,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [4.2](4.2-migration-on-a-busy-table.md): Everyday migrations never committed on a busy table
 - [4.3](4.3-starved-beneath-a-stored-table.md): Beneath a stored table, a write or a build could lose at the leader for ever
 - [4.4](4.4-moves-starve-a-write.md): Moves of the window time starved a write, with no other client
-- [4.5](4.5-failed-migration-fails-writers.md) (**partly fixed**): A migration that failed, was pending or was Weir's own gave innocent writers 40001
+- [4.5](4.5-failed-migration-fails-writers.md): A migration that failed, was pending or was Weir's own gave innocent writers 40001
 - [4.6](4.6-migration-fails-a-valid-write.md) (**partly fixed**): A completed migration failed writes that it had not made invalid
 - [4.7](4.7-build-fails-open-transactions.md): A large build failed open transactions on other tables
 - [4.8](4.8-build-stalls-writes.md): A build stopped all writes of its table for over ten seconds
@@ -115,7 +115,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [5.5](5.5-slow-disk-no-election.md): One voter's slow fsync prevented any election
 - [5.6](5.6-deaf-leader.md): A leader that could not be reached went on leading
 - [5.7](5.7-leader-without-a-majority.md): A leader without a majority kept the majority from electing
-- [5.8](5.8-failed-load-freezes-cluster.md) (**partly fixed**): A `COPY` that was too large for the disks froze the cluster after it had failed
+- [5.8](5.8-failed-load-freezes-cluster.md): A `COPY` that was too large for the disks froze the cluster after it had failed
 - [5.9](5.9-full-log-never-cut.md): Voters whose disks were full could never cut their log
 - [5.10](5.10-cut-off-worker-stops-migrations.md): One worker that was cut off from the others stopped all migrations
 - [5.11](5.11-stalled-disk-hangs-loads.md): One stalled disk hung every large `COPY`, in a healthy cluster
@@ -125,7 +125,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [5.15](5.15-slow-names.md): Slow lookups of names prevented every new connection
 - [5.16](5.16-failed-replacements-stop-repair.md): After three failed replacements a lost worker was never rebuilt
 - [5.17](5.17-old-disk-after-two-replacements.md): An old disk from before two replacements of voters never recovered
-- [5.18](5.18-restart-with-one-away.md) (**open**): With one voter of three away, restarting another stops the cluster
+- [5.18](5.18-restart-with-one-away.md) (**partly fixed**): With one voter of three away, restarting another stops the cluster
 
 ## Other promises
 
@@ -135,35 +135,72 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 
 ## Found while these were being fixed
 
-- [a-select-kept-other-rows-than-its-subquery](new-a-select-kept-other-rows-than-its-subquery.md) (**partly fixed**): A `SELECT` with a `LIMIT` gave other rows than the same query in a `DELETE`
+- [a-select-kept-other-rows-than-its-subquery](new-a-select-kept-other-rows-than-its-subquery.md): A `SELECT` with a `LIMIT` gave other rows than the same query in a `DELETE`
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
-- [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md) (**open**): Without the voters, a raised staleness bound serves lone reads but not blocks
-- [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**open**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
+- [batch-outlived-its-steps](new-batch-outlived-its-steps.md): A pipelined batch of reads got `57P03`, "the snapshot of this batch is too old", with no fault
+- [blank-voters-wait-for-a-blank-worker](new-blank-voters-wait-for-a-blank-worker.md): Voters with empty disks never went on if one worker's was empty too
+- [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md): Without the voters, a raised staleness bound served lone reads but not blocks
+- [broken-link-stops-migrations](new-broken-link-stops-migrations.md): One broken link between two workers stopped builds and checks, in a healthy cluster
+- [commands-refused-verify-full](new-commands-refused-verify-full.md): `weir migrate`, `backup` and `restore` refused `sslmode=verify-full`
+- [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**partly fixed**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
+- [constraint-fails-for-a-refused-row](new-constraint-fails-for-a-refused-row.md) (**open**): A pending constraint fails for a row whose transaction is then refused
+- [copies-that-did-not-wait](new-copies-that-did-not-wait.md): Other ways to copy a column still left an open writer's value behind
+- [damaged-store-waits-for-the-dead](new-damaged-store-waits-for-the-dead.md): A damaged store with no room waited for a worker that had been replaced
+- [dashboard-read-by-another-site](new-dashboard-read-by-another-site.md): A web page could read the dashboard of a node on loopback
 - [default-lost-with-its-column](new-default-lost-with-its-column.md): What an open transaction put in a column missed that column's copy, and was dropped with it
 - [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
+- [deleted-rows-hold-the-serving-thread](new-deleted-rows-hold-the-serving-thread.md): A read of a list with many deleted rows held up every other client of its worker
+- [described-before-bound](new-described-before-bound.md): A statement that was described before it was bound got `0A000` from a concurrent migration
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
+- [example-ordered-by-serial](new-example-ordered-by-serial.md): The example site could show a reply before the comment that it answered
+- [farewell-outlives-a-forced-life](new-farewell-outlives-a-forced-life.md): A voter's farewell outlived a forced recovery on another folder
+- [filter-shields-too-little](new-filter-shields-too-little.md): `FILTER` did not shield all that its aggregate computes
 - [finished-portal-fails](new-finished-portal-fails.md): A portal that had given all its rows failed its transaction if it was asked for more
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
-- [large-row-passes-small-worker](new-large-row-passes-small-worker.md) (**open**): Rows within the limit on a transaction take a small worker past `--memory`
-- [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md) (**open**): A write within the limit on a transaction takes voters past `--memory`
-- [largest-row-not-restored](new-largest-row-not-restored.md) (**open**): The largest row that small nodes accept cannot be restored into nodes of that size
-- [long-numbers-in-later-indexes](new-long-numbers-in-later-indexes.md) (**open**): The limit on long numbers does not bind the build of an index
+- [groups-of-a-match](new-groups-of-a-match.md): The groups of a regular expression took their first alternative
+- [identity-loses-its-sequence](new-identity-loses-its-sequence.md): `DROP SEQUENCE ... CASCADE` took an identity column's sequence
+- [index-of-whole-rows](new-index-of-whole-rows.md): An index whose predicate takes the whole row missed a column that was added while it was made
+- [init-shuts-the-workers-out](new-init-shuts-the-workers-out.md): `weir init`, run again, created a second cluster over the workers' own
+- [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
+- [large-row-passes-small-worker](new-large-row-passes-small-worker.md): Rows within the limit on a transaction took a small worker past `--memory`
+- [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md): A write within the limit on a transaction took voters past `--memory`
+- [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
+- [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
+- [late-action-fits-no-order](new-late-action-fits-no-order.md): A new foreign key deleted rows for an open transaction, where neither order of the two would have
+- [long-fractions-hold-up-writes](new-long-fractions-hold-up-writes.md) (**open**): Indexed numbers with long fractions hold up other writes for seconds
+- [long-names-cut-otherwise](new-long-names-cut-otherwise.md): A long name of a constraint was not the one that PostgreSQL gives
+- [long-numbers-in-later-indexes](new-long-numbers-in-later-indexes.md): The limit on long numbers did not bind the build of an index
+- [name-leads-to-another-node](new-name-leads-to-another-node.md): A name that had once led to another node did so for good
+- [newer-settings-unknown](new-newer-settings-unknown.md): `SET transaction_timeout = 0` got `42704`
+- [old-default-after-set-default](new-old-default-after-set-default.md): After `SET DEFAULT` had returned, a row could still appear with the old default
+- [old-query-after-its-replacement](new-old-query-after-its-replacement.md) (**open**): A transaction can commit what it made of a view's old query after the replacement has returned
+- [order-through-outer-joins](new-order-through-outer-joins.md): Several outer joins lost the order of an array, a series or `VALUES`
 - [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
+- [outage-with-one-worker-away](new-outage-with-one-worker-away.md) (**open**): With the voters down, one worker that is down makes all others refuse, whatever their bound
+- [padding-after-widening](new-padding-after-widening.md): Making `text` of a `varchar` weakened a constraint that compares it with a `char`
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
+- [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
+- [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work
+- [read-only-made-writable](new-read-only-made-writable.md): A transaction that had read as `READ ONLY` could be made to write
 - [remote-apply-called-invalid](new-remote-apply-called-invalid.md): `synchronous_commit = remote_apply` was called an invalid value
 - [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
 - [role-holds-up-every-migration](new-role-holds-up-every-migration.md): A role with no privileges but to write could hold up every change of the schema
+- [rolling-restart-fails-a-backup](new-rolling-restart-fails-a-backup.md): A rolling restart of the other workers failed a backup
 - [sample-drawn-for-each-row](new-sample-drawn-for-each-row.md): A sample inside `EXISTS` or `LATERAL` was drawn again for each outer row
 - [set-to-default-lost-across-a-rename](new-set-to-default-lost-across-a-rename.md): `SET c = DEFAULT` was lost across a rename of a column with no default
+- [simulated-crashes-do-not-replay](new-simulated-crashes-do-not-replay.md): The simulations of the log and the store ran differently each time
+- [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md) (**open**): A repair beside a drain can outlast the simulator's patience
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
+- [thousands-of-scans-pass-memory](new-thousands-of-scans-pass-memory.md): Thousands of statements at once took a worker past `--memory`
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another
 - [two-copies-of-xxhash](new-two-copies-of-xxhash.md): `weir` linked or not, by the order of its imports
+- [two-cut-off-workers-stop-migrations](new-two-cut-off-workers-stop-migrations.md): Two workers that were cut off together stopped all migrations
 - [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
-- [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md) (**open**): A migration that is waiting for open writers is undone if its worker dies
+- [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md): A migration that is waiting for open writers was undone if its worker dies
 - [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders
-- [write-larger-than-the-disks](new-write-larger-than-the-disks.md) (**open**): One write that is larger than the room on the disks freezes the cluster until they are grown
+- [write-larger-than-the-disks](new-write-larger-than-the-disks.md): One write that is larger than the room on the disks froze the cluster until they were grown
 - [writes-that-a-rename-missed](new-writes-that-a-rename-missed.md): A value that a default or a foreign key wrote was lost across a rename

@@ -300,6 +300,25 @@ fn a_stored_join_outlasts_the_writers_that_have_read_it() -> Result<()> {
 }
 
 #[test]
+fn a_commit_that_waits_for_one_migration_is_waited_for_by_another() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut writer) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    load(&mut admin, 20_000)?;
+    let (_, token, unique) = stalled(&cluster, "ALTER TABLE t ADD UNIQUE (b)")?;
+    writer.batch_execute("BEGIN; INSERT INTO t VALUES (-1, 0, -1), (-2, 0, -1)")?;
+    let commit = thread::spawn(move || codes(&mut writer, "COMMIT"));
+    wait_for("the commit to wait", || {
+        ensure!(cluster.metrics()?.get("weir_commits_waited_total")? > 0.0, "it is on its way");
+        Ok(())
+    })?;
+    let rename = Migrating::start(&cluster, &["BEGIN; ALTER TABLE t RENAME a TO z; COMMIT"])?;
+    token.cancel_query(postgres::NoTls)?;
+    assert_eq!([unique, commit].map(|it| it.join().unwrap()), ["57014", "ok"]);
+    assert_eq!(rename.end(), "ok");
+    Ok(())
+}
+
+#[test]
 fn a_commit_that_waits_for_a_constraint_loses_to_no_later_write() -> Result<()> {
     let cluster = cluster()?;
     let mut admin = connect(&cluster, 1)?;

@@ -223,6 +223,7 @@ impl Committing {
 
     /// Returns when the migration has ended, or the snapshot is due to be moved on.
     pub async fn wait_for(&self, id: MigrationId, losses: &mut Losses) -> Result<()> {
+        self.writer.iter().filter(|_| self.draft.is_none()).for_each(|writer| writer.awaits(id));
         self.writer.iter().for_each(Writer::may_wait);
         let (worker, until) = (self.workspace.worker(), Instant::now() + REFRESH_INTERVAL);
         let (stream, migrations) = (worker.stream(), worker.migrations());

@@ -335,6 +335,7 @@ impl Migrations {
         guard: &Guard,
     ) -> Result<Position> {
         self.reach(declared).await.map_err(harmless)?;
+        wait.before_publishing(hold.id);
         let (change, writer) = (transaction.change(draft), transaction.writer.take());
         let prepared = async {
             let is_backfilled =

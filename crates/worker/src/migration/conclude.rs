@@ -15,7 +15,8 @@ use crate::interrupt::Guard;
 impl Migrations {
     /// Sees through a migration whose backfill is done.
     pub(super) async fn conclude(&self, id: MigrationId) -> Result<()> {
-        let mut wait = Wait::new(self, self.0.stream.next_id()).before_publishing(id);
+        let mut wait = Wait::new(self, self.0.stream.next_id());
+        wait.before_publishing(id);
         let prepared = async {
             self.prepare(id).await?;
             loop {

@@ -105,10 +105,9 @@ impl Wait {
         self
     }
 
-    /// The same, for the publication of the migration `id`.
-    pub fn before_publishing(mut self, id: MigrationId) -> Wait {
+    /// Notes that it is the publication of the migration `id` that waits from now on.
+    pub fn before_publishing(&mut self, id: MigrationId) {
         self.publication = Some(id);
-        self
     }
 
     pub fn predecessor(&self) -> Option<MigrationId> {
@@ -283,7 +282,8 @@ impl Wait {
         change: &Change,
         closed_for: Option<Duration>,
     ) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
-        let (change, after) = (change.clone(), Position::default());
+        let (mut change, after) = (change.clone(), Position::default());
+        change.migration = self.publication;
         self.migrations
             .find_writers(FindWriters { gate: self.gate, change, closed_for, after })
             .await

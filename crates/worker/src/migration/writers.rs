@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
-use weir_cluster::{ClusterState, SubmissionId};
+use weir_cluster::{ClusterState, MigrationId, SubmissionId};
 use weir_plan::{
     Catalog, Derivation, ObjectId, Premise, Privilege, ReferentialAction, RoleId, changed_defaults,
     is_redefined, renamed_destinations,
@@ -167,6 +167,8 @@ pub(super) struct Change {
     untraced: BTreeSet<Premise>,
     /// Whether it has a transaction, which others may be waiting for.
     in_transaction: bool,
+    /// Its migration, if that has been declared.
+    pub migration: Option<MigrationId>,
 }
 
 impl Change {
@@ -301,6 +303,8 @@ struct Register {
     /// For the versions of the catalog that transactions have, what has changed by the version `drifted_to`.
     drifts: BTreeMap<u64, Arc<Drift>>,
     drifted_to: u64,
+    /// The migrations that are waiting for transactions.
+    waiting: BTreeSet<MigrationId>,
 }
 
 struct Entry {
@@ -308,6 +312,8 @@ struct Entry {
     usage: Usage,
     /// Whether its commit may be waiting for a migration.
     may_wait: bool,
+    /// For which, if nothing can be waiting for the transaction in turn but a change that it is in the way of.
+    awaits: Option<MigrationId>,
 }
 
 /// A transaction's place among the [`Writers`], until it is dropped.
@@ -347,7 +353,9 @@ impl Writers {
 
     /// Finds out what has changed by `head` for each transaction, so that a survey can tell which are stranded.
     pub(super) fn catch_up(&self, head: &ClusterState) {
-        let register = self.0.0.lock();
+        let mut register = self.0.0.lock();
+        register.waiting =
+            head.migrations.keys().copied().filter(|&id| head.is_waiting(id)).collect();
         let known = register.open.values().filter_map(|entry| entry.usage.snapshot.as_ref());
         let mut known = BTreeMap::from_iter(known.map(|(_, it)| (it.version(), it.clone())));
         drop(register);
@@ -366,7 +374,15 @@ impl Writers {
         let mut register = self.0.0.lock();
         let is_awaited = |entry: &Entry| {
             // Two transactions must not wait for each other. A lone statement has nothing to be waited for.
-            let is_exempt = entry.session == gate || (entry.may_wait && change.in_transaction);
+            // Of two migrations that may each be waiting for a commit that waits for the other, the older goes ahead.
+            let will_end = |other: MigrationId| {
+                change.migration.is_none_or(|own| {
+                    other < own || (other > own && !register.waiting.contains(&other))
+                })
+            };
+            let may_deadlock =
+                entry.may_wait && change.in_transaction && !entry.awaits.is_some_and(will_end);
+            let is_exempt = entry.session == gate || may_deadlock;
             !is_exempt && register.is_in_the_way(&entry.usage, &change)
         };
         let mut awaited = register.open.iter().filter(|(_, entry)| is_awaited(entry));
@@ -438,6 +454,11 @@ impl Writer {
         self.writers.0.0.lock().entry(self).may_wait = false;
     }
 
+    /// Notes that its commit, which changes no schema, is waiting for the migration `id`.
+    pub fn awaits(&self, id: MigrationId) {
+        self.writers.0.0.lock().entry(self).awaits = Some(id);
+    }
+
     /// Takes back all that it has noted.
     pub fn withdraw(&self) {
         self.writers.0.0.lock().open.remove(&self.number);
@@ -446,7 +467,7 @@ impl Writer {
 
 impl Register {
     fn entry(&mut self, &Writer { number, session, .. }: &Writer) -> &mut Entry {
-        let new = || Entry { session, usage: Usage::default(), may_wait: false };
+        let new = || Entry { session, usage: Usage::default(), may_wait: false, awaits: None };
         self.open.entry(number).or_insert_with(new)
     }
 
