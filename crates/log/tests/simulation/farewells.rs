@@ -1,9 +1,12 @@
 //! A voter of three that stops on purpose, and starts again while another is away.
 
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use weir_log::VoterRole;
 
-use crate::SECOND;
 use crate::cluster::Cluster;
+use crate::{SECOND, seeds};
 
 fn assert_waits(cluster: &mut Cluster, voter: usize) {
     cluster.run_for(8 * SECOND);
@@ -115,5 +118,40 @@ fn a_farewell_is_not_trusted_after_a_life_that_was_forced_on_another_disk() {
         cluster.heal();
         cluster.run_for(8 * SECOND);
         cluster.converge();
+    }
+}
+
+/// One voter at a time is out of touch, so that tokens are needed. One voter's disk is now and then a copy of a farewell.
+#[test]
+fn farewells_survive_random_faults() {
+    for seed in seeds(0..4) {
+        let (mut cluster, mut random) = (Cluster::running(seed, 3, 3), StdRng::seed_from_u64(seed));
+        let (voters, mut copies) = (cluster.voters(), Vec::new());
+        for _ in 0..40 {
+            let [voter, other] = [(); 2].map(|()| &*voters[random.random_range(0..3)]);
+            match random.random_range(0..10) {
+                0..4 => {
+                    cluster.stop_gracefully(voter);
+                    copies.extend((voter == "v1").then(|| cluster.disk(voter).copy()));
+                    cluster.restart(voter);
+                }
+                4 | 5 if !copies.is_empty() => {
+                    let back = random.random_range(0..copies.len().min(2));
+                    cluster.restart_on("v1", copies.iter().nth_back(back));
+                }
+                6 => cluster.restart(voter),
+                7 => cluster.cut(voter, other, random.random()),
+                kind => {
+                    cluster.heal();
+                    match kind {
+                        8 => cluster.freeze(voter),
+                        _ => voters.iter().for_each(|other| cluster.cut(voter, other, false)),
+                    }
+                }
+            }
+            cluster.run_for(Duration::from_millis(random.random_range(0..2500)));
+        }
+        cluster.converge();
+        println!("seed {seed}: {:?}", cluster.record());
     }
 }

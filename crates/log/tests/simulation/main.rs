@@ -236,8 +236,7 @@ fn no_proof_after_a_pause_passes_the_time_from_before_it_as_fresh() {
     cluster.converge();
 }
 
-/// Each run needs a process of its own: tokio numbers tasks process-wide, and a crash drops them in
-/// an order that depends on their numbers.
+/// Each run has a process of its own, and so other addresses and keys for its hashers.
 #[test]
 fn a_seed_replays_exactly() {
     let digest = || {
