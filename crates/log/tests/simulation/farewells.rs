@@ -104,6 +104,8 @@ fn a_farewell_is_not_trusted_after_a_life_that_was_forced_on_another_disk() {
         cluster.cut("v0", "v1", false);
         cluster.stop_gracefully("v1");
         cluster.heal();
+        // What `v0` lacks may rightly be lost by force.
+        cluster.wait_for_writes();
         let latest = cluster.disk("v1").copy();
         ["v0", "v1"].iter().for_each(|voter| cluster.cut(voter, "v2", false));
         cluster.restart_on("v1", Some(&old).filter(|_| !is_blank));
