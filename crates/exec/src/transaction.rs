@@ -63,6 +63,8 @@ pub struct Transaction {
     pub(crate) suspects: Suspects,
     /// The tables that it has truncated, even if it has rolled that back.
     pub(crate) truncated: BTreeSet<TableId>,
+    /// The tables that it used on earlier snapshots. A read does not tell its table once its index is gone.
+    used_earlier: BTreeSet<TableId>,
     pub(crate) lease: Lease,
 }
 
@@ -79,6 +81,7 @@ impl Transaction {
             queue_of_chain: Default::default(),
             suspects: Suspects::default(),
             truncated: BTreeSet::new(),
+            used_earlier: BTreeSet::new(),
             lease,
         }
     }
@@ -179,6 +182,7 @@ impl Transaction {
         for table in self.tables_written().filter_map(|table| self.scope.catalog.table(table)) {
             self.rely_on(Premise::of_uncopied_columns(table, &catalog));
         }
+        self.used_earlier = self.tables_ever_used();
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
         let mut reads = std::mem::replace(&mut *reads.lock(), Reads::new(budget));
         // Revisions were bound to the old columns, and checked against the old constraints.
@@ -258,6 +262,11 @@ impl Transaction {
     /// The tables of the snapshot, as SQL knows them, that it has read or written.
     pub fn tables(&self) -> BTreeSet<TableId> {
         self.user_tables(self.tables_read().chain(self.tables_written()))
+    }
+
+    /// The same, with those that it came to by an index or a stored table which has been dropped since.
+    pub fn tables_ever_used(&self) -> BTreeSet<TableId> {
+        &self.tables() | &self.used_earlier
     }
 
     /// The rows of those that it has read. A read of a stored table counts as one of all that is beneath it.

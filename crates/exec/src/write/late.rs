@@ -1,13 +1,14 @@
 //! The actions of a foreign key that was added after the statements that set them off.
 //!
 //! They are taken at the commit, as if those statements had come after the key. That is true to what the
-//! client saw only if it saw none of the rows that they change, and only if the net change to each row
-//! tells what was done to it. Otherwise none is taken, and the key's [recheck](crate::recheck) decides.
+//! client saw only if it saw none of the rows that they change, if the net change to each row tells what was
+//! done to it, and if no other foreign key could tell that they came last. Otherwise none is taken, and
+//! the key's [recheck](crate::recheck) decides.
 
 use std::collections::BTreeSet;
 
 use weir_expr::Context;
-use weir_plan::{ForeignKey, Index};
+use weir_plan::{ForeignKey, Index, ReferentialAction};
 use weir_types::{HashMap, HashSet, Result, Row, TableId};
 
 use super::foreign::references_to;
@@ -37,11 +38,38 @@ impl Transaction {
         let (context, start) = (Context::at(now), self.undo.len());
         let mut writer = Writer::new(self, &context);
         writer.settle_key(reference, &edits).await?;
-        if writer.transaction.undo[start..].iter().any(|((table, _), _)| used.contains(table)) {
+        let changed = writer.transaction.undo[start..].iter().map(|((table, _), _)| *table);
+        let changed = BTreeSet::from_iter(changed);
+        if !changed.is_disjoint(used)
+            || writer.transaction.needs_order((child, key), &changed, used)
+        {
             return Ok(());
         }
         writer.keep(Written::default());
         self.check_references(Due::AtCommit).await
+    }
+
+    /// Whether a foreign key besides the one that has `acted` might have refused its statements, had the tables
+    /// been `changed` in their turn. It would if it links one of those to a table that they wrote.
+    fn needs_order(
+        &self,
+        acted: (TableId, &ForeignKey),
+        changed: &BTreeSet<TableId>,
+        used: &BTreeSet<TableId>,
+    ) -> bool {
+        let catalog = &self.scope.catalog;
+        let mut others = catalog.foreign_keys().filter(|&(child, key)| (child.id, key) != acted);
+        others.any(|(child, key)| {
+            let index = catalog.index(key.references).expect("a foreign key has a referent");
+            let refuses = |edit: &Edit| {
+                let action = if edit.new.is_some() { key.on_update } else { key.on_delete };
+                matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict)
+            };
+            let has_refused = || self.losses(index).is_none_or(|edits| edits.iter().any(refuses));
+            let is_written = |table| used.contains(&table) && self.has_written(table);
+            (changed.contains(&child.id) && is_written(index.table) && has_refused())
+                || (changed.contains(&index.table) && is_written(child.id))
+        })
     }
 
     /// The edits by which rows have given up their keys in `index`. `None` if a row was written again after

@@ -127,6 +127,62 @@ fn a_transaction_may_mend_the_rows_that_break_a_new_constraint() -> Result<()> {
 }
 
 #[test]
+fn a_commit_meets_a_constraint_that_any_of_its_snapshots_lacked() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (key, required) = (
+        "ALTER TABLE c ADD CONSTRAINT k FOREIGN KEY (p) REFERENCES p",
+        "ALTER TABLE p ALTER x SET NOT NULL",
+    );
+    let (optional, null) = ("ALTER TABLE p ALTER x DROP NOT NULL", "UPDATE p SET x = NULL");
+    let (notes, twins) = (
+        "CREATE TABLE notes (id int PRIMARY KEY, x int)",
+        "INSERT INTO notes VALUES (1, 1), (2, 1)",
+    );
+    // Each new default has the next insert move the snapshot on.
+    let moving = |table| format!("ALTER TABLE {table} ALTER id SET DEFAULT 7");
+    let insert = |table| format!("INSERT INTO {table} DEFAULT VALUES RETURNING id");
+    for (first, laxer, write, stricter, outcome) in [
+        (key, "ALTER TABLE c DROP CONSTRAINT k", "DELETE FROM p", key, "23503"),
+        (required, optional, null, required, "23502"),
+        ("", notes, twins, "ALTER TABLE notes ADD UNIQUE (x)", "23505"),
+    ] {
+        for is_hidden in [false, true] {
+            admin.batch_execute(&format!("{FAMILY}; {first}"))?;
+            writer.batch_execute("BEGIN; TABLE o")?;
+            [laxer, &moving("o")].iter().try_for_each(|step| admin.batch_execute(step))?;
+            assert_eq!(rows(&mut writer, &insert("o"))?, "7");
+            writer.batch_execute(write)?;
+            if is_hidden {
+                writer.batch_execute("SAVEPOINT s; DELETE FROM c; DELETE FROM p")?;
+                writer.batch_execute(if laxer == notes { "DELETE FROM notes" } else { "" })?;
+            }
+            [stricter, &moving("c")].iter().try_for_each(|step| admin.batch_execute(step))?;
+            if is_hidden {
+                assert_eq!(rows(&mut writer, &insert("c"))?, "7");
+                writer.batch_execute("ROLLBACK TO s")?;
+            }
+            assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{write}, hidden: {is_hidden}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cursor_on_its_own_view_keeps_a_transaction_to_one_state() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(FAMILY)?;
+    writer.batch_execute("BEGIN; CREATE VIEW v AS SELECT max(p) FROM c")?;
+    writer.batch_execute("DECLARE k CURSOR FOR TABLE v; INSERT INTO o VALUES (1)")?;
+    admin.batch_execute("UPDATE c SET p = 7; ALTER TABLE p ALTER x SET DEFAULT 3")?;
+    writer.batch_execute("INSERT INTO p (id) VALUES (3)")?;
+    assert_eq!([rows(&mut writer, "FETCH k")?, rows(&mut writer, "TABLE v")?], ["2", "2"]);
+    assert_eq!(codes(&mut writer, "COMMIT"), "40001");
+    Ok(())
+}
+
+#[test]
 fn a_migration_waits_for_a_transaction_that_could_not_move_past_it() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
@@ -261,6 +317,27 @@ fn a_new_foreign_key_acts_for_an_open_write() -> Result<()> {
         admin.batch_execute(LINK)?;
         assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{write}");
         assert_eq!(rows(&mut admin, "SELECT * FROM c ORDER BY id")?, expected, "{write}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_foreign_key_does_not_act_if_the_transaction_could_tell_that_it_came_late() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let second = |action| format!("ALTER TABLE c ADD FOREIGN KEY (id) REFERENCES p {action}");
+    let notes =
+        "CREATE TABLE notes (id int PRIMARY KEY REFERENCES c); INSERT INTO notes VALUES (1)";
+    for (before, write, meanwhile, outcome) in [
+        ("CREATE INDEX i ON c (p, id)", "SELECT FROM c WHERE p = 1", "DROP INDEX i", "23503"),
+        ("", "", &second("ON DELETE RESTRICT"), "23503"),
+        ("", "", &second("ON DELETE CASCADE"), "ok"),
+        (notes, "DELETE FROM notes", "", "23503"),
+    ] {
+        admin.batch_execute(&format!("{FAMILY}; {before}"))?;
+        writer.batch_execute(&format!("BEGIN; DELETE FROM p WHERE id = 1; {write}"))?;
+        [meanwhile, LINK].iter().try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{write}{meanwhile}");
     }
     Ok(())
 }

@@ -54,8 +54,10 @@ pub(crate) struct Committing {
     workspace: Workspace,
     /// The catalog of the snapshot that its statements ran on.
     known: Arc<Catalog>,
-    /// That of its first snapshot, if it has moved on since. It has met no later constraint for sure.
-    pub first: Arc<Catalog>,
+    /// The version of that of its first snapshot, if it has moved on since.
+    pub first_version: u64,
+    /// Those of its earlier snapshots that lacked some constraint. It has met for sure only what all of them had.
+    pub laxer: Vec<Arc<Catalog>>,
     /// The tables that its statements have used, once foreign keys have acted on their behalf.
     used: Option<BTreeSet<TableId>>,
     /// The value of `now()`.
@@ -87,7 +89,8 @@ impl Committing {
     pub fn new(workspace: Workspace, now: i64, retry: Retry) -> Committing {
         Committing {
             known: workspace.step().state.catalog.clone(),
-            first: workspace.step().state.catalog.clone(),
+            first_version: workspace.step().state.catalog.version(),
+            laxer: Vec::new(),
             used: None,
             workspace,
             now,
@@ -339,7 +342,7 @@ impl Committing {
                 self.check_premises(&state)?;
             }
         }
-        if !Arc::ptr_eq(&self.first, &state.catalog) {
+        if self.first_version != state.catalog.version() {
             self.check_copies(&state)?;
             reads = Box::pin(self.meet_published(&state.catalog)).await?;
         }
@@ -391,20 +394,31 @@ impl Committing {
         Ok(Readiness::Ready(submission))
     }
 
-    /// Has the writes meet the constraints that `latest` has and its first snapshot lacked. Gives what that rests on.
-    async fn meet_published(&mut self, latest: &Catalog) -> Result<Vec<Read>> {
-        let mut added = Constraint::added(&self.first, latest);
-        if self.draft.is_some() {
-            // It may have dropped one itself, after it had moved on.
-            let kept = Constraint::added(&self.first, self.transaction().catalog());
-            added.retain(|constraint| kept.iter().any(|it| it.is_same_rule(constraint)));
+    /// The constraints that `latest` has and one of its snapshots lacked. One may have gone and come back.
+    fn unmet(&self, latest: &Catalog) -> Vec<Constraint> {
+        let mut unmet: Vec<Constraint> = Vec::new();
+        for earlier in self.laxer.iter().chain([&self.known]) {
+            let mut added = Constraint::added(earlier, latest);
+            if self.draft.is_some() {
+                // It may have dropped one itself, after it had moved on.
+                let kept = Constraint::added(earlier, self.transaction().catalog());
+                added.retain(|constraint| kept.iter().any(|it| it.is_same_rule(constraint)));
+            }
+            added.retain(|constraint| !unmet.contains(constraint));
+            unmet.append(&mut added);
         }
+        unmet
+    }
+
+    /// Has the writes meet the constraints of `latest` that they may not have known. Gives what that rests on.
+    async fn meet_published(&mut self, latest: &Catalog) -> Result<Vec<Read>> {
+        let added = self.unmet(latest);
         for constraint in added.iter().filter(|_| self.retry == Retry::Clients) {
             if let Constraint::ForeignKey(child, key) = constraint
                 && (acts(key.on_delete) || acts(key.on_update))
             {
                 let transaction = &mut self.workspace.transaction;
-                let used = self.used.get_or_insert_with(|| transaction.tables());
+                let used = self.used.get_or_insert_with(|| transaction.tables_ever_used());
                 transaction.act_late((*child, key), used, self.now).await?;
             }
         }
@@ -438,7 +452,7 @@ impl Committing {
     fn check_copies(&self, state: &ClusterState) -> Result<()> {
         let (transaction, mut used) = (self.transaction(), self.transaction().premises());
         used.retain(|premise| matches!(premise, Premise::Uncopied(..)));
-        let premises = Premises { version: self.first.version(), used };
+        let premises = Premises { version: self.first_version, used };
         let is_missed = !premises.used.is_empty()
             && state.rivals.forbid(&premises, |rows| transaction.changes(rows));
         if is_missed { Err(concurrent_change()) } else { Ok(()) }

@@ -9,7 +9,6 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_plan::Premise;
 use weir_sql::Parsed;
 use weir_types::{Error, HashMap, Lease, Result, Row, SqlState, Value};
 
@@ -93,14 +92,13 @@ impl Portals {
         }
     }
 
-    /// What the queries that have been started rely on.
-    pub(super) fn premises(&self) -> impl Iterator<Item = Premise> {
+    /// The queries that have been started.
+    pub(super) fn started(&self) -> impl Iterator<Item = &Binding> {
         let all = self.unnamed.iter().chain(self.named.values());
-        let started = all.filter_map(|portal| match &portal.progress {
-            Progress::Started(_, binding) => Some(binding),
+        all.filter_map(|portal| match &portal.progress {
+            Progress::Started(_, binding) => Some(&**binding),
             _ => None,
-        });
-        started.flat_map(|binding| binding.premises.iter().copied())
+        })
     }
 
     /// Closes those that are within `depth` savepoints or more.

@@ -69,8 +69,10 @@ struct Data {
     pinned: Instant,
     /// How long its statements have taken since, without their sleeps and their waits for the client.
     worked: Duration,
-    /// The catalog of its first snapshot.
-    first: Arc<Catalog>,
+    /// The version of the catalog of its first snapshot.
+    first_version: u64,
+    /// The catalogs that it has written by and [moved on](moves) from, if the next had more constraints.
+    laxer: Vec<Arc<Catalog>>,
     /// The version of the catalog that it has failed to [move on](moves) to.
     stuck_before: Option<u64>,
     /// Whether a move was cut short, after which it can only end.
@@ -122,7 +124,8 @@ impl Data {
         Data {
             origin: workspace.transaction.savepoint(),
             writer: workspace.worker().migrations().enroll(session),
-            first: workspace.step().state.catalog.clone(),
+            first_version: workspace.step().state.catalog.version(),
+            laxer: Vec::new(),
             stuck_before: None,
             is_torn: false,
             workspace,
@@ -790,7 +793,8 @@ impl Session {
             self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
             self.losses.worked = data.worked;
             let mut transaction = Committing::new(data.workspace, self.now(), retry);
-            (transaction.writer, transaction.first) = (Some(data.writer), data.first);
+            (transaction.writer, transaction.laxer) = (Some(data.writer), data.laxer);
+            transaction.first_version = data.first_version;
             let committed = match data.draft {
                 Some(draft) => {
                     // Boxed, or every statement's future would have room for a migration's.

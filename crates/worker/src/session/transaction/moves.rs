@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_log::Step;
-use weir_plan::{Amendment, Catalog, ObjectId, OutputColumn, Premise, Read};
+use weir_plan::{Amendment, Catalog, Constraint, ObjectId, OutputColumn, Premise, Read};
 use weir_types::{Result, TableId};
 
 use super::{Data, Session, Transaction, expired};
@@ -107,8 +107,9 @@ impl Session {
         amendments.retain(|it| open.savepoints.is_empty() || it.revisions.len() == 1);
         amendments.retain(|_| data.draft.is_none());
         // A cursor stays on its snapshot, so all that it may yet read must be the same on both.
-        let cursors = self.portals.premises().filter(|_| transaction.has_open_query());
-        let unread = tables_among(cursors, known);
+        let cursors = self.portals.started().filter(|_| transaction.has_open_query());
+        let unread = cursors.flat_map(tables_of).filter(|&table| known.table(table).is_some());
+        let unread = BTreeSet::from_iter(unread);
         let checked = data.provisional.tables().filter(|&table| known.table(table).is_some());
         let whole = BTreeSet::from_iter(checked.chain(unread.iter().copied()));
         amendments.retain(|it| !whole.contains(&it.table));
@@ -168,6 +169,10 @@ impl Transaction {
         let catalog_of = |draft: &Option<Draft>| {
             draft.as_ref().map_or(&step.state.catalog, Draft::catalog).clone()
         };
+        let known = &data.workspace.step().state.catalog;
+        if data.has_written() && !Constraint::added(known, &step.state.catalog).is_empty() {
+            data.laxer.push(known.clone());
+        }
         data.is_torn = true;
         data.draft = drafts.pop().expect("the last is its own");
         data.origin.move_to(catalog_of(&None));
@@ -182,15 +187,14 @@ impl Transaction {
     }
 }
 
-/// The tables of `catalog` that statements with these `premises` can read.
-fn tables_among(premises: impl Iterator<Item = Premise>, catalog: &Catalog) -> BTreeSet<TableId> {
-    let objects = premises.flat_map(|premise| match premise {
+/// The tables that a statement can read. Its views may be its transaction's own.
+fn tables_of(Binding { premises, catalog, .. }: &Binding) -> impl Iterator<Item = TableId> {
+    let objects = premises.iter().flat_map(|premise| match *premise {
         Premise::View(id) => catalog.view(id).map_or_else(Vec::new, |view| view.uses.clone()),
         premise => Vec::from_iter(premise.named()),
     });
-    let tables = objects.filter_map(|object| match object {
-        ObjectId::Table(table) => catalog.table(table).map(|table| table.id),
+    objects.filter_map(|object| match object {
+        ObjectId::Table(table) => Some(table),
         _ => None,
-    });
-    tables.collect()
+    })
 }
