@@ -27,6 +27,8 @@ struct Shared {
     right: Expr,
     equality: Expr,
     ty: Type,
+    /// Whether only the right side had that type already, with its length or scale.
+    is_right_unchanged: bool,
 }
 
 /// What a pair of rows must pass, and the order that tells the pairs apart. Both are over `left ++ right`.
@@ -88,11 +90,7 @@ impl Binder<'_> {
             let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
             let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
             let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
-            let (mut sides, ty) = self.resolver.unify("JOIN/USING", sides)?;
-            let (left, right) = (sides.remove(0), sides.remove(0));
-            let [a, b] = [&left, &right].map(|side| (side.clone(), ty.clone()));
-            let (a, b) = self.resolver.comparable("=", a, b)?;
-            shared.push(Shared { name, left, right, equality: a.equals(b), ty });
+            shared.push(self.share(name, sides)?);
         }
         let mut scope = left.scope.merged(right.scope)?;
         let condition = match &join.quals {
@@ -115,11 +113,7 @@ impl Binder<'_> {
             JoinType::JoinFull => Expr::Coalesce(vec![both.left.clone(), both.right.clone()]),
             JoinType::JoinRight => both.right.clone(),
             // Equal values may be spelled differently, and PostgreSQL takes the one that needs no cast.
-            JoinType::JoinInner
-                if both.left.as_column().is_none() && both.right.as_column().is_some() =>
-            {
-                both.right.clone()
-            }
+            JoinType::JoinInner if both.is_right_unchanged => both.right.clone(),
             _ => both.left.clone(),
         });
         let (plan, places) = extend(plan, values);
@@ -135,6 +129,16 @@ impl Binder<'_> {
             scope = Scope::of(whole.aliased(Some(alias))?);
         }
         Ok(Source { plan, scope, order })
+    }
+
+    /// Merges the left and the right column called `name`.
+    fn share(&mut self, name: String, mut sides: Vec<Typed>) -> Result<Shared> {
+        let (mut converted, ty) = self.resolver.unify("JOIN/USING", sides.clone())?;
+        let (left, right) = (converted.remove(0), converted.remove(0));
+        let is_right_unchanged = sides[0].1 != ty && sides[1].1 == ty;
+        // They are compared as they were: the common type may round one, or treat its padding otherwise than `=` does.
+        let (a, b) = self.resolver.comparable("=", sides.remove(0), sides.remove(0))?;
+        Ok(Shared { name, left, right, equality: a.equals(b), ty, is_right_unchanged })
     }
 
     /// Adds a column that tells the rows of `left` from padding, unless one of its keys does. A full join could

@@ -28,3 +28,11 @@ SELECT u.id, s.* FROM users u LEFT JOIN LATERAL (SELECT count(*) AS n FROM stori
 SELECT u.id, s.* FROM users u JOIN LATERAL (SELECT count(*), sum(id + u.id) FROM stories WHERE id > u.id) s ON true;
 SELECT u.id, s.* FROM users u, LATERAL (SELECT u.id * 2 AS twice) d, LATERAL (SELECT id FROM stories WHERE id = twice UNION ALL VALUES (u.karma)) s;
 SELECT u.id, s.id, l.* FROM users u, stories s JOIN LATERAL (SELECT weight FROM votes WHERE user_id = u.id AND story_id = s.id) l ON true;
+-- USING compares its columns as = does, and not in the type that it gives them. It takes the side that has that type already.
+CREATE TABLE mixed (id int PRIMARY KEY, c char(3), v varchar(5), t text, b bigint, f real, n numeric(5, 2));
+INSERT INTO mixed VALUES (1, 'a', 'a ', 'a', 1, 1, 1), (2, 'b', 'b', 'b ', 16777217, 16777216, 2.5);
+SELECT * FROM (SELECT id, v AS x FROM mixed) l JOIN (SELECT c AS x FROM mixed) r USING (x);
+SELECT * FROM (SELECT id, c AS x FROM mixed) l JOIN (SELECT t AS x FROM mixed) r USING (x);
+SELECT * FROM (SELECT id, b AS x FROM mixed) l NATURAL FULL JOIN (SELECT f, f AS x FROM mixed) r;
+SELECT * FROM (SELECT b AS x FROM mixed) l JOIN (SELECT n AS x FROM mixed) r USING (x);
+SELECT * FROM (SELECT n AS x FROM mixed) l JOIN (SELECT n * 1.0 AS x FROM mixed) r USING (x);
