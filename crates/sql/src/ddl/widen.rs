@@ -5,7 +5,9 @@
 
 use pg_query::protobuf::ColumnDef;
 use weir_expr::Expr;
-use weir_plan::{Catalog, Definition, Index, Partial, Sequence, Table};
+use weir_plan::{
+    Catalog, Definition, Index, Object, ObjectId, Partial, Plan, Sequence, Table, View,
+};
 use weir_types::{Error, IndexId, Result, TableId, Type, Value};
 
 use super::dependents::views_on_column;
@@ -42,7 +44,8 @@ impl Editor {
         // `a = '0.1'` would be another comparison, and sums and casts to text would have other digits.
         let changes_answers = (from, &to) == (&Type::Float4, &Type::Float8);
         refuse(changes_answers && !views.is_empty(), "widening a real column that a view uses")?;
-        if changes_answers || from.is_string() && from.base() != to.base() {
+        let may_change_padding = from.is_string() && from.base() != to.base();
+        if changes_answers || may_change_padding {
             self.check_conditions_keep_meaning(table, &after)?;
         }
         if changes_answers {
@@ -51,6 +54,9 @@ impl Editor {
         self.change_beneath(&views, true, |editor| {
             editor.edit_table(table.id, |table| table.columns[number].ty = to);
         })?;
+        if may_change_padding {
+            views.iter().try_for_each(|old| self.check_view_keeps_meaning(old))?;
+        }
         self.retype_default_and_checks(table.id, number)?;
         self.retype_predicates(table.id, number)?;
         self.renumber_foreign_keys(table.id, number);
@@ -76,6 +82,23 @@ impl Editor {
             }
         }
         Ok(())
+    }
+
+    /// Fails if the view that has replaced `old` heeds trailing spaces where that did not, or the reverse.
+    fn check_view_keeps_meaning(&self, old: &View) -> Result<()> {
+        let Some(Object::View(new)) = self.catalog.object(ObjectId::View(old.id)) else {
+            unreachable!("a view that is rebuilt keeps its id");
+        };
+        let conversions = |view: &View| -> usize {
+            let exprs = view.query.plan.operators().flat_map(Plan::exprs);
+            exprs.map(|expr| converted_operands(expr).1).sum()
+        };
+        if conversions(old) == conversions(new) {
+            return Ok(());
+        }
+        Err(Error::unsupported("this widening of a column that a view compares")
+            .with_detail(format!("The rows of {} would change.", old.name))
+            .with_hint("Drop that first, or write out its casts."))
     }
 
     /// Of a default, only a bare string takes the column's type.

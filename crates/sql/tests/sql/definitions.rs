@@ -69,6 +69,9 @@ fn a_string_column_is_not_widened_if_that_changes_whether_padding_counts() {
     for (constraint, expected) in [
         ("ALTER TABLE t ADD CHECK (code <> name)", "0A000"),
         ("CREATE UNIQUE INDEX ON t (k) WHERE code = name", "0A000"),
+        ("CREATE VIEW v AS SELECT id FROM t WHERE code = name", "0A000"),
+        ("CREATE MATERIALIZED VIEW v AS SELECT k, bool_or(code = name) FROM t GROUP BY k", "0A000"),
+        ("CREATE MATERIALIZED VIEW v AS SELECT code || name FROM t WHERE code = 'a'", "ok"),
         ("ALTER TABLE t ADD CHECK (code::text <> name AND code <> '')", "ok"),
         (
             "ALTER TABLE t ADD CHECK (name IN ('a ', 'b') OR name LIKE 'c%' OR name::int > length(name))",
