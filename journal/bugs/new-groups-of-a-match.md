@@ -12,4 +12,5 @@ still differs, as [the list of functions](../../docs/functions.md#differences) s
 **Test.** `crates/sql/tests/sql/answers/functions.sql`, "Each group, from left to right". The comparison on generated arguments no longer excuses greedy patterns.
 
 **Cost.** Where a pattern has alternatives or a repeated group, and its groups are wanted, the match is walked once or twice for each part.
-A group that is repeated millions of times in one match may exceed the statement's limit of work.
+A group that is repeated millions of times in one match may exceed the statement's limit of work. So may one that is repeated 10,000 times,
+if each round has to look to the end of the text, as in `^(a|a.*b)*$`.

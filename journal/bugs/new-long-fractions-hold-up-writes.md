@@ -6,6 +6,7 @@
 
 **Cause.** A key spells a fraction in decimal, at the leader and at each replica. The [limit on that](new-long-numbers-in-later-indexes.md) counts only numbers of over about 5,000 digits, since PostgreSQL indexes shorter ones.
 
-**Fix.** None yet. Whole parts are kept in binary, but a decimal fraction has no finite binary form that is the same at every scale. Left to try: make each key once, at the gateway, and send it with its row.
+**Fix.** None yet. Whole parts are kept in binary, but a decimal fraction has no finite binary form that is the same at every scale. A fraction in binary pieces of a fixed number of digits
+would still take divisions, and so time with the square of its length. Left to try: make each key once, at the gateway, and send it with its row.
 
 **Test.** Expected to fail: `tests/known-bugs/long_fractions_hold_up_writes.py`.
