@@ -1,5 +1,6 @@
 //! Primary keys, unique constraints, checks and foreign keys, with the indexes that they need.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pg_query::Node;
@@ -7,7 +8,7 @@ use pg_query::protobuf::{ConstrType, Constraint};
 use weir_plan::{Check, ForeignKey, Index, IndexClauses, Object, ReferentialAction, Table, Timing};
 use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type};
 
-use super::editor::{Editor, choose_name, name_parts, subject, wrong_kind};
+use super::editor::{Editor, choose_name, index_name_parts, name_parts, subject, wrong_kind};
 use super::index::check_key_types;
 use crate::ast::{self, refuse};
 use crate::bind::{self, Text};
@@ -15,6 +16,8 @@ use crate::bind::{self, Text};
 /// A constraint as it was written, on a table or on one of its columns.
 pub(super) struct Declared<'a> {
     node: &'a Constraint,
+    /// Empty if it is to be given one.
+    name: &'a str,
     column: Option<usize>,
     timing: Timing,
 }
@@ -26,7 +29,7 @@ impl<'a> Declared<'a> {
             (true, false) => Timing::InitiallyImmediate,
             (false, false) => Timing::NotDeferrable,
         };
-        Declared { node, column: None, timing }
+        Declared { node, name: &node.conname, column: None, timing }
     }
 
     pub fn on_column(node: &'a Constraint, column: usize) -> Self {
@@ -44,6 +47,35 @@ impl<'a> Declared<'a> {
     fn columns(&self, table: &Table, listed: &[Node]) -> Result<Vec<usize>> {
         self.column.map_or_else(|| key_columns(table, listed), |column| Ok(vec![column]))
     }
+}
+
+/// The constraints of a new table, less each `UNIQUE` that says what the primary key or an earlier one does.
+/// As in PostgreSQL, that one takes its name if it has none.
+pub(super) fn without_repeated_keys<'a>(
+    table: &Table,
+    mut all: Vec<Declared<'a>>,
+) -> Result<Vec<Declared<'a>>> {
+    all.sort_by_key(|declared| declared.node.contype() != ConstrType::ConstrPrimary);
+    let (mut kept, mut places) = (Vec::<Declared>::new(), BTreeMap::new());
+    for declared in all {
+        let node = declared.node;
+        // What is refused must stay, to be refused.
+        let is_plain = declared.timing == Timing::NotDeferrable
+            && !(node.nulls_not_distinct || node.without_overlaps);
+        let is_unique = node.contype() == ConstrType::ConstrUnique;
+        if is_plain && (is_unique || node.contype() == ConstrType::ConstrPrimary) {
+            let key = (declared.columns(table, &node.keys)?, key_columns(table, &node.including)?);
+            let first = *places.entry(key).or_insert(kept.len());
+            if let Some(first) = kept.get_mut(first).filter(|_| is_unique) {
+                if first.name.is_empty() {
+                    first.name = declared.name;
+                }
+                continue;
+            }
+        }
+        kept.push(declared);
+    }
+    Ok(kept)
 }
 
 impl Editor {
@@ -100,17 +132,21 @@ impl Editor {
         let included = key_columns(table, &node.including)?;
         let columns = declared.columns(table, &node.keys)?;
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
-        let (id, chosen) = if node.contype() == ConstrType::ConstrUnique {
-            (IndexId(self.fresh_id()), self.choose_name(&name_parts(table, &columns), "key"))
+        let (id, named_after, label) = if node.contype() == ConstrType::ConstrUnique {
+            (IndexId(self.fresh_id()), [&columns[..], &included].concat(), "key")
         } else if self.catalog.index(table.primary).is_none() {
             self.forbid_nulls(table.id, &columns);
-            (table.primary, self.choose_name(&[&table.name], "pkey"))
+            (table.primary, Vec::new(), "pkey")
         } else {
             let message =
                 format!("multiple primary keys for table \"{}\" are not allowed", table.name);
             return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
         };
-        let name = if node.conname.is_empty() { chosen } else { node.conname.clone() };
+        let is_taken = |name: &str| self.is_taken(name) || self.any_table_has_constraint(name);
+        let name = match declared.name {
+            "" => choose_name(&index_name_parts(&name_parts(table, &named_after)), label, is_taken),
+            name => name.to_owned(),
+        };
         self.claim(&name, false)?;
         self.check_constraint_name(table, &name)?;
         self.put(Index {
@@ -218,7 +254,13 @@ impl Editor {
         if !node.conname.is_empty() {
             return node.conname.clone();
         }
-        choose_name(&name_parts(table, columns), label, |name| self.has_constraint(table, name))
+        choose_name(&name_parts(table, columns), label, |name| self.any_table_has_constraint(name))
+    }
+
+    /// Two tables may be told to use one name, but PostgreSQL never chooses such a one.
+    fn any_table_has_constraint(&self, name: &str) -> bool {
+        self.catalog.index_named(name).is_some_and(|index| index.constraint)
+            || self.catalog.tables().any(|table| has_check_or_foreign_key(table, name))
     }
 
     pub(super) fn check_constraint_name(&self, table: &Table, name: &str) -> Result<()> {
@@ -231,9 +273,7 @@ impl Editor {
     }
 
     pub(super) fn has_constraint(&self, table: &Table, name: &str) -> bool {
-        table.checks.iter().any(|check| check.name == name)
-            || table.foreign_keys.iter().any(|key| key.name == name)
-            || self.key_constraint(table, name).is_some()
+        has_check_or_foreign_key(table, name) || self.key_constraint(table, name).is_some()
     }
 
     /// The index behind a primary key or a unique constraint.
@@ -243,6 +283,11 @@ impl Editor {
             .filter(|index| index.constraint && index.table == table.id)
             .cloned()
     }
+}
+
+fn has_check_or_foreign_key(table: &Table, name: &str) -> bool {
+    table.checks.iter().any(|check| check.name == name)
+        || table.foreign_keys.iter().any(|key| key.name == name)
 }
 
 fn key_columns(table: &Table, listed: &[Node]) -> Result<Vec<usize>> {

@@ -1,5 +1,6 @@
 //! A catalog in the middle of one statement: names, ids, and the errors about them.
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 
 use pg_query::protobuf::RangeVar;
@@ -100,7 +101,7 @@ impl Editor {
         })
     }
 
-    fn is_taken(&self, name: &str) -> bool {
+    pub fn is_taken(&self, name: &str) -> bool {
         self.catalog.named(name).is_some() || self.reader_named(name).is_some()
     }
 
@@ -123,14 +124,18 @@ impl Editor {
     }
 
     /// A name like PostgreSQL's `votes_story_id_idx` that no relation has.
-    pub fn choose_name(&self, parts: &[&str], label: &str) -> String {
+    pub fn choose_name(&self, parts: &[impl Borrow<str>], label: &str) -> String {
         choose_name(parts, label, |name| self.is_taken(name))
     }
 }
 
 /// `parts` and `label` joined, shortened to fit, and numbered until the result is not `taken`.
-pub(super) fn choose_name(parts: &[&str], label: &str, taken: impl Fn(&str) -> bool) -> String {
-    let (table, columns) = (parts[0], parts[1..].join("_"));
+pub(super) fn choose_name(
+    parts: &[impl Borrow<str>],
+    label: &str,
+    taken: impl Fn(&str) -> bool,
+) -> String {
+    let (table, columns): (&str, _) = (parts[0].borrow(), parts[1..].join("_"));
     let numbered = |number: u32| {
         let suffix = if number == 0 { format!("_{label}") } else { format!("_{label}{number}") };
         let separator = if columns.is_empty() { "" } else { "_" };
@@ -141,6 +146,18 @@ pub(super) fn choose_name(parts: &[&str], label: &str, taken: impl Fn(&str) -> b
         format!("{table}{separator}{}{suffix}", &columns[..columns.floor_char_boundary(of_columns)])
     };
     (0..).map(numbered).find(|name| !taken(name)).expect("a catalog is finite")
+}
+
+/// What an index is named after: its relation, and its keys and included columns, of which any that recur are numbered.
+pub(super) fn index_name_parts(parts: &[&str]) -> Vec<String> {
+    let mut numbered = vec![parts[0].to_owned()];
+    // More than these cannot show in a name.
+    for column in parts[1..].iter().take(MAX_NAME_BYTES) {
+        let mut names =
+            std::iter::once(column.to_string()).chain((1..).map(|nth| format!("{column}{nth}")));
+        numbered.extend(names.find(|name| !numbered[1..].contains(name)));
+    }
+    numbered
 }
 
 /// The table's name, then the names of `columns`.

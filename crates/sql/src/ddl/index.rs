@@ -11,7 +11,7 @@ use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Definition, Index, IndexClauses, Object, ObjectId, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
-use super::editor::{Editor, column_of, name_parts, subject, wrong_kind};
+use super::editor::{Editor, column_of, index_name_parts, name_parts, subject, wrong_kind};
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text};
 
@@ -26,14 +26,15 @@ impl Editor {
         let relation = self.relation(subject(create.relation.as_ref())?)?;
         let columns = column_names(&create.index_params)?;
         check_classes(&create.index_params, &relation)?;
+        let included = column_names(&create.index_including_params)?;
+        let parts = [&[relation.name()], &columns[..], &included].concat();
         let name = match create.idxname.as_str() {
-            "" => self.choose_name(&[&[relation.name()], &columns[..]].concat(), "idx"),
+            "" => self.choose_name(&index_name_parts(&parts), "idx"),
             name => name.to_owned(),
         };
         if !self.claim(&name, create.if_not_exists)? {
             return Ok(());
         }
-        let included = column_names(&create.index_including_params)?;
         match relation {
             Object::Table(table) => {
                 let included = numbers(&included, |name| table.column_named(name))?;

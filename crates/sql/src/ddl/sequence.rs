@@ -30,7 +30,7 @@ impl Editor {
         options: &[Node],
     ) -> Result<()> {
         let id = SequenceId(self.fresh_id());
-        let name = self.choose_name(&[&table.name, &column.name], "seq");
+        let name = self.choose_name(&[table.name.as_str(), &column.name], "seq");
         let sequence = define(id, name, column.ty.clone(), options, &self.catalog)?;
         self.put(Sequence { owner: Some((table.id, table.columns.len())), ..sequence });
         column.default = Some(Expr::NextValue(id));

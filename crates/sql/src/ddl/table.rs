@@ -5,7 +5,7 @@ use pg_query::protobuf::{ColumnDef, ConstrType, Constraint, CreateStmt, OnCommit
 use weir_plan::{Catalog, Column, Identity, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
-use super::constraint::Declared;
+use super::constraint::{Declared, without_repeated_keys};
 use super::editor::{Editor, new_name};
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text};
@@ -51,7 +51,7 @@ impl Editor {
                 _ => return Err(Error::unsupported("CREATE TABLE ... LIKE")),
             }
         }
-        self.add_constraints(id, constraints)?;
+        self.add_constraints(id, without_repeated_keys(&self.table(id), constraints)?)?;
         if self.catalog.index(primary).is_none() {
             return Err(Error::unsupported("a table without a primary key").with_hint(
                 "Rows are sharded by their primary key. Add a PRIMARY KEY constraint.",

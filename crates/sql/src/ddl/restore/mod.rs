@@ -207,7 +207,7 @@ impl Editor {
         self.claim(&name, false)?;
         let (id, primary) = (TableId(ids.allocate()), IndexId(ids.allocate()));
         let key = Index {
-            name: self.choose_name(&[&name], "pkey"),
+            name: self.choose_name(&[name.as_str()], "pkey"),
             unique: true,
             constraint: true,
             ..Index::new(primary, id, vec![0])

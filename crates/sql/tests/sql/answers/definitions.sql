@@ -77,3 +77,17 @@ CREATE TABLE short (id int PRIMARY KEY, éééééééééééééééééééé
 CREATE TABLE a_table_whose_name_takes_nearly_all_the_room_that_a_name_has (id serial PRIMARY KEY, and_a_column_that_has_a_rather_long_name_too int UNIQUE);
 CREATE INDEX ON a_table_whose_name_takes_nearly_all_the_room_that_a_name_has (id, and_a_column_that_has_a_rather_long_name_too);
 SELECT relname FROM pg_class WHERE relname ~ '^(organization_|short_|a_table_)';
+-- A name has the included columns too, and is one that no other table's constraint has.
+CREATE TABLE again (id int PRIMARY KEY, x int CHECK (x > 0) REFERENCES again);
+ALTER TABLE again RENAME TO before;
+ALTER TABLE before ADD CONSTRAINT again_y_key CHECK (x < 9);
+CREATE TABLE again (id int PRIMARY KEY, x int CHECK (x > 0) REFERENCES again, y int UNIQUE, UNIQUE (x) INCLUDE (y));
+CREATE INDEX ON again (x, y) INCLUDE (x, id);
+SELECT conname FROM pg_constraint WHERE conname ~ '^again_';
+SELECT indexname FROM pg_indexes WHERE tablename = 'again';
+-- A key that a new table declares twice is one constraint, so one DROP is rid of it.
+CREATE TABLE doubled (id int UNIQUE, a int UNIQUE, b int, CONSTRAINT one_a UNIQUE (a), PRIMARY KEY (id), UNIQUE (id, b), UNIQUE (b, id), UNIQUE (id, b), UNIQUE (b) INCLUDE (a), UNIQUE (b));
+SELECT indexname FROM pg_indexes WHERE tablename = 'doubled';
+ALTER TABLE doubled DROP CONSTRAINT one_a;
+INSERT INTO doubled VALUES (1, 1), (2, 1);
+CREATE TABLE two_keys (id int PRIMARY KEY, PRIMARY KEY (id));
