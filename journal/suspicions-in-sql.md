@@ -21,14 +21,20 @@ that has an answer. So were variants of the fixes. "Held" means that an attempt 
 | A partial index is made though its predicate fails on an old row | So it is, but no write fails for it, and no answer differs |
 | Chains of writes with `ON CONFLICT`, cascades and savepoints; volatile subqueries; `currval`; odd input to `COPY` | Held |
 | Index bounds across types, zones and orders; constants with the same bytes; groups that are computed in parts | Held |
+| The keys of long numbers sort wrongly where they turn binary, or are abbreviated | Held |
+| A client hangs for a reply that is held back; a pipeline reads at two positions, or goes back | Held |
+| A change of the schema loses a deferred check; stored tables go wrong across widenings, truncations and savepoints | Held |
+| Values of two types are assigned or compared otherwise than in PostgreSQL | Held, but for `USING`: [fixed](bugs/new-using-compares-in-the-common-type.md) |
 | `READ ONLY` is given up after a read | [Fixed](bugs/new-read-only-made-writable.md) |
 | The groups of a regular expression | [Fixed](bugs/new-groups-of-a-match.md) |
 | The order of an array through other joins | [Fixed](bugs/new-order-through-outer-joins.md) |
 | Other operands that a condition should shield | [Fixed](bugs/new-filter-shields-too-little.md) |
 | Other widenings that change a constraint | [Fixed](bugs/new-padding-after-widening.md) |
 | Names that PostgreSQL would have generated | [Fixed](bugs/new-long-names-cut-otherwise.md) |
+| Keys that are declared twice, and other generated names | [Fixed](bugs/new-dropped-constraint-still-holds.md) |
 | Two overlapping changes of the schema give what neither order does | [Fixed](bugs/new-index-of-whole-rows.md) |
 | So do a write and a new foreign key | [Fixed](bugs/new-late-action-fits-no-order.md) |
 
 Some differences were left, since PostgreSQL's own behaviour there follows from its plan: which draws of `nextval` are skipped, when a write in `WITH` runs,
 and whether the default of `lag` is computed for rows that do not need it. And a statement that was rolled back to a savepoint is not tested against a constraint that is added later.
+`SET CONSTRAINTS` goes by names, so a key that its block then renames is checked when it would have been without that. And `nextval('s'::text)` in a default follows a renamed sequence, as `nextval('s')` does.
