@@ -29,6 +29,8 @@ pub const DEFAULT_STALENESS: Duration = Duration::from_secs(1);
 const NOT_A_NUMBER: i64 = i64::MIN;
 /// How often a connection that has timed out asks whether its worker is ready again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Each round has statements of its own, and a worker has room for only so many that are prepared.
+const MAX_PREPARED: usize = 64;
 
 /// The way to a cluster's SQL ports.
 pub trait Connect {
@@ -152,6 +154,10 @@ impl Connection {
     /// Prepares a statement, for [`Connection::send`] to use from then on.
     pub async fn prepare(&mut self, sql: &Sql) -> Result<(), Failure> {
         if !self.prepared.contains_key(&sql.text) {
+            if self.prepared.len() == MAX_PREPARED {
+                // That closes them.
+                self.prepared.clear();
+            }
             let types = vec![Type::INT8; sql.parameters.len()];
             let prepare = self.link.client.prepare_typed(&sql.text, &types);
             let statement = self.watched(&sql.text, prepare).await?;

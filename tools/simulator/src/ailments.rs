@@ -103,8 +103,6 @@ pub fn one_at_a_time(world: &mut World) -> Result<()> {
     let mut written = 0;
     for _ in 0..AILMENTS_PER_SEED {
         await_health(world)?;
-        // The clients never close a prepared statement. With no crash for minutes, those would fill a small worker.
-        world.network.reset(Name::Outside);
         let (name, ailment) = (victim(world), Ailment::draw(world));
         let others = world.workers().into_iter().filter(|&worker| worker != name);
         let clients = others.map(|worker| connect(world, worker)).collect::<Result<Vec<_>>>()?;
@@ -115,7 +113,6 @@ pub fn one_at_a_time(world: &mut World) -> Result<()> {
             .with_context(|| format!("while {name} has {ailment:?}"))?;
         remedy(world);
     }
-    world.network.reset(Name::Outside);
     await_health(world)
 }
 
