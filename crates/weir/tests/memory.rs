@@ -461,6 +461,26 @@ fn the_smallest_worker_sets_the_limit_on_a_row_but_strands_none() {
 }
 
 #[test]
+fn a_stored_table_keeps_no_row_that_is_over_the_limit() {
+    let mut site = Site::start();
+    let create = |name: &str, times| {
+        format!(
+            "CREATE MATERIALIZED VIEW {name} AS SELECT repeat(title, {times}) AS long, count(*) AS n
+             FROM stories GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
+        )
+    };
+    site.run(&create("followed", 5100));
+    site.run("INSERT INTO stories VALUES (1, 1, repeat('x', 1000))");
+    site.run(&create("built", 5101));
+    for (view, expected) in [("followed", "5100000 1"), ("built", "5101000 1")] {
+        let read = format!("SELECT length(long), n FROM {view}");
+        let plan = text_rows(&mut site.client, &format!("EXPLAIN {read}")).join("\n");
+        assert!(!plan.contains("Scan stored_"), "{plan}");
+        assert_eq!(text_rows(&mut site.client, &read), [expected]);
+    }
+}
+
+#[test]
 fn large_pages_wait_for_room_and_give_the_same_answers() {
     const ROWS: usize = 48;
     let options = Options::new(env!("CARGO_BIN_EXE_weir"));

@@ -17,7 +17,7 @@ use weir_plan::{Corrections, Staleness, Upkeep};
 use weir_types::{Position, Result, ShardId, SqlState, TableId};
 
 use super::check::{Background, Task, passes};
-use super::size::fits;
+use super::size::{check_rows, fits};
 use super::windows::Foreground;
 use super::{Migrations, cut_off};
 use crate::grant::MemoryGrant;
@@ -240,6 +240,7 @@ impl Migrations {
             }
             let mut submission = self.empty_submission(step.position);
             let _lease = attach(&mut submission, derived?);
+            check_rows(&submission.derived.changes, &step.state.catalog, &step.state.placement)?;
             if submission.derived.changes.is_empty() && submission.commands.is_empty() {
                 losses.release(stream);
                 return Ok(Some(step.position));

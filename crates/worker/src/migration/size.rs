@@ -83,6 +83,7 @@ pub(super) async fn fits(
         reads: reads.len() + consequences.reads.len() + derived.facts.len(),
     };
     size.check(&state.placement).is_ok()
+        && check_rows(&derived.changes, &state.catalog, &state.placement).is_ok()
         && check_keys(changes, &derived.changes, &state.catalog).await.is_ok()
 }
 
