@@ -170,12 +170,16 @@ impl Host {
         AFTER_BLOCKING.set(tidy).expect("it is set once");
     }
 
+    pub(crate) fn has_threads(&self) -> bool {
+        self.0.machine.has_threads()
+    }
+
     /// Runs `work` where it holds up no other task.
     pub async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if !self.0.machine.has_threads() {
+        if !self.has_threads() {
             self.0.machine.mimic_thread().await;
             let result = work();
             self.0.machine.mimic_thread().await;
@@ -183,7 +187,7 @@ impl Host {
         }
         let work = move || {
             let result = work();
-            AFTER_BLOCKING.get().inspect(|tidy| tidy());
+            tidy_thread();
             result
         };
         match tokio::task::spawn_blocking(work).await {
@@ -279,6 +283,10 @@ impl Listener for TcpListener {
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
         without_delay(stream)
     }
+}
+
+pub(crate) fn tidy_thread() {
+    AFTER_BLOCKING.get().inspect(|tidy| tidy());
 }
 
 /// Our writes are batched already, so Nagle's algorithm would only add latency.

@@ -18,6 +18,7 @@ mod promptness;
 mod server;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod threads;
 mod tls;
 mod traffic;
 
@@ -27,4 +28,5 @@ pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use host::{Host, Listener, Machine, Socket};
 pub use pending::{Pending, PendingConnections};
 pub use promptness::{Promptness, Stopwatch};
+pub use threads::ThreadGroup;
 pub use tls::{Tls, Trust};

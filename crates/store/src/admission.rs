@@ -86,6 +86,12 @@ impl Admission {
         Self(Arc::new(Mutex::new(Queues { idle: at_once, idle_reserved, ..Queues::default() })))
     }
 
+    /// How many more reads could run now.
+    pub fn free_turns(&self) -> usize {
+        let queues = self.0.lock();
+        queues.idle + queues.idle_reserved
+    }
+
     /// Waits for a turn. `None` means that the queue is full.
     pub async fn turn(&self, priority: Priority) -> Option<Turn> {
         let (wake, woken) = oneshot::channel();

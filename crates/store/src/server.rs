@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use weir_net::Host;
+use weir_net::{Host, ThreadGroup};
 use weir_plan::Target;
 use weir_types::{Account, HashMap, Position, fuel};
 
@@ -41,7 +41,7 @@ const SUCCESSION: Duration = Duration::from_millis(50);
 const SLOW_DISK_MEMORY: Duration = Duration::from_millis(500);
 
 pub struct Server {
-    host: Host,
+    threads: ThreadGroup,
     pub history: Arc<History>,
     admission: Admission,
     /// For the large values that selections compute, and for the pages that this worker's calls gather.
@@ -65,9 +65,11 @@ impl Server {
         threads: usize,
         memory: weir_types::Budget,
     ) -> Self {
+        let admission = Admission::new(threads + 1);
         Self {
             history,
-            admission: Admission::new(threads + 1),
+            threads: ThreadGroup::new(&host, admission.free_turns()),
+            admission,
             memory,
             waiting: Mutex::default(),
             no_inline_until: Mutex::new(Instant::now()),
@@ -82,7 +84,6 @@ impl Server {
             ),
             shed: host
                 .metric("store_requests_shed", "Requests refused because their queue was full"),
-            host,
         }
     }
 
@@ -241,13 +242,13 @@ impl Server {
             self.shed.inc();
             return Err(Declined::Overloaded);
         };
-        let host = self.host.clone();
+        let threads = self.threads.clone();
         // The turn goes with the work, which runs on even if the caller stops waiting.
         let work = move || {
             let _turn = turn;
             work(&self)
         };
-        Ok(host.blocking(work).await)
+        Ok(threads.run(work).await)
     }
 
     fn read(

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use weir_net::Host;
+use weir_net::{Host, ThreadGroup};
 use weir_types::aside::Requests;
 use weir_types::{HashMap, ReaderId};
 
@@ -23,7 +23,7 @@ pub struct AsideThreads {
     /// For each view with work aside, the lock that is held by the one of its tasks that is next for a thread.
     next: Mutex<HashMap<Option<ReaderId>, Weak<tokio::sync::Mutex<()>>>>,
     set_aside: Counter,
-    host: Host,
+    group: ThreadGroup,
 }
 
 impl AsideThreads {
@@ -34,7 +34,7 @@ impl AsideThreads {
             next: Mutex::default(),
             set_aside: host
                 .metric("set_aside", "Pieces of work too long for a thread that serves clients"),
-            host: host.clone(),
+            group: ThreadGroup::new(host, count),
         })
     }
 
@@ -103,12 +103,12 @@ impl<T: Send + 'static> Future for Movable<T> {
                         unreachable!("it was matched above")
                     };
                     threads.set_aside.inc();
-                    let (host, waker) = (threads.host.clone(), context.waker().clone());
+                    let (group, waker) = (threads.group.clone(), context.waker().clone());
                     let work = move || {
                         let (_permit, context) = (permit, &mut Context::from_waker(&waker));
                         (requests.poll_aside(|| task.poll_unpin(context)), task)
                     };
-                    *state = State::Aside(Box::pin(async move { host.blocking(work).await }));
+                    *state = State::Aside(Box::pin(async move { group.run(work).await }));
                 }
                 State::Aside(step) => match ready!(step.poll_unpin(context)) {
                     (Poll::Ready(result), _) => return Poll::Ready(result),

@@ -1,0 +1,12 @@
+# On a busy machine, scans took a worker of 128 MiB close to its limit, and the next sort past it
+
+**Status:** fixed
+
+**How it showed.** `reading_every_key_and_scanning_every_row_stay_within_memory_and_spare_the_hot_set` now and then peaked at 129 to 131 MiB, when sorts followed four scans.
+
+**Cause.** The store ran five reads at once, but on up to 30 threads. The runtime starts one whenever none is asleep, though many are only waiting for a core, and then uses them all in turn. Each kept
+the allocator's pages of its last read, which no lease covers and no other thread can free: about 8 MiB in all. Work that is done aside did the same.
+
+**Fix.** Each of the two has a group of as many threads as it has turns. A piece that finds them all taken goes to the first that is done (`net/src/threads.rs`).
+
+**Test.** `crates/net/src/threads.rs`: `work_waits_for_a_thread_of_its_group_and_a_panic_costs_none`, and the test above.
