@@ -18,7 +18,7 @@ use crate::{Error, Result, Row, SqlState};
 
 /// Caches keep one part in this many whatever happens, so that a burst spares their hottest keys.
 const CACHE_FLOOR_SHARE: usize = 8;
-/// Leases can have one part in this many whatever is measured, or nothing might ever run again.
+/// Leases can have one part in this many though the process is too large, unless that would take it to its limit.
 const LEASE_FLOOR_SHARE: usize = 4;
 
 /// How many bytes a process can still grow by or, if negative, should shrink by.
@@ -31,6 +31,8 @@ pub struct Headroom {
     pub for_caches: isize,
     /// Before leases must be refused, because that was not enough or not quick enough.
     pub for_leases: isize,
+    /// Before leases lose their floor too, and only what is [assured](Memory::assured_budget) is granted.
+    pub for_floor: isize,
 }
 
 /// The pool. Clones share everything.
@@ -80,8 +82,9 @@ impl Memory {
     /// Takes in a measurement of the process.
     pub fn observe(&self, headroom: Headroom) {
         let Pool { capacity, leased, cached, unaccounted, ceiling, most_cached, .. } = &*self.0;
-        let most = leased.load(Relaxed).saturating_add_signed(headroom.for_leases);
-        ceiling.store(most.clamp(capacity / LEASE_FLOOR_SHARE, *capacity), Relaxed);
+        let leases_with = |room| leased.load(Relaxed).saturating_add_signed(room);
+        let floor = leases_with(headroom.for_floor).min(capacity / LEASE_FLOOR_SHARE);
+        ceiling.store(leases_with(headroom.for_leases).clamp(floor, *capacity), Relaxed);
         let used = leased.load(Relaxed) + cached.load(Relaxed);
         if let Ok(growth) = usize::try_from(headroom.for_growth) {
             most_cached.store(used + growth, Relaxed);
@@ -301,7 +304,7 @@ mod tests {
 
     fn headroom(mebibytes: [isize; 3]) -> Headroom {
         let [for_growth, for_caches, for_leases] = mebibytes.map(|count| count << 20);
-        Headroom { for_growth, for_caches, for_leases }
+        Headroom { for_growth, for_caches, for_leases, for_floor: isize::MAX }
     }
 
     /// The process's size is the most that the cache has ever held, and what an engine has at the moment.
@@ -351,6 +354,16 @@ mod tests {
         let mut lease = budget.lease();
         lease.grow(2 * MIB).unwrap();
         assert!(lease.grow(MIB).is_err());
+    }
+
+    #[test]
+    fn leases_have_only_as_much_of_their_floor_as_the_process_has_left() {
+        let memory = Memory::new(64 * MIB);
+        let budget = memory.assured_budget(32 * MIB, 2 * MIB);
+        for (left, granted) in [(20, 16), (5, 5), (-3, 2)] {
+            memory.observe(Headroom { for_floor: left << 20, ..headroom([-30, -20, -10]) });
+            assert_eq!(budget.available(), granted * MIB);
+        }
     }
 
     #[test]
