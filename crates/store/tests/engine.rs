@@ -210,6 +210,10 @@ fn a_store_takes_writes_after_a_compaction_has_met_damage() {
         engine.flush().unwrap();
     }
     assert_eq!(engine.snapshot().get(&key(0, 0, 0, 0)), Ok(Some(vec![49])));
+    assert!(
+        !engine.is_backlogged(),
+        "backfills and loads would wait for compactions that are paused"
+    );
 }
 
 #[test]

@@ -43,7 +43,8 @@ const MIN_HELD_RESERVE: u64 = 3 * MIB;
 /// A deletion may take half of what is left above this, which is for the compaction that applies it.
 const LAST_RESERVE: u64 = MIB;
 
-/// How long there are no compactions after one has failed. Each would fill the disk again for a moment.
+/// How long there are no compactions after one has failed, unless there is room for them sooner. Each would
+/// fill the disk again for a moment.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(60);
 /// RocksDB compacts the files of level 0 once there are this many.
 const COMPACTED_FILES: u64 = 4;
@@ -89,9 +90,17 @@ pub struct Generation {
     /// How many files of parcels there have been.
     pub parcel_files: AtomicU64,
     faults: Arc<Faults>,
-    compactions_paused_at: Mutex<Option<Instant>>,
+    compaction_pause: Mutex<CompactionPause>,
     /// Declared after `db`, so that the database is closed first.
     pub directory: Directory,
+}
+
+#[derive(Default)]
+struct CompactionPause {
+    since: Option<Instant>,
+    /// When a pause was last ended early. Room may not be what was lacking, and a quota does not show in
+    /// the disk's measure, so that is not tried again at once.
+    cut_short_at: Option<Instant>,
 }
 
 pub struct Directory {
@@ -347,6 +356,14 @@ impl Generations {
         }
     }
 
+    pub fn pace_compactions(&self) {
+        let current = self.current();
+        let bounds =
+            [properties::ESTIMATE_PENDING_COMPACTION_BYTES, properties::LIVE_SST_FILES_SIZE];
+        let [pending, stored] = bounds.map(|bound| current.property(bound));
+        current.pace_compactions(|| self.has_room(pending.min(stored)));
+    }
+
     pub fn release_room(&self) {
         self.ballast.release_to(LAST_RESORT_BYTES);
     }
@@ -499,7 +516,7 @@ impl Generation {
             fs::remove_dir_all(path.join(PARCELS))?;
         }
         directory.sync_root()?;
-        let (deleted, parcel_files, compactions_paused_at) = Default::default();
+        let (deleted, parcel_files, compaction_pause) = Default::default();
         let generation = Arc::new(Self {
             last_tombstone: db.latest_sequence_number().into(),
             tombstones_compacted: Mutex::new((0, Instant::now())),
@@ -507,7 +524,7 @@ impl Generation {
             deleted,
             parcel_files,
             faults,
-            compactions_paused_at,
+            compaction_pause,
             directory,
         });
         let snapshot =
@@ -536,19 +553,28 @@ impl Generation {
 
     /// Pauses compactions after one has failed, or lets them go on. While they are paused, no write
     /// waits for them.
-    pub fn pace_compactions(&self) {
-        let mut paused_at = self.compactions_paused_at.lock();
-        let is_rested = paused_at.is_some_and(|at| at.elapsed() > COMPACTION_PAUSE);
-        let pause = if self.faults.compaction_failed.swap(false, Ordering::SeqCst) {
-            true
-        } else if is_rested && !self.faults.is_damaged.load(Ordering::SeqCst) {
-            false
-        } else {
+    fn pace_compactions(&self, has_room: impl FnOnce() -> bool) {
+        let CompactionPause { since, cut_short_at } = &mut *self.compaction_pause.lock();
+        let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < COMPACTION_PAUSE);
+        let pause = self.faults.compaction_failed.swap(false, Ordering::SeqCst);
+        if !pause && (since.is_none() || self.faults.is_damaged.load(Ordering::SeqCst)) {
             return;
-        };
-        *paused_at = pause.then(Instant::now);
+        }
+        if !pause && is_recent(since) {
+            if is_recent(cut_short_at) || !has_room() {
+                return;
+            }
+            *cut_short_at = Some(Instant::now());
+        }
+        *since = pause.then(Instant::now);
         // It takes effect even if the disk refuses RocksDB's record of its options.
         let _ = self.db.set_options(&[("disable_auto_compactions", &pause.to_string())]);
+    }
+
+    /// Whether so many files wait for a compaction that is to be expected.
+    pub fn awaits_compaction_of(&self, files: u64) -> bool {
+        self.property(&properties::num_files_at_level(0)) >= files
+            && self.compaction_pause.lock().since.is_none()
     }
 
     /// Waits a while for flushes and compactions to keep up, before a very large value is written. Each of the files
@@ -556,7 +582,7 @@ impl Generation {
     pub fn make_way_for_large_value(&self) {
         let began = Instant::now();
         while began.elapsed() < LARGE_VALUE_PATIENCE
-            && self.compactions_paused_at.lock().is_none()
+            && self.compaction_pause.lock().since.is_none()
             && (self.property(properties::NUM_IMMUTABLE_MEM_TABLE) > 0
                 || self.property(&properties::num_files_at_level(0)) >= COMPACTED_FILES)
         {
@@ -575,4 +601,18 @@ impl Generation {
     fn property(&self, name: &properties::PropName) -> u64 {
         self.db.property_int_value(name).ok().flatten().unwrap_or(0)
     }
+}
+
+#[test]
+fn compactions_go_on_once_there_is_room_but_not_again_and_again() {
+    let (folder, options) = (tempfile::tempdir().unwrap(), super::options(64 * MIB));
+    let store = Generations::open(folder.path().into(), options).unwrap().current();
+    let compacts_after = |fails, has_room| {
+        store.faults.compaction_failed.store(fails, Ordering::SeqCst);
+        store.pace_compactions(|| has_room);
+        store.awaits_compaction_of(0)
+    };
+    assert!(!compacts_after(true, false) && !compacts_after(false, false));
+    assert!(compacts_after(false, true));
+    assert!(!compacts_after(true, true) && !compacts_after(false, true));
 }

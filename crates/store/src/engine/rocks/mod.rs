@@ -265,7 +265,7 @@ impl Engine for RocksEngine {
             |sign, limit| generation.db.property_int_value(sign).is_ok_and(|n| n >= Some(limit));
         reaches(properties::NUM_IMMUTABLE_MEM_TABLE, MEMTABLES - 1)
             || reaches(properties::ACTUAL_DELAYED_WRITE_RATE, 1)
-            || reaches(&properties::num_files_at_level(0), BACKLOG_FILES)
+            || generation.awaits_compaction_of(BACKLOG_FILES)
     }
 
     fn is_full(&self) -> bool {
@@ -293,7 +293,7 @@ impl Engine for RocksEngine {
     }
 
     fn tend(&self) {
-        self.generation().pace_compactions();
+        self.generations.pace_compactions();
         self.generations.hold_room();
     }
 
