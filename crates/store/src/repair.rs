@@ -11,6 +11,8 @@
 //! of its other rows, so it goes on following the stream and answering while it is *rewritten*: a
 //! successor is filled beside it, from itself where it can be read and from peers where it cannot.
 //! That ends as long as each row can be read on some replica, even if all of them are damaged.
+//! A stale store cannot follow the stream, so an empty one does that, *provisionally*, and copies its shards
+//! from peers. The stale one stays on the disk until they are all whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -150,8 +152,22 @@ async fn replace_unsound_store(
     had_room: bool,
     backfills: &Backfills,
 ) -> Result<bool, EngineError> {
-    let condition = replica.writer.lock().await.condition();
-    if condition == Condition::Damaged && rewrite.is_none() && had_room {
+    let writer = replica.writer.lock().await;
+    let (condition, is_provisional) = (writer.condition(), writer.is_provisional());
+    let may_keep_both =
+        had_room && rewrite.is_none() && !is_provisional && !writer.is_left_behind();
+    drop(writer);
+    if condition == Condition::Sound && is_provisional {
+        replica.write(Writer::confirm_if_whole).await?;
+    }
+    if condition == Condition::Stale && may_keep_both {
+        let _no_flush = replica.flushing.lock().await;
+        if replica.write(Writer::start_over_provisionally).await? {
+            tracing::warn!("copying the shards from peers, beside the stale store");
+            return Ok(true);
+        }
+    }
+    if condition == Condition::Damaged && may_keep_both {
         let start = |(index, shard)| Bytes::copy_from_slice(&keys::shard_prefix(index, shard));
         let parts = replica.write(Writer::begin_rewrite).await?;
         *rewrite = parts.map(|parts| parts.into_iter().map(|part| (part, start(part))).collect());
@@ -172,7 +188,10 @@ async fn replace_unsound_store(
         tracing::warn!("the damaged store has been rewritten");
         return Ok(true);
     }
-    if condition == Condition::Sound || !is_dispensable(replica, backfills).await {
+    // A provisional store may need the room of the stale one after all.
+    let is_well =
+        condition == Condition::Sound && !(is_provisional && replica.is_short_of_room().await);
+    if is_well || !is_dispensable(replica, backfills).await {
         return Ok(false);
     }
     tracing::warn!("emptying the store, to copy its shards from peers");
@@ -227,7 +246,10 @@ async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     let writer = replica.writer.lock().await;
     let Some(since) = writer.unsound_since() else { return false };
     let is_left_behind = writer.is_left_behind();
-    let shards = Vec::from_iter(writer.holdings().whole());
+    // What a provisional store has yet to copy is in the stale one, which would go too.
+    let held = writer.holdings().all().iter();
+    let held = held.filter(|(_, holding)| **holding == Holding::Whole || writer.is_provisional());
+    let shards = Vec::from_iter(held.map(|(&shard, _)| shard));
     drop(writer);
     let holders = Vec::from_iter(shards.into_iter().map(|shard| (shard, peers(replica, shard))));
     let Some(holders) = vouching(replica, holders, since, is_left_behind).await else {

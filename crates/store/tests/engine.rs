@@ -288,6 +288,28 @@ fn a_successor_that_a_crash_left_unfinished_is_not_the_store() {
 }
 
 #[test]
+fn a_crash_undoes_a_provisional_wipe_until_that_is_confirmed() {
+    for is_confirmed in [true, false] {
+        let root = damaged(|_| false);
+        let open = || RocksEngine::open(root.path(), MEMORY).unwrap();
+        let old = contents(&open());
+        for ends in [false, true] {
+            let engine = open();
+            assert_eq!(contents(&engine), old);
+            engine.wipe_provisionally().unwrap();
+            write(&engine, Write::Put(&key(1, 0, 0, 0), b"new"));
+            engine.flush().unwrap();
+            assert_eq!(contents(&engine).unwrap().len(), 1);
+            if ends {
+                if is_confirmed { engine.confirm_wipe() } else { engine.wipe() }.unwrap();
+                assert_eq!(files(root.path()).len(), 1);
+            }
+        }
+        assert_eq!(contents(&open()).unwrap().len(), usize::from(is_confirmed));
+    }
+}
+
+#[test]
 fn a_store_that_was_set_aside_keeps_its_number() {
     let root = damaged(|_| false);
     // As a crash just after the rename leaves it.

@@ -22,6 +22,8 @@ struct Disk {
     successor: Option<Map>,
     /// Shared with the snapshots, since damage reaches those already taken.
     damage: Arc<Mutex<Damage>>,
+    /// After a provisional wipe, `flushed` is still the old store, and this is its damage.
+    old_damage: Option<Arc<Mutex<Damage>>>,
     rows_per_page: Option<usize>,
     room: Room,
 }
@@ -43,6 +45,7 @@ pub enum Room {
 struct Damage {
     everywhere: bool,
     keys: BTreeSet<Vec<u8>>,
+    fails_writes: bool,
 }
 
 impl MemoryEngine {
@@ -50,6 +53,9 @@ impl MemoryEngine {
     pub fn crash(&self) {
         let mut disk = self.0.lock();
         (disk.written, disk.successor) = (disk.flushed.clone(), None);
+        if let Some(damage) = disk.old_damage.take() {
+            disk.damage = damage;
+        }
     }
 
     /// Another disk that holds what has been flushed to this one, as a backup would.
@@ -73,6 +79,11 @@ impl MemoryEngine {
         self.0.lock().damage.lock().keys.insert(key.to_vec());
     }
 
+    /// Makes every write fail, until the store is replaced. So it falls out of step with the log.
+    pub fn fail_writes(&self) {
+        self.0.lock().damage.lock().fails_writes = true;
+    }
+
     /// Sets how full the disk says that it is.
     pub fn set_room(&self, room: Room) {
         self.0.lock().room = room;
@@ -82,6 +93,9 @@ impl MemoryEngine {
 impl Engine for MemoryEngine {
     fn write(&self, batch: &Batch) -> Result<(), EngineError> {
         let disk = &mut *self.0.lock();
+        if disk.damage.lock().fails_writes {
+            return Err(EngineError::Corrupt("a simulated failure to write".into()));
+        }
         disk.successor.iter_mut().chain([&mut disk.written]).for_each(|map| apply(batch, map));
         Ok(())
     }
@@ -107,7 +121,9 @@ impl Engine for MemoryEngine {
 
     fn flush(&self) -> Result<(), EngineError> {
         let mut disk = self.0.lock();
-        disk.flushed = disk.written.clone();
+        if disk.old_damage.is_none() {
+            disk.flushed = disk.written.clone();
+        }
         Ok(())
     }
 
@@ -135,11 +151,23 @@ impl Engine for MemoryEngine {
         let mut disk = self.0.lock();
         let successor = disk.successor.take().ok_or_else(EngineError::no_successor)?;
         (disk.written, disk.flushed, disk.damage) = (successor.clone(), successor, Arc::default());
+        disk.old_damage = None;
         Ok(())
     }
 
     fn abandon_successor(&self) {
         self.0.lock().successor = None;
+    }
+
+    fn wipe_provisionally(&self) -> Result<(), EngineError> {
+        let disk = &mut *self.0.lock();
+        (disk.written, disk.old_damage) = (Map::new(), Some(std::mem::take(&mut disk.damage)));
+        Ok(())
+    }
+
+    fn confirm_wipe(&self) -> Result<(), EngineError> {
+        self.0.lock().old_damage = None;
+        self.flush()
     }
 }
 

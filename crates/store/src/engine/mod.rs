@@ -105,6 +105,11 @@ pub trait Engine: Send + Sync {
         self.begin_successor()?;
         self.promote_successor()
     }
+    /// Likewise, but keeps the old store, and a crash comes back to that whatever has been flushed since.
+    /// That lasts until the wipe is confirmed, or a successor is promoted.
+    fn wipe_provisionally(&self) -> Result<(), EngineError>;
+    /// Makes durable what has been written since that wipe, and removes the old store.
+    fn confirm_wipe(&self) -> Result<(), EngineError>;
 }
 
 /// Any number of rows that are made ready aside, to be added to an engine in a moment. Until then

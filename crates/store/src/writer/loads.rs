@@ -60,7 +60,7 @@ impl Writer {
         records: &[u64],
         attempt: u32,
     ) -> Option<Inspection> {
-        if self.condition != Condition::Sound {
+        if self.unsound_since().is_some() {
             return None;
         }
         let manifest = Arc::new(Manifest::of(&self.state, &self.schema, load)?);

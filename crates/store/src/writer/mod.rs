@@ -31,7 +31,7 @@ pub enum Condition {
     Sound,
     /// Some of it cannot be read. The rest is kept current and served, while it is rewritten.
     Damaged,
-    /// It has missed entries. It is left untouched, until it can be replaced.
+    /// It has missed entries. It is left untouched, until it has been replaced or may be emptied.
     Stale,
 }
 
@@ -55,6 +55,8 @@ pub struct Writer {
     /// Where the condition last got worse.
     unsound_since: Position,
     is_left_behind: bool,
+    /// It is being filled beside a stale store, to which a crash would return. So it has saved nothing.
+    is_provisional: bool,
 }
 
 impl Writer {
@@ -83,6 +85,7 @@ impl Writer {
             condition: Condition::Sound,
             unsound_since: position,
             is_left_behind: false,
+            is_provisional: false,
         };
         writer.publish();
         writer
@@ -90,7 +93,7 @@ impl Writer {
 
     /// The position at which the disk was found stale or damaged, if it has been.
     pub fn unsound_since(&self) -> Option<Position> {
-        (self.condition != Condition::Sound).then_some(self.unsound_since)
+        (self.condition != Condition::Sound || self.is_provisional).then_some(self.unsound_since)
     }
 
     pub fn holdings(&self) -> &Holdings {
@@ -102,7 +105,7 @@ impl Writer {
     }
 
     pub fn progress(&self) -> Progress {
-        let sound = self.condition == Condition::Sound;
+        let sound = self.unsound_since().is_none();
         Progress {
             applied: self.position,
             durable: self.durable,
@@ -182,8 +185,14 @@ impl Writer {
     /// Empties the disk, and begins to copy every shard afresh.
     pub fn start_over(&mut self) -> Result<(), EngineError> {
         self.engine.wipe()?;
+        (self.durable, self.is_provisional) = (Position(0), false);
+        self.begin_empty();
+        Ok(())
+    }
+
+    fn begin_empty(&mut self) {
         self.schema = Arc::new(Schema::of(&self.state));
-        (self.holdings, self.overtaken, self.written, self.durable) = Default::default();
+        (self.holdings, self.overtaken, self.written) = Default::default();
         self.intake.debts().clone().indexes().for_each(|index| self.intake.drop_index(index));
         self.inspections.void_all();
         (self.condition, self.is_left_behind) = (Condition::Sound, false);
@@ -192,7 +201,6 @@ impl Writer {
         self.commit(batch);
         self.publish();
         self.history.forget();
-        Ok(())
     }
 
     /// Says at which position, and from which key, to read the next page of a shard being copied.
@@ -270,7 +278,7 @@ impl Writer {
         let needed = self.durable < self.position || self.holdings.has_unsaved();
         let mut batch = Batch::default();
         Records::note(self.intake.cursors(), &mut batch);
-        (needed && self.commit(batch)).then(|| {
+        (needed && !self.is_provisional && self.commit(batch)).then(|| {
             self.holdings.begin_flush();
             self.position
         })
@@ -297,13 +305,14 @@ impl Writer {
         self.schema = Arc::new(schema);
     }
 
+    fn assigned(&self, state: &ClusterState) -> BTreeSet<ShardId> {
+        let me = state.placement.worker_at(&self.address);
+        me.into_iter().flat_map(|me| state.placement.shards_of(me)).collect()
+    }
+
     /// Takes on the shards that have come here, drops those that have gone, and tells if any did.
     fn follow_placement(&mut self, old: &ClusterState, batch: &mut Batch) -> bool {
-        let assigned = |state: &ClusterState| -> BTreeSet<ShardId> {
-            let me = state.placement.worker_at(&self.address);
-            me.into_iter().flat_map(|me| state.placement.shards_of(me)).collect()
-        };
-        let (before, after) = (assigned(old), assigned(&self.state));
+        let (before, after) = (self.assigned(old), self.assigned(&self.state));
         // Only a move drops a shard: a node started under a wrong address must not empty itself.
         for &shard in before.difference(&after) {
             self.holdings.remove(shard);

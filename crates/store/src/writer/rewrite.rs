@@ -1,4 +1,4 @@
-//! The writer's part in [rewriting](crate::repair) a damaged store.
+//! The writer's part in [rewriting](crate::repair) a damaged store, and in replacing a stale one.
 //!
 //! The engine gives its successor every write from the beginning of the rewrite on. The pages here
 //! add the older rows, but for those that the stream has written since the page was read. So the
@@ -19,6 +19,38 @@ impl Writer {
     /// Whether the disk has missed entries that the log no longer has, so that no restart would help.
     pub fn is_left_behind(&self) -> bool {
         self.is_left_behind
+    }
+
+    /// Whether a stale store is still kept beside this one.
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    /// Begins to copy every shard into an empty store beside the stale one, and tells whether it did.
+    /// That takes room for both, and the copy must be meant to have all that the stale one has.
+    pub fn start_over_provisionally(&mut self) -> Result<bool, EngineError> {
+        assert!(self.condition == Condition::Stale && !self.is_provisional);
+        let assigned = self.assigned(&self.state);
+        if !self.holdings.whole().all(|shard| assigned.contains(&shard))
+            || !self.has_room_for(self.schema.ids().iter().copied())
+        {
+            return Ok(false);
+        }
+        self.engine.wipe_provisionally()?;
+        self.is_provisional = true;
+        self.begin_empty();
+        Ok(true)
+    }
+
+    /// Removes the stale store, if every shard has been copied.
+    pub fn confirm_if_whole(&mut self) -> Result<(), EngineError> {
+        let is_whole = self.holdings.whole().count() == self.holdings.all().len();
+        if self.is_provisional && self.condition == Condition::Sound && is_whole {
+            self.engine.confirm_wipe()?;
+            self.is_provisional = false;
+            tracing::warn!("the stale store has been replaced");
+        }
+        Ok(())
     }
 
     /// Gives what is to be rewritten, unless the disk has no room for a second copy of it. What is

@@ -116,6 +116,51 @@ fn two_damaged_stores_with_no_room_do_not_wait_for_each_other_once_two_others_ar
 }
 
 #[test]
+fn two_stale_stores_among_three_do_not_wait_for_each_other() {
+    let mut world = World::new(3, 27);
+    (1..3).for_each(|worker| world.machines[worker].disk.borrow().fail_writes());
+    world.audit();
+    assert_eq!(rebuilds(&mut world), [0, 1, 1]);
+}
+
+#[test]
+fn a_stale_store_is_copied_at_once_and_kept_until_the_copy_is_whole() {
+    let mut world = World::new(3, 28);
+    world.run_for(15 * SECOND);
+    (0..2).for_each(|worker| world.machines[worker].disk.borrow().limit_pages(Some(1)));
+    let disk = world.machines[2].disk.borrow().clone();
+    disk.fail_writes();
+    world.run_for(2 * SECOND);
+    assert!(world.counter(2, "store_rows_copied") > 0, "it waits for its peers to read through");
+    let kept = rows_on(&disk.copy_of_disk());
+    assert!(kept > rows_on(&disk));
+
+    world.run_for(5 * SECOND);
+    let problems = world.status().unwrap().problems.join("; ");
+    assert!(problems.contains("worker w2:1 has a damaged or outdated store"), "{problems}");
+    world.crash(2);
+    assert_eq!(rows_on(&disk), kept);
+    world.restart(2);
+    (0..2).for_each(|worker| world.machines[worker].disk.borrow().limit_pages(None));
+    world.audit();
+}
+
+#[test]
+fn a_stale_store_goes_if_its_copy_runs_out_of_room() {
+    let mut world = World::new(3, 29);
+    (0..2).for_each(|worker| world.machines[worker].disk.borrow().limit_pages(Some(1)));
+    let disk = world.machines[2].disk.borrow().clone();
+    disk.fail_writes();
+    world.until("the copy begins", |world| world.counter(2, "store_rows_copied") > 0);
+    disk.set_room(Room::Reserve);
+    world.run_for(SECOND);
+    (0..2).for_each(|worker| world.machines[worker].disk.borrow().limit_pages(None));
+    world.until("it is emptied", |_| rows_on(&disk.copy_of_disk()) == 0);
+    disk.set_room(Room::Ample);
+    world.audit();
+}
+
+#[test]
 fn a_replica_that_lacks_an_index_is_not_healthy_and_does_not_pass_the_lack_on() {
     let mut world = World::new(3, 23);
     world.crash(2);

@@ -3,6 +3,7 @@
 //! Each has a numbered directory, because snapshots may still be reading an old one. Beside a
 //! successor lies a file `unfinished-N`, from before it is made until it is whole and flushed. So a
 //! start after any crash takes the newest directory that has no such file, and that one is whole.
+//! After a provisional wipe the current one has such a file too, and its predecessor is kept.
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -58,6 +59,7 @@ pub struct Generations {
     options: Options,
     current: RwLock<Arc<Generation>>,
     successor: Mutex<Option<Arc<Generation>>>,
+    predecessor: Mutex<Option<Arc<Generation>>>,
     next_number: AtomicU64,
     /// Shared by whatever writes, and exclusive while a stopped database is copied.
     writing: RwLock<()>,
@@ -218,6 +220,7 @@ impl Generations {
             options,
             current: RwLock::new(current),
             successor: Mutex::default(),
+            predecessor: Mutex::default(),
             next_number: next_number.into(),
             writing: RwLock::default(),
             space_waiters: AtomicU64::new(0),
@@ -263,6 +266,22 @@ impl Generations {
         let _writing = self.writing.read();
         let successor = self.successor.lock().take();
         self.promote(successor.ok_or_else(EngineError::no_successor)?)
+    }
+
+    pub fn wipe_provisionally(&self) -> Result<(), EngineError> {
+        let _writing = self.writing.read();
+        let empty = self.create()?;
+        let old = std::mem::replace(&mut *self.current.write(), empty);
+        assert!(
+            self.predecessor.lock().replace(old).is_none(),
+            "the last wipe was provisional too"
+        );
+        Ok(())
+    }
+
+    pub fn confirm_wipe(&self) -> Result<(), EngineError> {
+        let _writing = self.writing.read();
+        self.promote(self.current())
     }
 
     /// Writes to the current database, however long the disk refuses. That loses nothing: meanwhile
@@ -387,14 +406,17 @@ impl Generations {
     }
 
     /// A database whose flush has failed never writes again, but still has every row, some of them in
-    /// memory alone. This copies them to a new one, if there is room, and tells whether there was.
+    /// memory alone. This copies them to a new one, if there is room, and tells whether it did.
     fn revive(&self, stopped: &Arc<Generation>) -> Result<bool, EngineError> {
         let _nobody_writes = self.writing.write();
         if !Arc::ptr_eq(stopped, &self.current()) {
             return Ok(true);
         }
         self.abandon_successor();
-        if !self.has_room(stopped.property(properties::LIVE_SST_FILES_SIZE)) {
+        // The copy would take the place of a predecessor as well, without having all its rows.
+        if self.predecessor.lock().is_some()
+            || !self.has_room(stopped.property(properties::LIVE_SST_FILES_SIZE))
+        {
             return Ok(false);
         }
         let (successor, mut options) = (self.create()?, ReadOptions::default());
@@ -430,11 +452,14 @@ impl Generations {
         // From here a start takes the successor, so it is the store whatever else fails. The old one
         // may go only once a power loss could not bring the marker back.
         successor.directory.is_disposable.store(false, Ordering::Relaxed);
-        let old = std::mem::replace(&mut *self.current.write(), successor);
+        let old = std::mem::replace(&mut *self.current.write(), successor.clone());
         while let Err(error) = old.directory.sync_root() {
             self.pause_after(&error.into());
         }
-        old.directory.is_disposable.store(true, Ordering::Relaxed);
+        let replaced = self.predecessor.lock().take().into_iter().chain([old]);
+        for old in replaced.filter(|old| !Arc::ptr_eq(old, &successor)) {
+            old.directory.is_disposable.store(true, Ordering::Relaxed);
+        }
         Ok(())
     }
 }

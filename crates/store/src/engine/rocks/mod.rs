@@ -351,6 +351,14 @@ impl Engine for RocksEngine {
     fn abandon_successor(&self) {
         self.generations.abandon_successor();
     }
+
+    fn wipe_provisionally(&self) -> Result<(), EngineError> {
+        self.generations.wipe_provisionally()
+    }
+
+    fn confirm_wipe(&self) -> Result<(), EngineError> {
+        self.generations.confirm_wipe()
+    }
 }
 
 type Borrowed<'a> = SnapshotWithThreadMode<'a, DB>;
