@@ -216,6 +216,17 @@ fn a_store_takes_writes_after_a_compaction_has_met_damage() {
     );
 }
 
+/// Tends the engine during `work`, as a node does. Otherwise a flush may wait for ever, for compactions that keep failing.
+fn tended(engine: &RocksEngine, work: impl FnOnce() + Send) {
+    std::thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        while !worker.is_finished() {
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            engine.tend();
+        }
+    });
+}
+
 #[test]
 fn a_store_takes_a_parcel_that_starts_in_a_damaged_block() {
     let root = damaged(|name| name.ends_with(".sst"));
@@ -223,14 +234,16 @@ fn a_store_takes_a_parcel_that_starts_in_a_damaged_block() {
     let (keys, disk) =
         ((0..20_000u32).map(|n| key(0, 0, (n >> 8) as u8, n as u8)), engine.snapshot());
     let lost = Vec::from_iter(keys.filter(|key| disk.get(key).is_err()));
-    // Each starts before the last, so that none is placed by what it shares with that.
-    for lost in [&lost[2], &lost[1], &lost[0]] {
-        let mut parcel = engine.parcel();
-        parcel.put(lost, b"new").unwrap();
-        parcel.deliver(&Batch::from_iter([Write::Put(&key(1, 0, 0, 0), lost)])).unwrap();
-        assert_eq!(engine.snapshot().get(lost), Ok(Some(b"new".to_vec())));
-        assert_eq!(engine.snapshot().get(&key(1, 0, 0, 0)), Ok(Some(lost.clone())));
-    }
+    tended(&engine, || {
+        // Each starts before the last, so that none is placed by what it shares with that.
+        for lost in [&lost[2], &lost[1], &lost[0]] {
+            let mut parcel = engine.parcel();
+            parcel.put(lost, b"new").unwrap();
+            parcel.deliver(&Batch::from_iter([Write::Put(&key(1, 0, 0, 0), lost)])).unwrap();
+            assert_eq!(engine.snapshot().get(lost), Ok(Some(b"new".to_vec())));
+            assert_eq!(engine.snapshot().get(&key(1, 0, 0, 0)), Ok(Some(lost.clone())));
+        }
+    });
     assert!(engine.take_damage().is_some());
 }
 
