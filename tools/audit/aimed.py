@@ -2,8 +2,11 @@
 
 What they did is looked at only when the run is over, so that a write which was refused has had every chance to take effect.
 """
-import contextlib, threading, time
+import contextlib, socket, threading, time
 
+import psycopg
+
+from cluster import eventually, run
 from record import now
 from trials import Abandoned, Trial
 
@@ -13,7 +16,9 @@ SCHEMA = [
     "CREATE TABLE aimed_indexes (id int PRIMARY KEY, n int)",
     "INSERT INTO aimed_indexes SELECT i, i FROM generate_series(1, 1000) i",
     f"CREATE TABLE documents (id int PRIMARY KEY, body text, {', '.join(f'c{n} int' for n in range(12))})",
-    "; ".join(f"CREATE INDEX ON documents (c{n})" for n in range(12)),
+    f"CREATE TABLE scans (id int PRIMARY KEY, body bytea, {', '.join(f'c{n} int' for n in range(12))})",
+    "; ".join(f"CREATE INDEX ON {table} (c{n})" for table in ("documents", "scans") for n in range(12)),
+    "CREATE TABLE aimed_blobs (id int PRIMARY KEY, n int, body text)",
 ]
 
 
@@ -94,6 +99,105 @@ class Commit(Aimed):
         self.account_later([event], f"SELECT count(*) FROM pg_class WHERE relname = '{self.name}'", [[0]], [[1]])
 
 
+class Waiter(Aimed):
+    """Holds a write open while the rename of its table waits for it. The fault lands then, and the table is copied as soon as it has its new name."""
+
+    def waiting_migration(self, go, admin):
+        table, renamed, copied, shown, changes, copies = self.name, None, None, False, [], []
+        self.migrate(f"CREATE TABLE {table} (id int PRIMARY KEY); CREATE TABLE {table}_copy (id int PRIMARY KEY)")
+        watcher, exists = self.peer(), f"SELECT 1 FROM pg_class WHERE relname = '{table}_old'"
+        with self.trying("INSERT, open while a fault lands on the rename that waits for it", block=True) as written:
+            self.execute(f"BEGIN; INSERT INTO {table} VALUES (1)")
+            renamed = self.meanwhile(lambda: changes.append(admin.send(f"ALTER TABLE {table} RENAME TO {table}_old", kind="migration")))
+            shown = eventually(lambda: watcher.look(f"SELECT 1 FROM weir_migrations WHERE objects::text LIKE '%{table}%'"), 5)
+            self.ready.set()
+            go.wait()
+            watcher.disconnect()
+            copied = self.meanwhile(lambda: eventually(lambda: watcher.look(exists), 40)
+                                    and copies.append(watcher.must(f"INSERT INTO {table}_copy TABLE {table}_old")))
+            time.sleep(self.rng.choice([1, 4, 7]))
+            self.execute("COMMIT")
+        self.disconnect()
+        if renamed and renamed() and copied:
+            copied()
+            self.only_worker = None
+            if shown and changes[0]["code"] in ("lost", "40003"):  # It was under way, and was not refused.
+                self.observe(37, "whether a rename that was waiting went on", bool(self.look(exists)), True)
+            self.account_later(changes, exists, [], [[1]])
+            if copies:
+                self.account_later([written], f"TABLE {table}_copy", [], [[1]])
+            self.account_later([written], f"TABLE {table}{'_old' * bool(self.look(exists))}", [], [[1]])
+
+    def hang_up(self):
+        with socket.fromfd(self.connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as connection:
+            connection.shutdown(socket.SHUT_RDWR)
+
+
+class Exile(Aimed):
+    """A session on a worker that is then cut off. Once a change has returned elsewhere, the session must heed it or fail."""
+    FORMS = ["exiled-grant", "exiled-sequence", "exiled-view", "exiled-bound", "exiled-writer"]
+    levels = [("bounded", 3600), ("session", 3600)]
+
+    def change(self, go, elsewhere, *statements):
+        admin = self.peer()
+        admin.only_worker = elsewhere
+        self.ready.set()
+        go.wait()
+        admin.migrate(*statements)
+        admin.disconnect()
+
+    def exiled_grant(self, go, elsewhere):
+        self.migrate(f"CREATE ROLE {self.name} LOGIN; GRANT SELECT ON secrets TO {self.name}")
+        self.disconnect()
+        self.user, read = self.name, "SELECT * FROM secrets WHERE id = 1"
+        with self.trying("a read in a block, after REVOKE", block=True, expected=["42501"]) as event:
+            self.execute(f"BEGIN; {read}")
+            self.change(go, elsewhere, f"REVOKE SELECT ON secrets FROM {self.name}")
+            self.execute(read)
+        self.observe(47, "whether a block that was cut off read after a REVOKE", event["code"] is None, False)
+
+    def exiled_sequence(self, go, elsewhere):
+        self.migrate(f"CREATE SEQUENCE {self.name}")
+        self.must(f"SELECT nextval('{self.name}')")
+        self.change(go, elsewhere, f"SELECT setval('{self.name}', 1000000)")
+        self.observe(15, "whether a worker that was cut off drew past a setval", self.must(f"SELECT nextval('{self.name}') > 1000000"), [[True]])
+
+    def exiled_view(self, go, elsewhere):
+        view = f"CREATE OR REPLACE MATERIALIZED VIEW {self.name} WITH (key = 'id') AS SELECT id, {{}} AS edition FROM secrets"
+        self.migrate(view.format(1))
+        self.must(read := f"SELECT edition FROM {self.name} WHERE id = 1")
+        self.change(go, elsewhere, view.format(2))
+        self.observe(33, "the edition of a view on a worker that was cut off", self.must(read), [[2]])
+
+    def exiled_writer(self, go, elsewhere):
+        """A column that it has written is replaced while it cannot be waited for. It commits when its worker is back."""
+        table, column = self.name, self.rng.choice(["int", "int DEFAULT 20", "serial"])
+        self.migrate(f"CREATE TABLE {table} (id int PRIMARY KEY, c {column})", f"INSERT INTO {table} VALUES (1, 10)")
+        with self.trying(f"INSERT of a value for c {column}, cut off during add, copy and drop", block=True, expected=["42703"]) as written:
+            self.execute(f"BEGIN; INSERT INTO {table} VALUES (2, 20)")
+            self.change(go, elsewhere, f"ALTER TABLE {table} ADD d int", f"UPDATE {table} SET d = c", f"ALTER TABLE {table} DROP c")
+            eventually(lambda: self.audit.cluster.status()["healthy"], 60)
+            self.execute("COMMIT")
+        self.only_worker = None
+        self.disconnect()
+        self.account(35, [written], self.look(f"SELECT d FROM {table} WHERE id = 2"), [], [[20]])
+
+    def exiled_bound(self, go, elsewhere):
+        """The cluster's bound is lowered. Only this connection goes by it."""
+        read, lower = f"SELECT count(*) FROM aimed_rows WHERE id = {self.number}", "ALTER SYSTEM SET weir.max_staleness = '1s'"
+        try:
+            self.migrate("ALTER SYSTEM SET weir.max_staleness = '1h'")
+            with contextlib.suppress(psycopg.Error), self.audit.cluster.connect(self.only_worker) as connection:
+                run(connection, read)
+                self.change(go, elsewhere, f"INSERT INTO aimed_rows VALUES ({self.number}, 0)", lower)
+                time.sleep(1.1)
+                self.observe(18, "a row, on a worker that was cut off while the bound was lowered", run(connection, read), [[1]])
+        finally:
+            self.disconnect()
+            self.only_worker = elsewhere
+            self.look(lower)
+
+
 class Flood(Aimed):
     """Asks for more than a worker has, until told to stop."""
     TOO_MUCH = ["53200", "54000"]
@@ -111,6 +215,31 @@ class Flood(Aimed):
         while not stop.is_set():
             self.send("SET statement_timeout = '2s'", "SELECT count(*) FROM posts a JOIN posts b ON a.points < b.points",
                       expected=["57014", *self.TOO_MUCH])
+
+    def cold_reads(self, stop):
+        while not stop.is_set():
+            stories = ", ".join(map(str, self.rng.sample(range(1, 1000), 50)))
+            self.send("SET statement_timeout = '4s'", f"SELECT count(*) FROM neighbours WHERE story IN ({stories}) AND earlier > 0",
+                      expected=["57014", *self.TOO_MUCH])
+
+    def large_row(self):
+        body = self.rng.randbytes(self.rng.choice([4, 9]) << 20).hex()
+        with self.trying(f"COPY of a row of {len(body)} bytes", expected=self.TOO_MUCH) as event:
+            self.execute(f"SET weir.copy = '{self.rng.choice(['auto', 'staged'])}'")
+            with self.connection.cursor().copy("COPY aimed_blobs FROM STDIN") as stream:
+                stream.write(f"{self.number}\t0\t{body}\n")
+        self.send(f"UPDATE aimed_blobs SET n = 1 WHERE id = {self.number}", expected=self.TOO_MUCH)
+        self.account(2, [event], self.look(f"SELECT count(*) FROM aimed_blobs WHERE id = {self.number}"), [[0]], [[1]])
+        self.send("DELETE FROM aimed_blobs", expected=["53200"])
+
+    def incompressible_write(self):
+        """It takes 5 MB of the log for each worker, and over 190 MB of each worker's disk."""
+        first = self.number * 1000
+        with self.trying("INSERT of random bytes into a dozen indexes", expected=self.TOO_MUCH):
+            self.connection.execute("INSERT INTO scans (id, body) VALUES " + ", ".join(f"({first + n}, ${n + 1})" for n in range(100)),
+                                    [self.rng.randbytes(150_000 * len(self.audit.cluster.workers) // 3) for _ in range(100)])
+        self.ready.set()
+        self.send("TRUNCATE scans", kind="migration")
 
     def indexed_write(self):
         first = self.number * 1000

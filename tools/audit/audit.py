@@ -3,26 +3,27 @@
 Exits with 0 if every promise held, 1 if one was violated, and 2 if the run shows too little to tell. Faults of the network, power loss
 and full disks take root.
 """
-import argparse, collections, logging, multiprocessing, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time, traceback
+import argparse, collections, logging, multiprocessing, os, random, re, shutil, signal, sys, tempfile, threading, time, traceback
 
 sys.dont_write_bytecode = True
-import aimed, check, clients, record, schema, selftest, trials
+import aimed, check, clients, overlaps, record, schema, selftest, trials
 from cluster import Cluster, isolate, run
 from disks import Disk
-from faults import GIVE_UP_AFTER, Faults
+from faults import GIVE_UP_AFTER, Faults, metric
 from lasting import Operator
 from machine import Machine, build_shim
-from record import PATIENCE, Client, now, summary
+from record import Client, now, summary
+from restores import Restore
+from scenes import Scene
 
+TRIALS = trials.CLIENTS + overlaps.CLIENTS
 KINDS = {"reads": [*clients.Reader.FORMS], "views": [*list(schema.VIEWS)[1:], "versioned"],
          "writes": [*clients.Writer.WRITES, *clients.SlowWriter.WRITES, *clients.Loader.WRITES],
          "changes": [*clients.Writer.CHANGES], "races": [*clients.Racer.RACES],
-         "migrations": [*clients.Replacer.CHANGES, *clients.Migrator.CHANGES], "faults": [*Faults.KINDS, *aimed.Commit.FORMS],
-         "trials": [form for client in trials.CLIENTS for form in client.FORMS], "lasting": Operator.FORMS, "backups": ["clock-check"]}
+         "migrations": [*clients.Replacer.CHANGES, *clients.Migrator.CHANGES], "faults": [*Faults.KINDS, *aimed.Commit.FORMS, "old-block"],
+         "trials": [form for client in TRIALS for form in client.FORMS], "lasting": Operator.FORMS, "scenes": Scene.FORMS,
+         "backups": ["clock-check", *Restore.FORMS]}
 CLOCK_CHECK = ["CREATE TABLE fresh (id int PRIMARY KEY, at timestamptz CHECK (at > now() - interval '5 s'))", "INSERT INTO fresh VALUES (1, now())"]
-NEVER_RESTORED = ["SELECT id FROM lines WHERE id >= (SELECT nextval('lines_id_seq'))",
-                  "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM pg_roles WHERE rolname = 'guest')",
-                  f"SELECT 1 WHERE current_setting('weir.give_up_after') <> '{GIVE_UP_AFTER}s'"]
 
 
 class Audit:
@@ -42,7 +43,7 @@ class Audit:
                  ("posts", (0, rows + 1), (start, start + self.options.seconds + 120)), ("tags", (1, rows + 1, 7))]
         with self.cluster.connect() as connection:
             run(connection, *(f"CREATE TABLE {table} ({columns})" for table, columns in schema.TABLES.items()), *schema.CONTESTED,
-                *trials.SCHEMA, *aimed.SCHEMA, *CLOCK_CHECK * self.allows("clock-check"))
+                *trials.SCHEMA, *overlaps.schema(rows // 2), *aimed.SCHEMA, *CLOCK_CHECK * self.allows("clock-check"))
             for load in loads:
                 clients.copy(connection, load)
             run(connection, *(schema.create_view(name, *view) for name, view in schema.VIEWS.items()),
@@ -69,7 +70,7 @@ class Audit:
                  *(clients.Reader(self, f"reader{n}") for n in range(self.options.readers)),
                  *(clients.Racer(self, f"racer{n}") for n in range(3) if self.allows("races")),
                  clients.Replacer(self, "replacer"), clients.Migrator(self, "migrator0"), clients.Migrator(self, "migrator1"),
-                 *(client(self, client.__name__.lower()) for client in trials.CLIENTS if self.allows("trials")),
+                 *(client(self, client.__name__.lower()) for client in TRIALS if self.allows("trials")),
                  *[clients.Backups(self, "backups")] * self.allows("backups")]
         processes, faults, done = [self.start(client) for client in crowd], Faults(self), threading.Event()
         watcher = threading.Thread(target=faults.watch, args=[done], daemon=True)
@@ -92,6 +93,7 @@ class Audit:
             faults.wait("migrations", lambda: not run(connection, "SELECT * FROM weir_migrations"))
             faults.wait("stored tables", lambda: not run(connection, "SELECT * FROM weir_views WHERE condition <> 'serving'"))
             self.record.add("counter", value=run(connection, "SET weir.consistency = 'strict'", "SELECT n FROM counters")[0][0])
+        position = max(metric(voter, "weir_log_position") for voter in self.cluster.voters)
         for account in self.accounts:
             account()
         rng = random.Random(self.options.seed)
@@ -103,20 +105,7 @@ class Audit:
             for sql in [*map(schema.whole, schema.TABLES), *(f"SELECT * FROM {name}" for name in [*schema.VIEWS, "versioned"]), *keyed]:
                 with client.request("read", form="final", limit=10**9) as event:
                     event["answers"] = [(sql, summary(client.execute(sql), sql, 10**9))]
-
-    def restore(self, backup):
-        """Restores a backup into a cluster of another size, and records all that it holds as one read, made when the backup was."""
-        with Cluster(self.cluster.binary, port_offset=300, workers=2) as cluster:
-            urls = [word for worker in cluster.workers for word in ("--url", f"postgresql://weir@{worker.sql}/weir")]
-            done = subprocess.run([cluster.binary, "restore", *urls, backup["folder"]], capture_output=True, text=True, timeout=PATIENCE)
-            if done.returncode:
-                return self.record.add("restore", problem=f"a backup could not be restored: {done.stderr[-500:]}")
-            with cluster.connect() as connection:
-                answers = [(sql, summary(connection.execute(sql), sql)) for sql in schema.everything()]
-                broken = [sql for sql in [*schema.NEVER, *NEVER_RESTORED] if run(connection, sql)]
-            self.record.add("read", **{field: backup[field] for field in ("client", "folder", "opened", "sent", "answered", "code")},
-                            form="restored", level="strict", bound=1, answers=answers)
-            self.record.add("restore", problem=broken and f"in a restored backup, these have rows: {broken}")
+        faults.wait("a shorter log", lambda: all(metric(voter, "weir_log_truncated_position") > position / 2 for voter in self.cluster.voters))
 
 
 def record_run(options, folder):
@@ -127,7 +116,9 @@ def record_run(options, folder):
     def prepare(cluster):
         shim = build_shim(cluster.dir)
         machines.update({node: Machine(node, shim) for node in cluster.nodes})
-        if not {"power-loss", "full-disk"} <= set(options.without):
+        for place, node in [*enumerate(cluster.voters), *enumerate(cluster.workers)]:
+            node.command += ["--zone", f"zone{place % options.zones}"]
+        if not set(Faults.NEED_DISKS) <= set(options.without):
             disks.update({node: Disk(node) for node in cluster.nodes})
 
     with Cluster(options.weir, f"{options.memory}MiB", workers=options.workers, voters=options.voters, threads=options.threads,
@@ -137,10 +128,10 @@ def record_run(options, folder):
             audit.run()
             for node in cluster.nodes:
                 node.kill()
-            operators = [audit.start(Operator(audit, form)) for form in Operator.FORMS if audit.allows(form)]
-            for backup in record.load(path):
-                if backup["kind"] == "backup" and os.path.exists(backup["folder"]):
-                    audit.restore(backup)
+            operators = [audit.start(kind(audit, form)) for kind in (Operator, Scene) for form in kind.FORMS if audit.allows(form)]
+            backups = [event for event in record.load(path) if event["kind"] == "backup" and os.path.exists(event["folder"])]
+            for place, backup in enumerate(backups):
+                Restore(audit, backup, harmed=place > 0).run()
             for operator in operators:
                 operator.join()
         except Exception:
@@ -181,6 +172,7 @@ def main():
     parser.add_argument("weir", help="the binary; or a record.jsonl, to check it again")
     for name, default, text in [("seconds", 120, "of load"), ("seed", random.randrange(10**6), "chooses requests and faults, but not timing"),
                                 ("voters", 3, "3 or 5"), ("workers", 4, "at least 3; draining takes 4"), ("threads", 1, "of each node"),
+                                ("zones", 1, "among which the nodes are dealt; losing one takes 3"),
                                 ("memory", 512, "of each node, in MiB"), ("view-memory", "", "such as 64KiB"), ("rows", 30000, "of posts"),
                                 ("readers", 5, "clients that only read"), ("pause", 0.01, "seconds between a client's reads")]:
         parser.add_argument(f"--{name}", type=type(default), default=default, help=text)
@@ -191,7 +183,7 @@ def main():
     options = parser.parse_args()
     if options.self_test:
         options.seconds, options.rows, options.without = 30, 8000, options.without + selftest.WITHOUT
-    options.without += [kind for group in options.without for kind in KINDS.get(group, [])] + Faults.NEED_ROOT * (os.geteuid() != 0)
+    options.without += [kind for group in options.without for kind in KINDS.get(group, [])] + [*Faults.NEED_ROOT, "newcomer"] * (os.geteuid() != 0)
     isolate()
     logging.getLogger("psycopg").setLevel(logging.ERROR)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # So that `timeout` leaves no node behind.

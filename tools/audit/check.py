@@ -16,7 +16,8 @@ STALLS = {  # With no fault: the form of a request, the seconds that it may take
     "increment": (5, 38), "simple-write": (30, 38), "with-write": (30, 38), "text-read": (4.5, 34), "prepared-read": (4.5, 34)}
 MOST_WRONG = 8  # A wrong read costs a whole search. So each process then skips two seconds of reads, and stops after so many.
 WAITS = {"old answers": 22, "unreadiness": 23, "health": 24, "clients": 24, "service": 26, "termination": 28, "drain": 28,
-         "replacement": 29, "a migration": 37, "migrations": 37, "stored tables": 39}
+         "replacement": 29, "a migration": 37, "migrations": 37, "stored tables": 39, "old answers in a block": 22,
+         "service after a write that does not fit": 6, "a shorter log": 41, "service beside a storm": 42, "replicas in three zones": 59}
 
 
 def overlaps(spans, start, end):
@@ -32,9 +33,13 @@ class Checker:
         self.steps = [[step for step in self.of["step"] if step["writer"] == writer] for writer in range(WRITERS)]
         self.model = Model(self.of["setup"][0]["loads"], self.steps)
         # While a machine's clock is wrong, no one can say what `now()` should be.
-        wrong_clocks = [(fault["at"], fault["at"]) for fault in self.of["fault"] if fault["fault"] == "wrong-clock"]
-        self.timeless = [(event["began"], event["at"] + 2 * SETTLING) for event in self.of["episode"]
-                         if overlaps(wrong_clocks, event["began"], event["at"])]
+        self.timeless = self.episodes(["wrong-clock"], 2 * SETTLING)
+        self.troubled = [(event["began"], event["at"] + SETTLING) for event in self.of["episode"] + self.of["stall"]]
+
+    def episodes(self, faults, settling):
+        """The spans of those that had one of these faults."""
+        times = [(fault["at"], fault["at"]) for fault in self.of["fault"] if fault["fault"] in faults]
+        return [(event["began"], event["at"] + settling) for event in self.of["episode"] if overlaps(times, event["began"], event["at"])]
 
     def violated(self, promise, event, text):
         who = " ".join(str(event[field]) for field in ("client", "worker", "level", "form") if event.get(field))
@@ -63,7 +68,7 @@ class Checker:
                                         f"not {self.model.counts[writer][place]}")
 
     def check_errors(self):
-        troubled = [(event["began"], event["at"] + SETTLING) for event in self.of["episode"] + self.of["stall"]]
+        troubled, roomless = self.troubled, self.episodes(["all-disks-full", "write-past-the-disks"], SETTLING)
         # A large load is a write to all of its table, and so every block's rival.
         loads = [(write["sent"], write["answered"]) for write in self.of["write"]
                  if write["form"] == "staged-copy" and write["writer"] < schema.OWNERS]
@@ -81,6 +86,8 @@ class Checker:
             if code == "0A000" and "cached plan" in event["message"] and (kind == "read" or event["form"] == "reading-batch"):
                 if overlaps(widenings, event["opened"], span[1]):  # As in PostgreSQL, a prepared read cannot change its types.
                     continue
+            if code == "53100" and kind != "read" and overlaps(roomless, *span):  # As in PostgreSQL, when no replica has room.
+                continue
             text = f"{code} {event['message']!r} {event.get('sql', '')}"
             faulty = event.get("excused") or overlaps(troubled, event["opened"] if code in ("lost", "57P01") else span[0], span[1])
             if code == "hang":
@@ -89,11 +96,11 @@ class Checker:
                 self.violated(17, event, f"outside a block: {text}")
             elif kind == "write" and "schema change" in event["message"] and not overlaps(loads, *span):
                 self.violated(35, event, text)
-            elif code == "40001" or code == "57P03" and "could not serialize" in event["message"]:  # The second is a batch's conflict.
+            elif code == "40001":
                 if not (faulty or event.get("rivalled") or kind == "migration" or kind == "write" and overlaps(loads, *span)):
-                    self.violated(35 if kind in ("write", "trial") else 34, event, f"with no fault and no rival: {text}")
+                    self.violated(event.get("blame", 35 if kind in ("write", "trial") else 34), event, f"with no fault and no rival: {text}")
             elif code not in ("57P03", "failed", *IN_DOUBT) or (code, kind) == ("40003", "read"):
-                self.violated(30, event, text)
+                self.violated(event.get("blame", 30), event, text)
             elif not faulty:
                 self.violated(21, event, f"with no fault: {text}")
 
@@ -114,7 +121,9 @@ class Checker:
 
     def check_trials(self):
         for event in self.of["observation"]:
-            if event["seen"] not in event["allowed"] and not ("timed" in event and overlaps(self.timeless, event["timed"], event["at"])):
+            excused = any(field in event and overlaps(spans, event[field], event["at"])
+                          for field, spans in (("timed", self.timeless), ("calm", self.troubled)))
+            if event["seen"] not in event["allowed"] and not excused:
                 self.violated(event["promise"], event, f"{event['what']}: {event['seen']!r}, where only {event['allowed']} may be")
         for event in self.of["effect"]:
             least = event["codes"].count(None)

@@ -1,7 +1,7 @@
 """A throwaway cluster on loopback, and ways to talk to it and to harm it.
 
 As root it lives in a network namespace of its own, so several can run at once. Otherwise WEIR_PORT chooses the first of
-about 600 ports, and links cannot be cut.
+about 2,000 ports, and links cannot be cut.
 """
 import contextlib, json, os, shutil, signal, subprocess, sys, tempfile, time
 
@@ -78,6 +78,7 @@ class Cluster:
         self.log = ",".join(f"127.0.0.1:{self.port + 3 * i}" for i in range(voters))
         self.flags = ["--memory", memory, "--threads", str(threads), *flags]
         self.nodes, self.voters, self.workers, self.links_cut = [], [], [], False
+        self.credentials, self.login = [], {}  # For commands and for connections, if the nodes have certificates.
         try:
             for role in ["voter"] * voters + ["worker"] * workers:
                 self.add(role)
@@ -110,7 +111,7 @@ class Cluster:
 
     def command(self, name, *words, timeout=60):
         """Runs `weir NAME --log ... WORDS`."""
-        return subprocess.run([self.binary, name, "--log", self.log, *words], text=True, timeout=timeout,
+        return subprocess.run([self.binary, name, "--log", self.log, *self.credentials, *words], text=True, timeout=timeout,
                               stdout=subprocess.PIPE, stderr=subprocess.DEVNULL if "--json" in words else subprocess.STDOUT)
 
     def status(self):
@@ -143,7 +144,7 @@ class Cluster:
     def connect(self, worker=0, user="weir", **more):
         host, port = self.address(worker)
         return psycopg.connect(host=host, port=port, user=user, dbname="weir", autocommit=True,
-                               prepare_threshold=None, **more)
+                               prepare_threshold=None, **self.login, **more)
 
 
 def eventually(test, seconds):

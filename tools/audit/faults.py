@@ -4,23 +4,33 @@ Any number of nodes may stop. But an episode takes the disks of at most one work
 write may be lost. Each fault is a generator, which does its harm, yields, and undoes it. If it yields again, the rest comes
 after all the others are undone.
 """
-import contextlib, glob, os, random, shutil, signal, socket, subprocess, threading, time, urllib.request
+import contextlib, copy, glob, os, random, re, shutil, signal, socket, subprocess, threading, time, urllib.request
 
 import psycopg
 
-from aimed import Commit, Flood
-from cluster import attempt, eventually
+from aimed import Commit, Exile, Flood, Waiter
+from cluster import attempt, eventually, run
 from disks import flip_bit
-from record import PATIENCE, now
+from record import PATIENCE, Hang, alarm, now
 
 GIVE_UP_AFTER = 8  # Seconds.
 SERVICE = "UPDATE probes SET n = n + 1 WHERE id = 1", "SELECT count(*) FROM stories"
 MIGRATION = "DROP INDEX IF EXISTS probe", "CREATE INDEX probe ON probes (n)"
 
 
-def is_ready(worker):
+def page(node, name):
+    """Its text, or None unless it was served."""
     with contextlib.suppress(OSError):
-        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{worker.http}/ready", timeout=5).status == 200
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{node.http}/{name}", timeout=5).read().decode()
+
+
+def is_ready(worker):
+    return page(worker, "ready") is not None
+
+
+def metric(node, name):
+    found = re.search(rf"^{name} (.*)", page(node, "metrics") or "", re.MULTILINE)
+    return float(found[1]) if found else 0
 
 
 class Faults:
@@ -28,9 +38,15 @@ class Faults:
              "isolate": 2, "partial-cut": 2, "lost-replies": 2, "split": 2, "packet-loss": 1,
              "empty-disk": 3, "old-disk": 3, "power-loss": 4, "full-disk": 2, "long-outage": 3, "drain": 1.5, "replace-voter": 1,
              "doubtful-commits": 3, "slow-disk": 2, "slow-election": 1, "flipped-bit": 1, "bad-sector": 1, "wrong-clock": 1.5,
-             "suspended-machine": 1, "forced-recovery": 1, "overload": 1, "indexed-write": 0.5, "garbage": 0.5, "init-again": 0.5}
-    NEED_ROOT = ["isolate", "partial-cut", "lost-replies", "split", "packet-loss", "power-loss", "full-disk", "doubtful-commits"]
-    SURVIVABLE = ["kill", "terminate", "pause", "isolate", "partial-cut", "long-outage", "slow-election"]  # Alone, these stop no other node.
+             "suspended-machine": 1, "forced-recovery": 1, "overload": 1, "indexed-write": 0.5, "garbage": 0.5, "init-again": 0.5,
+             "broken-link": 1, "broken-links": 2, "reset-links": 1, "lost-large-packets": 1, "cut-off-changes": 1, "waiting-migration": 1,
+             "all-disks-full": 1, "write-past-the-disks": 0.5, "damaged-log": 1, "lose-zone": 1, "troubled-replacement": 1,
+             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5}
+    NEED_ROOT = ["isolate", "partial-cut", "lost-replies", "split", "packet-loss", "power-loss", "full-disk", "doubtful-commits",
+                 "broken-link", "broken-links", "reset-links", "lost-large-packets", "cut-off-changes", "all-disks-full", "write-past-the-disks"]
+    NEED_DISKS = ["power-loss", "full-disk", "all-disks-full", "write-past-the-disks"]
+    SURVIVABLE = ["kill", "terminate", "pause", "isolate", "partial-cut", "long-outage", "slow-election",  # Alone, these stop no other node.
+                  "broken-link", "reset-links", "idle-strangers"]
 
     def __init__(self, audit):
         self.audit, self.cluster, self.record = audit, audit.cluster, audit.record
@@ -38,6 +54,7 @@ class Faults:
         self.stopped = set()  # The nodes that are down on purpose.
         self.active, self.busy, self.robbed = [], set(), set()  # This episode's faults, their nodes, and those that lost their disks.
         self.old_disks, self.replaced, self.lock = {}, 0, threading.Lock()
+        self.lingering = []  # Waits for clients that may outlast their episode.
         self.damaged = {}  # For a worker, a damaged file that it may not have noticed yet.
 
     def run(self, until):
@@ -56,6 +73,8 @@ class Faults:
                 return False
             self.audit.calm.set()
             time.sleep(self.rng.choice([0.5, 0.5, 2, 9]))
+        for wait in self.lingering:
+            wait()
         return True
 
     def episode(self, kinds):
@@ -84,11 +103,24 @@ class Faults:
     def wait(self, what, test, seconds=PATIENCE, problem=""):
         began, met = now(), eventually(test, seconds)
         self.record.add("wait", what=what, began=began, met=met, problems=None if met else [problem, *self.cluster.status().get("problems", [])])
+        if not met:
+            self.note_state()
         return met
 
+    def note_state(self):
+        """For whoever has to explain a wait that was given up."""
+        state = {"status": self.cluster.status()}
+        with contextlib.suppress(psycopg.Error), self.cluster.connect(connect_timeout=2) as connection:
+            state["migrations"] = str(run(connection, "SET statement_timeout = '5s'", "SELECT * FROM weir_migrations"))
+        self.record.add("state", **state, shares={worker.name: metric(worker, "weir_backfill_share_percent") for worker in self.cluster.workers})
+
     def succeeds(self, worker, *statements):
-        with contextlib.suppress(psycopg.Error), self.cluster.connect(worker, connect_timeout=2) as connection:
-            return not attempt(connection, "SET statement_timeout = '15s'", *statements)
+        alarm(45)  # A commit heeds no timeout, and the fault is undone only after this.
+        try:
+            with contextlib.suppress(psycopg.Error, Hang), contextlib.closing(self.cluster.connect(worker, connect_timeout=2)) as connection:
+                return not attempt(connection, "SET statement_timeout = '15s'", *statements)
+        finally:
+            alarm(0)
 
     def watch(self, done):
         """Notes nodes that exit by themselves, the memory of each, and times when the machine itself stood still."""
@@ -106,6 +138,8 @@ class Faults:
                         node.start()
                     with contextlib.suppress(OSError, StopIteration), open(f"/proc/{node.pid}/status") as status:
                         mib = next(int(line.split()[1]) >> 10 for line in status if line.startswith("VmHWM"))
+                        if mib > max(self.audit.options.memory, peaks.get(node.name, 0)):
+                            self.record.add("peak", node=node.name, mib=mib)  # To tell what caused it.
                         peaks[node.name] = max(mib, peaks.get(node.name, 0))
         self.record.add("memory", peaks=peaks, limit=self.audit.options.memory)
 
@@ -168,6 +202,82 @@ class Faults:
             self.cluster.cut(*self.rng.sample([[node], others], 2), both_ways=others is not self.cluster.nodes)
             yield
             self.cluster.heal()
+
+    def broken_link(self):
+        """One node cannot connect to one other. Both must go on serving."""
+        a, b = self.rng.sample(self.cluster.nodes, 2)
+        self.record.add("fault", fault="broken-link", node=f"{a.name} {b.name}")
+        self.cluster.cut([a], [b], both_ways=False)
+        time.sleep(3)
+        yield
+        self.cluster.heal()
+
+    def broken_links(self):
+        """A quarter of all links fail, each in one direction."""
+        links = [(a, b) for a in self.cluster.nodes for b in self.cluster.nodes if a is not b and self.rng.random() < 0.25]
+        self.record.add("fault", fault="broken-links", node=" ".join(f"{a.name}>{b.name}" for a, b in links))
+        for a, b in links:
+            self.cluster.cut([a], [b], both_ways=False)
+        time.sleep(5)
+        yield
+        self.cluster.heal()
+
+    def reset_links(self):
+        """A node's connections are reset at random, in the middle of what they carry."""
+        if node := self.victim("reset-links"):
+            self.drop(f"meta skgid {node.group} tcp dport {self.ports()} numgen random mod 100 < 3 reject with tcp reset")
+            time.sleep(4)
+            yield
+            self.cluster.heal()
+
+    def lost_large_packets(self):
+        """A node's heartbeats get through, and its rows do not."""
+        if node := self.victim("lost-large-packets"):
+            self.drop(f"meta skgid {node.group} tcp dport {self.ports()} meta length > 1400 drop",
+                      f"tcp sport {node.listen.split(':')[1]} meta length > 1400 drop")
+            time.sleep(5)
+            yield
+            self.cluster.heal()
+
+    def cut_off_changes(self):
+        """A grant, a sequence, a view, a setting and a column are changed just as a worker whose sessions use them is cut off."""
+        if node := not self.active and self.victim("cut-off-changes", self.cluster.workers):
+            place, go, waits = self.cluster.workers.index(node), threading.Event(), []
+            for client in [Exile(self.audit, form, place) for form in Exile.FORMS]:
+                waits.append(client.start(go, (place + 1) % len(self.cluster.workers)))
+                client.ready.wait(30)
+            self.cluster.cut([node], self.rng.choice([self.cluster.nodes, self.cluster.voters]))
+            go.set()
+            time.sleep(6)
+            yield
+            self.cluster.heal()
+            self.lingering += waits
+
+    def waiting_migration(self):
+        """Harms the client, the worker or the leader of a migration that waits for a writer, or the writer's worker."""
+        if self.active:
+            return
+        places, go = self.rng.sample(range(len(self.cluster.workers)), 2), threading.Event()
+        writer, admin = (Waiter(self.audit, "waiting-migration", place) for place in places)
+        wait = writer.start(go, admin)
+        writer.ready.wait(30)
+        leader = self.cluster.status().get("leader")
+        ends = [[self.cluster.workers[place]] for place in places]
+        leaders = [node for node in self.cluster.voters if node.listen == leader]
+        harm = self.rng.choice(["kill", "kill", "kill", "pause", "hang up", *["cut"] * self.audit.allows("isolate")])
+        node = self.victim(f"waiting-migration: {harm}", self.rng.choices([*ends, leaders], [1, 3, 1])[0])
+        if harm == "hang up" and admin.connection:
+            admin.hang_up()
+        elif harm == "cut":
+            self.cluster.cut([node], self.cluster.nodes)
+        else:
+            node.pause() if harm == "pause" else self.stop(node)
+        go.set()
+        time.sleep(5)
+        yield
+        self.cluster.heal()
+        node.resume() if harm == "pause" else self.start(node)
+        self.lingering.append(wait)
 
     def drop(self, *rules):
         """Adds rules to the firewall, which the next `heal` removes."""
@@ -292,6 +402,24 @@ class Faults:
             self.set_machines([node], bad_inode=0)
             held.close()
 
+    def damaged_log(self):
+        """A bit of a voter's log is flipped. If the voter then stops and says so, it is started empty, as the documents tell an operator to."""
+        among = [node for node in self.cluster.voters if self.may_lose_disk(node)]
+        if node := among and self.victim("damaged-log", among):
+            self.robbed.add(node)
+            self.stop(node)
+            if files := [path for path in glob.glob(f"{node.dir}/log/*.log") if os.path.getsize(path)]:
+                flip_bit(path := self.rng.choice(files), self.rng.randrange(os.path.getsize(path)))
+            said = len(node.logged())
+            node.start()
+            time.sleep(3)
+            yield
+            if not node.alive() and "damaged" in node.logged()[said:]:
+                node.wipe()
+                node.start()
+            with self.lock:
+                self.stopped.discard(node)
+
     def forced_recovery(self):
         """With one voter away, another is restarted and forced to go ahead. Its disk is intact, so nothing may be lost."""
         if away := not self.active and self.victim("forced-recovery", self.cluster.voters):
@@ -325,6 +453,38 @@ class Faults:
         yield
         yield
         wait()
+
+    def large_row(self):
+        self.record.add("fault", fault="large-row")
+        wait = Flood(self.audit, "large-row", None).start()
+        yield
+        yield
+        wait()
+
+    def storm(self):
+        """Costly misses on one worker must not stop the others."""
+        if node := not self.active and self.victim("storm", self.cluster.workers):
+            stop, place = threading.Event(), self.cluster.workers.index(node)
+            waits = [Flood(self.audit, "cold-reads", place).start(stop) for _ in range(48)]
+            time.sleep(5)
+            others = [other for other in range(len(self.cluster.workers)) if other != place]
+            self.wait("service beside a storm", lambda: all(self.succeeds(other, *SERVICE) for other in others), seconds=30)
+            yield
+            stop.set()
+            yield
+            for wait in waits:
+                wait()
+
+    def idle_strangers(self):
+        """Many connections to a node's ports, which say nothing."""
+        node, strangers = self.rng.choice(self.cluster.nodes), []
+        self.record.add("fault", fault="idle-strangers", node=node.name)
+        with contextlib.suppress(OSError):
+            for address in [node.listen, node.http] * 400:
+                strangers.append(socket.create_connection(address.split(":"), timeout=0.1))
+        yield
+        for stranger in strangers:
+            stranger.close()
 
     def garbage(self):
         self.record.add("fault", fault="garbage")
@@ -410,6 +570,8 @@ class Faults:
         self.wait("unreadiness", lambda: not any(map(is_ready, self.cluster.workers)), seconds=0)
         reads = "SELECT * FROM story_totals WHERE id = 7", "SELECT count(*) FROM stories"
         self.wait("old answers", lambda: not any(attempt(connection, *reads) for connection in connections), seconds=15)
+        if self.audit.allows("old-block"):
+            self.wait("old answers in a block", lambda: not attempt(connections[0], "BEGIN READ ONLY", *reads, "COMMIT"), seconds=10)
         yield
         for node in self.cluster.voters:
             self.start(node)
@@ -420,6 +582,58 @@ class Faults:
             time.sleep(5)
             yield
             self.audit.disks[node].make_room()
+
+    def fill_disks(self, name, nodes, leaving):
+        self.busy.update(nodes)
+        self.record.add("fault", fault=name, node=" ".join(node.name for node in nodes))
+        for node in nodes:
+            self.audit.disks[node].fill(leaving)
+
+    def all_disks_full(self):
+        nodes = [node for node in self.rng.choice([self.cluster.nodes, self.cluster.voters, self.cluster.workers]) if node not in self.busy]
+        self.fill_disks("all-disks-full", nodes, self.rng.choice([0, 1 << 20, 60 << 20]))
+        time.sleep(6)
+        yield
+        for node in nodes:
+            self.audit.disks[node].make_room()
+
+    def write_past_the_disks(self):
+        """Every worker has room, but not for one write. Whether that is refused or then truncated, the cluster must go on."""
+        if self.active:
+            return
+        self.fill_disks("write-past-the-disks", self.cluster.workers, 150 << 20)
+        time.sleep(2)
+        client = Flood(self.audit, "incompressible-write", None)
+        wait = client.start()
+        client.ready.wait(15)
+        self.wait("service after a write that does not fit", lambda: self.succeeds(0, *SERVICE), seconds=30)
+        yield
+        for node in self.cluster.workers:
+            self.audit.disks[node].make_room()
+        yield
+        wait()
+
+    def is_spread(self):
+        with contextlib.suppress(psycopg.Error), self.cluster.connect(connect_timeout=2) as connection:
+            return not connection.execute("SELECT 1 FROM weir_homes h JOIN weir_workers w ON w.id = h.worker "
+                                          "GROUP BY shard HAVING count(DISTINCT zone) < 3").fetchall()
+
+    def lose_zone(self):
+        """All the workers of a zone lose their disks, and one of its voters does."""
+        if self.audit.options.zones < 3 or self.active or self.robbed:
+            return
+        if self.wait("replicas in three zones", lambda: self.is_spread() and self.cluster.status()["healthy"], seconds=60):
+            zone = self.rng.randrange(3)
+            nodes = [self.cluster.voters[zone], *self.cluster.workers[zone::self.audit.options.zones]]
+            self.record.add("fault", fault="lose-zone", node=" ".join(node.name for node in nodes))
+            self.busy.update(nodes)
+            self.robbed.update(nodes)
+            for node in nodes:
+                self.stop(node)
+                node.wipe()
+            yield
+            for node in nodes:
+                self.start(node)
 
     def lose_disk(self, name, among):
         among = [node for node in among if self.may_lose_disk(node)]
@@ -461,14 +675,41 @@ class Faults:
                 self.start(node)
             drain.kill()
 
-    def replace_voter(self):
-        """Destroys a voter, and gives its seat to one at a new address. That takes a leader, so it only opens an episode."""
-        if node := not self.active and self.victim("replace-voter", self.cluster.voters):
+    def troubled_replacement(self):
+        return self.replace_voter("troubled-replacement")
+
+    def interrupt_replacement(self, old, new):
+        """The leader is paused while it writes the change, and the command is killed."""
+        eventually(lambda: self.cluster.status().get("leader") not in (None, old), 10)
+        leaders = [node for node in self.cluster.voters if node.listen == self.cluster.status().get("leader") and node.alive()]
+        self.set_machines(self.cluster.voters, fsync_ms=150)
+        command = subprocess.Popen([self.cluster.binary, "replace-voter", "--log", self.cluster.log, old, new],
+                                   stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        time.sleep(self.rng.random() * 0.6)
+        for node in leaders:
+            node.pause()
+        time.sleep(2)
+        command.kill()
+        command.wait()
+        for node in leaders:
+            node.resume()
+        self.set_machines(self.cluster.voters, fsync_ms=0)
+
+    def replace_voter(self, name="replace-voter"):
+        """Destroys a voter, and gives its seat to one at a new address. That takes a leader, so it only opens an episode.
+        If it is troubled, the old voter also comes back on its old disk, while the new one recovers."""
+        if node := not self.active and self.victim(name, self.cluster.voters):
             self.robbed.add(node)
             self.stop(node)
+            troubled, ghost = name != "replace-voter", copy.copy(node)
+            if troubled:
+                folder = node.copy_disk()
+                ghost.command, ghost.log = [folder if word == node.dir else word for word in node.command], f"{node.log}.old"
             node.wipe()
             self.replaced += 1
             old, new = node.listen, f"127.0.0.1:{self.cluster.port + 100 + self.replaced}"
+            if troubled:
+                self.interrupt_replacement(old, new)
             self.wait("replacement", lambda: self.cluster.command("replace-voter", old, new).returncode == 0)
             node.listen, self.cluster.log = new, self.cluster.log.replace(old, new)
             for other in self.cluster.nodes:
@@ -476,4 +717,13 @@ class Faults:
             self.old_disks.pop(node, None)
             self.start(node)
             self.busy.discard(node)
-            yield
+            if troubled:
+                ghost.command = [f"127.0.0.1:{self.cluster.port + 200 + (word == node.sql)}" if word in (node.sql, node.http) else word
+                                 for word in ghost.command]
+                ghost.start()
+            try:
+                yield
+            finally:
+                if troubled:
+                    ghost.kill()
+                    shutil.rmtree(folder)

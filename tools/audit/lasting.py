@@ -15,17 +15,20 @@ def answer(cluster, worker, sql):
 
 
 class Operator(Trial):
-    FORMS = ["drain-nowhere", "forced-rollback", "damaged-replicas"]
+    SHAPES = dict.fromkeys(["drain-nowhere", "forced-rollback", "damaged-replicas"], dict(voters=3))
+    FORMS, FIRST_PORT, ARE_FAULTS = list(SHAPES), 400, True
 
     def __init__(self, audit, form):
         super().__init__(copy.copy(audit), form)
         self.form = form
 
     def run(self):
-        offset = 400 + 100 * self.FORMS.index(self.form)
-        with Cluster(self.audit.cluster.binary, port_offset=offset, voters=3) as self.audit.cluster, contextlib.suppress(Abandoned):
+        self.port_offset = self.FIRST_PORT + 40 * self.FORMS.index(self.form)
+        cluster = Cluster(self.audit.cluster.binary, port_offset=self.port_offset, **self.SHAPES[self.form])
+        with cluster as self.audit.cluster, contextlib.suppress(Abandoned):
             self.migrate("CREATE TABLE t (id int PRIMARY KEY, body text)")
-            self.audit.record.add("fault", fault=self.form)
+            if self.ARE_FAULTS:
+                self.audit.record.add("fault", fault=self.form)
             getattr(self, self.form.replace("-", "_"))(self.audit.cluster)
 
     def trying(self, sql, **fields):

@@ -107,9 +107,9 @@ class Client:
         alarm(outer)
         event.setdefault("answered", now())
         self.audit.record.add(kind, **event)
-        if event["code"] in ("57P03", "40003"):
+        if event["code"] in ("57P03", "40003", "53100"):
             time.sleep(0.1)
         # Most clients stay on a worker that refuses them, which is where a stale answer would come from.
-        idle = self.connection.info.transaction_status == psycopg.pq.TransactionStatus.IDLE
+        idle = self.connection and self.connection.info.transaction_status == psycopg.pq.TransactionStatus.IDLE
         if not idle or event["code"] == "0A000" or self.rng.random() < (0.1 if event["code"] else 0.003):
             self.disconnect()

@@ -4,14 +4,14 @@ A damage is a function that changes a `Sample`. To save time, the only reads tha
 """
 import copy
 
-import check, trials
+import check, overlaps, trials
 from faults import Faults
 from schema import PROGRESS
 
 # The good record must be short, and pass whatever bugs are known.
 WITHOUT = ["ddl-block", "returning-write", "returning-batch", "pipelined-read", "slow-batch", "reading-batch", "hit", "suspend",
-           "staged-copy", "lasting", "clock-check",
-           *(form for client in trials.CLIENTS for form in client.FORMS if form not in ("large-value", "pry")),
+           "staged-copy", "lasting", "scenes", "clock-check", "damaged-backup",
+           *(form for client in trials.CLIENTS + overlaps.CLIENTS for form in client.FORMS if form not in ("large-value", "pry")),
            *(kind for kind in Faults.KINDS if kind not in ("kill", "pause"))]
 
 
@@ -132,6 +132,10 @@ DAMAGES = {  # name: (the promise that must be named, the damage)
     "a session misses its own write": (19, miss_own_write),
     "a strict read is a little old": (20, lambda s: shift(s.read(PROGRESS, level="strict"), 0.7)),
     "a healthy cluster refuses": (21, lambda s: fail(s.read(PROGRESS), "57P03")),
+    "a rival makes a batch unavailable": (21, lambda s: s.events.append({**s.find("write", form="pipelined-write"), "rivalled": True,
+                                                                         "code": "57P03", "message": "could not serialize"})),
+    "a disk with room is called full": (30, lambda s: fail_once(s, "simple-write", "53100")),
+    "the log is never cut": (41, lambda s: s.find("wait", what="a shorter log").update(met=False)),
     "a statement hangs": (24, lambda s: fail(s.read(PROGRESS), "hang")),
     "the cluster stays unhealthy": (24, lambda s: s.find("wait", what="health").update(met=False)),
     "a node exits": (25, lambda s: s.add("exit", node="worker0", status=-6, log="")),

@@ -5,6 +5,8 @@ prepares it fails, the trial is abandoned. Otherwise it records what it saw in t
 """
 import contextlib, hashlib, signal, threading, time
 
+import psycopg
+
 import wire
 from record import PATIENCE, Client, now, summary
 
@@ -28,6 +30,8 @@ SCHEMA = [
     "CREATE VIEW disclosed AS SELECT id, code FROM secrets WHERE NOT hidden",
     "CREATE ROLE guest LOGIN",
     "GRANT SELECT ON disclosed TO guest",
+    "CREATE TABLE tips (id int PRIMARY KEY, author text DEFAULT 'classified', CHECK (id > 0))",
+    "GRANT INSERT ON tips TO guest",
 ]
 
 
@@ -411,10 +415,59 @@ class Warden(Trial):
 
     def pry(self):
         guest = self.peer(user="guest")
-        event = guest.send(self.rng.choice(["SELECT id FROM disclosed WHERE code::int = 1", "SELECT * FROM secrets",
+        event = guest.send(self.rng.choice(["SELECT id FROM disclosed WHERE code::int = 1", "SELECT * FROM secrets", "INSERT INTO tips VALUES (0)",
                                             "SELECT d.id FROM disclosed d JOIN generate_series(1, 2) i ON d.code::int = i"]),
-                           expected=["42501", "22P02"])
+                           expected=["42501", "22P02", "23514"])
         self.observe(48, f"whether this showed a hidden row: {event['sql']}", "classified" in str(event), False)
 
 
-CLIENTS = [Chains, Expirer, Rebuilder, Portals, Warden]
+class Rules(Trial):
+    """Lone statements whose answers are known, and the ways in which one is stopped."""
+    FORMS, PAUSE = {"kept-order": 2, "weak-level": 1, "breaking-change": 1, "cancel": 1, "idle-timeout": 1, "deep-statement": 1}, 2
+
+    def kept_order(self):
+        ids = self.rng.sample(range(1, 100), 8)
+        sql, due = self.rng.choice([(f"SELECT array_agg(s.id) FROM unnest(ARRAY{ids}) i JOIN secrets s ON s.id = i", ids),
+                                    ("SELECT array_agg(id) FROM (SELECT id FROM secrets ORDER BY -id LIMIT 3) t WHERE id > 0", [100, 99, 98])])
+        self.observe(52, sql, self.must(sql), [[due]])
+
+    def weak_level(self):
+        self.observe(53, "the level of a block", self.must("BEGIN ISOLATION LEVEL READ COMMITTED", "SHOW transaction_isolation"), [["serializable"]])
+
+    def breaking_change(self):
+        event = self.send(self.rng.choice(["ALTER TABLE work DROP hours", "DROP TABLE tickets"]), kind="migration", expected=["2BP01"])
+        self.observe(55, f"whether this succeeded: {event['sql']}", event["code"] is None, False)
+
+    def cancel(self):
+        with self.trying("a sleep that is cancelled", expected=["57014"]) as event:
+            over = threading.Event()
+
+            def cancel():
+                while not over.wait(0.5):
+                    with contextlib.suppress(psycopg.Error):
+                        canceller.cancel()
+            canceller = self.connection.pgconn.get_cancel()
+            threading.Thread(target=cancel, daemon=True).start()
+            try:
+                self.execute("SELECT pg_sleep(100)")
+            finally:
+                over.set()
+        self.observe(63, "whether a sleep outlasted its cancel", event["code"] is None, False)
+
+    def idle_timeout(self):
+        """The worker's clock may stand still while it is suspended, and so only a calm one is judged."""
+        with self.trying("a block that idles", block=True, expected=["25P03", "lost"]) as event:
+            self.execute("SET idle_in_transaction_session_timeout = '200ms'")
+            self.execute("BEGIN; SELECT 1")
+            time.sleep(1.5)
+            self.execute("COMMIT")
+        self.observe(63, "whether a block outlasted its idle timeout", event["code"] is None, False, calm=event["sent"])
+
+    def deep_statement(self):
+        depth = self.rng.choice([300, 900, 5000, 50_000])
+        self.send(self.rng.choice(["SELECT " + "1 + " * depth + "1", "SELECT " + "(SELECT " * depth + "1" + ")" * depth,
+                                   "SELECT '" + "[" * depth + "]" * depth + "'::jsonb IS NULL", "SELECT " + "NOT " * depth + "true"]),
+                  expected=["54000", "54001", "53200", "42601"], blame=43)
+
+
+CLIENTS = [Chains, Expirer, Rebuilder, Portals, Warden, Rules]

@@ -8,7 +8,7 @@ def message(tag, body=b""):
     return tag + struct.pack("!i", len(body) + 4) + body
 
 
-SYNC, COPY_DONE = message(b"S"), message(b"c")
+SYNC, FLUSH, COPY_DONE = message(b"S"), message(b"H"), message(b"c")
 
 
 def query(text):
