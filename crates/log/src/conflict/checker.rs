@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ClusterState, Entry, Roster, Submission, SubmissionId};
+use weir_cluster::{ClusterState, Command, Entry, Roster, Submission, SubmissionId};
 use weir_plan::{Read, Staleness};
 use weir_planted::Bug;
 use weir_types::{Change, Error, IndexId, Key, Position, SqlState, TableId};
@@ -200,6 +200,13 @@ impl Batch<'_> {
             return Err(conflict.map_or(Refusal::Deferred, |at| Refusal::Conflict { at }));
         }
         let (before, mut state) = (&state.catalog, state.clone());
+        // Rows that abort a migration need only that it is never published. Refused, they would lose their precedence.
+        if !submission.changes.is_empty() {
+            submission.commands.retain(|command| {
+                !matches!(command, Command::Abort(id, _)
+                    if !state.migrations.contains_key(id) && state.abort_reason(*id).is_some())
+            });
+        }
         for command in &submission.commands {
             if let Err(error) = state.check(command) {
                 match submission.base() {

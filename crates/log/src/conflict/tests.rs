@@ -6,15 +6,17 @@ mod stored;
 use std::{sync::Arc, time::Duration};
 
 use weir_cluster::{
-    Adjustment, Backfill, ClusterState, Command, Entry, Migration, Precedence, Submission,
-    SubmissionId,
+    Adjustment, Backfill, ClusterState, Command, Entry, Migration, MigrationId, Precedence,
+    Submission, SubmissionId,
 };
 use weir_expr::Expr;
 use weir_plan::{
     Amendment, Column, Constraint, Edit, ForeignKey, Index, Object, ObjectId, Read,
     ReferentialAction, Revision, Table,
 };
-use weir_types::{Change, IndexId, Key, PackedRow, Position, TableId, Type, Value};
+use weir_types::{
+    Change, Error, IndexId, Key, PackedRow, Position, SqlState, TableId, Type, Value,
+};
 
 use super::{Checker, History, Proposal};
 use crate::protocol::{Envelope, Refusal, Verdict};
@@ -613,4 +615,19 @@ fn a_waiting_commit_keeps_its_reads_and_is_told_once_they_are_wanted() {
     assert!(matches!(wait(&mut log, vec![]), Err(Refusal::Rejected(_))));
     assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
     assert!(log.submit(&commit).is_ok() && log.submit(&rival).is_ok());
+}
+
+#[test]
+fn rows_that_abort_a_migration_commit_unless_it_has_been_published() {
+    let mut log = Log::new(PLENTY);
+    let abort = |id| Command::Abort(id, Error::new(SqlState::UNIQUE_VIOLATION, "a duplicate"));
+    for is_published in [false, true] {
+        let (base, migration) = (log.state.catalog.version(), Some(Migration::default()));
+        log.command(Command::Declare { base, edits: vec![], migration });
+        let id = MigrationId::declared_on(base);
+        log.command(if is_published { Command::Publish(id) } else { abort(id) });
+        let rows = vec![insert(VOTES, [is_published.into(), 1, 1])];
+        let commit = Submission { commands: vec![abort(id)], ..log.begin(vec![], rows) };
+        assert_eq!(log.submit(&commit).is_err(), is_published);
+    }
 }

@@ -1,7 +1,10 @@
 //! What a commit relied on stays checked, and what its client is told is true.
 
-use anyhow::Result;
-use weir_harness::{Cluster, Options};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use postgres::NoTls;
+use weir_harness::{Cluster, Options, wait_for};
 
 use crate::transactions::{codes, rows};
 use crate::{cluster, connect, load, stalled};
@@ -218,5 +221,40 @@ fn a_stored_table_fails_no_write_for_its_memory_or_its_size() -> Result<()> {
         assert_eq!(codes(&mut client, &format!("INSERT INTO t {values}")), "ok", "{view}");
         assert_eq!(rows(&mut client, "SELECT count(url) FROM t")?, count);
     }
+    Ok(())
+}
+
+#[test]
+fn a_commit_that_fails_has_aborted_no_migration() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut writer) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    load(&mut admin, 20_000)?;
+    admin.batch_execute(
+        "CREATE TABLE p (id int PRIMARY KEY, x int); INSERT INTO p VALUES (1, 1);
+         CREATE TABLE big (id int PRIMARY KEY, x int); INSERT INTO big SELECT id, a FROM t",
+    )?;
+    let (id, _, migration) = stalled(&cluster, "ALTER TABLE t ADD UNIQUE (b)")?;
+    writer.batch_execute(
+        "BEGIN; SELECT FROM p WHERE id = 1; INSERT INTO t VALUES (-1, 0, -1), (-2, 0, -1);
+         CREATE INDEX ON big (x)",
+    )?;
+    let token = writer.cancel_token();
+    let commit = thread::spawn(move || codes(&mut writer, "COMMIT"));
+    wait_for("the commit to wait", || {
+        ensure!(cluster.metrics()?.get("weir_commits_waited_total")? > 0.0, "it is on its way");
+        Ok(())
+    })?;
+    let mut rival = connect(&cluster, 0)?;
+    let update = thread::spawn(move || codes(&mut rival, "UPDATE p SET x = 8 WHERE id = 1"));
+    // It has held up the update, so it goes ahead, as far as its own backfill.
+    let own = "SELECT FROM weir_migrations WHERE phase = 'backfilling' AND id <> $1";
+    wait_for("its index", || {
+        ensure!(commit.is_finished() || !admin.query(own, &[&id])?.is_empty(), "it still waits");
+        Ok(())
+    })?;
+    token.cancel_query(NoTls)?;
+    assert_ne!(commit.join().unwrap(), "ok");
+    admin.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?;
+    assert_eq!([update, migration].map(|it| it.join().unwrap()), ["ok", "ok"]);
     Ok(())
 }

@@ -8,7 +8,7 @@
 //! - If its rows break a constraint that is still being added, it waits to see whether that is
 //!   published. So a migration that is aborted has failed no write, and one that is published has let
 //!   none through. Meanwhile nobody may change what it has read. If somebody wants to, it waits no longer: it
-//!   aborts the migration, which would have failed on its rows if it had come later, and commits.
+//!   commits, and the same entry aborts the migration, which would have failed on its rows if it had come later.
 //!
 //! Three kinds of migration cannot be followed. They [wait](super::wait) for the transaction instead, and it is
 //! refused here only if it was missed:
@@ -18,21 +18,21 @@
 //!   that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
 //! - The transaction changes the schema too, and each of the two has changed what the other relied on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission};
+use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission, abridged};
 use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{
     Amendment, Catalog, Constraint, ObjectId, Premise, Premises, Read, RowsRead,
     renamed_destinations,
 };
-use weir_types::{Error, Position, Result, SqlState, TableId};
+use weir_types::{Position, Result, SqlState, TableId};
 
-use super::commit::{MAX_ATTEMPTS, harmless};
+use super::commit::MAX_ATTEMPTS;
 use super::size::{check_keys, check_rows, fits};
 use super::writers::{Change, acts};
 use super::{Draft, Writer, concurrent_change};
@@ -69,8 +69,10 @@ pub(crate) struct Committing {
     rival: Option<Rival>,
     /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
     consequences: Option<Lease>,
-    /// The last migration whose constraint its rows broke, if it is a block's, and the error for that.
-    breach: Option<Box<(MigrationId, Error)>>,
+    /// The migration whose constraint its rows have just been found to break, if it is a block's.
+    breach: Option<MigrationId>,
+    /// Whether it aborts such a migration along with its commit, because it has held someone up.
+    prevails: bool,
     /// Its place among those that migrations wait for, if it has been open.
     pub writer: Option<Writer>,
 }
@@ -99,6 +101,7 @@ impl Committing {
             rival: None,
             consequences: None,
             breach: None,
+            prevails: false,
             writer: None,
         }
     }
@@ -193,7 +196,16 @@ impl Committing {
                     };
                     match worker.contend(submission, (run, retry), losses, guard).await {
                         Err(Refusal::Conflict { .. })
-                            if self.may_be_outdated() && attempts.next().is_some() => {}
+                            if (self.prevails || self.may_be_outdated())
+                                && attempts.next().is_some() => {}
+                        // A migration that it would have aborted has been published.
+                        Err(Refusal::Rejected(lost))
+                            if self.prevails
+                                && lost.code == SqlState::SERIALIZATION_FAILURE
+                                && attempts.next().is_some() =>
+                        {
+                            Box::pin(worker.migrations().latest()).await?;
+                        }
                         verdict => return Ok(verdict?),
                     }
                 }
@@ -224,13 +236,13 @@ impl Committing {
             || head.state.pending_constraints().next().is_some()
     }
 
-    /// Returns when the migration has ended, or the snapshot is due to be moved on.
-    pub async fn wait_for(&self, id: MigrationId, losses: &mut Losses) -> Result<()> {
+    /// Returns when the migration has ended, the snapshot is due to be moved on, or it is to wait no longer.
+    pub async fn wait_for(&mut self, id: MigrationId, losses: &mut Losses) -> Result<()> {
         self.writer.iter().filter(|_| self.draft.is_none()).for_each(|writer| writer.awaits(id));
         self.writer.iter().for_each(Writer::may_wait);
         let (worker, until) = (self.workspace.worker(), Instant::now() + REFRESH_INTERVAL);
         let (stream, migrations) = (worker.stream(), worker.migrations());
-        if self.breach.as_ref().is_none_or(|breach| breach.0 != id) {
+        if self.breach.take() != Some(id) {
             losses.release(stream);
             return timeout(REFRESH_INTERVAL, migrations.outlast(id)).await.unwrap_or(Ok(()));
         }
@@ -242,7 +254,8 @@ impl Committing {
             // It is not given up halfway, or it could arrive after the commit and reserve the rows again.
             match stream.submit(Submission { precedence, is_waiting: true, ..next }).await {
                 Err(Refusal::Rejected(it)) if it.code == SqlState::LOCK_NOT_AVAILABLE => {
-                    self.abort_breached().await?;
+                    self.prevails = true;
+                    break;
                 }
                 Ok(_) => _ = worker.metrics().commits_waited.inc_by(is_first.into()),
                 // The move that comes next finds out what that means.
@@ -256,13 +269,6 @@ impl Committing {
             next = Submission::new(stream.next_id(), stream.head().position);
         }
         Ok(())
-    }
-
-    /// Aborts the migration whose constraint its rows break. Fails if it can be run again instead.
-    pub(super) async fn abort_breached(&self) -> Result<()> {
-        let (id, error) = self.breach.as_deref().ok_or_else(concurrent_change)?;
-        let migrations = self.workspace.worker().migrations();
-        migrations.abort(*id, error.clone()).await.map(drop).map_err(harmless)
     }
 
     /// Carries the transaction over to `step`, where it will leave `catalog`. Fails if a row that it
@@ -348,11 +354,17 @@ impl Committing {
         }
         let pending =
             Vec::from_iter(state.pending_constraints().filter(|(id, _)| Some(*id) != own));
+        // Waiting for another migration while holding one could deadlock.
+        let prevails = self.retry == Retry::Clients && (self.prevails || own.is_some());
+        let mut aborted = BTreeMap::new();
         for (id, constraint) in &pending {
             match self.recheck(constraint).await? {
                 Recheck::Holds(more) => reads.extend(more),
-                Recheck::Broken(error) => {
-                    self.breach = (self.retry == Retry::Clients).then(|| Box::new((*id, error)));
+                Recheck::Broken(error) if prevails => {
+                    aborted.entry(*id).or_insert_with(|| abridged(&error));
+                }
+                Recheck::Broken(_) => {
+                    self.breach = (self.retry == Retry::Clients).then_some(*id);
                     return Ok(Readiness::Awaits(*id));
                 }
             }
@@ -363,6 +375,7 @@ impl Committing {
         let read_by_statements = submission.reads.len();
         submission.reads.append(&mut reads);
         submission.commands.extend(self.rival.clone().map(Command::Rival));
+        submission.commands.extend(aborted.into_iter().map(|(id, why)| Command::Abort(id, why)));
         // The leader would redo an update without regard to a constraint that is not published.
         let is_free = |amendment: &Amendment| !pending.iter().any(|(_, c)| may_break(amendment, c));
         submission.amendments.retain(is_free);

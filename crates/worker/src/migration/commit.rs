@@ -377,12 +377,11 @@ impl Migrations {
             let mut race = Race::new(losses, guard);
             let step = self.latest().await?;
             hold.carry(transaction, &step).await?;
-            // Waiting for another migration while holding one could deadlock.
             let Readiness::Ready(mut submission) =
                 submission_of(transaction, Some(hold.id)).await?
             else {
-                transaction.abort_breached().await?;
-                continue;
+                // It can be run again, and wait then.
+                break;
             };
             // An empty declaration has it refused unless the catalog is still the one that was checked.
             let base = step.state.catalog.version();
