@@ -13,6 +13,7 @@ as it does in most drivers' pipelines, or together with the reply to the batch b
 
 - a batch that is sent rows by a Flush, goes on, and loses to a write which changes those rows;
 - a batch that conflicts and cannot be repeated: it has over 64 KiB of replies, of which one differs or was cut by the sending, or has `setval`, `COPY TO` or the like.
+  So it is if a migration has meanwhile changed the columns of one of its statements that has a name, or was described as a statement.
 
 Neither can be let commit: a reader may have seen the rival's write without the batch's, and then no order would explain all three. Moving its snapshot gains only what running it again does.
 `40001` was tried for the first, and undone: only a block is promised that, and an application with no `BEGIN` that handles any error handles `57P03`.

@@ -15,7 +15,7 @@ use crate::frontend::{Bind, Message, Target};
 /// The parameters of a longer Bind are not decoded again, and so keep their types.
 const KEPT_BIND_BYTES: usize = 16 << 10;
 
-/// The statement that was parsed last, while nothing has followed but a Bind of it and a Describe.
+/// The statement that was parsed last, while nothing has followed but a Bind of it and Describes.
 pub(crate) struct Tentative {
     name: String,
     portal: Option<String>,
@@ -30,6 +30,8 @@ pub(crate) struct Tentative {
 enum Description {
     OfStatement,
     OfPortal,
+    /// Of the statement, and then of the portal.
+    Both,
 }
 
 impl Tentative {
@@ -64,6 +66,11 @@ impl Connection {
             (Message::Describe(Target::Portal(portal)), Some(own), None) if *portal == own => {
                 Some(Description::OfPortal)
             }
+            (
+                Message::Describe(Target::Portal(portal)),
+                Some(own),
+                Some(Description::OfStatement),
+            ) if *portal == own => Some(Description::Both),
             (Message::Describe(Target::Statement(other)), _, None) if other == name => {
                 Some(Description::OfStatement)
             }
@@ -83,15 +90,14 @@ impl Connection {
     pub(crate) fn end_tentative(&mut self) -> Result<()> {
         let Some(tentative) = self.tentative.take() else { return Ok(()) };
         let Tentative { name, portal, owed, owes_bind, .. } = *tentative;
-        match (owed, portal) {
-            (Some(Description::OfStatement), _) => self.describe(Target::Statement(&name))?,
-            (Some(Description::OfPortal), Some(portal)) => {
-                self.describe(Target::Portal(&portal))?
-            }
-            _ => {}
+        if let Some(Description::OfStatement | Description::Both) = owed {
+            self.describe(Target::Statement(&name))?;
         }
         if owes_bind {
             self.wire.output.signal(Signal::BindComplete);
+        }
+        if let (Some(Description::OfPortal | Description::Both), Some(portal)) = (owed, portal) {
+            self.describe(Target::Portal(&portal))?;
         }
         Ok(())
     }
@@ -151,18 +157,18 @@ impl Connection {
     pub(crate) fn settle(&mut self, tentative: &Tentative, portal: &Portal) -> bool {
         let (output, statement) = (&mut self.wire.output, &portal.statement);
         match tentative.owed {
-            None => {}
             Some(Description::OfPortal) if tentative.name.is_empty() => return true,
-            Some(Description::OfPortal) => {
-                output.describe_rows(statement.columns(), &portal.formats)
-            }
-            Some(Description::OfStatement) => {
+            None | Some(Description::OfPortal) => {}
+            Some(Description::OfStatement | Description::Both) => {
                 output.describe_parameters(statement.params());
                 output.describe_rows(statement.columns(), &Formats::TEXT);
             }
         }
         if tentative.owes_bind {
             output.signal(Signal::BindComplete);
+        }
+        if let Some(Description::OfPortal | Description::Both) = tentative.owed {
+            output.describe_rows(statement.columns(), &portal.formats);
         }
         false
     }

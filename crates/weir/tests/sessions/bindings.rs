@@ -158,6 +158,29 @@ fn so_does_a_statement_that_is_described_before_it_is_bound() {
     assert!(kinds(&failed)[..2] == kinds(&usual)[..2] && failed.contains("22P02"), "{failed}");
 }
 
+#[test]
+fn so_does_one_whose_portal_is_described_as_well() {
+    let (_cluster, mut admin, mut client) = start();
+    let begin = |id| {
+        let text = "INSERT INTO t VALUES ($1) RETURNING *";
+        [parse("s", text), describe(b'S', "s"), bind("", "s", &[id], 0), describe(b'P', "")]
+    };
+    client.send(&begin("3"));
+    assert_eq!(client.receive_until(b"1", 1), "1");
+    admin.must("ALTER TABLE t ADD a int");
+    let reply = client.exchange(&[execute("", 0), sync()], 1);
+    assert!(reply.ends_with("INSERT 0 1; ready I"), "{reply}");
+
+    // These are the answers if none is put off, and if the statement is not run.
+    let expected = client.exchange(&[&begin("4")[1..], &[sync()]].concat(), 1);
+    assert!(reply.starts_with(expected.trim_end_matches("ready I")), "{reply}\n{expected}");
+    client.ask("DEALLOCATE s");
+    assert_eq!(
+        client.exchange(&[&begin("4")[..], &[sync()]].concat(), 1),
+        format!("1; {expected}")
+    );
+}
+
 /// The worker is paused so that it gets the statements before it hears of the migration. Should it hear
 /// first, the answers are the same.
 #[test]
