@@ -318,7 +318,11 @@ fn checking_a_reference_to_a_new_key_fails_no_valid_write() -> Result<()> {
         admin.batch_execute(&format!("{PREMISES_SCHEMA}; INSERT INTO u VALUES (1, 5)"))?;
         writer.batch_execute(&format!("BEGIN; {work}"))?;
         // It would wait for a writer that had taken the default, if it knew of one.
-        unheard(&cluster, &mut admin, &[&format!("{migration}; COMMIT")])?;
+        let migration = format!("{migration}; COMMIT");
+        match work.starts_with("INSERT") {
+            true => unheard(&cluster, &mut admin, &[&migration])?,
+            false => admin.batch_execute(&migration)?,
+        }
         assert_eq!(codes(&mut writer, "COMMIT"), expected, "{work}");
     }
     // A write that comes first fails the migration, whose check has not seen it.

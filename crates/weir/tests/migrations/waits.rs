@@ -280,21 +280,26 @@ fn a_copy_waits_whether_it_goes_by_a_test_an_upsert_or_another_table() -> Result
 fn what_ran_before_a_change_does_not_wait_for_its_older_writers() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ADD tax int"))?;
-    writer.batch_execute("BEGIN; INSERT INTO orders VALUES (2, 20, 2)")?;
-    let steps = [
-        "ALTER TABLE orders ALTER tax SET DEFAULT 1, ALTER total TYPE bigint",
-        "UPDATE orders SET tax = total / 10 WHERE id = 1",
-        "UPDATE orders SET tax = 0 WHERE total > 5",
-        // Nor does PostgreSQL wait for this.
-        "CREATE TABLE new (id int PRIMARY KEY); INSERT INTO new SELECT id FROM orders",
-        "ALTER TABLE orders ADD sum int",
-        "INSERT INTO archive SELECT id, total FROM orders",
-        "UPDATE orders SET sum = 1 WHERE id = 1",
-    ];
-    let migration = Migrating::start(&cluster, &steps)?;
-    assert_eq!(migration.conduct, "passes");
-    assert_eq!([migration.end(), codes(&mut writer, "COMMIT")], ["ok", "ok"]);
+    let widen = "ALTER TABLE orders ALTER total TYPE bigint";
+    // A change of a default does wait for a writer that has taken it.
+    let both = format!("{widen}, ALTER tax SET DEFAULT 1");
+    for (write, change) in [(INSERT, widen), ("INSERT INTO orders VALUES (2, 20, 2)", &both)] {
+        admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ADD tax int"))?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        let steps = [
+            change,
+            "UPDATE orders SET tax = total / 10 WHERE id = 1",
+            "UPDATE orders SET tax = 0 WHERE total > 5",
+            // Nor does PostgreSQL wait for this.
+            "CREATE TABLE new (id int PRIMARY KEY); INSERT INTO new SELECT id FROM orders",
+            "ALTER TABLE orders ADD sum int",
+            "INSERT INTO archive SELECT id, total FROM orders",
+            "UPDATE orders SET sum = 1 WHERE id = 1",
+        ];
+        let migration = Migrating::start(&cluster, &steps)?;
+        assert_eq!(migration.conduct, "passes");
+        assert_eq!([migration.end(), codes(&mut writer, "COMMIT")], ["ok", "ok"]);
+    }
     Ok(())
 }
 
