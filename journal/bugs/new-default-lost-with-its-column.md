@@ -13,10 +13,12 @@ A default is also refused if its column has both another name and another defaul
 
 The same audit then paused the writer's worker, and the value was lost again. So if any worker has not answered, the copy first logs a rival, by which older writers get `40001`.
 
-Two kinds of writer are neither waited for nor refused: one whose column a client copies by reading it and sending the values back, and one whose worker does not answer a transaction that both adds the column and copies it, or a copy into a new table.
-Each has the effect that it would have had if it had begun after the copy, which is a serial order, and gets `42703` if it gave a value to a column that is gone by its commit.
+A transaction that both makes the successor and fills it does that by the rival which it publishes. A copy into a new table that refers to its source refuses the writers that are older than such a table.
+
+One kind of writer is neither waited for nor refused: one whose column a client copies by reading it and sending the values back.
+It has the effect that it would have had if it had begun after the copy, which is a serial order, and gets `42703` if it gave a value to a column that is gone by its commit.
 
 **Test.** `crates/weir/tests/migrations/waits.rs`: `the_copy_of_a_column_waits_for_the_writers_that_did_not_know_its_successor`, `only_a_copy_waits_for_an_older_writer_and_it_heeds_the_lock_timeout`,
-`so_is_one_that_the_copy_of_a_column_has_missed_but_none_that_knew_its_successor`, `two_copies_in_transactions_do_not_wait_for_each_other` and `a_default_does_not_commit_once_its_column_has_another_name_and_another_default`.
+`so_is_one_that_the_copy_of_a_column_has_missed_but_none_that_knew_its_successor`, `so_is_one_that_a_copy_has_missed_in_a_block_or_into_a_new_table`, `two_copies_in_transactions_do_not_wait_for_each_other` and `a_default_does_not_commit_once_its_column_has_another_name_and_another_default`.
 
 **Cost.** Such an `UPDATE` waits for as long as an older writer stays open. The first one that a worker runs on a column asks every worker, and waits 2 s for one that is silent and not yet marked down. The node protocol has a new call, and the log a new premise.

@@ -614,6 +614,27 @@ fn so_is_one_that_the_copy_of_a_column_has_missed_but_none_that_knew_its_success
 }
 
 #[test]
+fn so_is_one_that_a_copy_has_missed_in_a_block_or_into_a_new_table() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (add, copy) = ("ALTER TABLE orders ADD sum bigint", "UPDATE orders SET sum = total");
+    let side = "CREATE TABLE new (id int PRIMARY KEY REFERENCES orders, sum bigint)";
+    let (moved, drop) = ("INSERT INTO new TABLE orders", "ALTER TABLE orders DROP total");
+    let recipes: [&[&str]; 3] = [
+        &["BEGIN", add, copy, drop, "COMMIT"],
+        &[side, moved, drop],
+        &["BEGIN", side, moved, drop, "COMMIT"],
+    ];
+    for steps in recipes {
+        admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ALTER total SET DEFAULT 20"))?;
+        writer.batch_execute("BEGIN; INSERT INTO orders (id) VALUES (2)")?;
+        unheard(&cluster, &mut admin, steps)?;
+        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_load_queues_behind_a_change_that_waits_for_another() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 2)?);

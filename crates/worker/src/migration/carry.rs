@@ -67,6 +67,8 @@ pub(crate) struct Committing {
     draft: Option<Box<Draft>>,
     /// If it changes that and has gone by anything, what other writers must know of it.
     rival: Option<Rival>,
+    /// What the writers rely on that its [copies](super::copies) may have missed. As a rival it refuses those.
+    pub missed: BTreeSet<Premise>,
     /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
     consequences: Option<Lease>,
     /// The migration whose constraint its rows have just been found to break, if it is a block's.
@@ -99,6 +101,7 @@ impl Committing {
             retry,
             draft: None,
             rival: None,
+            missed: BTreeSet::new(),
             consequences: None,
             breach: None,
             prevails: false,
@@ -112,7 +115,7 @@ impl Committing {
 
     /// Notes that the transaction commits `draft`. It must not have been carried over anything yet.
     pub fn will_publish(&mut self, draft: &Draft) {
-        let altered = Premise::altered(draft.base(), draft.catalog());
+        let altered = &Premise::altered(draft.base(), draft.catalog()) | &self.missed;
         let mut used = self.transaction().premises();
         used.extend((!draft.shows_its_premises()).then_some(Premise::Everything));
         self.rival = Rival::new(altered, self.transaction().rows_read(), used);

@@ -6,12 +6,14 @@
 //!
 //! Nobody is stopped meanwhile. A writer that comes later is like one that began after the copy, which no database
 //! would have waited for. If some worker has not answered, the copy first logs a [`Rival`], which refuses those that it has missed.
+//! If its own transaction makes the successor, the rival that it publishes does so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, Rival, SubmissionId, Waiting, WorkerId};
+use weir_exec::uncopied_rows;
 use weir_net::Request;
 use weir_plan::{Catalog, Column, Insert, ObjectId, Plan, Premise, RowsRead, Table, Update};
 use weir_sql::Statement;
@@ -64,13 +66,13 @@ impl Successor {
         source
     }
 
-    /// What the writers that do not know it rely on, if a column tells them from the others.
-    fn premise(self) -> Option<Premise> {
+    /// What the writers that do not know it rely on.
+    fn premise(self) -> Premise {
         let column = match self {
             Self::Column(_, number) | Self::Definition(_, number) => Some(number),
             Self::Table { newest, .. } => newest,
         };
-        Some(Premise::Uncopied(self.source(), column?))
+        column.map_or(uncopied_rows(self.source()), |it| Premise::Uncopied(self.source(), it))
     }
 
     fn definition(self, catalog: &Catalog) -> Option<&Column> {
@@ -166,13 +168,13 @@ impl Migrations {
     }
 
     /// Waits for the end of the writers that a statement would leave behind, and says whether there were any.
-    /// Its transaction, if it has one, is `own`.
+    /// Its transaction, if it has one, is `own`. Also gives the premises by which that must refuse those it may have missed.
     pub async fn outlast_older_writers(
         &self,
         binding: &Binding,
         own: Option<&Writer>,
         guard: &Guard,
-    ) -> Result<bool> {
+    ) -> Result<(bool, BTreeSet<Premise>)> {
         let defined = |it: Successor| (it, it.definition(&binding.catalog).cloned());
         let successors = successors_of(binding).into_iter().map(defined).collect();
         let request = FindOlderWriters { successors, session: own.map(Writer::session) };
@@ -213,6 +215,8 @@ impl Migrations {
         if !have_all_answered {
             guard.run(self.refuse_older_writers(&published)).await?;
         }
+        let own = request.successors.keys().filter(|it| !published.contains_key(it));
+        let missed = own.filter(|_| !have_all_answered).map(|it| it.premise()).collect();
         let Copied(copied) = &mut *self.0.copied.lock();
         let exists = |table| head.state.catalog.table(table).is_some();
         copied.retain(|successor, _| match *successor {
@@ -223,11 +227,11 @@ impl Migrations {
         if !are_any_left {
             copied.append(&mut published);
         }
-        Ok(must_wait)
+        Ok((must_wait, missed))
     }
 
     async fn refuse_older_writers(&self, successors: &Successors) -> Result<()> {
-        let altered = successors.keys().filter_map(|it| it.premise()).collect();
+        let altered = successors.keys().map(|it| it.premise()).collect();
         let read = successors.keys().map(|it| RowsRead::all(it.source())).collect();
         let Some(rival) = Rival::new(altered, read, BTreeSet::new()) else { return Ok(()) };
         self.submit(Command::Rival(rival)).await.map_err(harmless)

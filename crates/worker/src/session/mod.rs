@@ -20,13 +20,14 @@ mod transaction;
 mod view_reads;
 mod write;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use tokio::time::Instant;
 use weir_cluster::SubmissionId;
 use weir_exec::{LastValues, Lease, SavedValues};
 use weir_expr::Context;
-use weir_plan::RoleId;
+use weir_plan::{Premise, RoleId};
 use weir_sql::{Arguments, Statement};
 use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value, aside, fuel};
 use weir_views::Sampler;
@@ -127,6 +128,8 @@ pub struct Session {
     batching: write::Batching,
     /// Those of its latest transactions, which are taken for runs of one.
     losses: Losses,
+    /// What the writers rely on that its transaction's copies may have missed. A rerun may not ask for them again.
+    missed: BTreeSet<Premise>,
     /// What migrations know it by.
     id: SubmissionId,
     /// When the statement of a batch that was the first to lose would have timed out.
@@ -166,6 +169,7 @@ impl Session {
             sampler: Sampler::default(),
             batching: write::Batching::default(),
             losses: Losses::default(),
+            missed: BTreeSet::new(),
             first_deadline: None,
             last_values: LastValues::default(),
             guard: Guard::default(),

@@ -453,7 +453,8 @@ impl Session {
         }
         let writer = Some(&self.data().writer);
         let outlast = worker.migrations().outlast_older_writers(&binding, writer, &guard);
-        let has_waited = Box::pin(outlast).await?;
+        let (has_waited, mut missed) = Box::pin(outlast).await?;
+        self.missed.append(&mut missed);
         self.losses.outlasted.extend(tables);
         if !has_waited {
             return Ok(binding);
@@ -797,6 +798,7 @@ impl Session {
             transaction.first_version = data.first_version;
             let committed = match data.draft {
                 Some(draft) => {
+                    transaction.missed.clone_from(&self.missed);
                     // Boxed, or every statement's future would have room for a migration's.
                     let migrations = self.worker.migrations();
                     Box::pin(migrations.commit(draft, transaction, (run, &mut self.losses), guard))
@@ -806,6 +808,7 @@ impl Session {
             };
             committed.map_err(expired)?
         };
+        self.missed.clear();
         self.worker.metrics().writes.inc_by(data.writes);
         Ok(position)
     }
