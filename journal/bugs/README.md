@@ -143,15 +143,20 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [broken-link-stops-migrations](new-broken-link-stops-migrations.md): One broken link between two workers stopped builds and checks, in a healthy cluster
 - [commands-refused-verify-full](new-commands-refused-verify-full.md): `weir migrate`, `backup` and `restore` refused `sslmode=verify-full`
 - [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**partly fixed**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
-- [constraint-fails-for-a-refused-row](new-constraint-fails-for-a-refused-row.md) (**open**): A pending constraint fails for a row whose transaction is then refused
+- [constraint-fails-for-a-refused-row](new-constraint-fails-for-a-refused-row.md): A pending constraint fails for a row whose transaction is then refused
+- [constraint-missed-after-a-move](new-constraint-missed-after-a-move.md): A transaction that had moved its snapshot on committed rows which broke a published constraint
 - [copies-that-did-not-wait](new-copies-that-did-not-wait.md): Other ways to copy a column still left an open writer's value behind
+- [cursor-left-behind-by-a-move](new-cursor-left-behind-by-a-move.md): A transaction saw two states of a table, one through a cursor on a view that it had made
 - [damaged-store-waits-for-the-dead](new-damaged-store-waits-for-the-dead.md): A damaged store with no room waited for a worker that had been replaced
 - [dashboard-read-by-another-site](new-dashboard-read-by-another-site.md): A web page could read the dashboard of a node on loopback
 - [default-lost-with-its-column](new-default-lost-with-its-column.md): What an open transaction put in a column missed that column's copy, and was dropped with it
 - [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
 - [deleted-rows-hold-the-serving-thread](new-deleted-rows-hold-the-serving-thread.md): A read of a list with many deleted rows held up every other client of its worker
+- [deletion-frees-nothing](new-deletion-frees-nothing.md) (**open**): On a full disk, deleting a part of a table's rows may free no room
 - [described-before-bound](new-described-before-bound.md): A statement that was described before it was bound got `0A000` from a concurrent migration
+- [described-twice-called-outdated](new-described-twice-called-outdated.md): A statement that was described along with its portal did not follow a migration
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
+- [dropped-constraint-still-holds](new-dropped-constraint-still-holds.md): A constraint that PostgreSQL's `DROP CONSTRAINT` removes went on refusing rows
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
 - [example-ordered-by-serial](new-example-ordered-by-serial.md): The example site could show a reply before the comment that it answered
 - [farewell-outlives-a-forced-life](new-farewell-outlives-a-forced-life.md): A voter's farewell outlived a forced recovery on another folder
@@ -181,6 +186,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [padding-after-widening](new-padding-after-widening.md): Making `text` of a `varchar` weakened a constraint that compares it with a `char`
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
 - [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each
+- [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
 - [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work
 - [read-only-made-writable](new-read-only-made-writable.md): A transaction that had read as `READ ONLY` could be made to write
@@ -188,18 +194,22 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
 - [role-holds-up-every-migration](new-role-holds-up-every-migration.md): A role with no privileges but to write could hold up every change of the schema
+- [rollback-brings-back-a-duplicate](new-rollback-brings-back-a-duplicate.md) (**open**): A rollback to a savepoint can bring back a duplicate under a unique key that the transaction has moved past
 - [rolling-restart-fails-a-backup](new-rolling-restart-fails-a-backup.md): A rolling restart of the other workers failed a backup
 - [sample-drawn-for-each-row](new-sample-drawn-for-each-row.md): A sample inside `EXISTS` or `LATERAL` was drawn again for each outer row
+- [scans-take-too-many-threads](new-scans-take-too-many-threads.md): On a busy machine, scans took a worker of 128 MiB close to its limit, and the next sort past it
 - [set-to-default-lost-across-a-rename](new-set-to-default-lost-across-a-rename.md): `SET c = DEFAULT` was lost across a rename of a column with no default
 - [simulated-crashes-do-not-replay](new-simulated-crashes-do-not-replay.md): The simulations of the log and the store ran differently each time
-- [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md) (**open**): A repair beside a drain can outlast the simulator's patience
+- [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md): A stale store was copied only after its peers had read everything, and two waited for each other
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
+- [stored-row-passes-the-limit](new-stored-row-passes-the-limit.md): A stored table could have rows that are too large for a small worker
 - [thousands-of-scans-pass-memory](new-thousands-of-scans-pass-memory.md): Thousands of statements at once took a worker past `--memory`
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another
 - [two-copies-of-xxhash](new-two-copies-of-xxhash.md): `weir` linked or not, by the order of its imports
 - [two-cut-off-workers-stop-migrations](new-two-cut-off-workers-stop-migrations.md): Two workers that were cut off together stopped all migrations
 - [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
+- [using-compares-in-the-common-type](new-using-compares-in-the-common-type.md): A join with `USING` matched other rows than the same join with `ON`
 - [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md): A migration that is waiting for open writers was undone if its worker dies
 - [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders
 - [write-larger-than-the-disks](new-write-larger-than-the-disks.md): One write that is larger than the room on the disks froze the cluster until they were grown
