@@ -24,6 +24,7 @@ waits for the open writers of the role. That stays: it is their rival, so either
 Still open: a transaction that has read a view with a stored join conflicts with more writes than it did, if the join is dropped before the transaction's first write, or by Weir itself for a better one. It gets `40001` and loses nothing.
 Waiting for it would have every block that only reads hold up the replacement of a view. Expected to fail: `tests/known-bugs/dropped_join_widens_a_read.py`.
 So does a block that has read `pg_catalog`, then reads a table that has been renamed meanwhile, and only then writes it: until that write it must keep to the schema that it was shown. The same script shows this.
+A `COMMIT` that is waiting for a migration, which would have to wait for it in turn, gets `40001` too. PostgreSQL also fails one side of a deadlock. That has no script.
 
 **Test.** `crates/weir/tests/migrations/moves.rs`, all but its last test. `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and
 `a_writer_relies_on_the_names_that_it_used`. `waits.rs`: `migrations_end_among_transactions_that_always_overlap_and_fail_none`, `a_write_outlives_the_other_table_of_a_foreign_key` and
