@@ -141,6 +141,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [blank-voters-wait-for-a-blank-worker](new-blank-voters-wait-for-a-blank-worker.md): Voters with empty disks never went on if one worker's was empty too
 - [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md): Without the voters, a raised staleness bound served lone reads but not blocks
 - [broken-link-stops-migrations](new-broken-link-stops-migrations.md): One broken link between two workers stopped builds and checks, in a healthy cluster
+- [bystander-refused-for-a-copy](new-bystander-refused-for-a-copy.md): With any worker down, an everyday statement could fail open writers on the others
 - [commands-refused-verify-full](new-commands-refused-verify-full.md): `weir migrate`, `backup` and `restore` refused `sslmode=verify-full`
 - [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**partly fixed**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
 - [constraint-fails-for-a-refused-row](new-constraint-fails-for-a-refused-row.md): A pending constraint fails for a row whose transaction is then refused

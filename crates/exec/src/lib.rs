@@ -40,7 +40,7 @@ pub use planned::{Planned, Program};
 pub use planner::{advise, pattern_of};
 pub use recheck::Recheck;
 pub use snapshot::{Page, Snapshot};
-pub use transaction::{RowStream, Savepoint, Transaction, Written, arrays_of, uncopied_rows};
+pub use transaction::{RowStream, Savepoint, Transaction, Written, arrays_of};
 pub use upkeep::{Consequences, submitted_bytes};
 pub use violation::{dropped_column, duplicate, orphan};
 pub use weir_types::{Budget, Lease};

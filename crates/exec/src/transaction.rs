@@ -35,11 +35,6 @@ pub fn arrays_of(rows: &[Row], width: usize) -> impl Iterator<Item = Value> {
     (0..width).map(|column| Vec::from_iter(rows.iter().map(|row| row[column].clone())).into())
 }
 
-/// That the rows of `table` have not been copied to a table which refers to it, and is newer than a write of them.
-pub fn uncopied_rows(table: TableId) -> Premise {
-    Premise::Uncopied(table, usize::MAX)
-}
-
 /// A point to roll back to. Releasing one is forgetting it.
 #[derive(Clone, Debug)]
 pub struct Savepoint {
@@ -184,14 +179,10 @@ impl Transaction {
         catalog: Arc<Catalog>,
     ) {
         self.rely_on(self.later_defaults(&catalog));
-        for table in self.tables_written().filter_map(|table| self.scope.catalog.table(table)) {
-            self.rely_on(Premise::of_uncopied_columns(table, &catalog));
-        }
         let known = &self.scope.catalog;
-        let keys = catalog.foreign_keys().filter(|(child, _)| known.table(child.id).is_none());
-        let parents = keys.filter_map(|(_, key)| Some(catalog.index(key.references)?.table));
-        let parents = Vec::from_iter(parents.filter(|&table| self.has_written(table)));
-        self.rely_on(parents.into_iter().map(uncopied_rows));
+        for table in self.tables_written().filter_map(|table| known.table(table)) {
+            self.rely_on(Premise::of_novelties(table, known, &catalog));
+        }
         self.used_earlier = self.tables_ever_used();
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
         let mut reads = std::mem::replace(&mut *reads.lock(), Reads::new(budget));

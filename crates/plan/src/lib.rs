@@ -36,7 +36,7 @@ pub use object::{
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
 pub use premise::{
-    Premise, Premises, RowsRead, changed_defaults, is_redefined, loses_a_constraint,
+    Novelty, Premise, Premises, RowsRead, changed_defaults, is_redefined, loses_a_constraint,
     renamed_destinations,
 };
 pub use range::{Prefix, Range, RowOrder};

@@ -34,11 +34,6 @@ pub struct Table {
 }
 
 impl Table {
-    /// Whether a writer fills its column with this `number` as it would fill `other`.
-    pub(crate) fn fills_like(&self, number: usize, other: &Column) -> bool {
-        self.columns.get(number).is_some_and(|own| own.is_filled_like(other))
-    }
-
     /// A packed row of the table, with a value for every column that it now has.
     pub fn unpack(&self, row: &[u8]) -> Row {
         let mut values = PackedRow::values_of(row);

@@ -40,8 +40,19 @@ pub enum Premise {
     Constraints,
     /// All that SQL can see of the schema, for a statement that left no record of what it looked at.
     Everything,
-    /// That a column has not been copied, since it wrote the table before that column was added or changed.
-    Uncopied(TableId, usize),
+    /// That nothing has been copied from a table to something that was not there yet when it wrote that table.
+    Uncopied(TableId, Novelty),
+}
+
+/// What a migration has made, that the values in a table may be copied to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Novelty {
+    /// A column of that table.
+    Column(usize),
+    /// Another definition of one.
+    Definition(usize),
+    /// A table that refers to it, or came along with a column of it.
+    Table(TableId),
 }
 
 /// The premises of a transaction.
@@ -111,11 +122,22 @@ impl Premise {
         later.map(|(number, _)| Premise::Default(old.id, number))
     }
 
-    /// What a write to `old` relies on, because `catalog` has other columns.
-    pub fn of_uncopied_columns(old: &Table, catalog: &Catalog) -> impl Iterator<Item = Premise> {
-        let columns = catalog.table(old.id).into_iter().flat_map(|new| new.visible_columns());
-        let other = columns.filter(|(number, new)| !old.fills_like(*number, new));
-        other.map(|(number, _)| Premise::Uncopied(old.id, number))
+    /// What a write to `old`, which is of the catalog `known`, relies on because `latest` has more.
+    pub fn of_novelties(old: &Table, known: &Catalog, latest: &Catalog) -> Vec<Premise> {
+        let mut novelties = Vec::new();
+        for (number, new) in latest.table(old.id).into_iter().flat_map(|it| it.visible_columns()) {
+            let own = old.columns.get(number).filter(|column| !column.dropped);
+            novelties.extend(own.is_none().then_some(Novelty::Column(number)));
+            if !own.is_some_and(|own| own.is_filled_like(new)) {
+                novelties.push(Novelty::Definition(number));
+            }
+        }
+        let has_grown = novelties.iter().any(|it| matches!(it, Novelty::Column(_)));
+        let refers = |table| references_from(table, latest).any(|it| it.parent == old.id);
+        let tables = latest.tables().filter(|table| known.table(table.id).is_none());
+        novelties
+            .extend(tables.filter(|it| has_grown || refers(it)).map(|it| Novelty::Table(it.id)));
+        Vec::from_iter(novelties.into_iter().map(|novelty| Premise::Uncopied(old.id, novelty)))
     }
 
     /// The object whose name this is about.

@@ -635,6 +635,22 @@ fn so_is_one_that_a_copy_has_missed_in_a_block_or_into_a_new_table() -> Result<(
 }
 
 #[test]
+fn a_copy_that_has_missed_a_worker_refuses_no_writer_that_it_would_not_wait_for() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 2)?, connect(&cluster, 1)?);
+    for steps in [
+        ["ALTER TABLE orders ADD sum int", "INSERT INTO archive SELECT id, total FROM orders"],
+        ["ALTER TABLE orders ALTER total TYPE bigint", "UPDATE orders SET total = id WHERE id = 1"],
+    ] {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+        unheard(&cluster, &mut admin, &steps)?;
+        assert_eq!(codes(&mut writer, "COMMIT"), "ok", "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_load_queues_behind_a_change_that_waits_for_another() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 2)?);

@@ -13,9 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, Rival, SubmissionId, Waiting, WorkerId};
-use weir_exec::uncopied_rows;
 use weir_net::Request;
-use weir_plan::{Catalog, Column, Insert, ObjectId, Plan, Premise, RowsRead, Table, Update};
+use weir_plan::{
+    Catalog, Column, Insert, Novelty, ObjectId, Plan, Premise, RowsRead, Table, Update,
+};
 use weir_sql::Statement;
 use weir_types::{Result, TableId};
 
@@ -68,11 +69,12 @@ impl Successor {
 
     /// What the writers that do not know it rely on.
     fn premise(self) -> Premise {
-        let column = match self {
-            Self::Column(_, number) | Self::Definition(_, number) => Some(number),
-            Self::Table { newest, .. } => newest,
+        let novelty = match self {
+            Self::Column(_, number) => Novelty::Column(number),
+            Self::Definition(_, number) => Novelty::Definition(number),
+            Self::Table { destination, .. } => Novelty::Table(destination),
         };
-        column.map_or(uncopied_rows(self.source()), |it| Premise::Uncopied(self.source(), it))
+        Premise::Uncopied(self.source(), novelty)
     }
 
     fn definition(self, catalog: &Catalog) -> Option<&Column> {
