@@ -189,6 +189,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each
 - [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
+- [provisional-store-fails-again](new-provisional-store-fails-again.md) (**open**): Two stores of three that fail again while they are being replaced wait for each other
 - [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work
 - [read-only-made-writable](new-read-only-made-writable.md): A transaction that had read as `READ ONLY` could be made to write
 - [remote-apply-called-invalid](new-remote-apply-called-invalid.md): `synchronous_commit = remote_apply` was called an invalid value

@@ -123,6 +123,23 @@ fn two_stale_stores_among_three_do_not_wait_for_each_other() {
     assert_eq!(rebuilds(&mut world), [0, 1, 1]);
 }
 
+/// A known issue: see `journal/bugs/new-provisional-store-fails-again.md`.
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn two_stores_that_fail_again_while_they_are_replaced_begin_once_more() {
+    let mut world = World::new(3, 30);
+    let fail = |world: &World| (1..3).for_each(|at| world.machines[at].disk.borrow().fail_writes());
+    world.machines[0].disk.borrow().limit_pages(Some(1));
+    fail(&world);
+    world.until("both copies begin", |world| {
+        (1..3).all(|worker| world.counter(worker, "store_rows_copied") > 0)
+    });
+    fail(&world);
+    world.machines[0].disk.borrow().limit_pages(None);
+    world.run_for(90 * SECOND);
+    assert!(world.status().unwrap().problems.is_empty(), "they wait for each other");
+}
+
 #[test]
 fn a_stale_store_is_copied_at_once_and_kept_until_the_copy_is_whole() {
     let mut world = World::new(3, 28);
