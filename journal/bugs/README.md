@@ -147,6 +147,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [constraint-fails-for-a-refused-row](new-constraint-fails-for-a-refused-row.md): A pending constraint fails for a row whose transaction is then refused
 - [constraint-missed-after-a-move](new-constraint-missed-after-a-move.md): A transaction that had moved its snapshot on committed rows which broke a published constraint
 - [copies-that-did-not-wait](new-copies-that-did-not-wait.md): Other ways to copy a column still left an open writer's value behind
+- [copy-forgotten-with-its-scaffolding](new-copy-forgotten-with-its-scaffolding.md): A silent writer's default was lost if what marked a copy was dropped before it committed
 - [cursor-left-behind-by-a-move](new-cursor-left-behind-by-a-move.md): A transaction saw two states of a table, one through a cursor on a view that it had made
 - [damaged-store-waits-for-the-dead](new-damaged-store-waits-for-the-dead.md): A damaged store with no room waited for a worker that had been replaced
 - [dashboard-read-by-another-site](new-dashboard-read-by-another-site.md): A web page could read the dashboard of a node on loopback

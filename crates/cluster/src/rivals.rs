@@ -97,6 +97,13 @@ impl Rivals {
         read.chain(faded.map(|((table, _), _)| *table)).collect()
     }
 
+    /// The premises that the rivals after `version` of the catalog have changed.
+    pub fn altered_since(&self, version: u64) -> impl Iterator<Item = Premise> {
+        let later = self.recent.iter().take_while(move |(made, _)| *made > version);
+        let faded = self.faded.iter().filter(move |(_, made)| **made > version);
+        later.flat_map(|(_, rival)| &rival.altered).chain(faded.map(|((_, it), _)| it)).copied()
+    }
+
     /// Whether one of them has changed some of a transaction's `premises`, and relied on what that has `altered`.
     pub fn cross(&self, premises: &Premises, altered: &BTreeSet<Premise>) -> bool {
         let later = self.recent.iter().take_while(|(made, _)| *made > premises.version);

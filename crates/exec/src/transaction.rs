@@ -181,7 +181,7 @@ impl Transaction {
         self.rely_on(self.later_defaults(&catalog));
         let known = &self.scope.catalog;
         for table in self.tables_written().filter_map(|table| known.table(table)) {
-            self.rely_on(Premise::of_novelties(table, known, &catalog));
+            self.rely_on(Premise::of_new_definitions(table, &catalog));
         }
         self.used_earlier = self.tables_ever_used();
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;

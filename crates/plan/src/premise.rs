@@ -51,8 +51,23 @@ pub enum Novelty {
     Column(usize),
     /// Another definition of one.
     Definition(usize),
-    /// A table that refers to it, or came along with a column of it.
-    Table(TableId),
+    /// Another table. If that does not refer to it, this is new only along with its newest column, which is given.
+    Table(TableId, Option<u16>),
+}
+
+impl Novelty {
+    /// Whether `catalog` lacks this novelty of `source`. It cannot tell that of a definition.
+    pub fn is_missing_from(self, catalog: &Catalog, source: TableId) -> bool {
+        let columns = catalog.table(source).map_or(&[][..], |table| &table.columns);
+        let lacks = |number: usize| columns.get(number).is_none_or(|column| column.dropped);
+        match self {
+            Novelty::Column(number) => lacks(number),
+            Novelty::Definition(_) => false,
+            Novelty::Table(table, newest) => {
+                catalog.table(table).is_none() && newest.map(usize::from).is_none_or(lacks)
+            }
+        }
+    }
 }
 
 /// The premises of a transaction.
@@ -122,22 +137,13 @@ impl Premise {
         later.map(|(number, _)| Premise::Default(old.id, number))
     }
 
-    /// What a write to `old`, which is of the catalog `known`, relies on because `latest` has more.
-    pub fn of_novelties(old: &Table, known: &Catalog, latest: &Catalog) -> Vec<Premise> {
-        let mut novelties = Vec::new();
-        for (number, new) in latest.table(old.id).into_iter().flat_map(|it| it.visible_columns()) {
-            let own = old.columns.get(number).filter(|column| !column.dropped);
-            novelties.extend(own.is_none().then_some(Novelty::Column(number)));
-            if !own.is_some_and(|own| own.is_filled_like(new)) {
-                novelties.push(Novelty::Definition(number));
-            }
-        }
-        let has_grown = novelties.iter().any(|it| matches!(it, Novelty::Column(_)));
-        let refers = |table| references_from(table, latest).any(|it| it.parent == old.id);
-        let tables = latest.tables().filter(|table| known.table(table.id).is_none());
-        novelties
-            .extend(tables.filter(|it| has_grown || refers(it)).map(|it| Novelty::Table(it.id)));
-        Vec::from_iter(novelties.into_iter().map(|novelty| Premise::Uncopied(old.id, novelty)))
+    /// What a write to `old` relies on, because `latest` defines its columns otherwise.
+    pub fn of_new_definitions(old: &Table, latest: &Catalog) -> impl Iterator<Item = Premise> {
+        let columns = latest.table(old.id).into_iter().flat_map(|new| new.visible_columns());
+        let other = columns.filter(|(number, new)| {
+            !old.columns.get(*number).is_some_and(|it| it.is_filled_like(new))
+        });
+        other.map(|(number, _)| Premise::Uncopied(old.id, Novelty::Definition(number)))
     }
 
     /// The object whose name this is about.

@@ -620,7 +620,12 @@ fn so_is_one_that_a_copy_has_missed_in_a_block_or_into_a_new_table() -> Result<(
     let (add, copy) = ("ALTER TABLE orders ADD sum bigint", "UPDATE orders SET sum = total");
     let side = "CREATE TABLE new (id int PRIMARY KEY REFERENCES orders, sum bigint)";
     let (moved, drop) = ("INSERT INTO new TABLE orders", "ALTER TABLE orders DROP total");
-    let recipes: [&[&str]; 3] = [
+    let plain = "CREATE TABLE new (id int PRIMARY KEY, total bigint, sum bigint)";
+    let recipes: [&[&str]; 6] = [
+        // What marked it as a copy is gone by the commit.
+        &[side, moved, "ALTER TABLE new DROP CONSTRAINT new_id_fkey", drop],
+        &[add, plain, moved, "ALTER TABLE orders DROP sum", drop],
+        &[side, moved, "INSERT INTO archive TABLE new", "DROP TABLE new", drop],
         &["BEGIN", add, copy, drop, "COMMIT"],
         &[side, moved, drop],
         &["BEGIN", side, moved, drop, "COMMIT"],

@@ -56,6 +56,8 @@ pub(crate) struct Committing {
     known: Arc<Catalog>,
     /// The version of that of its first snapshot, if it has moved on since.
     pub first_version: u64,
+    /// For the tables that it had written when it moved on, the catalog of the first such write.
+    pub written_by: BTreeMap<TableId, Arc<Catalog>>,
     /// Those of its earlier snapshots that lacked some constraint. It has met for sure only what all of them had.
     pub laxer: Vec<Arc<Catalog>>,
     /// The tables that its statements have used, once foreign keys have acted on their behalf.
@@ -95,6 +97,7 @@ impl Committing {
             known: workspace.step().state.catalog.clone(),
             first_version: workspace.step().state.catalog.version(),
             laxer: Vec::new(),
+            written_by: BTreeMap::new(),
             used: None,
             workspace,
             now,
@@ -468,6 +471,11 @@ impl Committing {
     fn check_copies(&self, state: &ClusterState) -> Result<()> {
         let (transaction, mut used) = (self.transaction(), self.transaction().premises());
         used.retain(|premise| matches!(premise, Premise::Uncopied(..)));
+        // What was copied to may have been dropped again, so the latest catalog is no guide.
+        used.extend(state.rivals.altered_since(self.first_version).filter(|premise| {
+            matches!(*premise, Premise::Uncopied(table, novelty) if transaction.has_written(table)
+                && novelty.is_missing_from(self.written_by.get(&table).unwrap_or(&self.known), table))
+        }));
         let premises = Premises { version: self.first_version, used };
         let is_missed = !premises.used.is_empty()
             && state.rivals.forbid(&premises, |rows| transaction.changes(rows));

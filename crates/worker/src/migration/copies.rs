@@ -67,14 +67,19 @@ impl Successor {
         source
     }
 
-    /// What the writers that do not know it rely on.
-    fn premise(self) -> Premise {
-        let novelty = match self {
+    fn novelty(self) -> Novelty {
+        match self {
             Self::Column(_, number) => Novelty::Column(number),
             Self::Definition(_, number) => Novelty::Definition(number),
-            Self::Table { destination, .. } => Novelty::Table(destination),
-        };
-        Premise::Uncopied(self.source(), novelty)
+            Self::Table { destination, newest, .. } => {
+                Novelty::Table(destination, newest.map(|number| number as u16))
+            }
+        }
+    }
+
+    /// What the writers that do not know it rely on.
+    fn premise(self) -> Premise {
+        Premise::Uncopied(self.source(), self.novelty())
     }
 
     fn definition(self, catalog: &Catalog) -> Option<&Column> {
@@ -83,16 +88,11 @@ impl Successor {
     }
 
     fn is_known(self, definition: Option<&Column>, catalog: &Catalog) -> bool {
-        let columns = catalog.table(self.source()).map_or(&[][..], |table| &table.columns);
-        let has = |number: usize| columns.get(number).is_some_and(|column| !column.dropped);
         match self {
-            Successor::Column(_, number) => has(number),
             Successor::Definition(..) => {
                 self.definition(catalog).zip(definition).is_some_and(|(a, b)| a.is_filled_like(b))
             }
-            Successor::Table { destination, newest, .. } => {
-                catalog.table(destination).is_some() || newest.is_some_and(has)
-            }
+            _ => !self.novelty().is_missing_from(catalog, self.source()),
         }
     }
 }

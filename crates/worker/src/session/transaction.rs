@@ -11,7 +11,7 @@
 
 mod moves;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,6 +71,8 @@ struct Data {
     worked: Duration,
     /// The version of the catalog of its first snapshot.
     first_version: u64,
+    /// For the tables that it had written when it moved on, the catalog of the first such write.
+    written_by: BTreeMap<TableId, Arc<Catalog>>,
     /// The catalogs that it has written by and [moved on](moves) from, if the next had more constraints.
     laxer: Vec<Arc<Catalog>>,
     /// The version of the catalog that it has failed to [move on](moves) to.
@@ -126,6 +128,7 @@ impl Data {
             writer: workspace.worker().migrations().enroll(session),
             first_version: workspace.step().state.catalog.version(),
             laxer: Vec::new(),
+            written_by: BTreeMap::new(),
             stuck_before: None,
             is_torn: false,
             workspace,
@@ -795,7 +798,8 @@ impl Session {
             self.losses.worked = data.worked;
             let mut transaction = Committing::new(data.workspace, self.now(), retry);
             (transaction.writer, transaction.laxer) = (Some(data.writer), data.laxer);
-            transaction.first_version = data.first_version;
+            (transaction.first_version, transaction.written_by) =
+                (data.first_version, data.written_by);
             let committed = match data.draft {
                 Some(draft) => {
                     transaction.missed.clone_from(&self.missed);

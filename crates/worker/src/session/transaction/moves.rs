@@ -173,6 +173,9 @@ impl Transaction {
         if data.has_written() && !Constraint::added(known, &step.state.catalog).is_empty() {
             data.laxer.push(known.clone());
         }
+        for table in data.workspace.transaction.tables_written() {
+            data.written_by.entry(table).or_insert_with(|| known.clone());
+        }
         data.is_torn = true;
         data.draft = drafts.pop().expect("the last is its own");
         data.origin.move_to(catalog_of(&None));
