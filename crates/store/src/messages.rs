@@ -129,5 +129,13 @@ pub struct Inventory;
 
 impl Request for Inventory {
     const METHOD: &'static str = "store.inventory";
-    type Reply = Progress;
+    type Reply = Stock;
+}
+
+/// What a store holds.
+#[derive(Serialize, Deserialize)]
+pub struct Stock {
+    pub progress: Progress,
+    /// The shards that a stale store has as of `progress.durable`, and that a restart could bring up to date.
+    pub stale: Vec<ShardId>,
 }

@@ -12,7 +12,8 @@
 //! successor is filled beside it, from itself where it can be read and from peers where it cannot.
 //! That ends as long as each row can be read on some replica, even if all of them are damaged.
 //! A stale store cannot follow the stream, so an empty one does that, *provisionally*, and copies its shards
-//! from peers. The stale one stays on the disk until they are all whole.
+//! from peers. The stale one stays on the disk until they are all whole. A provisional store that fails
+//! is replaced in the same two ways, and the first stale one stays throughout.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use weir_types::{IndexId, Position, ShardId};
 
 use crate::engine::EngineError;
 use crate::holdings::Holding;
-use crate::messages::{CopyPage, Inventory};
+use crate::messages::{CopyPage, Inventory, Stock};
 use crate::read::RawPage;
 use crate::server::{BACKGROUND, Server};
 use crate::store::Replica;
@@ -154,20 +155,25 @@ async fn replace_unsound_store(
 ) -> Result<bool, EngineError> {
     let writer = replica.writer.lock().await;
     let (condition, is_provisional) = (writer.condition(), writer.is_provisional());
-    let may_keep_both =
-        had_room && rewrite.is_none() && !is_provisional && !writer.is_left_behind();
+    let is_whole = writer.is_whole();
+    let may_keep_both = had_room && rewrite.is_none() && !writer.is_left_behind();
+    // A rewrite takes the place of the stale store too, so it needs every shard to have been copied.
+    let may_rewrite = may_keep_both && (!is_provisional || is_whole);
     drop(writer);
     if condition == Condition::Sound && is_provisional {
         replica.write(Writer::confirm_if_whole).await?;
     }
-    if condition == Condition::Stale && may_keep_both {
+    if condition == Condition::Stale
+        && may_keep_both
+        && (!is_provisional || has_been_overtaken(replica).await)
+    {
         let _no_flush = replica.flushing.lock().await;
         if replica.write(Writer::start_over_provisionally).await? {
             tracing::warn!("copying the shards from peers, beside the stale store");
             return Ok(true);
         }
     }
-    if condition == Condition::Damaged && may_keep_both {
+    if condition == Condition::Damaged && may_rewrite {
         let start = |(index, shard)| Bytes::copy_from_slice(&keys::shard_prefix(index, shard));
         let parts = replica.write(Writer::begin_rewrite).await?;
         *rewrite = parts.map(|parts| parts.into_iter().map(|part| (part, start(part))).collect());
@@ -189,8 +195,11 @@ async fn replace_unsound_store(
         return Ok(true);
     }
     // A provisional store may need the room of the stale one after all.
-    let is_well =
-        condition == Condition::Sound && !(is_provisional && replica.is_short_of_room().await);
+    let is_filling = is_provisional && condition != Condition::Stale && !is_whole;
+    let is_well = match is_filling {
+        true => !replica.is_short_of_room().await,
+        false => condition == Condition::Sound,
+    };
     if is_well || !is_dispensable(replica, backfills).await {
         return Ok(false);
     }
@@ -237,31 +246,48 @@ async fn rewrite_part(
     Ok(None)
 }
 
+/// Whether some peer has saved each shard, and has all that this store was given before it went stale.
+async fn has_been_overtaken(replica: &Replica) -> bool {
+    let Some((since, holders)) = at_stake(replica).await else { return false };
+    vouching(replica, holders, since, Quorum::One).await.is_some()
+}
+
+/// Since when the store has been unsound, if it is, and who else holds the shards that would go with it.
+async fn at_stake(replica: &Replica) -> Option<(Position, Holders)> {
+    let writer = replica.writer.lock().await;
+    // What a provisional store has yet to copy is in the stale one, which would go too.
+    let held = writer.holdings().all().iter();
+    let held = held.filter(|(_, holding)| **holding == Holding::Whole || writer.is_provisional());
+    let holders = held.map(|(&shard, _)| (shard, peers(replica, shard)));
+    Some((writer.unsound_since()?, holders.collect()))
+}
+
 /// Whether an unsound store may be emptied before anything has taken its place.
 ///
 /// One that the log has left behind can never be a copy again, so a peer's word is enough. Any other
 /// may have the only readable copy of some rows. It goes only if each of its shards lacks no replica but
-/// this one: the others are sound, and have just read it through.
+/// this one: the others are sound, and have just read it through. Stale stores would wait for each other
+/// in that way, so the oldest goes first: whatever could bring it up to date could do so for the others.
 async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
+    let Some((since, holders)) = at_stake(replica).await else { return false };
     let writer = replica.writer.lock().await;
-    let Some(since) = writer.unsound_since() else { return false };
     let is_left_behind = writer.is_left_behind();
-    // What a provisional store has yet to copy is in the stale one, which would go too.
-    let held = writer.holdings().all().iter();
-    let held = held.filter(|(_, holding)| **holding == Holding::Whole || writer.is_provisional());
-    let shards = Vec::from_iter(held.map(|(&shard, _)| shard));
-    drop(writer);
-    let holders = Vec::from_iter(shards.into_iter().map(|shard| (shard, peers(replica, shard))));
-    let Some(holders) = vouching(replica, holders, since, is_left_behind).await else {
-        return false;
+    let quorum = if is_left_behind {
+        Quorum::One
+    } else if writer.condition() == Condition::Stale || writer.is_provisional() {
+        Quorum::AllButNewerThan(writer.progress().durable)
+    } else {
+        Quorum::All
     };
+    drop(writer);
+    let Some(holders) = vouching(replica, holders, since, quorum).await else { return false };
     for (shard, peers) in holders.iter().filter(|_| !is_left_behind) {
         let reads = peers.iter().map(|peer| reads_through(replica, peer, *shard, backfills));
         if join_all(reads).await.contains(&false) {
             return false;
         }
     }
-    is_left_behind || vouching(replica, holders, since, false).await.is_some()
+    is_left_behind || vouching(replica, holders, since, Quorum::All).await.is_some()
 }
 
 /// Whether this worker's shards lack no replica but this one, and the others have saved more than `position`.
@@ -269,20 +295,29 @@ async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
 pub async fn others_are_ahead(replica: &Replica, position: Position) -> bool {
     let shards = replica.history.latest().1.shards.clone();
     let holders = Vec::from_iter(shards.iter().map(|&shard| (shard, peers(replica, shard))));
-    vouching(replica, holders, position.next(), false).await.is_some()
+    vouching(replica, holders, position.next(), Quorum::All).await.is_some()
 }
 
 /// Shards, each with some of its other replicas.
 type Holders = Vec<(ShardId, Vec<Address>)>;
 
-/// Those of the `holders` of each shard that say that they have it as of `since`, if they are as many as
-/// it should have besides this one, or `one_will_do`. A shard that is moving has more. To wait for
-/// them all could be to wait for ever, since one that is dead or unsound is removed only once this one is sound.
+/// How many of a shard's other replicas must be sound. It is never none.
+#[derive(Clone, Copy, PartialEq)]
+enum Quorum {
+    One,
+    /// As many as it should have besides this one. A shard that is moving has more. To wait for them all could
+    /// be to wait for ever, since one that is dead or unsound is removed only once this one is sound.
+    All,
+    /// Likewise, less those whose stale stores are newer than this position. Addresses break ties.
+    AllButNewerThan(Position),
+}
+
+/// Those of the `holders` of each shard that say that they have it as of `since`, if they are enough.
 async fn vouching(
     replica: &Replica,
     mut holders: Holders,
     since: Position,
-    one_will_do: bool,
+    quorum: Quorum,
 ) -> Option<Holders> {
     let all: BTreeSet<Address> = holders.iter().flat_map(|(_, peers)| peers).cloned().collect();
     let ask =
@@ -291,14 +326,23 @@ async fn vouching(
         BTreeMap::from_iter(join_all(all.iter().map(ask)).await.into_iter().flatten());
     let others = replica.stream.head().state.placement.replication() - 1;
     for (shard, peers) in &mut holders {
-        let needed = if one_will_do { 1 } else { others.min(peers.len()).max(1) };
+        let is_excused = |peer: &&Address| match (quorum, inventories.get(peer)) {
+            (Quorum::AllButNewerThan(own), Some(Stock { progress, stale })) => {
+                stale.contains(shard)
+                    && (progress.durable, *peer) > (own, replica.endpoint.address())
+            }
+            _ => false,
+        };
+        let excused = peers.iter().filter(is_excused).count();
+        let one_will_do = quorum == Quorum::One;
+        let needed = if one_will_do { 1 } else { others.min(peers.len()).saturating_sub(excused) };
         // An unsound store says that it has saved nothing, so two of them cannot each rely on the
         // other. One that is far behind does not count, since the log may have left it behind too.
         let has_saved = |it: &Progress| it.applied >= since && it.saved.contains(shard);
         let is_full = |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
         let vouches = |it: &Progress| has_saved(it) && (one_will_do || is_full(it));
-        peers.retain(|peer| inventories.get(peer).is_some_and(vouches));
-        if peers.len() < needed {
+        peers.retain(|peer| inventories.get(peer).is_some_and(|it| vouches(&it.progress)));
+        if peers.len() < needed.max(1) {
             return None;
         }
     }

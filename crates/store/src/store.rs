@@ -133,7 +133,7 @@ fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
     let writer = replica.writer.clone();
     endpoint.serve(move |Inventory| {
         let writer = writer.clone();
-        async move { writer.lock().await.progress() }
+        async move { writer.lock().await.stock() }
     });
 }
 

@@ -309,9 +309,11 @@ fn a_crash_undoes_a_provisional_wipe_until_that_is_confirmed() {
         for ends in [false, true] {
             let engine = open();
             assert_eq!(contents(&engine), old);
-            engine.wipe_provisionally().unwrap();
-            write(&engine, Write::Put(&key(1, 0, 0, 0), b"new"));
-            engine.flush().unwrap();
+            for attempt in 0..2 {
+                engine.wipe_provisionally().unwrap();
+                write(&engine, Write::Put(&key(1, 0, 0, attempt), b"new"));
+                engine.flush().unwrap();
+            }
             assert_eq!(contents(&engine).unwrap().len(), 1);
             if ends {
                 if is_confirmed { engine.confirm_wipe() } else { engine.wipe() }.unwrap();

@@ -46,6 +46,8 @@ struct Damage {
     everywhere: bool,
     keys: BTreeSet<Vec<u8>>,
     fails_writes: bool,
+    /// Whether the engine has met it in its own work, and has yet to tell.
+    is_met: bool,
 }
 
 impl MemoryEngine {
@@ -77,6 +79,11 @@ impl MemoryEngine {
     /// Likewise for one key.
     pub fn corrupt_key(&self, key: &[u8]) {
         self.0.lock().damage.lock().keys.insert(key.to_vec());
+    }
+
+    /// Has the engine find damage by itself, as a compaction would.
+    pub fn report_damage(&self) {
+        self.0.lock().damage.lock().is_met = true;
     }
 
     /// Makes every write fail, until the store is replaced. So it falls out of step with the log.
@@ -111,6 +118,11 @@ impl Engine for MemoryEngine {
 
     fn is_congested(&self) -> bool {
         false
+    }
+
+    fn take_damage(&self) -> Option<EngineError> {
+        let is_met = std::mem::take(&mut self.0.lock().damage.lock().is_met);
+        is_met.then(|| EngineError::Corrupt("a simulated checksum mismatch".into()))
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {
@@ -161,7 +173,8 @@ impl Engine for MemoryEngine {
 
     fn wipe_provisionally(&self) -> Result<(), EngineError> {
         let disk = &mut *self.0.lock();
-        (disk.written, disk.old_damage) = (Map::new(), Some(std::mem::take(&mut disk.damage)));
+        disk.written = Map::new();
+        disk.old_damage.get_or_insert(std::mem::take(&mut disk.damage));
         Ok(())
     }
 

@@ -106,7 +106,8 @@ pub trait Engine: Send + Sync {
         self.promote_successor()
     }
     /// Likewise, but keeps the old store, and a crash comes back to that whatever has been flushed since.
-    /// That lasts until the wipe is confirmed, or a successor is promoted.
+    /// That lasts until the wipe is confirmed, or a successor is promoted. To do it again meanwhile
+    /// discards only what has been written since.
     fn wipe_provisionally(&self) -> Result<(), EngineError>;
     /// Makes durable what has been written since that wipe, and removes the old store.
     fn confirm_wipe(&self) -> Result<(), EngineError>;

@@ -55,8 +55,9 @@ pub struct Writer {
     /// Where the condition last got worse.
     unsound_since: Position,
     is_left_behind: bool,
-    /// It is being filled beside a stale store, to which a crash would return. So it has saved nothing.
-    is_provisional: bool,
+    /// The shards of the stale store beside which this one is being filled, if it is provisional. A crash
+    /// would return to that, so this one has saved nothing.
+    predecessor: Option<Vec<ShardId>>,
 }
 
 impl Writer {
@@ -85,7 +86,7 @@ impl Writer {
             condition: Condition::Sound,
             unsound_since: position,
             is_left_behind: false,
-            is_provisional: false,
+            predecessor: None,
         };
         writer.publish();
         writer
@@ -93,7 +94,7 @@ impl Writer {
 
     /// The position at which the disk was found stale or damaged, if it has been.
     pub fn unsound_since(&self) -> Option<Position> {
-        (self.condition != Condition::Sound || self.is_provisional).then_some(self.unsound_since)
+        (self.condition != Condition::Sound || self.is_provisional()).then_some(self.unsound_since)
     }
 
     pub fn holdings(&self) -> &Holdings {
@@ -185,7 +186,7 @@ impl Writer {
     /// Empties the disk, and begins to copy every shard afresh.
     pub fn start_over(&mut self) -> Result<(), EngineError> {
         self.engine.wipe()?;
-        (self.durable, self.is_provisional) = (Position(0), false);
+        (self.durable, self.predecessor) = (Position(0), None);
         self.begin_empty();
         Ok(())
     }
@@ -278,7 +279,7 @@ impl Writer {
         let needed = self.durable < self.position || self.holdings.has_unsaved();
         let mut batch = Batch::default();
         Records::note(self.intake.cursors(), &mut batch);
-        (needed && !self.is_provisional && self.commit(batch)).then(|| {
+        (needed && !self.is_provisional() && self.commit(batch)).then(|| {
             self.holdings.begin_flush();
             self.position
         })

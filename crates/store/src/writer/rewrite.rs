@@ -9,6 +9,7 @@ use weir_types::{HashSet, IndexId, Position, ShardId};
 use super::{Condition, Writer};
 use crate::engine::{Batch, EngineError, Snapshot};
 use crate::keys;
+use crate::messages::Stock;
 use crate::read::RawPage;
 
 impl Writer {
@@ -23,13 +24,29 @@ impl Writer {
 
     /// Whether a stale store is still kept beside this one.
     pub fn is_provisional(&self) -> bool {
-        self.is_provisional
+        self.predecessor.is_some()
+    }
+
+    /// Whether no shard is still being copied.
+    pub fn is_whole(&self) -> bool {
+        self.holdings.whole().count() == self.holdings.all().len()
+    }
+
+    pub fn stock(&self) -> Stock {
+        let stale = match (&self.predecessor, self.condition) {
+            _ if self.is_left_behind => Vec::new(),
+            (Some(shards), _) => shards.clone(),
+            (None, Condition::Stale) => self.holdings.saved().collect(),
+            (None, _) => Vec::new(),
+        };
+        Stock { progress: self.progress(), stale }
     }
 
     /// Begins to copy every shard into an empty store beside the stale one, and tells whether it did.
     /// That takes room for both, and the copy must be meant to have all that the stale one has.
+    /// If this one is provisional itself it is given up, and its predecessor stays.
     pub fn start_over_provisionally(&mut self) -> Result<bool, EngineError> {
-        assert!(self.condition == Condition::Stale && !self.is_provisional);
+        assert!(self.condition == Condition::Stale);
         let assigned = self.assigned(&self.state);
         if !self.holdings.whole().all(|shard| assigned.contains(&shard))
             || !self.has_room_for(self.schema.ids().iter().copied())
@@ -37,17 +54,18 @@ impl Writer {
             return Ok(false);
         }
         self.engine.wipe_provisionally()?;
-        self.is_provisional = true;
+        self.predecessor.get_or_insert_with(|| self.holdings.saved().collect());
         self.begin_empty();
         Ok(true)
     }
 
     /// Removes the stale store, if every shard has been copied.
     pub fn confirm_if_whole(&mut self) -> Result<(), EngineError> {
-        let is_whole = self.holdings.whole().count() == self.holdings.all().len();
-        if self.is_provisional && self.condition == Condition::Sound && is_whole {
+        if self.is_provisional() && self.condition == Condition::Sound && self.is_whole() {
+            // Only a flush waits for space, and tells of a store that will never write again.
+            self.engine.flush().inspect_err(|error| self.suffer(error, Condition::Stale))?;
             self.engine.confirm_wipe()?;
-            self.is_provisional = false;
+            self.predecessor = None;
             tracing::warn!("the stale store has been replaced");
         }
         Ok(())
@@ -87,14 +105,15 @@ impl Writer {
         batch.map_or(Ok(false), |batch| self.engine.write_successor(&batch).map(|()| true))
     }
 
-    /// Puts the successor, which has been given every part, in the place of the damaged store.
+    /// Puts the successor, which has been given every part, in the place of the damaged store, and of
+    /// its predecessor if it has one.
     pub fn finish_rewrite(&mut self) -> Result<(), EngineError> {
         // It has only the records that have changed since it began.
         self.written = None;
         self.commit(Batch::default());
         self.check_rewrite()?;
         self.engine.promote_successor()?;
-        self.condition = Condition::Sound;
+        (self.condition, self.predecessor) = (Condition::Sound, None);
         self.publish();
         self.history.forget();
         Ok(())

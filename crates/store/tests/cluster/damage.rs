@@ -123,9 +123,7 @@ fn two_stale_stores_among_three_do_not_wait_for_each_other() {
     assert_eq!(rebuilds(&mut world), [0, 1, 1]);
 }
 
-/// A known issue: see `journal/bugs/new-provisional-store-fails-again.md`.
 #[test]
-#[should_panic(expected = "they wait for each other")]
 fn two_stores_that_fail_again_while_they_are_replaced_begin_once_more() {
     let mut world = World::new(3, 30);
     let fail = |world: &World| (1..3).for_each(|at| world.machines[at].disk.borrow().fail_writes());
@@ -138,6 +136,66 @@ fn two_stores_that_fail_again_while_they_are_replaced_begin_once_more() {
     world.machines[0].disk.borrow().limit_pages(None);
     world.run_for(90 * SECOND);
     assert!(world.status().unwrap().problems.is_empty(), "they wait for each other");
+    world.audit();
+}
+
+/// Makes the stores of workers 1 and 2 stale, and waits until both have begun a slow copy.
+fn begin_two_copies(world: &mut World) {
+    world.run_for(15 * SECOND);
+    world.machines[0].disk.borrow().limit_pages(Some(1));
+    (1..3).for_each(|worker| world.machines[worker].disk.borrow().fail_writes());
+    world.until("both copies begin", |world| {
+        (1..3).all(|worker| world.counter(worker, "store_rows_copied") > 0)
+    });
+}
+
+#[test]
+fn two_stores_that_are_damaged_while_they_are_filled_are_rewritten() {
+    let mut world = World::new(3, 31);
+    begin_two_copies(&mut world);
+    let disks = [1, 2].map(|worker| world.machines[worker].disk.borrow().clone());
+    let kept = disks.each_ref().map(|disk| rows_on(&disk.copy_of_disk()));
+    disks.iter().for_each(MemoryEngine::corrupt);
+    disks.iter().for_each(MemoryEngine::report_damage);
+    world.run_for(SECOND);
+    assert_eq!(disks.each_ref().map(|disk| rows_on(&disk.copy_of_disk())), kept);
+    world.machines[0].disk.borrow().limit_pages(None);
+    world.audit();
+    assert_eq!(rebuilds(&mut world), [0, 2, 2]);
+}
+
+/// Each step is seen from outside: what a crash would leave on the two disks.
+fn assert_emptied_one_by_one(world: &mut World) {
+    let disks = [1, 2].map(|worker| world.machines[worker].disk.borrow().clone());
+    let empty = || disks.iter().filter(|disk| rows_on(&disk.copy_of_disk()) == 0).count();
+    world.until("one is emptied", |_| empty() > 0);
+    disks.iter().for_each(|disk| disk.set_room(Room::Tight));
+    world.until("both are replaced", |world| {
+        assert!(empty() < 2, "a single copy is left");
+        world.status().is_some_and(|status| status.healthy)
+    });
+    world.audit();
+}
+
+#[test]
+fn two_stale_stores_with_no_room_are_emptied_one_by_one() {
+    let mut world = World::new(3, 32);
+    world.run_for(15 * SECOND);
+    for worker in 1..3 {
+        world.machines[worker].disk.borrow().set_room(Room::Tight);
+        world.machines[worker].disk.borrow().fail_writes();
+    }
+    assert_emptied_one_by_one(&mut world);
+}
+
+#[test]
+fn two_stale_stores_whose_copies_run_out_of_room_are_emptied_one_by_one() {
+    let mut world = World::new(3, 33);
+    begin_two_copies(&mut world);
+    (1..3).for_each(|worker| world.machines[worker].disk.borrow().set_room(Room::Reserve));
+    world.run_for(SECOND);
+    world.machines[0].disk.borrow().limit_pages(None);
+    assert_emptied_one_by_one(&mut world);
 }
 
 #[test]

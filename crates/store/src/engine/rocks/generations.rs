@@ -97,7 +97,7 @@ pub struct Generation {
     pub directory: Directory,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct CompactionPause {
     since: Option<Instant>,
     /// When a pause was last ended early. Room may not be what was lacking, and a quota does not show in
@@ -272,10 +272,8 @@ impl Generations {
         let _writing = self.writing.read();
         let empty = self.create()?;
         let old = std::mem::replace(&mut *self.current.write(), empty);
-        assert!(
-            self.predecessor.lock().replace(old).is_none(),
-            "the last wipe was provisional too"
-        );
+        // One that was provisional itself is disposable, and goes with its last snapshot.
+        self.predecessor.lock().get_or_insert(old);
         Ok(())
     }
 
@@ -376,11 +374,13 @@ impl Generations {
     }
 
     pub fn pace_compactions(&self) {
-        let current = self.current();
+        let others = [&self.predecessor, &self.successor].map(|other| other.lock().clone());
         let bounds =
             [properties::ESTIMATE_PENDING_COMPACTION_BYTES, properties::LIVE_SST_FILES_SIZE];
-        let [pending, stored] = bounds.map(|bound| current.property(bound));
-        current.pace_compactions(|| self.has_room(pending.min(stored)));
+        for generation in others.into_iter().flatten().chain([self.current()]) {
+            let [pending, stored] = bounds.map(|bound| generation.property(bound));
+            generation.pace_compactions(|| self.has_room(pending.min(stored)));
+        }
     }
 
     pub fn release_room(&self) {
@@ -579,8 +579,9 @@ impl Generation {
     /// Pauses compactions after one has failed, or lets them go on. While they are paused, no write
     /// waits for them.
     fn pace_compactions(&self, has_room: impl FnOnce() -> bool) {
-        let CompactionPause { since, cut_short_at } = &mut *self.compaction_pause.lock();
-        let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < COMPACTION_PAUSE);
+        // Only this changes it. The lock is not held meanwhile: a disk may hang, and clients' threads take it too.
+        let CompactionPause { since, mut cut_short_at } = *self.compaction_pause.lock();
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < COMPACTION_PAUSE);
         let pause = self.faults.compaction_failed.swap(false, Ordering::SeqCst);
         if !pause && (since.is_none() || self.faults.is_damaged.load(Ordering::SeqCst)) {
             return;
@@ -589,9 +590,10 @@ impl Generation {
             if is_recent(cut_short_at) || !has_room() {
                 return;
             }
-            *cut_short_at = Some(Instant::now());
+            cut_short_at = Some(Instant::now());
         }
-        *since = pause.then(Instant::now);
+        let since = pause.then(Instant::now);
+        *self.compaction_pause.lock() = CompactionPause { since, cut_short_at };
         // It takes effect even if the disk refuses RocksDB's record of its options.
         let _ = self.db.set_options(&[("disable_auto_compactions", &pause.to_string())]);
     }
