@@ -3,7 +3,8 @@
 //! Operators and casts are chosen by type, so everything that computes with the column is typed
 //! again: its default, checks, index predicates and views. If any of them cannot be, nothing changes.
 
-use pg_query::protobuf::ColumnDef;
+use pg_query::protobuf::{ColumnDef, TypeName};
+use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{
     Catalog, Definition, Index, Object, ObjectId, Partial, Plan, Sequence, Table, View,
@@ -24,10 +25,13 @@ impl Editor {
         number: usize,
         definition: &ColumnDef,
     ) -> Result<()> {
-        refuse(definition.raw_default.is_some(), "ALTER COLUMN ... TYPE ... USING")?;
         let from = &table.columns[number].ty;
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let to = column_type(name, &self.catalog)?;
+        if let Some(using) = &definition.raw_default {
+            let is_plain = self.is_plain_conversion(using, &table.columns[number].name, name)?;
+            refuse(!is_plain, "ALTER COLUMN ... TYPE ... USING anything but the column itself")?;
+        }
         check_collation(definition, &to)?;
         let same_precision = bind::time_precision(name) == table.columns[number].precision;
         refuse(!same_precision, "changing the precision of a column of times")?;
@@ -61,6 +65,24 @@ impl Editor {
         self.retype_predicates(table.id, number)?;
         self.renumber_foreign_keys(table.id, number);
         self.retype_identity(table.id, number)
+    }
+
+    /// Whether `using` only spells out what happens without it, as Django and Knex do: it is `column`, perhaps cast `to` its new type.
+    fn is_plain_conversion(&self, using: &Node, column: &str, to: &TypeName) -> Result<bool> {
+        let meaning =
+            |name| column_type(name, &self.catalog).map(|ty| (ty, bind::time_precision(name)));
+        let operand = match ast::node(using)? {
+            NodeEnum::TypeCast(cast) => {
+                let name = cast.type_name.as_ref().ok_or_else(ast::malformed)?;
+                if meaning(name)? != meaning(to)? {
+                    return Ok(false);
+                }
+                ast::node(ast::required(&cast.arg)?)?
+            }
+            other => other,
+        };
+        Ok(matches!(operand, NodeEnum::ColumnRef(it)
+            if ast::names(&it.fields).is_ok_and(|names| names == [column])))
     }
 
     /// PostgreSQL keeps the conversions that a column's old type called for: of a constant beside it to `real`,

@@ -85,6 +85,23 @@ fn a_string_column_is_not_widened_if_that_changes_whether_padding_counts() {
 }
 
 #[test]
+fn a_widening_takes_no_using_that_could_change_a_value() {
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int, name varchar(5), at timestamp)";
+    let db = &mut database(&[table]);
+    for change in [
+        "n TYPE bigint USING id",
+        "n TYPE bigint USING id::bigint",
+        "n TYPE bigint USING n + 1",
+        "n TYPE bigint USING n::real::bigint",
+        "name TYPE varchar(9) USING name::varchar(2)",
+        "name TYPE varchar(2) USING name::varchar(2)",
+        "at TYPE timestamp USING at::timestamp(0)",
+    ] {
+        assert_eq!(code(db, &format!("ALTER TABLE t ALTER {change}")), "0A000", "{change}");
+    }
+}
+
+#[test]
 fn a_catalog_hides_a_table_of_its_name_from_writes_as_from_reads() {
     let db = &mut database(&["CREATE TABLE pg_type (id int PRIMARY KEY)"]);
     for sql in ["INSERT INTO pg_type VALUES (1)", "TRUNCATE pg_type", "DROP TABLE pg_type"] {
