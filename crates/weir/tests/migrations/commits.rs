@@ -258,3 +258,41 @@ fn a_commit_that_fails_has_aborted_no_migration() -> Result<()> {
     assert_eq!([update, migration].map(|it| it.join().unwrap()), ["ok", "ok"]);
     Ok(())
 }
+
+#[test]
+fn a_constraint_that_a_block_drops_and_adds_again_conflicts_with_no_write() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut block, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (null, key) = ("x DROP NOT NULL", "DROP CONSTRAINT k");
+    let not_null = format!("ALTER TABLE t ALTER {null}; ALTER TABLE t ALTER x SET NOT NULL");
+    let wider = not_null.replace(';', "; ALTER TABLE t ALTER x TYPE bigint;");
+    let cascade = format!(
+        "ALTER TABLE t {key}; ALTER TABLE t ADD FOREIGN KEY (x) REFERENCES p ON DELETE CASCADE"
+    );
+    let undone = format!("SAVEPOINT s; {not_null}; ROLLBACK TO s; CREATE VIEW v AS SELECT 1");
+    let dropped = format!("{not_null}; ALTER TABLE t ALTER {null}");
+    let gone = format!("{not_null}; DROP TABLE t");
+    // If somebody else drops it meanwhile, nothing vouches for the rows.
+    let nulls = format!("ALTER TABLE t ALTER {null}; INSERT INTO t VALUES (3, NULL)");
+    let orphan = format!("ALTER TABLE t {key}; INSERT INTO t VALUES (3, 7)");
+    for (change, breach) in [
+        (&not_null, &nulls),
+        (&wider, &nulls),
+        (&cascade, &orphan),
+        (&undone, &nulls),
+        (&dropped, &nulls),
+        (&gone, &nulls),
+    ] {
+        for (meanwhile, expected) in [("INSERT INTO t VALUES (2, 1)", "ok"), (breach, "40001")] {
+            other.batch_execute(
+                "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t, p; CREATE TABLE p (id int PRIMARY KEY);
+                 CREATE TABLE t (id int PRIMARY KEY, x int NOT NULL CONSTRAINT k REFERENCES p);
+                 INSERT INTO p VALUES (1); INSERT INTO t VALUES (1, 1)",
+            )?;
+            block.batch_execute(&format!("BEGIN; {change}"))?;
+            other.batch_execute(meanwhile)?;
+            assert_eq!(codes(&mut block, "COMMIT"), expected, "{change}, with {meanwhile}");
+        }
+    }
+    Ok(())
+}

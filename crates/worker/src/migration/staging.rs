@@ -140,8 +140,11 @@ async fn impose(
             Err(error) if error.code != SqlState::OUT_OF_MEMORY => {}
             // Finding duplicates without an index takes memory, which the migration does not need.
             checked => {
-                // Nobody else can write to a table that the transaction has made.
-                if draft.base().table(constraint.table()).is_some() {
+                // Nobody else can write to a table that the transaction has made, or break a rule that only it has
+                // dropped. If somebody else drops that too, the two changes of the table conflict.
+                let added = Constraint::added(draft.base(), draft.catalog());
+                let is_new = added.iter().any(|it| it.is_same_rule(&constraint));
+                if draft.base().table(constraint.table()).is_some() && is_new {
                     let tables = constraint.tables(draft.catalog()).collect();
                     provisional.0.push(Claim { constraint, tables, checked, is_settled: false });
                 }
