@@ -2,6 +2,9 @@
 //!
 //! Each client is a small program in `clients/` that uses its driver as an application would, with
 //! default settings, and prints what it gets back. None holds an expected answer: PostgreSQL's is it.
+//! Last, the drivers all write at once, beside a series of [migrations].
+
+mod migrations;
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -30,15 +33,34 @@ const COMMANDS: [(&str, &str); 12] = [
     ("jdbc", r#"java -cp "$INSTALLED/java/*" java/Main.java"#),
 ];
 
+/// The name by which [`migrations`] is chosen, as if it were a client.
+const MIGRATIONS: &str = "migrations";
+
 /// Runs stock PostgreSQL clients against Weir.
 #[derive(Parser)]
 struct Arguments {
     /// The clients to run [default: all]
-    #[arg(value_parser = COMMANDS.map(|(name, _)| name))]
+    #[arg(value_parser = [&COMMANDS.map(|(name, _)| name)[..], &[MIGRATIONS]].concat())]
     only: Vec<String>,
     /// Where `tools/drivers/install` put the drivers
     #[arg(long, default_value = "target/drivers")]
     installed: PathBuf,
+}
+
+/// What runs a shell `command` in `clients/`, for the server at `address`.
+fn client_command(command: &str, address: SocketAddr, installed: &Path) -> Command {
+    let mut shell = Command::new("sh");
+    shell
+        .args(["-c", command])
+        .current_dir(CLIENTS)
+        .env("PGHOST", address.ip().to_string())
+        .env("PGPORT", address.port().to_string())
+        .envs([("PGUSER", "weir"), ("PGDATABASE", "weir")])
+        // A zone with summer time, which some drivers pass on to the server.
+        .env("TZ", "Europe/Oslo")
+        .env("INSTALLED", installed)
+        .stdin(Stdio::null());
+    shell
 }
 
 struct Server {
@@ -54,16 +76,8 @@ impl Server {
         self.clear()?;
         let folder = tempfile::tempdir()?;
         let [out, errors] = ["out", "errors"].map(|name| folder.path().join(name));
-        let mut client = Command::new("sh")
-            .args(["-c", command])
-            .current_dir(CLIENTS)
-            .env("PGHOST", self.address.ip().to_string())
-            .env("PGPORT", self.address.port().to_string())
-            .envs([("PGUSER", "weir"), ("PGDATABASE", "weir"), ("SCHEMA", &self.schema)])
-            // A zone with summer time, which some drivers pass on to the server.
-            .env("TZ", "Europe/Oslo")
-            .env("INSTALLED", installed)
-            .stdin(Stdio::null())
+        let mut client = client_command(command, self.address, installed)
+            .env("SCHEMA", &self.schema)
             .stdout(File::create(&out)?)
             .stderr(File::create(&errors)?)
             .spawn()?;
@@ -120,12 +134,18 @@ fn main() -> Result<ExitCode> {
     let oracle = Server { name: "PostgreSQL", address: postgres.sql(), schema: plain };
 
     let (mut passed, mut failed) = (0, 0);
-    for (name, command) in COMMANDS {
+    let clients = COMMANDS.map(|(name, command)| (name, Some(command)));
+    for (name, command) in clients.into_iter().chain([(MIGRATIONS, None)]) {
         if !only.is_empty() && !only.iter().any(|wanted| wanted == name) {
             continue;
         }
-        let theirs = oracle.transcript(command, &installed);
-        match theirs.and_then(|theirs| compare(&weir.transcript(command, &installed)?, &theirs)) {
+        let outcome = match command {
+            Some(command) => oracle
+                .transcript(command, &installed)
+                .and_then(|theirs| compare(&weir.transcript(command, &installed)?, &theirs)),
+            None => migrations::run(&cluster, &weir, &installed),
+        };
+        match outcome {
             Ok(()) => passed += 1,
             Err(error) => {
                 println!("{name} FAILED: {error:#}");

@@ -41,6 +41,9 @@ func state(err error) string {
 
 func main() {
 	ctx := context.Background()
+	if len(os.Args) > 1 && os.Args[1] == "write" {
+		write(ctx)
+	}
 	db := must(pgx.Connect(ctx, ""))
 	must(db.Exec(ctx, os.Getenv("SCHEMA")))
 
