@@ -207,6 +207,7 @@ impl<'a> Driver<'a> {
                 // Whoever draws for others answers for its share of what is never sent.
                 if self.lanes[lane].drawn.is_multiple_of(self.drawn_for(lane)) {
                     span.failed += 1;
+                    span.failed_writes += u64::from(lane == WRITES);
                     [&mut span.reads, &mut span.writes][lane].record(PATIENCE);
                 }
             } else if room == 0 {

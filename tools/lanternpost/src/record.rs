@@ -90,6 +90,8 @@ pub struct Span {
     pub depth: u64,
     /// Requests that never succeeded.
     pub failed: u64,
+    /// How many of those were writes.
+    pub failed_writes: u64,
     /// Attempts that were refused or lost their connection.
     pub retries: u64,
     /// How many of those attempts were reads.
@@ -106,6 +108,7 @@ impl AddAssign<&Span> for Span {
         self.rows += other.rows;
         self.depth += other.depth;
         self.failed += other.failed;
+        self.failed_writes += other.failed_writes;
         self.retries += other.retries;
         self.read_retries += other.read_retries;
     }

@@ -183,6 +183,7 @@ impl Stage<'_> {
             Operation::Read { .. } => span.reads.record(PATIENCE),
             Operation::Write(event) => {
                 span.writes.record(PATIENCE);
+                span.failed_writes += 1;
                 self.load.writes.lock().in_doubt.push(event);
             }
         }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use lanternpost::{Group, Increments, Load, Record, Scene, Target, Trial, busiest_worker};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use weir_harness::{Cluster, wait_for};
+use weir_harness::{Cluster, connect, wait_for};
 
 use crate::rig::Rig;
 
@@ -41,6 +41,8 @@ enum Fault {
     Restart,
     /// A worker that holds --holding-mb is killed, and its folder deleted.
     Destroy,
+    /// The busiest worker is killed, and started again at once with an empty folder.
+    Wipe,
 }
 
 #[derive(clap::Args)]
@@ -71,6 +73,7 @@ impl Faults {
                 Fault::Slow => bench.slow_worker()?,
                 Fault::Restart => bench.restart_all()?,
                 Fault::Destroy => bench.destroy_worker(self.holding_mb)?,
+                Fault::Wipe => bench.wipe_worker()?,
             });
             bench.cluster.check_alive()?;
             bench.cluster.wait_healthy()?;
@@ -95,11 +98,10 @@ impl Bench<'_> {
         &mut self,
         script: impl FnOnce(&Scene, &mut Cluster) -> Result<T> + Send,
     ) -> Result<(&Record, T)> {
-        let (report, outcome) = self.load.play(&self.trial, |scene| {
+        self.rig.play(self.load, &self.trial, |scene| {
             scene.wait(CALM_S);
             script(scene, self.cluster)
-        })?;
-        Ok((&self.rig.keep(report).record, outcome))
+        })
     }
 
     fn lose_worker(&mut self, pause: bool) -> Result<String> {
@@ -190,6 +192,32 @@ impl Bench<'_> {
             errors(record),
             record.longest_write_pause_ms(time.clone()),
             p99s(record, time),
+        ))
+    }
+
+    fn wipe_worker(&mut self) -> Result<String> {
+        let (record, (bytes, time)) = self.play(|scene, cluster| {
+            let victim = busiest_worker(cluster);
+            scene.afflict(Some(victim));
+            let node = &mut cluster.workers[victim];
+            let from_s = scene.act("worker wiped", || node.kill())?.start;
+            let bytes = folder_bytes(node.dir())?;
+            std::fs::remove_dir_all(node.dir())?;
+            node.start()?;
+            // Until the leader has heard of it, the cluster still counts as healthy.
+            wait_for(
+                "the worker to serve",
+                || Ok(connect(node.sql())?.batch_execute("SELECT 1")?),
+            )?;
+            scene.afflict(None);
+            Ok((bytes, from_s..scene.act("waiting for its shards", || cluster.wait_healthy())?.end))
+        })?;
+        Ok(format!(
+            "worker with {} MB wiped: healthy after {:.1} s; {}; errors {}",
+            bytes / 1_000_000,
+            time.end - time.start,
+            p99s(record, time),
+            errors(record),
         ))
     }
 

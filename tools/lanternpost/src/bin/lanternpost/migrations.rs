@@ -117,24 +117,25 @@ impl Migrations {
         what: &str,
         sql: &str,
     ) -> Result<(f64, String)> {
+        let Migrations { rows: archived, watch_s, .. } = *self;
         std::thread::scope(|scope| {
-            let (report, (statement, time, rows)) = load.play(trial, |scene| {
+            let (record, (statement, time, rows)) = self.rig.play(load, trial, |scene| {
                 scene.wait(CALM_S);
                 let statement = scope.spawn(|| timed(target, sql));
-                let until_s = scene.now_s() + self.watch_s;
+                let until_s = scene.now_s() + watch_s;
                 let is_over = || statement.is_finished() || scene.now_s() > until_s;
-                let from_s = scene.act(what, || write_archive(target, self.rows, is_over))?.start;
+                let from_s = scene.act(what, || write_archive(target, archived, is_over))?.start;
                 let done = "SELECT rows_done FROM weir_migrations WHERE rows_done IS NOT NULL";
                 let rows = text_rows(&mut target.connect()?, done)?.concat().pop().flatten();
                 Ok((statement, from_s..scene.wait(AFTERMATH_S).end, rows))
             })?;
             let seconds = statement.join().expect("the statement does not panic")?;
             let caveat = match rows {
-                _ if seconds <= self.watch_s => String::new(),
+                _ if seconds <= watch_s => String::new(),
                 Some(rows) => format!("; the load stopped at row {rows}"),
                 None => "; the load stopped before it did".to_owned(),
             };
-            Ok((seconds, felt(&self.rig.keep(report).record, time) + &caveat))
+            Ok((seconds, felt(record, time) + &caveat))
         })
     }
 

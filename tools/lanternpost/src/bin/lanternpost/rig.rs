@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
-use lanternpost::{Clients, Hooks, Load, Mix, Part, Report, System, Target, Trial};
+use lanternpost::{
+    Clients, Hooks, Load, Mix, Part, Record, Report, Scene, Span, System, Target, Trial,
+};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use weir_harness::{Cluster, Options, Postgres, Redis};
 
@@ -95,6 +97,9 @@ pub struct Rig {
     /// Seconds of traffic before each trial is measured.
     #[arg(long, default_value_t = 5)]
     warm_up: u64,
+    /// Seconds for which the load goes on after each fault, storm or change, to show the way back to normal.
+    #[arg(long, default_value_t = 0)]
+    pub aftermath: usize,
     /// Reads per second to offer, in place of a share of the measured peak.
     #[arg(long)]
     pub rate: Option<f64>,
@@ -191,6 +196,20 @@ impl Rig {
         Ok(Trial { rate: Some(rate), seconds: SCENE_S, ..self.trial() })
     }
 
+    /// Plays a scene and its aftermath, and keeps the report.
+    pub fn play<T: Send>(
+        &mut self,
+        load: &mut Load,
+        trial: &Trial,
+        script: impl FnOnce(&Scene) -> Result<T> + Send,
+    ) -> Result<(&Record, T)> {
+        let aftermath = self.aftermath;
+        let trial = Trial { seconds: trial.seconds + aftermath, ..*trial };
+        let (report, outcome) =
+            load.play(&trial, |scene| script(scene).inspect(|_| _ = scene.wait(aftermath as f64)))?;
+        Ok((&self.keep(report).record, outcome))
+    }
+
     /// The first line of a summary.
     pub fn describe(&self, trial: &Trial) -> String {
         let (workers, cores, Shape { views, scale, .. }) =
@@ -223,6 +242,20 @@ impl Rig {
             sum(|report| report.record.flaws.wrong),
             sum(|report| report.record.flaws.stale),
             sum(|report| report.record.flaws.errors),
+        );
+        // The clients repeat what is refused, so a write that failed at first is none of those errors.
+        let mut all = Span::default();
+        for report in &self.reports {
+            all += &report.total();
+            all += &report.record.warm_up;
+        }
+        println!(
+            "{} writes: {} attempts refused or cut off, {} given up; of reads {} and {}",
+            all.writes.count(),
+            all.retries - all.read_retries,
+            all.failed_writes,
+            all.read_retries,
+            all.failed - all.failed_writes,
         );
         let examples = self.reports.iter().flat_map(|report| &report.record.flaws.examples);
         examples.take(2).for_each(|example| println!("  {example:.150}"));

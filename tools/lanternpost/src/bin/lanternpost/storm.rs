@@ -66,12 +66,11 @@ impl Storm {
         load.target().remove_view(&View::cold())?;
         load.target().create_view(&View::cold())?;
         let seconds = LONGEST_STEP_S.min(self.rig.shape.site()?.stories() as f64 / rate);
-        let (report, time) = load.play(trial, |scene| {
+        let (record, time) = self.rig.play(load, trial, |scene| {
             scene.wait(CALM_S);
             Ok(scene.surge(Surge { rate, cold: true }, seconds))
         })?;
         load.settle()?;
-        let record = &self.rig.keep(report).record;
         let Span { reads, shed, answers, unsent, failed, .. } =
             record.during(CALM_S..time.end + 1.0, Group::Subject);
         // What was queued when the storm ended was answered after it, so that time counts too.
