@@ -135,7 +135,7 @@ class Waiter(Aimed):
 
 class Exile(Aimed):
     """A session on a worker that is then cut off. Once a change has returned elsewhere, the session must heed it or fail."""
-    FORMS = ["exiled-grant", "exiled-sequence", "exiled-view", "exiled-bound", "exiled-writer"]
+    FORMS = ["exiled-grant", "exiled-sequence", "exiled-view", "exiled-bound", "exiled-writer", "exiled-default", "exiled-query"]
     levels = [("bounded", 3600), ("session", 3600)]
 
     def change(self, go, elsewhere, *statements):
@@ -147,7 +147,7 @@ class Exile(Aimed):
         admin.disconnect()
 
     def exiled_grant(self, go, elsewhere):
-        self.migrate(f"CREATE ROLE {self.name} LOGIN; GRANT SELECT ON secrets TO {self.name}")
+        self.migrate(f"CREATE ROLE {self.name} LOGIN{self.audit.cluster.password_clause}; GRANT SELECT ON secrets TO {self.name}")
         self.disconnect()
         self.user, read = self.name, "SELECT * FROM secrets WHERE id = 1"
         with self.trying("a read in a block, after REVOKE", block=True, expected=["42501"]) as event:
@@ -173,14 +173,37 @@ class Exile(Aimed):
         """A column that it has written is replaced while it cannot be waited for. It commits when its worker is back."""
         table, column = self.name, self.rng.choice(["int", "int DEFAULT 20", "serial"])
         self.migrate(f"CREATE TABLE {table} (id int PRIMARY KEY, c {column})", f"INSERT INTO {table} VALUES (1, 10)")
-        with self.trying(f"INSERT of a value for c {column}, cut off during add, copy and drop", block=True, expected=["42703"]) as written:
+        with self.trying(f"INSERT of a value for c {column}, cut off during add, copy and drop", block=True, blame=35) as written:
             self.execute(f"BEGIN; INSERT INTO {table} VALUES (2, 20)")
             self.change(go, elsewhere, f"ALTER TABLE {table} ADD d int", f"UPDATE {table} SET d = c", f"ALTER TABLE {table} DROP c")
+            written["expected"] = ["42703"]
             eventually(lambda: self.audit.cluster.status()["healthy"], 60)
             self.execute("COMMIT")
         self.only_worker = None
         self.disconnect()
         self.account(35, [written], self.look(f"SELECT d FROM {table} WHERE id = 2"), [], [[20]])
+
+    def outdated(self, go, elsewhere, schema, write, change):
+        """What the write rests on is changed while it cannot be waited for. Once its row is found absent, that may not come."""
+        self.migrate(f"CREATE TABLE {self.name} (n int PRIMARY KEY DEFAULT 1)", *schema)
+        reader, read, seen = self.peer(), f"TABLE {self.name}", None
+        reader.only_worker = elsewhere
+        with self.trying(f"{write}, cut off during {change}", block=True, blame=35):
+            self.execute(f"BEGIN; {write}")
+            self.change(go, elsewhere, change)
+            seen = reader.look(read)
+            eventually(lambda: self.audit.cluster.status()["healthy"], 60)
+            self.execute("COMMIT")
+        if seen == []:
+            self.observe(10, f"the row of a writer that was cut off during {change}", reader.look(read), [], [[2]])
+        reader.disconnect()
+
+    def exiled_default(self, go, elsewhere):
+        self.outdated(go, elsewhere, [], f"INSERT INTO {self.name} DEFAULT VALUES", f"ALTER TABLE {self.name} ALTER n SET DEFAULT 2")
+
+    def exiled_query(self, go, elsewhere):
+        view = f"CREATE OR REPLACE VIEW {self.name}_v AS SELECT id * {{}} AS n FROM aimed_indexes WHERE id = 1"
+        self.outdated(go, elsewhere, [view.format(1)], f"INSERT INTO {self.name} TABLE {self.name}_v", view.format(2))
 
     def exiled_bound(self, go, elsewhere):
         """The cluster's bound is lowered. Only this connection goes by it."""

@@ -13,6 +13,7 @@ from faults import GIVE_UP_AFTER, Faults, metric
 from lasting import Operator
 from machine import Machine, build_shim
 from record import Client, now, summary
+from releases import Archivist
 from restores import Restore
 from scenes import Scene
 
@@ -21,8 +22,9 @@ KINDS = {"reads": [*clients.Reader.FORMS], "views": [*list(schema.VIEWS)[1:], "v
          "writes": [*clients.Writer.WRITES, *clients.SlowWriter.WRITES, *clients.Loader.WRITES],
          "changes": [*clients.Writer.CHANGES], "races": [*clients.Racer.RACES],
          "migrations": [*clients.Replacer.CHANGES, *clients.Migrator.CHANGES], "faults": [*Faults.KINDS, *aimed.Commit.FORMS, "old-block"],
-         "trials": [form for client in TRIALS for form in client.FORMS], "lasting": Operator.FORMS, "scenes": Scene.FORMS,
+         "trials": [form for client in TRIALS for form in client.FORMS], "lasting": Operator.FORMS, "scenes": Scene.FORMS + Archivist.FORMS,
          "backups": ["clock-check", *Restore.FORMS]}
+WITHOUT_TLS = ["prepared-export", "bound-portal", "undone-portal", "copy-in-batch", *overlaps.Flusher.FORMS]
 CLOCK_CHECK = ["CREATE TABLE fresh (id int PRIMARY KEY, at timestamptz CHECK (at > now() - interval '5 s'))", "INSERT INTO fresh VALUES (1, now())"]
 
 
@@ -44,6 +46,7 @@ class Audit:
         with self.cluster.connect() as connection:
             run(connection, *(f"CREATE TABLE {table} ({columns})" for table, columns in schema.TABLES.items()), *schema.CONTESTED,
                 *trials.SCHEMA, *overlaps.schema(rows // 2), *aimed.SCHEMA, *CLOCK_CHECK * self.allows("clock-check"))
+            run(connection, f"ALTER ROLE guest LOGIN{self.cluster.password_clause}")
             for load in loads:
                 clients.copy(connection, load)
             run(connection, *(schema.create_view(name, *view) for name, view in schema.VIEWS.items()),
@@ -114,6 +117,8 @@ def record_run(options, folder):
     path, disks, machines = f"{folder}/record.jsonl", {}, {}
 
     def prepare(cluster):
+        if options.certificates:
+            cluster.certify()
         shim = build_shim(cluster.dir)
         machines.update({node: Machine(node, shim) for node in cluster.nodes})
         for place, node in [*enumerate(cluster.voters), *enumerate(cluster.workers)]:
@@ -133,6 +138,8 @@ def record_run(options, folder):
             for place, backup in enumerate(backups):
                 Restore(audit, backup, harmed=place > 0).run()
             for operator in operators:
+                operator.join()
+            for operator in [audit.start(Archivist(audit, form)) for form in Archivist.FORMS if audit.allows(form)]:
                 operator.join()
         except Exception:
             audit.record.add("broken", trace=traceback.format_exc())
@@ -179,11 +186,14 @@ def main():
     parser.add_argument("--without", nargs="+", default=[], metavar="KIND", choices=[*KINDS, *sum(KINDS.values(), [])],
                         help="leaves out kinds of request or fault, or whole groups, so that a known bug does not mask others")
     parser.add_argument("--first", nargs="+", default=[], metavar="FAULT", choices=Faults.KINDS, help="the faults that open the first episodes")
+    parser.add_argument("--certificates", action="store_true", help="gives the nodes certificates; leaves out the trials that borrow a socket")
+    parser.add_argument("--older", nargs="+", default=[], metavar="WEIR", help="older binaries, whose folders, nodes and backups meet this one's")
     parser.add_argument("--self-test", action="store_true", help="damages a good record in many ways, each of which must be caught")
     options = parser.parse_args()
     if options.self_test:
         options.seconds, options.rows, options.without = 30, 8000, options.without + selftest.WITHOUT
-    options.without += [kind for group in options.without for kind in KINDS.get(group, [])] + [*Faults.NEED_ROOT, "newcomer"] * (os.geteuid() != 0)
+    options.without += [kind for group in options.without for kind in KINDS.get(group, [])] + [*Faults.NEED_ROOT, "newcomer", "deleted-room"] * (os.geteuid() != 0)
+    options.without += WITHOUT_TLS * options.certificates + ["older-releases"] * (not options.older)
     isolate()
     logging.getLogger("psycopg").setLevel(logging.ERROR)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # So that `timeout` leaves no node behind.

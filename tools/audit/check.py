@@ -90,6 +90,8 @@ class Checker:
                 continue
             text = f"{code} {event['message']!r} {event.get('sql', '')}"
             faulty = event.get("excused") or overlaps(troubled, event["opened"] if code in ("lost", "57P01") else span[0], span[1])
+            if faulty and code in event.get("if_missed", ()):
+                continue
             if code == "hang":
                 self.violated(37 if kind == "migration" else 24, event, text)
             elif code == "40001" and not event.get("block"):

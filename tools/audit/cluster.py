@@ -3,16 +3,18 @@
 As root it lives in a network namespace of its own, so several can run at once. Otherwise WEIR_PORT chooses the first of
 about 2,000 ports, and links cannot be cut.
 """
-import contextlib, json, os, shutil, signal, subprocess, sys, tempfile, time
+import contextlib, json, os, shutil, signal, ssl, subprocess, sys, tempfile, time
 
 import psycopg
+
+PASSWORD = "open sesame"
 
 
 class Node:
     """One process. `listen`, `sql` and `http` are its addresses, and `log` is the file that it logs to."""
 
     def __init__(self, cluster, role, number, flags):
-        self.role, self.name, self.process, self.environment = role, f"{role}{number}", None, {}
+        self.cluster, self.role, self.name, self.process, self.environment = cluster, role, f"{role}{number}", None, {}
         self.dir, self.log = f"{cluster.dir}/{self.name}", f"{cluster.dir}/{self.name}.log"
         place = len(cluster.nodes)
         self.group = 47000 + place  # The firewall tells the nodes apart by this.
@@ -78,7 +80,8 @@ class Cluster:
         self.log = ",".join(f"127.0.0.1:{self.port + 3 * i}" for i in range(voters))
         self.flags = ["--memory", memory, "--threads", str(threads), *flags]
         self.nodes, self.voters, self.workers, self.links_cut = [], [], [], False
-        self.credentials, self.login = [], {}  # For commands and for connections, if the nodes have certificates.
+        # If the nodes have certificates: for commands, for connections, for HTTP, and for a role that is to log in.
+        self.credentials, self.login, self.tls, self.password_clause = [], {}, None, ""
         try:
             for role in ["voter"] * voters + ["worker"] * workers:
                 self.add(role)
@@ -108,6 +111,17 @@ class Cluster:
         peers.append(Node(self, role, len(peers), [*self.flags, *flags]))
         self.nodes.append(peers[-1])
         return peers[-1]
+
+    def certify(self):
+        """Gives certificates to the nodes, which have not been started."""
+        subprocess.run([self.binary, "certs", "--dir", f"{self.dir}/certs", "127.0.0.1"], check=True, capture_output=True)
+        operator = f"{self.dir}/certs/operator"
+        self.credentials, self.password_clause = ["--certs", operator], f" PASSWORD '{PASSWORD}'"
+        self.login = dict(sslmode="verify-full", sslrootcert=f"{operator}/ca.crt", sslcert=f"{operator}/weir.crt", sslkey=f"{operator}/weir.key")
+        self.tls = ssl.create_default_context(cafile=f"{operator}/ca.crt")
+        self.tls.load_cert_chain(f"{operator}/weir.crt", f"{operator}/weir.key")
+        for node in self.nodes:
+            node.command += ["--certs", f"{self.dir}/certs/127.0.0.1"]
 
     def command(self, name, *words, timeout=60):
         """Runs `weir NAME --log ... WORDS`."""
@@ -143,8 +157,8 @@ class Cluster:
 
     def connect(self, worker=0, user="weir", **more):
         host, port = self.address(worker)
-        return psycopg.connect(host=host, port=port, user=user, dbname="weir", autocommit=True,
-                               prepare_threshold=None, **self.login, **more)
+        login = self.login if user == "weir" or not self.login else dict(sslmode="require", password=PASSWORD)
+        return psycopg.connect(host=host, port=port, user=user, dbname="weir", autocommit=True, prepare_threshold=None, **{**login, **more})
 
 
 def eventually(test, seconds):

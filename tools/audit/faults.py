@@ -20,8 +20,10 @@ MIGRATION = "DROP INDEX IF EXISTS probe", "CREATE INDEX probe ON probes (n)"
 
 def page(node, name):
     """Its text, or None unless it was served."""
+    tls = node.cluster.tls
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), *[urllib.request.HTTPSHandler(context=tls)] if tls else [])
     with contextlib.suppress(OSError):
-        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{node.http}/{name}", timeout=5).read().decode()
+        return opener.open(f"{'https' if tls else 'http'}://{node.http}/{name}", timeout=5).read().decode()
 
 
 def is_ready(worker):
@@ -41,10 +43,11 @@ class Faults:
              "suspended-machine": 1, "forced-recovery": 1, "overload": 1, "indexed-write": 0.5, "garbage": 0.5, "init-again": 0.5,
              "broken-link": 1, "broken-links": 2, "reset-links": 1, "lost-large-packets": 1, "cut-off-changes": 1, "waiting-migration": 1,
              "all-disks-full": 1, "write-past-the-disks": 0.5, "damaged-log": 1, "lose-zone": 1, "troubled-replacement": 1,
-             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5}
+             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5, "full-disks-again": 1}
     NEED_ROOT = ["isolate", "partial-cut", "lost-replies", "split", "packet-loss", "power-loss", "full-disk", "doubtful-commits",
-                 "broken-link", "broken-links", "reset-links", "lost-large-packets", "cut-off-changes", "all-disks-full", "write-past-the-disks"]
-    NEED_DISKS = ["power-loss", "full-disk", "all-disks-full", "write-past-the-disks"]
+                 "broken-link", "broken-links", "reset-links", "lost-large-packets", "cut-off-changes", "all-disks-full", "write-past-the-disks",
+                 "full-disks-again"]
+    NEED_DISKS = ["power-loss", "full-disk", "all-disks-full", "write-past-the-disks", "full-disks-again"]
     SURVIVABLE = ["kill", "terminate", "pause", "isolate", "partial-cut", "long-outage", "slow-election",  # Alone, these stop no other node.
                   "broken-link", "reset-links", "idle-strangers"]
 
@@ -597,6 +600,19 @@ class Faults:
         for node in nodes:
             self.audit.disks[node].make_room()
 
+    def full_disks_again(self):
+        """The disks of two workers fill, and fill again while their stores recover."""
+        if self.active:
+            return
+        nodes = self.rng.sample(self.cluster.workers, 2)
+        for _ in range(3):
+            self.fill_disks("full-disks-again", nodes, 0)
+            time.sleep(4)
+            for node in nodes:
+                self.audit.disks[node].make_room()
+            time.sleep(self.rng.random() * 3)
+        yield
+
     def write_past_the_disks(self):
         """Every worker has room, but not for one write. Whether that is refused or then truncated, the cluster must go on."""
         if self.active:
@@ -664,7 +680,7 @@ class Faults:
     def drain(self):
         """Drains a worker beside the other faults. Once they are undone and it is empty, destroys it, and has a new one join at its address."""
         if node := len(self.cluster.workers) > 3 and self.victim("drain", self.cluster.workers):
-            command = [self.cluster.binary, "drain", "--log", self.cluster.log, node.listen]
+            command = [self.cluster.binary, "drain", "--log", self.cluster.log, *self.cluster.credentials, node.listen]
             drain = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
             yield
             yield
@@ -683,7 +699,7 @@ class Faults:
         eventually(lambda: self.cluster.status().get("leader") not in (None, old), 10)
         leaders = [node for node in self.cluster.voters if node.listen == self.cluster.status().get("leader") and node.alive()]
         self.set_machines(self.cluster.voters, fsync_ms=150)
-        command = subprocess.Popen([self.cluster.binary, "replace-voter", "--log", self.cluster.log, old, new],
+        command = subprocess.Popen([self.cluster.binary, "replace-voter", "--log", self.cluster.log, *self.cluster.credentials, old, new],
                                    stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         time.sleep(self.rng.random() * 0.6)
         for node in leaders:

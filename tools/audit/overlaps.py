@@ -32,10 +32,11 @@ class Overlap(Trial):
         if self.form:
             self.send(self.spell("DROP TABLE IF EXISTS {t}, {p}, {c}, {c}_new, {u}, {u}_new CASCADE"), kind="migration")
 
-    def overlap(self, before, steps, after, expected=(), failing=(), pause=0, rivalled=False):
+    def overlap(self, before, steps, after, expected=(), if_missed=(), failing=(), pause=0, rivalled=False):
         """A block runs `before`, lets another connection take `steps`, runs `after` and commits. With a `pause` before the last
-        step, it commits in that. Gives the block's event, and whether all the steps were taken."""
-        admin, over, taken = self.peer(), threading.Event(), None
+        step, it commits in that. Gives the block's event, and whether all the steps were taken. The errors `if_missed` are due only
+        once a step that drops something has been sent, and only if a fault kept the steps from waiting for the block."""
+        admin, over, taken, missed = self.peer(), threading.Event(), None, []
 
         def migrate():
             try:
@@ -43,11 +44,12 @@ class Overlap(Trial):
                     if pause and sql is steps[-1]:
                         over.set()
                         time.sleep(pause)
+                    missed.extend(if_missed if " DROP " in sql else [])
                     admin.must(self.spell(sql), kind="migration", expected=failing)
             finally:
                 over.set()
         text = f"{'; '.join(before)} [{'; '.join(steps)}] {'; '.join(after)}"
-        with self.trying(text, block=True, expected=expected, rivalled=rivalled, blame=35) as written:
+        with self.trying(text, block=True, expected=expected, if_missed=missed, rivalled=rivalled, blame=35) as written:
             for sql in ["BEGIN", *before]:
                 self.execute(self.spell(sql))
             taken = self.meanwhile(migrate)
@@ -82,8 +84,8 @@ class Successor(Overlap):
         before = [*self.rng.sample(self.HOLDS, self.rng.randrange(2)), write]
         steps = self.rng.choice([self.ADD, self.ADD, self.RENAME, self.REUSE])
         is_rival = write.startswith("UPDATE")  # The copy is a plain write of the same row.
-        expected = ["42703"] * (write != self.TAKES[0])  # The others name the column, and so are invalid once it is gone.
-        self.judge(*self.overlap(before, steps, [], expected=expected, rivalled=is_rival, **more))
+        invalid = ["42703"] * (write != self.TAKES[0])  # The others name the column, and so are invalid once it is gone.
+        self.judge(*self.overlap(before, steps, [], if_missed=invalid, rivalled=is_rival, **more))
 
     def replace_given(self):
         self.replace(self.rng.choice(self.GIVES))
@@ -200,6 +202,155 @@ class Bystander(Overlap):
             self.observe(36, "what a failed index left", self.look(f"SELECT relname FROM pg_class WHERE relname = '{name}'"), [])
 
 
+class Straddler(Overlap):
+    """A block begins before a migration and ends after it. It must fit wholly on one side, and on the later if the migration had
+    returned, and a read had missed its rows."""
+    FORMS = {"old-query": 4, "late-default": 1, "two-schemas": 2, "new-names": 2, "new-constraint": 2, "undone-duplicate": 0.5,
+             "change-with-rows": 1, "reused-name": 1, "reused-place": 2}
+    TABLES = ("CREATE TABLE {p} (id int PRIMARY KEY, n int); CREATE TABLE {u} (id int PRIMARY KEY); "
+              "CREATE TABLE {t} (id int PRIMARY KEY, n int DEFAULT 1 CONSTRAINT small CHECK (n < 100)); CREATE TABLE {c} (id int PRIMARY KEY, n int DEFAULT 1)")
+    NEW_NAMES = {  # Each write leaves a 2 in what the query reads, or gets the error that it has by the schema of its snapshot.
+        "CREATE TABLE {u}_new (id int PRIMARY KEY)": ("INSERT INTO {u}_new VALUES (2)", "TABLE {u}_new", "42P01"),
+        "ALTER TABLE {t} ADD y int": ("INSERT INTO {t} (id, y) VALUES (1, 2)", "SELECT y FROM {t}", "42703"),
+        "ALTER TABLE {t} RENAME n TO y": ("INSERT INTO {t} (id, y) VALUES (1, 2)", "SELECT y FROM {t}", "42703"),
+        "ALTER TABLE {c} RENAME TO {c}_new": ("INSERT INTO {c}_new VALUES (1, 2)", "SELECT n FROM {c}_new", "42P01"),
+        "CREATE VIEW {p}_v AS SELECT n + 1 AS n FROM {p}": ("INSERT INTO {t} SELECT 1, n FROM {p}_v", "SELECT n FROM {t}", "42P01"),
+        "ALTER TABLE {t} DROP CONSTRAINT small": ("INSERT INTO {t} VALUES (1, 200)", "SELECT n / 100 FROM {t}", "23514"),
+        "ALTER TABLE {c} ALTER n TYPE bigint": ("INSERT INTO {c} VALUES (1, 20000000000)", "SELECT n / 10000000000 FROM {c}", "22003"),
+        "ALTER TABLE {t} ADD UNIQUE (n)": ("INSERT INTO {t} VALUES (1, 2) ON CONFLICT (n) DO NOTHING", "SELECT n FROM {t}", "42P10"),
+    }
+    CONSTRAINTS = {"ADD CHECK (n > 5)": "23514", "ALTER n SET NOT NULL": "23502", "ADD UNIQUE (n)": "23505", "ADD FOREIGN KEY (n) REFERENCES {p}": "23503"}
+
+    def create(self, *more):
+        self.migrate(self.spell(self.TABLES))
+        self.must(self.spell("INSERT INTO {p} VALUES (1, 1)"))
+        self.migrate(*map(self.spell, more))
+
+    def opening(self):
+        return [*self.rng.sample(self.HOLDS, self.rng.randrange(2)), self.rng.choice(["TABLE {u}", "INSERT INTO {u} VALUES (1)"])]
+
+    def view(self):
+        """Of a random kind. Gives its statement for a name and an edition, which its one row shows."""
+        kind, options = self.rng.choice([("VIEW", ""), ("MATERIALIZED VIEW", ""), ("MATERIALIZED VIEW", " WITH (key = 'id')")])
+        query = self.rng.choice(["SELECT id, n * %d AS n FROM {p}", "SELECT n AS id, count(*)::int * %d AS n FROM {p} GROUP BY n"])
+        return lambda name, edition: f"CREATE OR REPLACE {kind} {name}{options} AS {query % edition}"
+
+    def straddle(self, before, change, after):
+        """The block leaves a 1 in {t} by the old schema, and a 2 by the new. {t} is read as soon as the change has returned."""
+        admin, reader, read, seen, changed = self.peer(), self.peer(), self.spell("SELECT n FROM {t}"), [], None
+        with self.trying(f"{'; '.join(before)} [{change}] {'; '.join(after)}", block=True, blame=35) as written:
+            for sql in ["BEGIN", *before]:
+                self.execute(self.spell(sql))
+            changed = self.meanwhile(lambda: (admin.migrate(self.spell(change)), seen.append(reader.look(read))))
+            time.sleep(self.rng.choice([1.5, 1.5, 1.5, 4]))
+            for sql in [*after, "COMMIT"]:
+                self.execute(self.spell(sql))
+        self.disconnect()
+        if changed and changed():
+            last = self.look(read)
+            self.account(35, [written], len(last), 0, 1)
+            self.observe(10, f"a row, read twice after the change in: {written['sql']}", [*seen, last],
+                         [[], []], [[], [[2]]], [[[1]], [[1]]], [[[2]], [[2]]])
+
+    def old_query(self):
+        view = self.view()
+        self.create(view("{p}_v", 1), "CREATE VIEW {p}_w AS TABLE {p}_v")
+        read = f"SELECT * FROM {self.rng.choice(['{p}_v', '{p}_v', '{p}_w'])} WHERE id = 1"
+        copy = f"INSERT INTO {{t}} {read}"
+        before, after = self.rng.choice([([copy], []), ([read], [copy]), ([read], ["INSERT INTO {t} VALUES (1, 1)"]), ([], [copy])])
+        self.straddle(self.opening() * (not before or self.rng.random() < 0.3) + before, view("{p}_v", 2), after)
+
+    def late_default(self):
+        self.create()
+        self.straddle([*self.opening(), *["TABLE {t}"] * self.rng.randrange(2)], "ALTER TABLE {t} ALTER n SET DEFAULT 2", ["INSERT INTO {t} VALUES (1)"])
+
+    def two_schemas(self):
+        """One migration changes two views and two defaults. A block uses one of them before it, and the others after."""
+        view = self.view()
+        self.create(view("{p}_v", 1), view("{p}_w", 1))
+        uses = self.rng.sample(["INSERT INTO {t} VALUES (1)", "INSERT INTO {c} VALUES (1)",
+                                "INSERT INTO {t} SELECT 2, n FROM {p}_v", "INSERT INTO {c} SELECT 2, n FROM {p}_w"], 4)
+        change = f"{view('{p}_v', 2)}; {view('{p}_w', 2)}; ALTER TABLE {{t}} ALTER n SET DEFAULT 2; ALTER TABLE {{c}} ALTER n SET DEFAULT 2"
+        early = self.rng.randrange(2)
+        written, _ = self.overlap(self.opening() + uses[:early], [change], uses[early:])
+        seen = self.look(self.spell("SELECT count(*), count(DISTINCT n) FROM (TABLE {t} UNION ALL TABLE {c}) r"))
+        self.account(33, [written], seen, [[0, 0]], [[4, 1]])
+
+    def after(self, change, write, **fields):
+        """A block that has used only a stranger writes once the change has returned. Gives its event."""
+        self.create()
+        before = self.opening()
+        with self.trying(f"{'; '.join(before)} [{change}] {write}", block=True, **fields) as written:
+            for sql in ["BEGIN", *before]:
+                self.execute(self.spell(sql))
+            self.peer().must("SET lock_timeout = '5s'", self.spell(change), kind="migration", expected=["55P03"])
+            self.execute(self.spell(write))
+            self.execute("COMMIT")
+        self.disconnect()
+        return written
+
+    def new_names(self):
+        change, (write, read, code) = self.rng.choice(list(self.NEW_NAMES.items()))
+        self.account(33, [self.after(change, write, expected=[code], blame=33)], self.look(self.spell(read)), [], [[2]])
+
+    def new_constraint(self):
+        change, code = self.rng.choice(list(self.CONSTRAINTS.items()))
+        written = self.after(f"ALTER TABLE {{t}} {change}", "INSERT INTO {t} VALUES (1, 2), (2, 2), (3, NULL)", expected=[code], blame=54)
+        self.observe(14, f"the outcome and the rows of {written['sql']}", [written["code"] is None, self.look(self.spell("TABLE {t}"))], [False, []])
+
+    def reused_name(self):
+        """A table gives its name to a new one, and only then does the block read and write that name."""
+        self.create()
+        written, renamed = self.overlap([self.rng.choice(self.HOLDS), "TABLE {p}"],
+                                        ["ALTER TABLE {c} RENAME TO {c}_new; CREATE TABLE {c} (id int PRIMARY KEY)"],
+                                        ["TABLE {c}", "INSERT INTO {c} VALUES (1)"])
+        if renamed:
+            self.account(35, [written], self.look(self.spell("SELECT id FROM {c} UNION ALL SELECT id FROM {c}_new")), [], [[1]])
+
+    def reused_place(self):
+        """Rows are written while a new column fails to be added. The column that is added next must show nothing of it."""
+        self.create("INSERT INTO {t} (id) SELECT generate_series(1, 1500)")
+        old = self.rng.choice(["timestamptz DEFAULT now()", "timestamptz DEFAULT now()", "text DEFAULT 'old'", "int DEFAULT 5"])
+        kind, value = self.rng.choice([("timestamptz", "'2001-01-01'"), ("text", "'new'"), ("int", "6"), ("timestamptz", "NULL"), ("int", "NULL")])
+        failure = f"ALTER TABLE {{t}} ADD y {old}, ADD {self.rng.choice(['UNIQUE (y)', 'CHECK (y IS NULL OR id < 1500)'])}"
+        admin, other = self.peer(), self.peer()
+        changed = self.meanwhile(lambda: (admin.send(self.spell(failure), kind="migration", expected=["23505", "23514"]),
+                                          admin.migrate(self.spell(f"ALTER TABLE {{t}} ADD z {kind} DEFAULT {value}; CREATE INDEX ON {{t}} (z)"))))
+        with self.trying(f"an INSERT, open across {failure}", block=True, blame=36):
+            self.execute(self.spell("BEGIN; INSERT INTO {t} (id) VALUES (0)"))
+            updated = self.meanwhile(lambda: [other.must(self.spell(f"UPDATE {{t}} SET n = 2 WHERE id = {id}")) for id in range(1, 30)])
+            time.sleep(self.rng.random() * 1.5)
+            self.execute("COMMIT")
+            updated()
+        self.disconnect()
+        if changed():
+            test = "z IS NULL" if value == "NULL" else f"z = {value}"
+            seen = self.look(self.spell(f"SELECT count(*) FILTER (WHERE {test}) - count(*), (SELECT count(*) FROM {{t}} WHERE {test}) - count(*) FROM {{t}}"))
+            self.observe(36, f"the rows without the default {value}, by a scan and by its index, after {failure}", seen, [[0, 0]])
+
+    def undone_duplicate(self):
+        """Before the key, the upsert is invalid. After it, the duplicate is."""
+        self.create()
+        written, _ = self.overlap(["INSERT INTO {p} VALUES (3, 1)", "SAVEPOINT s", "DELETE FROM {p} WHERE id = 3"],
+                                  ["ALTER TABLE {p} ADD UNIQUE (n)", "ALTER TABLE {t} ALTER n SET DEFAULT 2"],
+                                  ["INSERT INTO {t} VALUES (1)", "ROLLBACK TO s", "INSERT INTO {p} VALUES (9, 1) ON CONFLICT (n) DO UPDATE SET n = 8"],
+                                  expected=["42P10", "23505"])
+        self.observe(10, "whether a block both inserted a duplicate and used the key that forbids it", written["code"] is None, False)
+
+    def change_with_rows(self):
+        """A block's rows, its column and its backfilled index come together or not at all."""
+        self.create("INSERT INTO {t} (id) SELECT generate_series(1, 3000)")
+        steps = ["ALTER TABLE {t} ADD y int DEFAULT 1", "CREATE INDEX {t}_y ON {t} (y)", "UPDATE {t} SET y = 2 WHERE id = 1", "INSERT INTO {u} VALUES (1)"]
+        written = self.send("BEGIN", *map(self.spell, steps), "COMMIT", kind="migration")
+        self.disconnect()
+        eventually(lambda: not self.look(self.spell("SELECT 1 FROM weir_migrations WHERE objects::text LIKE '%{t}%'")), 60)
+        seen = self.look(self.spell("SELECT (SELECT count(*) FROM {u}), (SELECT count(*) FROM pg_class WHERE relname = '{t}_y'), "
+                                    "(SELECT count(*) FROM information_schema.columns WHERE table_name = '{t}')"))
+        self.account(54, [written], seen, [[0, 0, 2]], [[1, 1, 3]])
+        if seen == [[1, 1, 3]]:
+            self.observe(32, "the rows that a block's own index finds", self.look(self.spell("SELECT id FROM {t} WHERE y = 2")), [[1]])
+
+
 class Flusher(Trial):
     """Pipelines with no BEGIN, whose clients see some replies before they send the rest."""
     FORMS = {"flushed-claim": 2, "flushed-skew": 1, "flushed-failure": 1, "flushed-reads": 1}
@@ -258,4 +409,4 @@ class Flusher(Trial):
             self.observe(10, event["sql"], seen, [0, 0])
 
 
-CLIENTS = [Successor, Bystander, Flusher]
+CLIENTS = [Successor, Bystander, Straddler, Flusher]

@@ -5,6 +5,7 @@ import psycopg
 
 from cluster import Cluster, attempt, eventually, run
 from lasting import Operator, answer
+from record import PATIENCE
 
 
 def refusal(connect):
@@ -24,18 +25,21 @@ def is_served(url):
 
 
 def certify(cluster):
-    for name in ("certs", "foreign"):
-        subprocess.run([cluster.binary, "certs", "--dir", f"{cluster.dir}/{name}", "127.0.0.1"], check=True, capture_output=True)
-    operator = f"{cluster.dir}/certs/operator"
-    cluster.credentials = ["--certs", operator]
-    cluster.login = dict(sslmode="verify-full", sslrootcert=f"{operator}/ca.crt", sslcert=f"{operator}/weir.crt", sslkey=f"{operator}/weir.key")
+    cluster.certify()
+    subprocess.run([cluster.binary, "certs", "--dir", f"{cluster.dir}/foreign", "127.0.0.1"], check=True, capture_output=True)
     for node in cluster.nodes:
-        node.command += ["--certs", f"{cluster.dir}/certs/127.0.0.1", "--max-connections", "20"]
+        node.command += ["--max-connections", "20"]
+
+
+def small_disk(cluster):
+    os.makedirs(cluster.workers[0].dir)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", cluster.workers[0].dir], check=True)
 
 
 class Scene(Operator):
     SHAPES = {"certificates": dict(prepare=certify), "wrong-folders": {}, "commands": dict(voters=3), "cut-log": {}, "newcomer": {},
-              "restart-with-one-away": dict(voters=3), "outage-with-one-away": {}, "largest-row": dict(memory="256MiB"), "wear": {}}
+              "restart-with-one-away": dict(voters=3), "outage-with-one-away": {}, "largest-row": dict(memory="256MiB"), "wear": {},
+              "freed-room": {}, "many-migrations": {}, "deleted-room": dict(workers=1, prepare=small_disk)}
     FORMS, FIRST_PORT, ARE_FAULTS = list(SHAPES), 600, False
 
     def certificates(self, cluster):
@@ -177,3 +181,56 @@ class Scene(Operator):
         self.must("INSERT INTO sums SELECT 0, array_agg(1e9999 + n) FROM generate_series(1, 600) n")
         self.send("CREATE INDEX ON sums (amounts)", kind="migration", expected=["54000"])
         self.send("DELETE FROM sums WHERE id = 0", blame=35)
+
+    def freed_room(self, cluster):
+        """What is dropped, or fails to be made, must give its room back. Each of these takes about as much as the table."""
+        def mib():
+            sizes = []
+            for path in glob.glob(f"{cluster.workers[0].dir}/store/**/*.sst", recursive=True):
+                with contextlib.suppress(FileNotFoundError):
+                    sizes.append(os.path.getsize(path))
+            return sum(sizes) >> 20
+        self.migrate("CREATE TABLE notes (id int PRIMARY KEY, n int, body text)")
+        with cluster.connect() as connection, connection.cursor().copy("COPY notes FROM STDIN") as stream:
+            stream.write("".join(f"{id}\t{id % 19_999}\t{self.rng.randbytes(300).hex()}\n" for id in range(20_000)))
+        assert eventually(lambda: mib() > 5, 60), "the rows were not flushed"
+        self.migrate("CREATE INDEX by_body ON notes (body)",
+                     "CREATE MATERIALIZED VIEW common AS SELECT body, count(*) AS n FROM notes GROUP BY body ORDER BY n DESC, body LIMIT 5")
+        self.send("CREATE UNIQUE INDEX ON notes (n)", kind="migration", expected=["23505"])
+        assert eventually(lambda: mib() > 25, 60), "the index and the stored table were not flushed"
+        self.migrate("DROP INDEX by_body", "DROP MATERIALIZED VIEW common")
+        for most, what in [(14, "indexes and stored tables"), (1, "a table")]:  # The rows have under 13 MiB.
+            eventually(lambda: mib() <= most, PATIENCE)
+            self.observe(41, f"the MiB of a store, after dropping {what}", max(mib(), most), most)
+            self.migrate("DROP TABLE IF EXISTS notes")
+
+    def deleted_room(self, cluster):
+        """Inserts fill a disk. Deleting half of the rows must make room for a fifth, and harm none of the others."""
+        def add():
+            with self.trying("an INSERT of 1 MB", expected=["53100"]) as event:
+                self.connection.execute("INSERT INTO files (body) SELECT unnest($1::bytea[])", [[self.rng.randbytes(40_000) for _ in range(25)]])
+            return event["code"] is None
+        try:
+            self.migrate("CREATE TABLE files (id serial PRIMARY KEY, body bytea)")
+            added, kept = 0, "SELECT count(*), sum(length(body)) FROM files WHERE id % 16 >= 8 AND id <= {}"
+            while eventually(add, 3):
+                added += 1
+            before = self.look(kept := kept.format(self.look("SELECT max(id) FROM files")[0][0]))
+            deleted = all(eventually(lambda: not self.send(f"DELETE FROM files WHERE id % 16 = {rest}", expected=["53100"])["code"], 20)
+                          for rest in range(8))
+            fits = deleted and all(eventually(add, 90) for _ in range(added // 5))
+            self.observe(6, "whether rows of a full disk could be deleted, and fewer then added", [deleted, fits], [True, True])
+            self.observe(6, "the rows that were not deleted", self.look(kept), before)
+        finally:
+            subprocess.run(["umount", "--lazy", cluster.workers[0].dir])
+
+    def many_migrations(self, cluster):
+        """A writer is open while 300 migrations read the rows of other tables."""
+        self.migrate("CREATE TABLE u (id int PRIMARY KEY)")
+        connection = cluster.connect()
+        run(connection, "BEGIN", "INSERT INTO t VALUES (1)")
+        with cluster.connect(1) as other:
+            for _ in range(150):
+                run(other, "SELECT count(*) FROM u; ALTER TABLE u ADD c int", "SELECT count(*) FROM u; ALTER TABLE u DROP c")
+        error = attempt(connection, "COMMIT")
+        self.observe(35, "the error of a writer that was open across 300 migrations", error and f"{error.sqlstate} {error}", None)

@@ -143,6 +143,8 @@ DAMAGES = {  # name: (the promise that must be named, the damage)
     "a view is wrong for good": (32, lambda s: s.rows("FROM extremes", form="final").pop()),
     "a replaced view is still served": (33, old_edition),
     "a migration fails a transaction": (35, lambda s: fail_once(s, "block-write", "40001")),
+    "a column's copy does not wait for a writer": (35, lambda s: s.events.append({**s.find("write", form="block-write"), "code": "42703",
+                                                                                  "message": "planted", "if_missed": ["42703"], "blame": 35})),
     "a migration never ends": (37, lambda s: s.find("wait", what="migrations").update(met=False)),
     "writes stall": (38, lambda s: (race := s.find("race", form="increment")).update(answered=race["sent"] + 5.5)),
     "a node takes too much memory": (40, lambda s: s.find("memory")["peaks"].update(worker0=10**6)),

@@ -3,7 +3,7 @@
 A trial has rows or tables of its own, so a request in doubt that lands late cannot disturb the next one. If a request that only
 prepares it fails, the trial is abandoned. Otherwise it records what it saw in the end, beside what may be seen.
 """
-import contextlib, hashlib, signal, threading, time
+import contextlib, decimal, hashlib, signal, threading, time
 
 import psycopg
 
@@ -24,6 +24,7 @@ SCHEMA = [
     "CREATE MATERIALIZED VIEW counted WITH (key = 'who') AS SELECT who, count(*) AS n FROM logins WHERE expires > now() GROUP BY who",
     "CREATE TABLE invoices (id bigserial PRIMARY KEY)",
     "CREATE TABLE blobs (id int PRIMARY KEY, body text)",
+    "CREATE TABLE amounts (trial int, amount numeric, id int, PRIMARY KEY (trial, amount))",
     "CREATE TABLE outbox (id int PRIMARY KEY)",
     "CREATE TABLE secrets (id int PRIMARY KEY, code text, hidden bool)",
     "INSERT INTO secrets SELECT i, CASE WHEN i % 2 = 0 THEN 'classified' ELSE i::text END, i % 2 = 0 FROM generate_series(1, 100) i",
@@ -247,7 +248,7 @@ class Rebuilder(Trial):
         """A writer is open from before the first step until after the copy, unless the steps wait for it."""
         table, admin, copied = self.create("total int", "(1, 10)"), self.peer(), None
         self.migrate(*(sql.format(table) for sql in before))
-        with self.trying(f"INSERT, open across {copy[0].format(table)}", block=True, expected=["42P01", "42703"]) as written:
+        with self.trying(f"INSERT, open across {copy[0].format(table)}", block=True, blame=35) as written:
             self.execute(f"BEGIN; INSERT INTO {table} (id, total) VALUES (2, 20)")
             copied = self.meanwhile(admin.migrate, *(sql.format(table) for sql in copy))
             time.sleep(self.rng.random() * 3)
@@ -387,12 +388,12 @@ class Portals(Trial):
 
 class Warden(Trial):
     """Takes grants and roles away from open sessions, and pries at what a view hides."""
-    FORMS, PAUSE = {"revoke": 2, "revoke-cursor": 1, "drop-role": 1, "pry": 1}, 3
+    FORMS, PAUSE = {"revoke": 2, "revoke-cursor": 1, "drop-role": 1, "pry": 1, "intrude": 2}, 3
     DENIED = ["42501", "28000", "42704"]
 
     def withdraw(self, before, change, after):
         role = f"role_{self.number}"
-        self.migrate(f"CREATE ROLE {role} LOGIN; GRANT SELECT, INSERT ON secrets TO {role}")
+        self.migrate(f"CREATE ROLE {role} LOGIN{self.audit.cluster.password_clause}; GRANT SELECT, INSERT ON secrets TO {role}")
         user = self.peer(user=role)
         user.levels = [("session", 1), ("bounded", 4)]
         with user.trying(f"{after}, after {change.format(role)}", block=before.startswith("BEGIN"), expected=self.DENIED) as event:
@@ -413,6 +414,24 @@ class Warden(Trial):
     def drop_role(self):
         self.withdraw(f"BEGIN; INSERT INTO secrets VALUES ({-self.number}, '', true)", "DROP ROLE {}", "COMMIT")
 
+    def intrude(self):
+        """Tries every worker, whatever state a fault has left it in, with a password that was replaced and with none."""
+        cluster, role, entered = self.audit.cluster, f"role_{self.number}", []
+        self.migrate(f"CREATE ROLE {role} LOGIN PASSWORD 'old'; GRANT SELECT ON secrets TO {role}")
+        time.sleep(self.rng.random() * 2)  # For a fault to begin in.
+        self.migrate(f"ALTER ROLE {role} PASSWORD 'new'")
+        ways = {"the old password": dict(user=role, password="old"), "no password": dict(user=role, password="")}
+        if cluster.login:
+            ways.update({"no TLS": dict(user=role, password="new", sslmode="disable"), "no certificate": dict(sslcert="", sslkey="")})
+        for _ in range(3):
+            for place, worker in enumerate(cluster.workers):
+                way = self.rng.choice(list(ways))
+                with contextlib.suppress(psycopg.Error), cluster.connect(place, connect_timeout=2, **ways[way]):
+                    entered.append(f"{worker.name}, with {way}")
+            time.sleep(1)
+        self.observe(46, "the logins that succeeded", entered, [])
+        self.migrate(f"DROP ROLE IF EXISTS {role}")
+
     def pry(self):
         guest = self.peer(user="guest")
         event = guest.send(self.rng.choice(["SELECT id FROM disclosed WHERE code::int = 1", "SELECT * FROM secrets", "INSERT INTO tips VALUES (0)",
@@ -423,13 +442,28 @@ class Warden(Trial):
 
 class Rules(Trial):
     """Lone statements whose answers are known, and the ways in which one is stopped."""
-    FORMS, PAUSE = {"kept-order": 2, "weak-level": 1, "breaking-change": 1, "cancel": 1, "idle-timeout": 1, "deep-statement": 1}, 2
+    FORMS, PAUSE = {"kept-order": 2, "weak-level": 1, "breaking-change": 1, "cancel": 1, "idle-timeout": 1, "deep-statement": 1,
+                    "number-keys": 2}, 2
 
     def kept_order(self):
         ids = self.rng.sample(range(1, 100), 8)
         sql, due = self.rng.choice([(f"SELECT array_agg(s.id) FROM unnest(ARRAY{ids}) i JOIN secrets s ON s.id = i", ids),
                                     ("SELECT array_agg(id) FROM (SELECT id FROM secrets ORDER BY -id LIMIT 3) t WHERE id > 0", [100, 99, 98])])
         self.observe(52, sql, self.must(sql), [[due]])
+
+    def number_keys(self):
+        """Numbers of any length that differ only at their ends must be found, and ordered, as keys."""
+        digits = "".join(self.rng.choices(self.rng.choice(["0", "9", "09", "0123456789"]), k=self.rng.choice([0, 3, 18, 38, 200, 900])))
+        exponent = self.rng.choice([0, -len(digits), -len(digits) - 1, -900, 300])
+        texts = {f"{self.rng.choice('+-')}{self.rng.choice('019')}{digits}{self.rng.choice(['', '0', '1', '01', '9', '10'])}e{exponent - self.rng.randrange(3)}"
+                 for _ in range(40)}
+        amounts, ours = sorted(set(map(decimal.Decimal, texts))), f"FROM amounts WHERE trial = {self.number}"
+        self.must(f"DELETE FROM amounts WHERE trial < {self.number}; INSERT INTO amounts VALUES "
+                  + ", ".join(f"({self.number}, '{amount}', {id})" for id, amount in enumerate(amounts)))
+        id = self.rng.randrange(len(amounts))
+        seen = self.look(f"SELECT (SELECT id {ours} AND amount = '{amounts[id]}'), "
+                         f"(SELECT array_agg(id) FROM (SELECT id {ours} AND amount >= '{amounts[id]}' ORDER BY amount LIMIT 5) t)")
+        self.observe(16, f"the numbers from {str(amounts[id])[:60]} on", seen, [[id, list(range(len(amounts)))[id:id + 5]]])
 
     def weak_level(self):
         self.observe(53, "the level of a block", self.must("BEGIN ISOLATION LEVEL READ COMMITTED", "SHOW transaction_isolation"), [["serializable"]])
