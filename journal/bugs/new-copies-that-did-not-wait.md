@@ -13,7 +13,7 @@ One that had waited was exempt from others' waits for good, and a worker remembe
 **Fix.** A copy names its *successors* (`worker/migration/copies.rs`): the column that it fills by others' values or tests, or the table that it fills from others. It waits for the writers that lack those.
 A changed definition counts only for a copy in bulk. Precedence spares a transaction only the waits that it has made already, and the exemption ends with the wait.
 
-Still not waited for are a lone statement that is running, and a writer whose own copy is waiting, if this copy is in a transaction too. Each is like one that began after the copy.
+A lone statement that was running, and a writer whose own copy was waiting, were [still left behind](new-writers-that-a-copy-passed.md).
 
 **Test.** `crates/weir/tests/migrations/waits.rs`: `a_copy_waits_whether_it_goes_by_a_test_an_upsert_or_another_table`, `what_ran_before_a_change_does_not_wait_for_its_older_writers`,
 `a_copy_waits_though_its_block_has_taken_precedence_for_another_table` and `a_writer_that_waits_for_a_copy_of_its_own_is_passed_only_then_and_only_by_a_block`.

@@ -15,7 +15,7 @@ The same audit then paused the writer's worker, and the value was lost again. So
 
 A transaction that both makes the successor and fills it does that by the rival which it publishes. A copy into a new table that refers to its source refuses the writers that are older than such a table.
 
-One kind of writer is neither waited for nor refused: one whose column a client copies by reading it and sending the values back.
+One kind of writer is neither waited for nor refused: one whose column a client copies by reading it and sending the values back, [in a transaction without DDL](new-writers-that-a-copy-passed.md).
 It has the effect that it would have had if it had begun after the copy, which is a serial order, and gets `42703` if it gave a value to a column that is gone by its commit.
 
 **Test.** `crates/weir/tests/migrations/waits.rs`: `the_copy_of_a_column_waits_for_the_writers_that_did_not_know_its_successor`, `only_a_copy_waits_for_an_older_writer_and_it_heeds_the_lock_timeout`,

@@ -86,6 +86,10 @@ impl Reads {
         self.reads.keys().cloned().collect()
     }
 
+    pub fn has_table(&self, table: TableId) -> bool {
+        self.reads.contains_key(&Read::Table(table))
+    }
+
     /// How often a key has been read.
     pub fn count(&self, index: IndexId, key: &Key) -> u32 {
         self.reads.get(&Read::Key(index, key.clone())).copied().unwrap_or(0)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use weir_expr::Context;
 use weir_plan::{Amendment, Catalog, Premise, Query, Read, RowsRead};
-use weir_types::{Change, Lease, Result, Row, SequenceId, TableId, Value};
+use weir_types::{Change, Key, Lease, Result, Row, SequenceId, TableId, Value};
 
 use crate::deferral::{Modes, Suspects};
 use crate::overlay::{RowId, Version};
@@ -258,6 +258,14 @@ impl Transaction {
     /// Whether any row of `table` has been written.
     pub fn has_written(&self, table: TableId) -> bool {
         self.scope.overlay.touches(table)
+    }
+
+    /// Whether it has read `table` other than by looking up keys.
+    pub fn has_scanned(&self, table: TableId) -> bool {
+        let Shared { reads, stored, .. } = &*self.scope.shared;
+        let reads = reads.lock();
+        reads.has_table(table)
+            || stored.indexes_of(table).iter().any(|it| reads.count(it.id, &Key::default()) > 0)
     }
 
     /// The tables of the snapshot, as SQL knows them, that it has read or written.

@@ -67,7 +67,7 @@ pub(crate) struct Losses {
     brief_until: Option<Instant>,
     /// How much of its latest run was the work of its statements, if it is a block.
     pub worked: Duration,
-    /// The tables whose older writers it has waited for, before it copied their rows.
+    /// The tables of which it has waited for all open writers, before it copied their rows.
     pub outlasted: BTreeSet<TableId>,
     /// Its first submission that asked for precedence, by which the log knows it.
     holder: Option<SubmissionId>,

@@ -1,6 +1,7 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
 mod commits;
+mod copies;
 mod moves;
 mod stored;
 mod transactions;

@@ -67,7 +67,7 @@ pub(crate) struct Committing {
     retry: Retry,
     /// What it makes of the schema.
     draft: Option<Box<Draft>>,
-    /// If it changes that and has gone by anything, what other writers must know of it.
+    /// If it changes that and has gone by anything, or has `missed` some, what other writers must know of it.
     rival: Option<Rival>,
     /// What the writers rely on that its [copies](super::copies) may have missed. As a rival it refuses those.
     pub missed: BTreeSet<Premise>,
@@ -176,6 +176,10 @@ impl Committing {
         losses: &mut Losses,
         guard: &Guard,
     ) -> Result<Position> {
+        if !self.missed.is_empty() {
+            let read = self.transaction().rows_read();
+            self.rival = Rival::new(self.missed.clone(), read, BTreeSet::new());
+        }
         let outcome = self.try_commit(run, losses, guard).await;
         losses.end_waiting(self.workspace.worker().stream());
         outcome

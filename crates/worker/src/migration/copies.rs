@@ -4,27 +4,37 @@
 //! first step waits for the table's open writers, and so the copy has their rows. Here they are
 //! [carried over](super::carry) that step, so it is the copy that waits, for those that do not know its [`Successor`].
 //!
+//! That step also waits there for those that have only read the table, and may write it next. So does a copy in bulk, but
+//! not for long, since clients leave such transactions idle. What one writes after that is like the write of a newcomer.
+//!
 //! Nobody is stopped meanwhile. A writer that comes later is like one that began after the copy, which no database
-//! would have waited for. If some worker has not answered, the copy first logs a [`Rival`], which refuses those that it has missed.
-//! If its own transaction makes the successor, the rival that it publishes does so.
+//! would have waited for. An older one that is not waited for is refused by a [`Rival`]. If a worker has not answered, the
+//! copy logs that first. If the copy's own transaction makes the successor, or if the wait could have been a deadlock, the
+//! rival comes with its commit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Command, Rival, SubmissionId, Waiting, WorkerId};
+use weir_cluster::{Command, Rival, Rivals, SubmissionId, Waiting, WorkerId};
 use weir_net::Request;
 use weir_plan::{
-    Catalog, Column, Insert, Novelty, ObjectId, Plan, Premise, RowsRead, Table, Update,
+    Catalog, Column, Delete, Insert, Novelty, ObjectId, Plan, Premise, RowsRead, Table, Update,
 };
 use weir_sql::Statement;
 use weir_types::{Result, TableId};
 
 use super::commit::harmless;
 use super::wait::{OPEN_POLL, SEVERE_PATIENCE, Wait};
-use super::{Migrations, Writer};
+use super::{Migrations, Usage, Writer};
 use crate::interrupt::Guard;
 use crate::statement::Binding;
+
+/// How long a copy in bulk waits for the transactions that have read its table and have not written it.
+const READER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a statement copies to, or by.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,11 +51,67 @@ enum Successor {
 /// Each with its definition, if it is one.
 type Successors = BTreeMap<Successor, Option<Column>>;
 
-/// The published successors of which this worker has outlasted all older writers. So an everyday statement asks only once.
+/// The successors whose older writers have all ended, or will be refused. So an everyday statement asks only once.
 #[derive(Default)]
-pub(super) struct Copied(Successors);
+pub(crate) struct Copied {
+    by_lookup: Successors,
+    /// Kept apart, since only such a copy waits for readers.
+    in_bulk: Successors,
+}
 
-/// Asks a worker which of its transactions have written the source of one of `successors` without knowing it.
+/// The successors for which a statement may have to wait, by the catalog that it is bound to.
+pub(crate) struct ColumnCopy<'a> {
+    successors: Vec<Successor>,
+    catalog: &'a Catalog,
+    /// Whether it goes through a table, rather than look rows up by a value as everyday statements do.
+    is_bulk: bool,
+}
+
+/// What a copy's wait has come to.
+pub(crate) struct Outlasted {
+    pub has_waited: bool,
+    /// The tables of which every open writer was older, because its own transaction makes the successor.
+    pub tables: BTreeSet<TableId>,
+    /// What those rely on that it has not waited for, and that its transaction must refuse with its commit.
+    pub missed: BTreeSet<Premise>,
+}
+
+/// The lone writes that this worker is running, each as it was first bound.
+#[derive(Default)]
+pub(super) struct LoneWrites {
+    running: BTreeMap<u64, Arc<Binding>>,
+    next: u64,
+}
+
+/// A place among those, until it is dropped.
+pub(crate) struct LoneWrite(Migrations, u64);
+
+impl Drop for LoneWrite {
+    fn drop(&mut self) {
+        self.0.0.lone_writes.lock().running.remove(&self.1);
+    }
+}
+
+/// One that is older than a successor, by its number at its worker.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Older {
+    Transaction(u64),
+    LoneWrite(u64),
+}
+
+/// How a copy stands to one that is older.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Standing {
+    Writer,
+    /// It may yet write the table.
+    Reader,
+    /// It has written the table, and may be waiting for the copy's transaction in turn.
+    Waiting,
+    /// It has written the table, and is the copy's transaction.
+    Own,
+}
+
+/// Asks a worker who there has used the source of one of `successors` without knowing it.
 #[derive(Clone, Serialize, Deserialize)]
 struct FindOlderWriters {
     successors: Successors,
@@ -55,8 +121,7 @@ struct FindOlderWriters {
 
 impl Request for FindOlderWriters {
     const METHOD: &'static str = "migration.older_writers";
-    /// Those to wait for, and whether there are any at all, with those that this transaction must not wait for.
-    type Reply = (BTreeSet<u64>, bool);
+    type Reply = BTreeMap<Older, Standing>;
 }
 
 impl Successor {
@@ -97,11 +162,42 @@ impl Successor {
     }
 }
 
-/// What a statement copies to, or by.
-fn successors_of(binding: &Binding) -> Vec<Successor> {
-    let steps = match &binding.statement {
-        Statement::Chain { steps, .. } => &steps[..],
+fn steps_of(binding: &Binding) -> &[Statement] {
+    match &binding.statement {
+        Statement::Chain { steps, .. } => steps,
         statement => std::slice::from_ref(statement),
+    }
+}
+
+/// Whether a write chooses rows by a given value of a column.
+fn looks_up(step: &Statement) -> bool {
+    let (Statement::Insert(Insert { source, .. })
+    | Statement::Update(Update { source, .. })
+    | Statement::Delete(Delete { source, .. })) = step
+    else {
+        return false;
+    };
+    source.operators().any(|operator| {
+        matches!(operator, Plan::Filter { predicate, .. } if predicate.conjuncts().iter().any(|test| {
+            test.as_equality().is_some_and(|(a, b)| a.is_constant() != b.is_constant())
+        }))
+    })
+}
+
+/// What a statement copies to, or by. Its client may be sending back the rows of the tables that it has `scanned`.
+fn successors_of(binding: &Binding, scanned: &[TableId]) -> Vec<Successor> {
+    let steps = steps_of(binding);
+    let last_assigned = |to: TableId| {
+        let assigned = binding.premises.iter().filter_map(|premise| match *premise {
+            Premise::Assigned(table, number) if table == to => Some(number),
+            _ => None,
+        });
+        assigned.max().map(|number| Successor::Column(to, number))
+    };
+    let is_emptied = |table| {
+        let deletes =
+            |step: &&Statement| matches!(step, Statement::Delete(it) if it.table == table);
+        steps.iter().filter(deletes).any(|step| !looks_up(step))
     };
     let mut successors = Vec::new();
     for step in steps {
@@ -109,8 +205,19 @@ fn successors_of(binding: &Binding) -> Vec<Successor> {
             Statement::Update(Update { table, filled, copied, .. }) => {
                 successors.extend(filled.map(|number| Successor::Column(*table, number)));
                 successors.extend(copied.iter().map(|&it| Successor::Definition(*table, it)));
+                if scanned.contains(table) {
+                    successors.extend(last_assigned(*table));
+                }
             }
-            Statement::Insert(insert) => successors.extend(filled_by(insert, binding)),
+            Statement::Insert(insert @ Insert { table, source, on_conflict, .. }) => {
+                let reads_itself = |it: &Plan| matches!(it, Plan::Table { id, .. } if id == table);
+                let is_update = on_conflict.is_some()
+                    && (scanned.contains(table) || source.operators().any(reads_itself));
+                if is_update || is_emptied(*table) {
+                    successors.extend(last_assigned(*table));
+                }
+                successors.extend(filled_by(insert, binding, scanned));
+            }
             _ => {}
         }
     }
@@ -119,70 +226,125 @@ fn successors_of(binding: &Binding) -> Vec<Successor> {
     successors
 }
 
-/// What `insert`, which is in `binding`, fills from tables.
-fn filled_by(insert: &Insert, binding: &Binding) -> impl Iterator<Item = Successor> {
+/// The table that `insert`, which is in `binding`, fills: once for each other table that the rows may come from.
+fn filled_by(
+    insert: &Insert,
+    binding: &Binding,
+    scanned: &[TableId],
+) -> impl Iterator<Item = Successor> {
     let (catalog, destination) = (&*binding.catalog, insert.table);
-    let reads_itself = |plan: &Plan| matches!(plan, Plan::Table { id, .. } if *id == destination);
-    let is_update = insert.on_conflict.is_some() && insert.source.operators().any(reads_itself);
-    let assigned = binding.premises.iter().filter_map(move |premise| match *premise {
-        Premise::Assigned(table, number) if table == destination => Some(number),
-        _ => None,
-    });
-    let column = is_update.then(|| assigned.max()).flatten();
-
+    let refers_to = move |source: TableId| {
+        let keys = catalog.table(destination).into_iter().flat_map(|table| &table.foreign_keys);
+        keys.filter_map(|key| catalog.index(key.references)).any(|it| it.table == source)
+    };
     let used = binding.premises.iter().flat_map(|premise| match premise {
         Premise::View(id) => catalog.view(*id).map_or(&[][..], |view| &view.uses),
         Premise::Name(object) => std::slice::from_ref(object),
         _ => &[],
     });
-    let sources = used.filter_map(move |object| match *object {
-        ObjectId::Table(id) if id != destination => catalog.table(id),
+    let named = used.filter_map(|object| match *object {
+        ObjectId::Table(id) => Some(id),
         _ => None,
     });
-    let tables = sources.map(move |source| {
-        let keys = catalog.table(destination).into_iter().flat_map(|table| &table.foreign_keys);
-        let refers =
-            keys.filter_map(|key| catalog.index(key.references)).any(|it| it.table == source.id);
-        let newest = newest_column(source).filter(|_| !refers);
-        Successor::Table { source: source.id, destination, newest }
-    });
-    tables.chain(column.map(|number| Successor::Column(destination, number)))
+    let sources = named.chain(scanned.iter().copied().filter(move |&it| refers_to(it)));
+    sources.filter(move |&id| id != destination).filter_map(|id| catalog.table(id)).map(
+        move |source| {
+            let newest = newest_column(source).filter(|_| !refers_to(source.id));
+            Successor::Table { source: source.id, destination, newest }
+        },
+    )
 }
 
 fn newest_column(table: &Table) -> Option<usize> {
     table.columns.iter().rposition(|column| !column.dropped)
 }
 
-/// The tables whose rows a statement copies.
-pub(crate) fn copied_tables(binding: &Binding) -> BTreeSet<TableId> {
-    successors_of(binding).into_iter().map(Successor::source).collect()
+impl ColumnCopy<'_> {
+    /// The tables whose rows are copied.
+    pub fn tables(&self) -> BTreeSet<TableId> {
+        self.successors.iter().map(|it| it.source()).collect()
+    }
+
+    /// What remains to be waited for after `copied`.
+    pub fn after(mut self, copied: &Copied) -> Option<Self> {
+        let copied = if self.is_bulk { &copied.in_bulk } else { &copied.by_lookup };
+        self.successors.retain(|successor| {
+            let is_same =
+                |it: &Option<Column>| it.is_none() || successor.is_known(it.as_ref(), self.catalog);
+            !copied.get(successor).is_some_and(is_same)
+        });
+        (!self.successors.is_empty()).then_some(self)
+    }
+
+    fn defined(&self) -> Successors {
+        self.successors.iter().map(|&it| (it, it.definition(self.catalog).cloned())).collect()
+    }
+}
+
+impl Copied {
+    pub fn add(&mut self, copy: &ColumnCopy) {
+        self.like(copy).append(&mut copy.defined());
+    }
+
+    fn like(&mut self, copy: &ColumnCopy) -> &mut Successors {
+        if copy.is_bulk { &mut self.in_bulk } else { &mut self.by_lookup }
+    }
+}
+
+/// What the workers have said, in all the rounds of one wait.
+struct Findings {
+    /// Those of the last round.
+    older: BTreeMap<(WorkerId, Older), Standing>,
+    have_all_answered: bool,
+}
+
+impl Findings {
+    fn has(&self, standing: Standing) -> bool {
+        self.older.values().any(|it| *it == standing)
+    }
+
+    /// Whom to wait for.
+    fn awaited(&self, with_readers: bool) -> BTreeSet<(WorkerId, Older)> {
+        let is_awaited = |standing: Standing| match standing {
+            Standing::Writer => true,
+            Standing::Reader => with_readers,
+            Standing::Waiting | Standing::Own => false,
+        };
+        self.older.iter().filter(|(_, it)| is_awaited(**it)).map(|(who, _)| *who).collect()
+    }
 }
 
 impl Migrations {
-    /// Whether a statement must [outlast older writers](Self::outlast_older_writers) before it is run.
-    pub fn may_leave_writers_behind(&self, binding: &Binding) -> bool {
-        successors_of(binding).into_iter().any(|successor| {
-            let is_same = |it: &Option<Column>| {
-                it.is_none() || successor.is_known(it.as_ref(), &binding.catalog)
-            };
-            !self.0.copied.lock().0.get(&successor).is_some_and(is_same)
-        })
+    /// What a statement must [outlast the older writers](Self::outlast_older_writers) of before it is run, if
+    /// anything. If its transaction has DDL, its queries may have `scanned` some tables.
+    pub fn copy_by<'a>(&self, binding: &'a Binding, scanned: &[TableId]) -> Option<ColumnCopy<'a>> {
+        let successors = Some(successors_of(binding, scanned)).filter(|it| !it.is_empty())?;
+        let is_bulk = successors.iter().any(|it| scanned.contains(&it.source()))
+            || !steps_of(binding).iter().any(looks_up);
+        ColumnCopy { successors, catalog: &binding.catalog, is_bulk }.after(&self.0.copied.lock())
     }
 
-    /// Waits for the end of the writers that a statement would leave behind, and says whether there were any.
-    /// Its transaction, if it has one, is `own`. Also gives the premises by which that must refuse those it may have missed.
+    /// Has copies wait for a lone write. That must give its place up before it waits for a migration or a transaction.
+    pub fn begin_lone_write(&self, binding: &Arc<Binding>) -> LoneWrite {
+        let mut writes = self.0.lone_writes.lock();
+        let number = writes.next;
+        writes.next += 1;
+        writes.running.insert(number, binding.clone());
+        LoneWrite(self.clone(), number)
+    }
+
+    /// Waits for the end of the writers that `copy` would leave behind. Its transaction, if it has one, is `own`.
     pub async fn outlast_older_writers(
         &self,
-        binding: &Binding,
+        copy: &ColumnCopy<'_>,
         own: Option<&Writer>,
         guard: &Guard,
-    ) -> Result<(bool, BTreeSet<Premise>)> {
-        let defined = |it: Successor| (it, it.definition(&binding.catalog).cloned());
-        let successors = successors_of(binding).into_iter().map(defined).collect();
-        let request = FindOlderWriters { successors, session: own.map(Writer::session) };
+    ) -> Result<Outlasted> {
+        let request =
+            FindOlderWriters { successors: copy.defined(), session: own.map(Writer::session) };
         let waiting = || {
-            let tables = copied_tables(binding).into_iter();
-            let names = tables.filter_map(|it| Some(&*binding.catalog.table(it)?.name));
+            let names =
+                copy.tables().into_iter().filter_map(|it| Some(&*copy.catalog.table(it)?.name));
             Waiting { objects: Vec::from_iter(names).join(", "), ..Waiting::default() }
         };
         // A successor that only its own transaction knows will go on having older writers.
@@ -190,46 +352,52 @@ impl Migrations {
         let mut published = request.successors.clone();
         published.retain(|it, definition| it.is_known(definition.as_ref(), &head.state.catalog));
 
-        let mut have_all_answered = true;
-        let ask = async { Ok(self.find_older_writers(&request, &mut have_all_answered).await) };
-        let (mut older, mut are_any_left) = guard.run(ask).await?;
-        let must_wait = !older.is_empty();
-        if must_wait {
+        let mut found = Findings { older: BTreeMap::new(), have_all_answered: true };
+        guard.run(self.find_older_writers(&request, &mut found).map(Ok)).await?;
+        let since = Instant::now();
+        let first = found.awaited(copy.is_bulk);
+        if !first.is_empty() {
             own.into_iter().for_each(Writer::may_wait);
             let mut wait = Wait::new(self, self.0.stream.next_id());
             let outlast = async {
                 loop {
                     sleep(OPEN_POLL).await;
-                    let (found, are_any) =
-                        self.find_older_writers(&request, &mut have_all_answered).await;
-                    (older, are_any_left) = (&older & &found, are_any);
-                    if older.is_empty() {
+                    self.find_older_writers(&request, &mut found).await;
+                    let with_readers = copy.is_bulk && since.elapsed() < READER_PATIENCE;
+                    if first.is_disjoint(&found.awaited(with_readers)) {
                         return Ok(());
                     }
                     wait.show(waiting, false).await?;
                 }
             };
-            let outcome = guard.wait(Instant::now(), outlast).await;
+            let outcome = guard.wait(since, outlast).await;
             own.into_iter().for_each(Writer::has_waited);
             wait.end(None).await;
             outcome?;
         }
-        if !have_all_answered {
+        if !found.have_all_answered {
             guard.run(self.refuse_older_writers(&published)).await?;
         }
-        let own = request.successors.keys().filter(|it| !published.contains_key(it));
-        let missed = own.filter(|_| !have_all_answered).map(|it| it.premise()).collect();
-        let Copied(copied) = &mut *self.0.copied.lock();
+        let is_own = |it: &&Successor| !published.contains_key(it);
+        let tables = copy.successors.iter().filter(is_own).map(|it| it.source()).collect();
+        // One that is passed need not fail unless this transaction commits.
+        let is_missed = |it: &&Successor| match found.have_all_answered {
+            true => found.has(Standing::Waiting),
+            false => is_own(it),
+        };
+        let missed = copy.successors.iter().filter(is_missed).map(|it| it.premise()).collect();
+
+        let mut copied = self.0.copied.lock();
         let exists = |table| head.state.catalog.table(table).is_some();
-        copied.retain(|successor, _| match *successor {
+        copied.like(copy).retain(|successor, _| match *successor {
             Successor::Table { source, destination, .. } => exists(source) && exists(destination),
             _ => exists(successor.source()),
         });
         // The next copy may be able to wait for those that this one could not.
-        if !are_any_left {
-            copied.append(&mut published);
+        if found.older.values().all(|it| *it == Standing::Reader) {
+            copied.like(copy).append(&mut published);
         }
-        Ok((must_wait, missed))
+        Ok(Outlasted { has_waited: !first.is_empty(), tables, missed })
     }
 
     async fn refuse_older_writers(&self, successors: &Successors) -> Result<()> {
@@ -240,31 +408,56 @@ impl Migrations {
     }
 
     pub(super) fn serve_older_writers(&self) {
-        let writers = self.0.writers.clone();
-        self.0.endpoint.serve(move |FindOlderWriters { successors, session }| {
-            let is_older = |written: &BTreeSet<TableId>, known: &Catalog| {
-                successors.iter().any(|(it, definition)| {
-                    written.contains(&it.source()) && !it.is_known(definition.as_ref(), known)
-                })
-            };
-            let are_any = !writers.older(None, is_older).is_empty();
-            std::future::ready((writers.older(session, is_older), are_any))
-        });
+        let this = self.clone();
+        self.0.endpoint.serve(move |request| std::future::ready(this.older_here(&request)));
     }
 
-    async fn find_older_writers(
-        &self,
-        request: &FindOlderWriters,
-        have_all_answered: &mut bool,
-    ) -> (BTreeSet<(WorkerId, u64)>, bool) {
-        let (mut awaited, mut are_any) = (BTreeSet::new(), false);
+    fn older_here(&self, request: &FindOlderWriters) -> BTreeMap<Older, Standing> {
+        let FindOlderWriters { successors, session: own } = request;
+        let lacks = |known: Option<&Arc<Catalog>>, uses: &dyn Fn(TableId) -> bool| {
+            successors.iter().any(|(it, definition)| {
+                uses(it.source())
+                    && known.is_some_and(|known| !it.is_known(definition.as_ref(), known))
+            })
+        };
+        let has_written =
+            |usage: &Usage| lacks(usage.written_by.as_ref(), &|it| usage.written.contains(&it));
+        let mut older = BTreeMap::new();
+        self.0.writers.for_each(|number, session, usage, may_wait| {
+            let is_own = *own == Some(session);
+            let may_deadlock = own.is_some() && may_wait;
+            let may_write = |table| usage.touches(table) && usage.may_write(table);
+            let standing = match has_written(usage) {
+                true if is_own => Standing::Own,
+                true if may_deadlock => Standing::Waiting,
+                true => Standing::Writer,
+                false if is_own || may_deadlock => return,
+                false if lacks(usage.began_by.as_ref(), &may_write) => Standing::Reader,
+                false => return,
+            };
+            older.insert(Older::Transaction(number), standing);
+        });
+        let running = self.0.lone_writes.lock().running.clone();
+        let running = running.iter().filter(|(_, binding)| has_written(&Usage::of(binding)));
+        older.extend(running.map(|(&number, _)| (Older::LoneWrite(number), Standing::Writer)));
+        older
+    }
+
+    async fn find_older_writers(&self, request: &FindOlderWriters, found: &mut Findings) {
         let members = self.0.stream.head().state.placement.clone();
         let replies = BTreeMap::from_iter(self.ask_workers(request, SEVERE_PATIENCE).await);
-        *have_all_answered &= members.workers.keys().all(|worker| replies.contains_key(worker));
-        for (at, (numbers, has_any)) in replies {
-            awaited.extend(numbers.into_iter().map(|number| (at, number)));
-            are_any |= has_any;
-        }
-        (awaited, are_any)
+        found.have_all_answered &= members.workers.keys().all(|it| replies.contains_key(it));
+        let place = |(at, older): (WorkerId, BTreeMap<Older, Standing>)| {
+            older.into_iter().map(move |(who, standing)| ((at, who), standing))
+        };
+        found.older = replies.into_iter().flat_map(place).collect();
     }
+}
+
+/// Whether a write to `table` that began by the catalog `known` has been missed by a copy since.
+pub(crate) fn is_missed_by_a_copy(table: TableId, known: &Catalog, rivals: &Rivals) -> bool {
+    rivals.altered_since(known.version()).any(|premise| {
+        matches!(premise, Premise::Uncopied(source, novelty)
+            if source == table && novelty.is_missing_from(known, table))
+    })
 }

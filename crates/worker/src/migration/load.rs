@@ -22,7 +22,7 @@ use super::commit::{Hold, MAX_ATTEMPTS, harmless};
 use super::footprint::reshapes;
 use super::phases::Phases;
 use super::size::check_staged;
-use super::{Draft, Migrations, Writer, concurrent_change, cut_off};
+use super::{Draft, Migrations, Writer, concurrent_change, cut_off, is_missed_by_a_copy};
 use crate::Worker;
 use crate::grant::MemoryGrant;
 use crate::interrupt::Guard;
@@ -45,6 +45,8 @@ pub struct Load {
     copy: CopyIn,
     /// What `copy` relies on, and by the commit what the rest of its transaction does.
     premises: Premises,
+    /// The catalog by which the `COPY` began.
+    began_by: Arc<Catalog>,
     shipment: Shipment,
     _flights: Lease,
     now: i64,
@@ -140,7 +142,7 @@ impl Load {
     pub(crate) async fn begin(
         worker: &Worker,
         (guard, grant): (Guard, MemoryGrant),
-        (copy, premises): (&CopyIn, Premises),
+        (copy, premises, began_by): (&CopyIn, Premises, Arc<Catalog>),
         mut observed: Observed,
         writers: &[&Writer],
         now: i64,
@@ -157,6 +159,7 @@ impl Load {
             worker: worker.clone(),
             copy: copy.clone(),
             premises,
+            began_by,
             reported: (Instant::now(), 0),
             guard,
             grant,
@@ -309,13 +312,11 @@ impl Load {
             self.observed.advance(&self.worker, at.position).await?;
             // The renewal is refused unless the catalog is still the one at the draft's origin.
             self.premises.used.extend(Premise::of_later_columns(&self.copy.bound, draft.base()));
+            let rivals = &draft.origin().state.rivals;
             if !renamed_destinations(&self.copy.bound, draft.base())
                 .is_disjoint(&self.premises.used)
-                || draft
-                    .origin()
-                    .state
-                    .rivals
-                    .forbid(&self.premises, |rows| rows.table == tables[0])
+                || rivals.forbid(&self.premises, |rows| rows.table == tables[0])
+                || is_missed_by_a_copy(tables[0], &self.began_by, rivals)
             {
                 return Err(concurrent_change());
             }

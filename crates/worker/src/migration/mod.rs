@@ -51,7 +51,7 @@ use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_views::AsideThreads;
 
 pub(crate) use self::carry::{Committing, Readiness};
-pub(crate) use self::copies::copied_tables;
+pub(crate) use self::copies::{Copied, is_missed_by_a_copy};
 pub(crate) use self::draft::{Draft, Request};
 pub(crate) use self::drift::{Drift, shown_for};
 pub use self::load::Load;
@@ -91,7 +91,8 @@ struct Parts {
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
     writers: Writers,
-    copied: Mutex<copies::Copied>,
+    lone_writes: Mutex<copies::LoneWrites>,
+    copied: Mutex<Copied>,
     rebuilds: Mutex<build::Rebuilds>,
     fan_out: Mutex<fan_out::FanOut>,
     /// How many lessons are being learned.
@@ -120,6 +121,7 @@ impl Migrations {
             turn,
             held,
             writers: Writers::default(),
+            lone_writes: Mutex::default(),
             copied: Mutex::default(),
             rebuilds,
             fan_out,

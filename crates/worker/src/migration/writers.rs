@@ -59,6 +59,8 @@ pub(crate) struct Usage {
     pub snapshot: Option<(RoleId, Arc<Catalog>)>,
     /// The catalog that the first of them to write was bound to.
     pub written_by: Option<Arc<Catalog>>,
+    /// That of their transaction's first snapshot.
+    pub began_by: Option<Arc<Catalog>>,
 }
 
 impl Usage {
@@ -123,6 +125,7 @@ impl Usage {
             self.edited.get_or_insert_default().extend(edited);
         }
         self.snapshot = more.snapshot.clone().or(self.snapshot.take());
+        self.began_by = self.began_by.take().or_else(|| Some(self.snapshot.as_ref()?.1.clone()));
         self.written_by = self.written_by.take().or_else(|| more.written_by.clone());
     }
 
@@ -137,7 +140,7 @@ impl Usage {
     }
 
     /// Whether their transaction may come to write `table`. A role that can only read it holds up no change.
-    fn may_write(&self, table: TableId) -> bool {
+    pub(super) fn may_write(&self, table: TableId) -> bool {
         use Privilege::{Delete, Insert, Truncate, Update};
         let is_allowed = |(role, catalog): &(RoleId, Arc<Catalog>)| {
             let (roles, object) = (catalog.roles(), ObjectId::Table(table));
@@ -398,19 +401,11 @@ impl Writers {
         first.map(|first| first..=last.unwrap_or(first))
     }
 
-    /// The numbers of the transactions that have written what `is_older` says. If a transaction of `session`
-    /// is to wait for them, that leaves out its own, and those that may be waiting for it.
-    pub(super) fn older(
-        &self,
-        session: Option<SubmissionId>,
-        is_older: impl Fn(&BTreeSet<TableId>, &Catalog) -> bool,
-    ) -> BTreeSet<u64> {
-        let is_awaited = |Entry { session: own, usage, may_wait, .. }: &Entry| {
-            !session.is_some_and(|session| session == *own || *may_wait)
-                && usage.written_by.as_ref().is_some_and(|known| is_older(&usage.written, known))
-        };
-        let register = self.0.0.lock();
-        register.open.iter().filter(|(_, it)| is_awaited(it)).map(|(&number, _)| number).collect()
+    /// Shows each transaction's number, session and usage, and whether it may be waiting for another.
+    pub(super) fn for_each(&self, mut visit: impl FnMut(u64, SubmissionId, &Usage, bool)) {
+        for (&number, entry) in &self.0.0.lock().open {
+            visit(number, entry.session, &entry.usage, entry.may_wait);
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use weir_sql::ddl::widens;
 use weir_types::{Error, Result, SqlState};
 
 use super::{Input, Session};
-use crate::migration::{Load, Usage, Writer, concurrent_change};
+use crate::migration::{Load, Usage, Writer, concurrent_change, is_missed_by_a_copy};
 use crate::outcome::{Outcome, Tag};
 use crate::statement::{Binding, Prepared, Source};
 
@@ -123,8 +123,18 @@ impl Session {
     /// as if it had begun after the migrations in between.
     async fn carry_copy(&mut self, begun: &Copying, catalog: Arc<Catalog>) -> Result<Copying> {
         let (copy, premises) = (begun.plan(), begun.0.premises_under(&catalog));
-        // One of them changed what it relied on and read its table, so it cannot come first.
         let rivals = self.worker.stream().head().state.rivals.clone();
+        if catalog.version() > premises.version
+            && is_missed_by_a_copy(copy.table, &begun.0.catalog, &rivals)
+        {
+            let mut error = concurrent_change();
+            // A batch would be run again, with the same outcome.
+            if !self.in_block() {
+                error.code = SqlState::CANNOT_CONNECT_NOW;
+            }
+            return Err(error);
+        }
+        // One of them changed what it relied on and read its table, so it cannot come first.
         let is_second = catalog.version() > premises.version
             && rivals.forbid(&premises, |rows| rows.table == copy.table);
         let is_second = is_second || begun.is_renamed_in(&catalog) || begun.is_stranded(&catalog);
@@ -209,7 +219,8 @@ impl Session {
                 copying = anew;
             }
         }
-        let statement = (copying.plan(), copying.0.premises_under(&copying.0.catalog));
+        let began_by = copying.0.catalog.clone();
+        let statement = (copying.plan(), copying.0.premises_under(&began_by), began_by);
         let writers = Vec::from_iter(own.as_deref().into_iter().chain(self.writer()));
         let mut load =
             Load::begin(&self.worker, bounds, statement, observed, &writers, self.now()).await?;

@@ -29,7 +29,7 @@ use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
 use crate::losses::{MAX_IDLE, Retry, are_wide};
 use crate::migration::{
-    Committing, Draft, Load, Provisional, Request, Usage, Writer, concurrent_change, copied_tables,
+    Committing, Copied, Draft, Load, Provisional, Request, Usage, Writer, concurrent_change,
 };
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
@@ -73,6 +73,10 @@ struct Data {
     first_version: u64,
     /// For the tables that it had written when it moved on, the catalog of the first such write.
     written_by: BTreeMap<TableId, Arc<Catalog>>,
+    /// The tables that its queries have named, whose rows its client may copy.
+    queried: BTreeSet<TableId>,
+    /// What its copies have waited for.
+    copied: Copied,
     /// The catalogs that it has written by and [moved on](moves) from, if the next had more constraints.
     laxer: Vec<Arc<Catalog>>,
     /// The version of the catalog that it has failed to [move on](moves) to.
@@ -129,6 +133,8 @@ impl Data {
             first_version: workspace.step().state.catalog.version(),
             laxer: Vec::new(),
             written_by: BTreeMap::new(),
+            queried: BTreeSet::new(),
+            copied: Copied::default(),
             stuck_before: None,
             is_torn: false,
             workspace,
@@ -303,15 +309,25 @@ impl Session {
         Some(&self.transaction.as_ref()?.data.as_ref()?.workspace.transaction)
     }
 
+    fn new_data(&mut self, workspace: Workspace) -> Data {
+        // What an earlier transaction has waited for counts only if this is a rerun with its precedence.
+        if !self.losses.has_asked() {
+            self.losses.outlasted.clear();
+            self.missed.clear();
+        }
+        Data::new(workspace, self.id)
+    }
+
     pub(super) fn pin(&mut self, step: Arc<Step>) {
         self.floor = self.floor.max(step.position);
-        let data = Data::new(self.workspace(step, Purpose::Writing), self.id);
+        let workspace = self.workspace(step, Purpose::Writing);
+        let data = self.new_data(workspace);
         self.open_implicit().data = Some(data);
     }
 
     /// Opens an implicit transaction that began at `now`, and has made some reads already.
     pub(super) fn resume(&mut self, workspace: Workspace, view_reads: ViewReads, now: i64) {
-        let data = Data { view_reads, may_be_stale: true, ..Data::new(workspace, self.id) };
+        let data = Data { view_reads, may_be_stale: true, ..self.new_data(workspace) };
         let open = self.open_implicit();
         (open.data, open.began) = (Some(data), now);
     }
@@ -446,20 +462,23 @@ impl Session {
     async fn admit_write(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
         let binding = self.admit(statement, false).await?;
         let (worker, guard) = (self.worker.clone(), self.guard.clone());
-        if !worker.migrations().may_leave_writers_behind(&binding) {
-            return Ok(binding);
-        }
-        // Those that its precedence holds back could not end, and came after its first run.
-        let tables = copied_tables(&binding);
-        if self.losses.has_asked() && tables.is_subset(&self.losses.outlasted) {
+        let Data { workspace, draft, queried, copied, .. } = self.data();
+        // Without DDL, a scan and then a write is an everyday transaction.
+        let is_scanned = |&it: &TableId| draft.is_some() && workspace.transaction.has_scanned(it);
+        let scanned = Vec::from_iter(queried.iter().copied().filter(is_scanned));
+        let copy = worker.migrations().copy_by(&binding, &scanned);
+        let Some(copy) = copy.and_then(|it| it.after(copied)) else { return Ok(binding) };
+        // Those that its precedence holds back could not end, and came after it had waited for all the others.
+        if self.losses.has_asked() && copy.tables().is_subset(&self.losses.outlasted) {
             return Ok(binding);
         }
         let writer = Some(&self.data().writer);
-        let outlast = worker.migrations().outlast_older_writers(&binding, writer, &guard);
-        let (has_waited, mut missed) = Box::pin(outlast).await?;
-        self.missed.append(&mut missed);
-        self.losses.outlasted.extend(tables);
-        if !has_waited {
+        let outlast = worker.migrations().outlast_older_writers(&copy, writer, &guard);
+        let mut outcome = Box::pin(outlast).await?;
+        self.data().copied.add(&copy);
+        self.missed.append(&mut outcome.missed);
+        self.losses.outlasted.append(&mut outcome.tables);
+        if !outcome.has_waited {
             return Ok(binding);
         }
         // Their rows are not in its snapshot.
@@ -517,6 +536,7 @@ impl Session {
         let binding = binding.form(false).clone();
         let context = Context::new(params, self.now());
         let data = self.data();
+        data.queried.extend(moves::tables_of(&binding));
         let snapshot = data.workspace.step().position;
         if !data.has_written()
             && !data.view_reads.is_full()
@@ -800,9 +820,9 @@ impl Session {
             (transaction.writer, transaction.laxer) = (Some(data.writer), data.laxer);
             (transaction.first_version, transaction.written_by) =
                 (data.first_version, data.written_by);
+            transaction.missed.clone_from(&self.missed);
             let committed = match data.draft {
                 Some(draft) => {
-                    transaction.missed.clone_from(&self.missed);
                     // Boxed, or every statement's future would have room for a migration's.
                     let migrations = self.worker.migrations();
                     Box::pin(migrations.commit(draft, transaction, (run, &mut self.losses), guard))

@@ -75,6 +75,8 @@ impl Session {
         saved: &SavedValues,
     ) -> Result<Outcome> {
         let (mut losses, mut is_first) = (Losses::default(), true);
+        // It may have to be run again for a new column, and is still older than the copy to that.
+        let mut place = None;
         loop {
             self.guard.check()?;
             // The catalog may change faster than a large statement can be bound. So after the first time, it
@@ -85,9 +87,11 @@ impl Session {
             let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
             let binding = self.binding_of_write(statement, input).await?;
             let migrations = self.worker.migrations();
-            if migrations.may_leave_writers_behind(&binding) {
-                Box::pin(migrations.outlast_older_writers(&binding, None, &self.guard)).await?;
+            if let Some(copy) = migrations.copy_by(&binding, &[]) {
+                place = None;
+                Box::pin(migrations.outlast_older_writers(&copy, None, &self.guard)).await?;
             }
+            place.get_or_insert_with(|| migrations.begin_lone_write(&binding));
             let recency = match &bound {
                 Some((_, step, began)) if Arc::ptr_eq(&step.state.catalog, &binding.catalog) => {
                     Recency::Bound(step.clone(), began.elapsed())
@@ -97,6 +101,7 @@ impl Session {
             let job = self.job(binding, input.clone(), saved);
             let verdict = self.worker.write(job, recency, &mut losses).await;
             if let Verdict::Awaits(id) = verdict {
+                place = None;
                 losses.release(self.worker.stream());
                 self.guard.wait(Instant::now(), self.worker.migrations().outlast(id)).await?;
             } else if let Some(result) = self.conclude(verdict) {
@@ -115,7 +120,7 @@ impl Session {
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.batching.apart == 0
-            && !self.worker.migrations().may_leave_writers_behind(&binding)
+            && self.worker.migrations().copy_by(&binding, &[]).is_none()
             && !self.is_read_only()
     }
 
@@ -135,6 +140,9 @@ impl Session {
             self.job(statement.binding.lock().clone(), input, &saved)
         };
         let jobs: Vec<Job> = writes.into_iter().map(job).collect();
+        let migrations = self.worker.migrations();
+        let _places =
+            Vec::from_iter(jobs.iter().map(|it| migrations.begin_lone_write(&it.binding)));
         let mut verdicts = None;
         if self.batching.wary == 0 {
             verdicts = self.worker.write_together(&jobs, Recency::Stored(Position(0))).await;

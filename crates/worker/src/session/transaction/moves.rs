@@ -191,7 +191,9 @@ impl Transaction {
 }
 
 /// The tables that a statement can read. Its views may be its transaction's own.
-fn tables_of(Binding { premises, catalog, .. }: &Binding) -> impl Iterator<Item = TableId> {
+pub(super) fn tables_of(
+    Binding { premises, catalog, .. }: &Binding,
+) -> impl Iterator<Item = TableId> {
     let objects = premises.iter().flat_map(|premise| match *premise {
         Premise::View(id) => catalog.view(id).map_or_else(Vec::new, |view| view.uses.clone()),
         premise => Vec::from_iter(premise.named()),

@@ -1,0 +1,167 @@
+//! The copy of a column leaves behind nobody whom PostgreSQL's `ADD COLUMN` would have waited for.
+
+use std::io::Write;
+use std::thread;
+
+use anyhow::{Result, ensure};
+use postgres::NoTls;
+use weir_harness::wait_for;
+
+use crate::transactions::{codes, rows};
+use crate::waits::{INSERT, Migrating, ORDERS, unheard};
+use crate::{cluster, code, connect};
+
+const ADD: &str = "ALTER TABLE orders ADD sum bigint";
+const COPY: &str = "UPDATE orders SET sum = total";
+const SUMS: &str = "SELECT id, sum FROM orders ORDER BY id";
+const LOOK: &str = "BEGIN; SELECT FROM orders WHERE id = 2";
+
+#[test]
+fn a_copy_in_bulk_waits_a_while_for_one_that_has_only_read_the_table_so_far() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut reader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    reader.batch_execute(LOOK)?;
+    admin.batch_execute(&format!("{ADD}; SET lock_timeout = 100"))?;
+    assert_eq!(codes(&mut admin, &format!("{COPY} WHERE id = 1; {COPY}")), "ok 55P03");
+    // The everyday statement has found no older writer, but there is one now.
+    reader.batch_execute(INSERT)?;
+    let migration = Migrating::start(&cluster, &[COPY])?;
+    assert_eq!([codes(&mut reader, "COMMIT"), migration.end()], ["ok", "ok"]);
+    assert_eq!(rows(&mut admin, SUMS)?, "1,10 2,20");
+
+    // An idle one neither holds the copy up for good, nor is it refused. Nor does it hold up the next.
+    let again = format!("SET lock_timeout = 100; {COPY}");
+    let recipes: [&[&str]; 2] = [&[ADD, COPY, &again], &["BEGIN", ADD, COPY, &again, "COMMIT"]];
+    for steps in recipes {
+        admin.batch_execute(&format!("RESET lock_timeout; {ORDERS}"))?;
+        reader.batch_execute(LOOK)?;
+        steps.iter().try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut reader, &format!("{INSERT}; COMMIT")), "ok ok", "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_migration_whose_client_sends_the_rows_back_does_not_commit_without_an_older_write()
+-> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (read, save) = ("TABLE orders", "UPDATE orders SET total = 10, sum = 10 WHERE id = 1");
+    let page = "SELECT * FROM orders WHERE id > 0 ORDER BY id LIMIT 1000";
+    let upsert =
+        "INSERT INTO orders (id, sum) VALUES (1, 10) ON CONFLICT (id) DO UPDATE SET sum = 10";
+    let side = "CREATE TABLE new (id int PRIMARY KEY REFERENCES orders, sum bigint)";
+    let recipes: [&[&str]; 4] = [
+        &["BEGIN", ADD, read, save, "COMMIT"],
+        &["BEGIN", ADD, page, save, "COMMIT"],
+        &["BEGIN", ADD, read, upsert, "COMMIT"],
+        &["BEGIN", side, read, "INSERT INTO new VALUES (1, 10)", "COMMIT"],
+    ];
+    for steps in recipes {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+        let migration = Migrating::start(&cluster, steps)?;
+        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "40001"], "{steps:?}");
+    }
+
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    let everyday = Migrating::start(&cluster, &[ADD, "BEGIN", read, save, "COMMIT"])?;
+    assert_eq!(everyday.conduct, "passes");
+    assert_eq!([everyday.end(), codes(&mut writer, "COMMIT")], ["ok", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_copy_waits_though_it_deletes_the_rows_and_inserts_them_again() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    let again = "WITH gone AS (DELETE FROM orders RETURNING id, total)
+                 INSERT INTO orders SELECT id, total, total FROM gone";
+    let migration = Migrating::start(&cluster, &[ADD, again])?;
+    assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"]);
+    assert_eq!(rows(&mut admin, SUMS)?, "1,10 2,20");
+    Ok(())
+}
+
+#[test]
+fn a_copy_waits_for_a_lone_write_that_is_running() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!("{ORDERS}; SET lock_timeout = 100"))?;
+    let cancel = writer.cancel_token();
+    let endless = "INSERT INTO orders (id, total) SELECT 2, count(*)
+                   FROM generate_series(1, 100000) a, generate_series(1, 100000) b,
+                        generate_series(1, 100000) c WHERE (a + b + c) % 7 = 1";
+    let write = thread::spawn(move || code(writer.batch_execute(endless)));
+    // There is no telling when it has begun, so each try has a new column.
+    let waited = wait_for("a copy to wait", || {
+        admin.batch_execute("ALTER TABLE orders DROP IF EXISTS sum")?;
+        admin.batch_execute(ADD)?;
+        ensure!(codes(&mut admin, COPY) == "55P03", "it has passed");
+        Ok(())
+    });
+    cancel.cancel_query(NoTls)?;
+    assert_eq!(write.join().unwrap(), "57014");
+    waited?;
+    assert_eq!(codes(&mut admin, COPY), "ok");
+    Ok(())
+}
+
+#[test]
+fn rows_that_are_still_being_sent_are_refused_if_a_copy_has_missed_them() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (staged, block) = ("SET weir.copy = 'staged'", "BEGIN; TABLE archive");
+    for (first, outcomes) in [
+        ("", ["57P03", "ok"]),
+        (staged, ["57P03", "ok"]),
+        ("BEGIN", ["40001", "ok"]),
+        (block, ["ok", "40001"]),
+        (&format!("{block}; {staged}"), ["ok", "40001"]),
+    ] {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute(first)?;
+        let mut lines = writer.copy_in("COPY orders (id, total) FROM STDIN")?;
+        lines.write_all(b"2\t20\n")?;
+        unheard(&cluster, &mut admin, &[ADD, COPY])?;
+        assert_eq!([code(lines.finish()), codes(&mut writer, "COMMIT")], outcomes, "{first}");
+        writer.batch_execute("RESET weir.copy")?;
+        assert_eq!(rows(&mut admin, SUMS)?, "1,10");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_writer_that_is_passed_to_avoid_a_deadlock_is_refused_if_the_copy_commits() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut oldest, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (end, outcome) in [("COMMIT", "40001"), ("ROLLBACK", "ok")] {
+        admin.batch_execute(ORDERS)?;
+        oldest.batch_execute("BEGIN; INSERT INTO archive VALUES (1, 1)")?;
+        admin.batch_execute("ALTER TABLE archive ADD sum int")?;
+        let steps = ["BEGIN", INSERT, "UPDATE archive SET sum = total", "COMMIT"];
+        let writer = Migrating::start(&cluster, &steps)?;
+        [ADD, "BEGIN", COPY, end].iter().try_for_each(|step| admin.batch_execute(step))?;
+        oldest.batch_execute("ROLLBACK")?;
+        assert_eq!(writer.end(), outcome);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_block_that_has_taken_precedence_for_one_copy_still_waits_for_the_next() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let mut rival = connect(&cluster, 1)?;
+    admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ADD tax int"))?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    admin.batch_execute(&format!("BEGIN; {ADD}"))?;
+    rival.batch_execute("UPDATE orders SET total = 11 WHERE id = 1")?;
+    admin.batch_execute("UPDATE orders SET tax = total / 10; SET lock_timeout = 200")?;
+    assert_eq!(codes(&mut admin, COPY), "55P03");
+    Ok(())
+}
