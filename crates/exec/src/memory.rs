@@ -12,7 +12,6 @@ use weir_types::{
     Change, IndexId, Key, PackedRow, Packer, Position, Result, Row, SequenceId, ShardId, TableId,
 };
 
-use crate::overlay::fit;
 use crate::{Budget, Consequences, Page, Snapshot, Transaction};
 
 const SHARDS: u16 = 4;
@@ -74,12 +73,13 @@ impl MemorySnapshot {
             let table = self.catalog.table(*table).expect("a change is to a table");
             let id = before.as_ref().or(after.as_ref()).expect("a change has a row");
             let id = (table.id, id.key(&self.catalog.primary_key(table).columns));
-            let mut replaced = match after {
+            let replaced = match after {
                 Some(after) => rows.insert(id, after.unpack()),
                 None => rows.remove(&id),
             };
-            replaced.iter_mut().for_each(|row| fit(row, &table.columns));
-            assert_eq!(replaced, before.as_ref().map(|row| row.unpack()), "a change is stale");
+            let unpack = |row: &PackedRow| table.unpack(row.as_bytes());
+            let replaced = replaced.map(|row| unpack(&PackedRow::pack(&row)));
+            assert_eq!(replaced, before.as_ref().map(unpack), "a change is stale");
         }
     }
 

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use itertools::{Either, Itertools};
-use weir_plan::{Catalog, Column, Index};
-use weir_types::{Change, IndexId, Key, PackedRow, Row, TableId};
+use weir_plan::{Catalog, Index, Table};
+use weir_types::{Change, IndexId, Key, Row, TableId};
 
 /// A primary key of a table.
 pub(crate) type RowId = (TableId, Key);
@@ -23,10 +23,13 @@ pub(crate) struct Version {
 }
 
 impl Version {
-    /// Gives its rows a value for each of `columns`, and no others.
-    pub fn fit(&mut self, columns: &[Column]) {
+    /// [Fits](fit) its rows, which are of `table`, to the catalog `new`.
+    pub fn adapt(&mut self, table: TableId, (old, new): (&Catalog, &Catalog)) {
+        let Some(new) = new.table(table) else { return };
+        // A rollback brings back a table that the transaction has dropped.
+        let old = old.table(table).unwrap_or(new);
         let rows = [&mut self.before, &mut self.after, &mut self.moved_from];
-        rows.into_iter().flatten().for_each(|row| fit(row, columns));
+        rows.into_iter().flatten().for_each(|row| fit(row, old, new));
     }
 
     /// The snapshot's row whose values `after` has, but for those that statements gave it.
@@ -117,35 +120,31 @@ impl Overlay {
     }
 
     /// Follows a change to the tables' columns and indexes.
-    pub fn adapt(&mut self, catalog: &Catalog) {
+    pub fn adapt(&mut self, old: &Catalog, new: &Catalog) {
         for (id, mut version) in std::mem::take(self).versions {
-            if let Some(table) = catalog.table(id.0) {
-                version.fit(&table.columns);
-            }
-            self.set(catalog, id, Some(version));
+            version.adapt(id.0, (old, new));
+            self.set(new, id, Some(version));
         }
     }
 
     /// The net change to each row of the tables that still exist.
     pub fn changes(&self, catalog: &Catalog) -> Vec<Change> {
-        let pack = |row: &Option<Row>| row.as_deref().map(PackedRow::pack);
-        let changed = self.versions.iter().filter(|((table, _), version)| {
-            version.before != version.after && catalog.table(*table).is_some()
-        });
-        let change = |(&(table, _), version): (&RowId, &Version)| Change {
-            table,
-            before: pack(&version.before),
-            after: pack(&version.after),
+        let change = |(&(table, _), version): (&RowId, &Version)| {
+            let table = catalog.table(table).filter(|_| version.before != version.after)?;
+            let pack = |row: &Option<Row>| row.as_deref().map(|row| table.pack(row));
+            let (before, after) = (pack(&version.before), pack(&version.after));
+            Some(Change { table: table.id, before, after })
         };
-        changed.map(change).collect()
+        self.versions.iter().filter_map(change).collect()
     }
 }
 
-/// Gives `row` a value for each of `columns`, and no others.
-pub(crate) fn fit(row: &mut Row, columns: &[Column]) {
-    if row.len() != columns.len() {
-        let value =
-            |(number, column): (usize, &Column)| row.get(number).unwrap_or(&column.missing).clone();
-        *row = columns.iter().enumerate().map(value).collect();
+/// Makes a row of the table as it is in `old` one of it as it is in `new`, as packing and unpacking would.
+/// What it has in an unpublished place does not pass to the column that takes that.
+pub(crate) fn fit(row: &mut Row, old: &Table, new: &Table) {
+    let kept = row.len().min(old.published_width()).min(new.published_width());
+    let added = new.columns[kept..].iter().map(|column| &column.missing);
+    if !row[kept..].iter().eq(added.clone()) {
+        *row = row[..kept].iter().chain(added).cloned().collect();
     }
 }

@@ -14,7 +14,7 @@ use weir_expr::Context;
 use weir_plan::{Catalog, Constraint, ForeignKey, Index, Lookup, Premise, Read, Table, Target};
 use weir_types::{Error, Key, Result, Row, ShardId, TableId, Value};
 
-use crate::overlay::{Version, fit};
+use crate::overlay::Version;
 use crate::slices::pace;
 use crate::{Transaction, violation};
 
@@ -241,7 +241,7 @@ impl Transaction {
         let mut answers = scope.shared.pager(lookups);
         while let Some(found) = answers.next().await? {
             for mut row in found.rows {
-                fit(&mut row, &table.columns);
+                scope.fit(&mut row, table);
                 if !scope.overlay.hides(primary, &row) && sought(&row) {
                     return Ok(Some(row));
                 }

@@ -11,7 +11,7 @@ use weir_types::{Error, IndexId, Key, PackedRow, Result, Row, SqlState, TableId,
 
 use crate::effects::{LastValues, Stock};
 use crate::limits::{MAX_PAGES, ROW_FUEL};
-use crate::overlay::Overlay;
+use crate::overlay::{Overlay, fit};
 use crate::reads::Reads;
 use crate::step::Access;
 use crate::{Budget, Snapshot};
@@ -154,6 +154,11 @@ impl Scope {
         self.catalog.table(id).ok_or_else(gone)
     }
 
+    /// Gives one of the snapshot's rows the columns that `table` has in the transaction.
+    pub fn fit(&self, row: &mut Row, table: &Table) {
+        fit(row, self.shared.stored.table(table.id).map_or(table, Arc::as_ref), table);
+    }
+
     /// Whether the table is older than the transaction.
     pub fn is_stored(&self, table: TableId) -> bool {
         Arc::ptr_eq(&self.catalog, &self.shared.stored) || self.shared.stored.table(table).is_some()
@@ -161,8 +166,8 @@ impl Scope {
 
     /// Whether the snapshot's rows of `table` are all that there is to it.
     pub fn is_pristine(&self, table: &Table) -> bool {
-        let stored = self.shared.stored.table(table.id);
-        stored.is_some_and(|stored| stored.columns.len() == table.columns.len())
+        let widths = |table: &Table| (table.published_width(), table.columns.len());
+        self.shared.stored.table(table.id).is_some_and(|stored| widths(stored) == widths(table))
             && !self.overlay.touches(table.id)
     }
 

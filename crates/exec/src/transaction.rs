@@ -148,7 +148,10 @@ impl Transaction {
     /// Makes later statements see `catalog`: the snapshot's, with the transaction's own changes.
     pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
         if !Arc::ptr_eq(&catalog, &self.scope.catalog) {
-            Arc::make_mut(&mut self.scope.overlay).adapt(&catalog);
+            Arc::make_mut(&mut self.scope.overlay).adapt(&self.scope.catalog, &catalog);
+            for ((table, _), version) in &mut self.undo {
+                version.iter_mut().for_each(|it| it.adapt(*table, (&self.scope.catalog, &catalog)));
+            }
             self.scope.catalog = catalog;
         }
     }
@@ -237,10 +240,7 @@ impl Transaction {
         self.modes.clone_from(&savepoint.modes);
         self.scope.shared.reads.lock().forget_revisions();
         let Scope { catalog, overlay, .. } = &mut self.scope;
-        for (id, mut version) in self.undo.drain(savepoint.writes..).rev() {
-            if let (Some(version), Some(table)) = (&mut version, catalog.table(id.0)) {
-                version.fit(&table.columns);
-            }
+        for (id, version) in self.undo.drain(savepoint.writes..).rev() {
             Arc::make_mut(overlay).set(catalog, id, version);
         }
     }

@@ -260,7 +260,7 @@ impl Transaction {
         // The overlay is indexed by the transaction's own catalog.
         let is_searched = questions.iter().any(|question| !matches!(question, Question::Row(..)));
         if is_searched && !Arc::ptr_eq(catalog, &self.scope.catalog) {
-            Arc::make_mut(&mut overlay).adapt(catalog);
+            Arc::make_mut(&mut overlay).adapt(&self.scope.catalog, catalog);
         }
         let sources = BTreeSet::from_iter(questions.iter().filter_map(|question| {
             let Question::Extreme(id, ..) = question else { return None };

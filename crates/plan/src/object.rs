@@ -19,7 +19,7 @@ pub struct Table {
     pub id: TableId,
     /// Its name.
     pub name: String,
-    /// Its columns. They only ever append, so a column's number is its identity.
+    /// Its columns. Published ones only ever append, so a column's number is its identity.
     pub columns: Vec<Column>,
     /// The index that is its primary key.
     pub primary: IndexId,
@@ -39,6 +39,17 @@ impl Table {
         let mut values = PackedRow::values_of(row);
         let value = |column: &Column| values.next().unwrap_or_else(|| column.missing.clone());
         self.columns.iter().map(value).collect()
+    }
+
+    /// How many of its places have been published. It never gets less. No packed row has a value beyond them,
+    /// so each of the others reads as its `missing` everywhere, and any new column can take it.
+    pub fn published_width(&self) -> usize {
+        self.columns.iter().rposition(|column| !column.is_unpublished()).map_or(0, |last| last + 1)
+    }
+
+    /// A row with a value for every column, as it is to be stored.
+    pub fn pack(&self, row: &[Value]) -> PackedRow {
+        PackedRow::pack(&row[..self.published_width()])
     }
 
     /// The columns that have not been dropped, each with its number.
@@ -127,17 +138,16 @@ impl Column {
         Column { missing: self.missing.clone(), dropped: true, ..Column::new("", self.ty.clone()) }
     }
 
-    /// What holds its place until it is published, and for good if it never is. The name tells this from
+    /// What holds its place until it is published, or until another takes it. The name tells this from
     /// a [placeholder](Self::placeholder), beneath which rows may still have the values that they were given.
     pub fn unpublished(&self) -> Column {
-        Column { name: self.name.clone(), ..self.placeholder() }
+        // A migration may drop a column that it adds.
+        let name = if self.name.is_empty() { "?column?" } else { &self.name };
+        Column { name: name.to_owned(), ..self.placeholder() }
     }
 
-    /// Whether `new` can have its place: it was never published, and every row reads there as `new` needs.
-    pub fn can_become(&self, new: &Column) -> bool {
-        self.dropped
-            && !self.name.is_empty()
-            && (&self.ty, &self.missing) == (&new.ty, &new.missing)
+    fn is_unpublished(&self) -> bool {
+        self.dropped && !self.name.is_empty()
     }
 }
 

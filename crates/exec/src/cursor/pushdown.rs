@@ -18,7 +18,6 @@ use crate::limits::{
     FIRST_SHARDS, MAX_FIRST_ROWS, MAX_PAGES, MAX_SENT_BYTES, MAX_TINY_PAGES, ROUND_BYTES,
     TINY_PAGE_BYTES,
 };
-use crate::overlay::fit;
 use crate::step::{Grouping, Pushdown};
 
 pub(super) struct PushdownCursor<'a> {
@@ -153,8 +152,7 @@ impl<'a> PushdownCursor<'a> {
     }
 
     /// What the projection makes of a whole row of the table. With own rows, it only picks columns.
-    fn project(&self, mut row: Row, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        fit(&mut row, &run.scope.table(self.pushdown.access.table)?.columns);
+    fn project(&self, row: Row, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         evaluate_into(&self.pushdown.project, &row, &run.context(&self.params), out).map(Next::Row)
     }
 }
@@ -166,7 +164,10 @@ impl Cursor for PushdownCursor<'_> {
             match self.rows.next() {
                 Some(row) if self.own.is_none() => return Ok(give(&row, out)),
                 Some(row) if run.scope.hides(table, PackedRow::pack(&row).as_bytes()) => {}
-                Some(row) => return self.project(row, run, out),
+                Some(mut row) => {
+                    run.scope.fit(&mut row, run.scope.table(table)?);
+                    return self.project(row, run, out);
+                }
                 None => match self.next_found(run)? {
                     Sent::Some(found) => self.rows = found.rows.into_iter(),
                     Sent::Pending => break,

@@ -11,7 +11,7 @@ use weir_plan::{
 use weir_types::{Key, Result, Row, fuel};
 
 use crate::Transaction;
-use crate::overlay::{Version, fit};
+use crate::overlay::Version;
 use crate::scope::Scope;
 
 /// A statement that is about to run, and will be an amendment if it reads its row just once.
@@ -165,7 +165,7 @@ impl Transaction {
             }
             drop(pages);
             let Some(mut row) = found else { return Ok(false) };
-            fit(&mut row, &table.columns);
+            self.scope.fit(&mut row, table);
             let version = self.scope.overlay.get(&id).expect("it has written the row");
             if version.before.as_ref() != Some(&row) {
                 let Some(after) = amendment.redo(table, &row) else { return Ok(false) };

@@ -27,13 +27,10 @@ impl Writer<'_> {
     /// The rows that `copy` makes of `lines`. Columns that `table` has gained since are filled in.
     async fn copied(&mut self, copy: &CopyIn, table: &Table, lines: &[Row]) -> Result<Vec<Row>> {
         self.transaction.scope.keep_sequences(&copy.sequences);
-        let rows = self.compute(&copy.row, lines).await?;
+        let mut rows = self.compute(&copy.row, lines).await?;
         let is_assigned = |column: usize| !copy.row[column].columns().is_empty();
         check_dropped((&copy.bound, table), is_assigned, || rows.iter().map(|row| (None, row)))?;
-        // One that was still being added had only a place, which must hold what old rows read as.
-        let rows = rows.into_iter().filter_map(|row| Edit::new(&copy.bound, None, row).new);
-        let mut rows = Vec::from_iter(rows);
-        rows.iter_mut().for_each(|row| fit(row, &table.columns));
+        rows.iter_mut().for_each(|row| fit(row, &copy.bound, table));
         Ok(rows)
     }
 }

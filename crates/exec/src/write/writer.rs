@@ -11,7 +11,7 @@ use weir_plan::{Index, Plan, Range, RowOrder, Table};
 use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value, fuel};
 
 use crate::limits::{BATCH_ROWS, FIRST_ROWS};
-use crate::overlay::{Version, fit};
+use crate::overlay::Version;
 use crate::scope::Shared;
 use crate::slices::pace;
 use crate::{Savepoint, Transaction, Written, violation};
@@ -231,13 +231,14 @@ impl<'a> Writer<'a> {
         let table = scope.catalog.table(index.table).expect("an index has a table");
         let primary = scope.catalog.primary_key(table);
         let stored = self.fetched[&(index.id, key.clone())].iter();
-        let holds = |mut row: Row| {
-            fit(&mut row, &table.columns);
-            (index.covers(&row) == Ok(true)).then_some(row)
-        };
-        let stored =
-            stored.filter(|row| !scope.overlay.hides(primary, row)).cloned().find_map(holds);
-        stored.or_else(|| scope.overlay.rows(&scope.catalog, index, key).cloned().find_map(holds))
+        let holds = |row: &Row| index.covers(row) == Ok(true);
+        let mut stored = stored.filter(|row| !scope.overlay.hides(primary, row)).map(|row| {
+            let mut row = row.clone();
+            scope.fit(&mut row, table);
+            row
+        });
+        let own = || scope.overlay.rows(&scope.catalog, index, key).find(|it| holds(it)).cloned();
+        stored.find(holds).or_else(own)
     }
 
     /// Fetches each key that `edits` take on, in a unique index or as a reference.

@@ -74,8 +74,8 @@ impl LatestRows {
             let Some(Some(before)) = self.get(token) else {
                 continue;
             };
-            let row = Some(before.unpack()).filter(|row| row.len() == table.columns.len())?;
-            let after = PackedRow::pack(&amendment.redo(table, &row)?);
+            (before.width() == table.published_width()).then_some(())?;
+            let after = table.pack(&amendment.redo(table, &table.unpack(before.as_bytes()))?);
             if after != *before {
                 changes.push(Change {
                     table: table.id,

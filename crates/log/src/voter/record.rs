@@ -13,7 +13,7 @@ use super::farewell::Farewell;
 use super::types::{Checkpoint, LogId, RaftEntry, Vote};
 
 /// The last byte is the version of the format.
-pub const HEADER: &[u8; 8] = b"weirlogA";
+pub const HEADER: &[u8; 8] = b"weirlogB";
 const PREFIX_BYTES: usize = 8;
 
 #[derive(Serialize, Deserialize)]

@@ -119,27 +119,8 @@ impl Editor {
         if let Err(taken) = check_free(table, &column.colname) {
             return self.skip(if_not_exists, taken).map(|()| Vec::new());
         }
-        let end = table.columns.len();
-        let mut constraints = self.add_to_old_rows(table, end, column)?;
         // A failed migration leaves its places behind. Were they not used again, retries would use up all.
-        let first = table.visible_columns().last().map_or(0, |(last, _)| last + 1);
-        let new = &self.table(table.id).columns[end];
-        if let Some(free) = (first..end).find(|&place| table.columns[place].can_become(new)) {
-            self.edit_table(table.id, |table| table.columns.truncate(end));
-            constraints = self.add_to_old_rows(table, free, column)?;
-        }
-        check_width(&self.table(table.id))?;
-        self.check_whole_rows(table)?;
-        Ok(constraints)
-    }
-
-    /// Puts `column` in the place `number`, and returns its constraints.
-    fn add_to_old_rows<'a>(
-        &mut self,
-        table: &Table,
-        number: usize,
-        column: &'a ColumnDef,
-    ) -> Result<Vec<Declared<'a>>> {
+        let number = table.published_width();
         let constraints = self.add_column((table.id, number), column)?;
         if let Some(default) = &self.table(table.id).columns[number].default {
             refuse(default.is_volatile(), "adding a column whose default differs for each row")?;
@@ -147,6 +128,8 @@ impl Editor {
             self.edit_table(table.id, |table| table.columns[number].missing = missing);
             check_missing_values(&self.table(table.id))?;
         }
+        check_width(&self.table(table.id))?;
+        self.check_whole_rows(table)?;
         Ok(constraints)
     }
 

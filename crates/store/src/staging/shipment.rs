@@ -90,10 +90,12 @@ impl Shipment {
 
     /// Takes rows that have all of the table's columns. It waits if the replicas are behind.
     pub async fn add(&mut self, rows: &[Row]) -> Result<()> {
-        let mut packed = Vec::new();
+        // The first slot is of one of the table's own indexes.
+        let (width, mut packed) =
+            (self.manifest.slots[0].layout.table.published_width(), Vec::new());
         for row in rows {
             packed.clear();
-            PackedRow::append(row, &mut packed);
+            PackedRow::append(&row[..width], &mut packed);
             // Each record holds the whole row, so those of one wide row may not fit in one message.
             for slot in 0..self.manifest.slots.len() {
                 self.board(slot, row, &packed);

@@ -3,6 +3,7 @@
 mod commits;
 mod copies;
 mod moves;
+mod places;
 mod stored;
 mod transactions;
 mod waits;

@@ -267,7 +267,7 @@ pub(super) fn reshapes(edits: &[Edit], base: &Catalog, table: TableId) -> bool {
 fn extends(new: &Object, old: &Object) -> bool {
     match (new, old) {
         (Object::Table(new), Object::Table(old)) => {
-            let mut pairs = old.columns.iter().zip(&new.columns);
+            let mut pairs = old.columns[..old.published_width()].iter().zip(&new.columns);
             new.primary == old.primary
                 && pairs.all(|(old, new)| (&old.ty, old.dropped) == (&new.ty, new.dropped))
         }

@@ -355,8 +355,9 @@ impl Load {
         self.confirm_reads().await?;
         let head = self.worker.stream().head();
         self.hold.check(&head)?;
-        let (catalog, row) = (&head.state.catalog, row.unpack());
+        let catalog = &head.state.catalog;
         let table = catalog.table(self.copy.table).expect("a table outlasts its loads");
+        let row = table.unpack(row.as_bytes());
         Err(match rule {
             Rule::Unique(storage) => {
                 let index = catalog.indexes_of(table.id).iter().find(|i| i.storage() == storage);

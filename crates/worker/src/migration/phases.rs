@@ -62,13 +62,10 @@ impl<'a> Declared<'a> {
         let mut tables = BTreeMap::new();
         for (old, new) in base.tables().filter_map(|old| Some((old, target.table(old.id)?))) {
             let mut table = Table::clone(old);
-            // One may have taken the place of a column that failed, and its errors must name it.
-            for (place, column) in table.columns.iter_mut().zip(&new.columns) {
-                if place.dropped && !column.dropped {
-                    place.name.clone_from(&column.name);
-                }
-            }
-            table.columns.extend(new.columns[old.columns.len()..].iter().map(Column::unpublished));
+            // They take the places of any that failed.
+            let added = old.published_width()..new.published_width();
+            let taken = added.start..added.end.min(old.columns.len());
+            table.columns.splice(taken, new.columns[added].iter().map(Column::unpublished));
             tables.insert(table.id, table);
         }
         let (edits, migration) = (vec![Edit::Take(target.ids())], Migration::default());
@@ -118,7 +115,7 @@ impl<'a> Declared<'a> {
 
     /// Whether anything that is declared may refer to a column that `table` has yet to have a place for.
     fn needs_new_places(&self, table: &Table) -> bool {
-        let is_new = |column: usize| column >= table.columns.len();
+        let is_new = |column: usize| column >= table.published_width();
         let constraints = self.migration.constraints.iter().filter(|it| it.table() == table.id);
         constraints.flat_map(Constraint::columns).any(is_new)
             || self.edits.iter().any(|edit| match edit {
@@ -134,16 +131,11 @@ impl<'a> Declared<'a> {
     }
 
     fn finish(mut self, publish: Vec<Edit>) -> Phases {
-        for mut table in std::mem::take(&mut self.tables).into_values() {
-            let mut undone = Table::clone(self.base.table(table.id).expect("the table is old"));
-            // A place that is declared is taken even if the migration fails. These can come with the publication.
-            if !self.needs_new_places(&undone) {
-                table.columns.truncate(undone.columns.len());
-            }
-            if undone != table {
-                // Rows may have been written with the hidden columns, so their places stay, for a retry to take.
-                undone.columns.extend_from_slice(&table.columns[undone.columns.len()..]);
-                self.migration.undo.push(undone.into());
+        for table in std::mem::take(&mut self.tables).into_values() {
+            let old = self.base.table(table.id).expect("the table is old");
+            // Places that nothing refers to can come with the publication. The others need no undoing,
+            // since no row is packed with them.
+            if **old != table && self.needs_new_places(old) {
                 self.edits.push(table.into());
             }
         }

@@ -190,7 +190,9 @@ impl Change {
                     earlier.insert(Premise::Default(table.id, number));
                 }
             }
-            let added = new.table(table.id).and_then(|it| it.columns.get(table.columns.len()..));
+            let added = new
+                .table(table.id)
+                .and_then(|it| it.columns.get(table.published_width()..it.published_width()));
             let added = added.unwrap_or_default();
             if added.iter().any(|column| column.missing.heap_size() > MAX_CARRIED_DEFAULT_BYTES) {
                 earlier.insert(Premise::Name(ObjectId::Table(table.id)));
