@@ -13,7 +13,7 @@ RocksDB's index blocks now leave out what a key shares with the one before.
 
 A key spelled a number in decimal, at the leader and at each replica, and that takes milliseconds for the longest. So a transaction's keys may have 2 MiB of numbers that are longer
 than about 5,000 digits, counted for each index, in arrays and documents too (`worker/src/migration/size.rs`). Beyond that it gets `54000`, or suspends its stored tables if the keys are theirs.
-[Since then](new-long-numbers-in-later-indexes.md) only long fractions are spelled, and count.
+[Since then](new-long-numbers-in-later-indexes.md) only long fractions are spelled, and those [only once](new-long-fractions-hold-up-writes.md), so that limit is gone.
 
 **Test.** `store/src/ordered/tests.rs` bounds every key and compares random ranges, in both directions, with sorted rows. `weir/tests/loads.rs`,
 `long_values_that_start_alike_are_told_apart_and_kept_in_order`, has constraints, staged loads and views over such values.

@@ -1,12 +1,17 @@
-# Indexed numbers with long fractions hold up other writes for seconds
+# Indexed numbers with long fractions held up other writes for seconds
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** One insert of 9,000 indexed numbers with 4,800 digits after the point, 18 MB in all, held up other writes for 2 s on a busy machine. As much text did for 0.3 s. Nothing is lost or wrong.
+**How it showed.** One insert of 9,000 indexed numbers with 4,800 digits after the point, 18 MB in all, held up other writes for 2 s on a busy machine. As much text did for 0.3 s. Nothing was lost or wrong.
 
-**Cause.** A key spells a fraction in decimal, at the leader and at each replica. The [limit on that](new-long-numbers-in-later-indexes.md) counts only numbers of over about 5,000 digits, since PostgreSQL indexes shorter ones.
+**Cause.** A row had a number in binary, and a key spells a fraction in decimal, which takes time with the square of its length. The leader and each replica did that for each index.
+No other key would do: a decimal fraction has no finite binary form that is the same at every scale, and leading digits alone cannot be had exactly without all the rest.
 
-**Fix.** None yet. Whole parts are kept in binary, but a decimal fraction has no finite binary form that is the same at every scale. A fraction in binary pieces of a fixed number of digits
-would still take divisions, and so time with the square of its length. Left to try: make each key once, at the gateway, and send it with its row.
+**Fix.** A number with over 256 digits after the point is packed as its key, with its scale. Whoever packs it spells it, once, and it is put back into binary only for whoever computes with it. So its key
+is a copy, in an array or a document too. To find the end of such a column in a key no longer decodes it. The [limit on these numbers](new-long-numbers-in-later-indexes.md) is gone.
 
-**Test.** Expected to fail: `tests/known-bugs/long_fractions_hold_up_writes.py`.
+**Test.** `crates/types/tests/properties.rs`: `a_packed_row_has_the_keys_of_its_long_fractions_and_gives_the_same_numbers_back`. `crates/weir/tests/memory.rs`:
+`long_fractions_can_be_indexed_found_and_deleted_like_other_values`.
+
+**Cost.** The formats of the store, the log and the protocol changed: besides the above, a key has the digits after a number's first 40 in pairs. Such a number is spelled even if no index has it,
+is converted when it is read for arithmetic or printing, and counts twice in memory.

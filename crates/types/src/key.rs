@@ -282,13 +282,9 @@ impl<'a> Reader<'a> {
     }
 
     fn column(&mut self) -> &'a [u8] {
-        let start = self.0;
-        if let NUMERIC | TEXT | BYTES = start[0] {
-            self.until_end();
-        } else {
-            self.value();
-        }
-        &start[..start.len() - self.0.len()]
+        let mut skipper = Skipper { bytes: self.0, at: 0, mask: 0 };
+        skipper.value().expect("a whole key");
+        self.take(skipper.at)
     }
 
     fn int(&mut self, tag: u8) -> i64 {

@@ -253,6 +253,36 @@ fn the_keys_of_long_numbers_are_not_spelled_and_still_compare_as_sql_does() {
     }
 }
 
+#[test]
+fn a_packed_row_has_the_keys_of_its_long_fractions_and_gives_the_same_numbers_back() {
+    let mut values = Vec::new();
+    for whole in ["0", "7", "1000", &"9".repeat(154), &"9".repeat(155), &"12".repeat(900)] {
+        // Either side of where digits are paired, and of the scale from which a fraction is long.
+        for count in [0, 1, 36, 37, 38, 39, 40, 41, 42, 43, 256, 257, 4800] {
+            for (digit, zeros) in [("0", 0), ("0", 300), ("9", 0), ("9", 1), ("5", 300)] {
+                let last = if count == 0 { "0" } else { "1" };
+                let text = format!("{whole}.{}{last}{}", digit.repeat(count), "0".repeat(zeros));
+                values.extend(["", "-"].map(|sign| format!("{sign}{text}").parse().unwrap()));
+            }
+        }
+    }
+    values.sort_by(Numeric::sql_cmp);
+    let unpacked = |number: &Numeric| PackedRow::pack(&[number.clone().into()]).get(0).unwrap();
+    for [a, b] in values.array_windows() {
+        let (value, key) = (unpacked(a), Key::of([unpacked(a)]));
+        assert_eq!(key.cmp(&Key::of([unpacked(b)])), a.sql_cmp(b), "{a} {b}");
+        assert!(key.values()[0].sql_cmp(&value).is_eq(), "{a}");
+        assert_eq!(value == unpacked(b), a.to_string() == b.to_string());
+        let Value::Numeric(number) = value else { panic!("it was a number") };
+        assert_eq!(number.plus(&Numeric::ZERO), a.to_string().parse().unwrap());
+    }
+
+    let long = Value::from(format!("7.{}", "3".repeat(4800)).parse::<Numeric>().unwrap());
+    let (row, key) = (PackedRow::pack(std::slice::from_ref(&long)), Key::of([long]));
+    let digits = &key.as_bytes()[16..key.as_bytes().len() - 1];
+    assert!(row.as_bytes().ends_with(digits) && row.as_bytes().len() < 2500);
+}
+
 /// Stored rows are found by these bytes and shards, so they must survive every change to the code.
 #[test]
 fn the_key_encoding_is_stable() {

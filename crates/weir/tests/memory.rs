@@ -603,15 +603,17 @@ fn long_numbers_can_be_indexed_at_any_time_and_then_deleted() {
 }
 
 #[test]
-fn a_transaction_may_index_only_so_many_long_fractions_but_can_delete_any_one_row() {
+fn long_fractions_can_be_indexed_found_and_deleted_like_other_values() {
     let mut site = Site::start();
     site.run("CREATE TABLE bids (id int PRIMARY KEY, amount numeric, notes numeric[], doc jsonb)");
     site.run("CREATE INDEX ON bids (amount); CREATE INDEX ON bids (doc)");
     let (value, rows) = ("1e-9999 + n", "FROM generate_series(1, 600) n");
     for (column, value) in [("amount", value), ("doc", &format!("jsonb_build_array({value})"))] {
-        let insert = format!("INSERT INTO bids (id, {column}) SELECT n, {value} {rows}");
-        let code = code_of(&mut site.client, &insert);
-        assert_eq!(code, Some(SqlState::PROGRAM_LIMIT_EXCEEDED), "{column}");
+        site.run(&format!("INSERT INTO bids (id, {column}) SELECT n, {value} {rows}"));
+        let seventh = value.replace("+ n", "+ 7");
+        let delete = format!("DELETE FROM bids WHERE {column} = {seventh} RETURNING id");
+        assert_eq!(text_rows(&mut site.client, &delete), ["7"]);
+        site.run("DELETE FROM bids");
     }
     site.run(&format!("INSERT INTO bids (id, notes) SELECT 0, array_agg({value}) {rows}"));
     site.run("CREATE INDEX ON bids (notes)");

@@ -1,14 +1,15 @@
 //! Decimals to and from text, machine numbers, PostgreSQL's binary format and key bytes.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::num::IntErrorKind;
 use std::str::FromStr;
 
 use bytes::{Buf, BufMut, BytesMut};
-use num_bigint::{BigInt, BigUint};
+use num_bigint::{BigInt, BigUint, Sign};
 use num_traits::{Float, ToPrimitive};
 
-use super::{MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Repr, Rounding, overflow, ten_to};
+use super::{MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Repr, Rounding, overflow, scientific};
 use crate::{Error, Result, Type, is_space};
 
 const POSITIVE: u16 = 0;
@@ -24,6 +25,8 @@ const CLASS_BIAS: i64 = 8;
 const MAX_SPELLED_BITS: u64 = 1 << 9;
 /// Stands in such a key for the exponent, and so sorts it after every smaller number.
 const UNSPELLED: i32 = i32::MAX;
+/// A key has so many digits in a byte each, and then two in each.
+const UNPAIRED_DIGITS: usize = 40;
 
 impl Numeric {
     /// The nearest integer, if it is finite and fits.
@@ -66,35 +69,16 @@ impl Numeric {
     }
 
     /// Bytes that sort as the numbers do, and are the same for equal numbers of any scale.
-    pub(crate) fn to_ordered(&self) -> Vec<u8> {
-        let mut bytes = vec![(self.class() + CLASS_BIAS) as u8];
-        if self.class().abs() == 1 {
-            let (digits, exponent) = self.unspelled().map_or_else(
-                || {
-                    let (digits, exponent) = self.scientific();
-                    (digits.into_bytes(), exponent)
-                },
-                |digits| (digits, UNSPELLED),
-            );
-            let magnitude =
-                (exponent ^ i32::MIN).to_be_bytes().into_iter().chain(digits).chain([b'.']);
-            bytes.extend(magnitude.map(|byte| if self.signum() < 0 { !byte } else { byte }));
+    pub(crate) fn to_ordered(&self) -> Cow<'_, [u8]> {
+        match &self.0 {
+            Repr::Long(long) => long.ordered().into(),
+            Repr::Big { digits, scale } => ordered(digits, *scale).into(),
+            _ if self.class().abs() == 1 => {
+                let (digits, exponent) = self.scientific();
+                ordered_parts(self.signum() < 0, exponent, &[], &digits).into()
+            }
+            _ => vec![(self.class() + CLASS_BIAS) as u8].into(),
         }
-        bytes
-    }
-
-    /// If its whole part is too long to spell: the length of that, its bytes, and the significant digits of the fraction.
-    fn unspelled(&self) -> Option<Vec<u8>> {
-        let Repr::Big { digits, scale } = &self.0 else { return None };
-        // Each digit of the fraction takes over three bits.
-        (digits.bits() > MAX_SPELLED_BITS + 3 * u64::from(*scale)).then_some(())?;
-        let unit = BigUint::from(10_u32).pow((*scale).into());
-        let whole = Some(digits.magnitude() / &unit).filter(|it| it.bits() > MAX_SPELLED_BITS)?;
-        let fraction = (digits.magnitude() - &whole * unit).to_string();
-        let fraction = format!("{fraction:0>width$}", width = usize::from(*scale));
-        let whole = whole.to_bytes_be();
-        let length = (whole.len() as u32).to_be_bytes();
-        Some([&length, &whole[..], fraction.trim_end_matches('0').as_bytes()].concat())
     }
 
     pub(crate) fn from_ordered(bytes: &[u8]) -> Self {
@@ -103,21 +87,9 @@ impl Numeric {
             0 => Self::ZERO,
             2 => Self::INFINITY,
             3 => Self::NAN,
-            sign => {
-                let magnitude: Vec<u8> =
-                    bytes[1..].iter().map(|&byte| if sign < 0 { !byte } else { byte }).collect();
-                let exponent = magnitude.as_slice().get_i32() ^ i32::MIN;
-                let mut digits = &magnitude[4..magnitude.len() - 1];
-                if exponent == UNSPELLED {
-                    let length = digits.get_u32() as usize;
-                    let (whole, fraction) = digits.split_at(length);
-                    let scale = fraction.len() as u16;
-                    let number = BigInt::from(BigUint::from_bytes_be(whole)) * ten_to(scale)
-                        + BigInt::parse_bytes(fraction, 10).unwrap_or_default();
-                    return Self::from_big(number * sign, scale);
-                }
-                let number = BigInt::parse_bytes(digits, 10).expect("digits were encoded");
-                Self::shifted(number * sign, digits.len() as i32 - 1 - exponent)
+            _ => {
+                let (digits, scale) = parse_ordered(bytes).expect("a number was encoded");
+                Self::shifted(digits, scale)
             }
         }
     }
@@ -171,6 +143,72 @@ impl Numeric {
         };
         Some(number.round(scale.into(), Rounding::Truncate))
     }
+}
+
+/// As [`Numeric::to_ordered`], for `digits` that are not zero.
+pub(super) fn ordered(digits: &BigInt, scale: u16) -> Vec<u8> {
+    let (is_negative, digits) = (digits.sign() == Sign::Minus, digits.magnitude());
+    // Each digit of the fraction takes over three bits.
+    if digits.bits() > MAX_SPELLED_BITS + 3 * u64::from(scale) {
+        let unit = BigUint::from(10_u32).pow(scale.into());
+        let whole = digits / &unit;
+        if whole.bits() > MAX_SPELLED_BITS {
+            let fraction = (digits - &whole * unit).to_string();
+            let fraction = format!("{fraction:0>width$}", width = usize::from(scale));
+            let whole = whole.to_bytes_be();
+            let whole = [&(whole.len() as u32).to_be_bytes(), &whole[..]].concat();
+            return ordered_parts(is_negative, UNSPELLED, &whole, fraction.trim_end_matches('0'));
+        }
+    }
+    let (digits, exponent) = scientific(digits.to_string(), scale);
+    ordered_parts(is_negative, exponent, &[], &digits)
+}
+
+/// `digits` have no trailing zeros, and are those of the fraction if there is a `whole` part with its length.
+fn ordered_parts(is_negative: bool, exponent: i32, whole: &[u8], digits: &str) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(6 + whole.len() + digits.len());
+    bytes.push((CLASS_BIAS + if is_negative { -1 } else { 1 }) as u8);
+    bytes.extend((exponent ^ i32::MIN).to_be_bytes());
+    let (single, paired) = digits.as_bytes().split_at(digits.len().min(UNPAIRED_DIGITS));
+    bytes.extend(whole.iter().chain(single));
+    let pair = |pair: &[u8]| (pair[0] - b'0') * 10 + pair.get(1).unwrap_or(&b'0');
+    // The last byte sorts below every digit and every pair.
+    bytes.extend(paired.chunks(2).map(pair).chain([b'.']));
+    if is_negative {
+        bytes[1..].iter_mut().for_each(|byte| *byte = !*byte);
+    }
+    bytes
+}
+
+/// The digits and the least scale of what [`ordered`] gave, unless that is garbled.
+fn parse_ordered(bytes: &[u8]) -> Option<(BigInt, i32)> {
+    let (sign, mask) = if i64::from(*bytes.first()?) < CLASS_BIAS { (-1, u8::MAX) } else { (1, 0) };
+    let magnitude = Vec::from_iter(bytes[1..].iter().map(|byte| byte ^ mask));
+    let mut rest = magnitude.strip_suffix(b".")?;
+    let exponent = rest.try_get_i32().ok()? ^ i32::MIN;
+    let length = if exponent == UNSPELLED { rest.try_get_u32().ok()? } else { 0 };
+    let whole = BigUint::from_bytes_be(rest.split_off(..length as usize)?);
+    let (single, paired) = rest.split_at(rest.len().min(UNPAIRED_DIGITS));
+    let value = |byte: &u8| byte.wrapping_sub(b'0');
+    let paired = paired.iter().map(value).flat_map(|pair| [pair / 10, pair % 10]);
+    let mut digits = Vec::from_iter(single.iter().map(value).chain(paired));
+    digits.pop_if(|last| *last == 0);
+    let (number, count) = (BigUint::from_radix_be(&digits, 10)?, digits.len() as i32);
+    let (number, scale) = match exponent {
+        UNSPELLED => (whole * BigUint::from(10_u32).pow(count as u32) + number, count),
+        _ => (number, (count - 1).checked_sub(exponent)?),
+    };
+    Some((BigInt::from(number) * sign, scale))
+}
+
+/// The digits that [`ordered`] was given with `scale`, unless its `bytes` are garbled.
+pub(super) fn digits_of_ordered(bytes: &[u8], scale: u16) -> Option<BigInt> {
+    let (digits, least) = parse_ordered(bytes)?;
+    // Only a whole part that is spelled loses its zeros, and that has fewer digits than bits.
+    let most = u32::from(scale) + MAX_SPELLED_BITS as u32;
+    let zeros =
+        u32::try_from(i32::from(scale).checked_sub(least)?).ok().filter(|&it| it <= most)?;
+    Some(digits * BigInt::from(10).pow(zeros))
 }
 
 impl FromStr for Numeric {
@@ -237,8 +275,8 @@ impl fmt::Display for Numeric {
                 small = itoa::Buffer::new();
                 small.format(digits.unsigned_abs())
             }
-            Repr::Big { digits, .. } => {
-                big = digits.magnitude().to_string();
+            Repr::Big { .. } | Repr::Long(_) => {
+                big = self.digits().magnitude().to_string();
                 &big
             }
         };

@@ -6,6 +6,7 @@
 
 mod arithmetic;
 mod convert;
+mod long;
 mod transcendental;
 
 use std::cmp::Ordering;
@@ -15,6 +16,7 @@ use num_bigint::{BigInt, Sign};
 use num_traits::ToPrimitive;
 use serde::{Deserialize, Serialize};
 
+use self::long::{LongFraction, MAX_SHORT_SCALE};
 use crate::value::ARC_HEADER;
 use crate::{Error, Result, SqlState};
 pub use arithmetic::Rounding;
@@ -24,9 +26,10 @@ const MAX_WHOLE_DIGITS: i32 = 131_072;
 
 /// An exact decimal, an infinity or NaN. Equal numbers of different scale are not identical.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Repr")]
 pub struct Numeric(Repr);
 
-/// A number is `Big` only if it cannot be `Small`, so that identity is structural.
+/// A number is `Small` if it can be, and otherwise its scale says whether it is `Long`. So identity is structural.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Repr {
     Small { digits: i64, scale: u16 },
@@ -34,6 +37,19 @@ enum Repr {
     NegativeInfinity,
     Infinity,
     NaN,
+    Long(Arc<LongFraction>),
+}
+
+impl From<Repr> for Numeric {
+    fn from(repr: Repr) -> Self {
+        match repr {
+            // The schema in an older backup may have one.
+            Repr::Big { digits, scale } if scale > MAX_SHORT_SCALE => {
+                Self::from_big(Arc::unwrap_or_clone(digits), scale)
+            }
+            repr => Self(repr),
+        }
+    }
 }
 
 impl Numeric {
@@ -55,21 +71,24 @@ impl Numeric {
     pub fn from_i128(digits: i128, scale: u16) -> Self {
         match i64::try_from(digits) {
             Ok(digits) => Self::new(digits, scale),
-            Err(_) => Self(Repr::Big { digits: Arc::new(digits.into()), scale }),
+            Err(_) => Self::from_big(digits.into(), scale),
         }
     }
 
     fn from_big(digits: BigInt, scale: u16) -> Self {
         match digits.to_i64() {
             Some(digits) => Self::new(digits, scale),
+            None if scale > MAX_SHORT_SCALE => {
+                Self(Repr::Long(Arc::new(LongFraction::new(digits, scale))))
+            }
             None => Self(Repr::Big { digits: Arc::new(digits), scale }),
         }
     }
 
     /// This number, unless it has more digits than a `numeric` may.
     pub fn bounded(self) -> Result<Self> {
-        let Repr::Big { digits, scale } = &self.0 else { return Ok(self) };
-        let whole = digits.bits() as f64 * std::f64::consts::LOG10_2 - f64::from(*scale);
+        let Some(bits) = self.big_bits() else { return Ok(self) };
+        let whole = bits as f64 * std::f64::consts::LOG10_2 - f64::from(self.scale());
         // The bits tell to within a digit, so only a number at the very limit is looked at closely.
         let excess = whole - f64::from(MAX_WHOLE_DIGITS);
         let is_over = excess > 1.0
@@ -81,13 +100,14 @@ impl Numeric {
     pub fn scale(&self) -> u16 {
         match self.0 {
             Repr::Small { scale, .. } | Repr::Big { scale, .. } => scale,
+            Repr::Long(ref long) => long.scale,
             _ => 0,
         }
     }
 
     /// Whether this is neither infinite nor NaN.
     pub fn is_finite(&self) -> bool {
-        matches!(self.0, Repr::Small { .. } | Repr::Big { .. })
+        matches!(self.0, Repr::Small { .. } | Repr::Big { .. } | Repr::Long(_))
     }
 
     /// Whether this is NaN.
@@ -100,6 +120,7 @@ impl Numeric {
         match &self.0 {
             Repr::Small { digits, .. } => digits.signum(),
             Repr::Big { digits, .. } if digits.sign() == Sign::Minus => -1,
+            Repr::Long(long) if long.is_negative => -1,
             Repr::NegativeInfinity => -1,
             _ => 1,
         }
@@ -123,6 +144,10 @@ impl Numeric {
             Repr::Big { digits, .. } => {
                 ARC_HEADER + size_of::<BigInt>() + digits.bits().div_ceil(8) as usize
             }
+            // It may come to have both of its forms.
+            Repr::Long(long) => {
+                ARC_HEADER + size_of::<LongFraction>() + long.bits as usize * 9 / 32
+            }
             _ => 0,
         }
     }
@@ -130,17 +155,21 @@ impl Numeric {
     /// The [fuel](crate::fuel) for printing it, or for arithmetic on it.
     #[inline]
     pub(crate) fn fuel(&self) -> u64 {
-        match &self.0 {
-            Repr::Big { digits, scale } => fuel_for_digits(digits.bits() / 3) + u64::from(*scale),
-            _ => self.scale().into(),
-        }
+        self.big_bits().map_or(0, |bits| fuel_for_digits(bits / 3)) + u64::from(self.scale())
     }
 
     /// About how many digits it prints, beyond those of a short number.
     pub(crate) fn printed_size(&self) -> usize {
+        (self.big_bits().unwrap_or(0) as usize / 3).max(self.scale().into())
+    }
+
+    /// The length of its digits, if they do not fit in 64 bits.
+    #[inline]
+    fn big_bits(&self) -> Option<u64> {
         match &self.0 {
-            Repr::Big { digits, scale } => (digits.bits() as usize / 3).max(usize::from(*scale)),
-            _ => self.scale().into(),
+            Repr::Big { digits, .. } => Some(digits.bits()),
+            Repr::Long(long) => Some(long.bits),
+            _ => None,
         }
     }
 
@@ -159,6 +188,11 @@ impl Numeric {
         match &self.0 {
             Repr::Small { digits, .. } => (*digits).into(),
             Repr::Big { digits, .. } => (**digits).clone(),
+            Repr::Long(long) => {
+                // Fuel must not depend on who has used it before.
+                crate::fuel::count(if long.is_decoded { self.fuel() } else { 0 });
+                long.digits().clone()
+            }
             _ => BigInt::ZERO,
         }
     }
@@ -184,15 +218,20 @@ impl Numeric {
 
     /// The significant digits, and the power of ten of the first. None for zero.
     fn scientific(&self) -> (String, i32) {
-        let mut digits = match &self.0 {
+        let digits = match &self.0 {
             Repr::Small { digits, .. } => digits.unsigned_abs().to_string(),
             _ => self.digits().magnitude().to_string(),
         };
-        let exponent = digits.len() as i32 - 1 - i32::from(self.scale());
-        digits.truncate(digits.trim_end_matches('0').len());
-        let exponent = if digits.is_empty() { 0 } else { exponent };
-        (digits, exponent)
+        scientific(digits, self.scale())
     }
+}
+
+/// As [`Numeric::scientific`], given all the `digits` without the point.
+fn scientific(mut digits: String, scale: u16) -> (String, i32) {
+    let exponent = digits.len() as i32 - 1 - i32::from(scale);
+    digits.truncate(digits.trim_end_matches('0').len());
+    let exponent = if digits.is_empty() { 0 } else { exponent };
+    (digits, exponent)
 }
 
 fn ten_to(exponent: impl Into<u32>) -> BigInt {

@@ -228,9 +228,7 @@ impl Migrations {
             let run = if has_lost { started.elapsed() } else { Duration::ZERO };
             let is_too_much = match &derived {
                 Ok(all) => {
-                    run > MAX_HOLD
-                        || !all.unfit.is_empty()
-                        || !fits(&[], &[], all, &step.state).await
+                    run > MAX_HOLD || !all.unfit.is_empty() || !fits(&[], &[], all, &step.state)
                 }
                 Err(error) => error.code == SqlState::OUT_OF_MEMORY,
             };

@@ -33,7 +33,7 @@ use weir_plan::{
 use weir_types::{Position, Result, SqlState, TableId};
 
 use super::commit::MAX_ATTEMPTS;
-use super::size::{check_keys, check_rows, fits};
+use super::size::{check_rows, fits};
 use super::writers::{Change, acts};
 use super::{Draft, Writer, concurrent_change};
 use crate::Keeping;
@@ -381,7 +381,6 @@ impl Committing {
         }
         let mut submission = self.workspace.submission();
         check_rows(&submission.changes, &state.catalog, &state.placement)?;
-        check_keys(&submission.changes, &[], &state.catalog).await?;
         let read_by_statements = submission.reads.len();
         submission.reads.append(&mut reads);
         submission.commands.extend(self.rival.clone().map(Command::Rival));
@@ -404,7 +403,7 @@ impl Committing {
                 _ => Box::pin(transaction.consequences(changes, None, &backfilled)).await?,
             };
             // The log's limits are on all of it, and a stored table must not fail a write that fits by itself.
-            if !fits(changes, &submission.reads, &consequences, &state).await {
+            if !fits(changes, &submission.reads, &consequences, &state) {
                 consequences = transaction.suspension(changes);
             }
             worker.migrations().charge_for(&mut consequences, changes.len(), self.workspace.step());

@@ -1,18 +1,11 @@
-//! Whether every node could take in a submission, in its memory and without holding up the log.
+//! Whether every node could take in a submission in its memory.
 
 use weir_cluster::{ClusterState, Placement};
 use weir_exec::{Consequences, submitted_bytes};
 use weir_log::{SubmissionSize, check_row_size};
 use weir_plan::{Catalog, Read, Table};
-use weir_types::{Change, Error, Json, Numeric, PackedRow, Result, Row, SqlState, Value, aside};
+use weir_types::{Change, Error, PackedRow, Result, Row, Value};
 
-/// A number that takes more than this is long: about 5,000 digits, which is as far as PostgreSQL's indexes go.
-const SHORT_NUMBER_BYTES: usize = 2 << 10;
-/// A long number is quick to make a key of, unless it has more digits than this after its point.
-const SHORT_FRACTION_DIGITS: u16 = 1000;
-/// A key spells a fraction in decimal, which takes milliseconds for the longest. The leader and each replica do that
-/// for each index, while all other writes wait. So many bytes of such numbers take them a fraction of a second.
-const MAX_SPELLED_BYTES: usize = 2 << 20;
 /// A row that takes less memory than this fits in any transaction.
 const SMALL_ROW_BYTES: usize = 1 << 20;
 
@@ -68,7 +61,7 @@ pub(super) fn check_staged(row: &Row, table: &Table, placement: &Placement) -> R
 }
 
 /// Whether these changes and reads may go to the log with their `consequences` for stored tables.
-pub(super) async fn fits(
+pub(super) fn fits(
     changes: &[Change],
     reads: &[Read],
     consequences: &Consequences,
@@ -84,67 +77,4 @@ pub(super) async fn fits(
     };
     size.check(&state.placement).is_ok()
         && check_rows(&derived.changes, &state.catalog, &state.placement).is_ok()
-        && check_keys(changes, &derived.changes, &state.catalog).await.is_ok()
-}
-
-/// Fails if the keys of these changes would take too long to make. Any one row can be deleted, though
-/// it may have been given indexes since it was written.
-pub(super) async fn check_keys(
-    changes: &[Change],
-    derived: &[Change],
-    catalog: &Catalog,
-) -> Result<()> {
-    let long_rows = || {
-        let rows = changes.iter().chain(derived).flat_map(|change| {
-            change.before.iter().chain(&change.after).map(move |row| (change, row))
-        });
-        rows.filter(|(_, row)| row.as_bytes().len() > SHORT_NUMBER_BYTES)
-    };
-    let spelled = || {
-        let (mut total, mut largest_deleted) = (0, 0);
-        for (change, row) in long_rows() {
-            let columns = catalog.indexes_of(change.table).iter().flat_map(|it| &it.columns);
-            let values = columns.filter_map(|&column| row.get(column));
-            let bytes = values.map(|value| spelled_bytes(&value)).sum::<usize>();
-            total += bytes;
-            if change.after.is_none() {
-                largest_deleted = bytes.max(largest_deleted);
-            }
-        }
-        total - largest_deleted
-    };
-    let fuel = long_rows().map(|(_, row)| row.as_bytes().len() as u64).sum();
-    let bytes = aside::if_over(fuel, spelled).await;
-    if bytes <= MAX_SPELLED_BYTES {
-        return Ok(());
-    }
-    let (size, limit) = (bytes.div_ceil(1 << 20), MAX_SPELLED_BYTES >> 20);
-    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction indexes too many long numbers")
-        .with_detail(format!(
-            "Its keys have {size} MiB of numbers of about 5,000 digits or more with over 1,000 after the point, and the limit is {limit} MiB."
-        ))
-        .with_hint("Split it into several transactions."))
-}
-
-/// The size of the long numbers with long fractions in `value`.
-fn spelled_bytes(value: &Value) -> usize {
-    fn of_number(number: &Numeric) -> usize {
-        let is_slow =
-            number.heap_size() > SHORT_NUMBER_BYTES && number.scale() > SHORT_FRACTION_DIGITS;
-        if is_slow { number.heap_size() } else { 0 }
-    }
-    fn of_json(json: &Json) -> usize {
-        match json {
-            Json::Number(number) => of_number(number),
-            Json::Array(elements) => elements.iter().map(of_json).sum(),
-            Json::Object(members) => members.iter().map(|(_, member)| of_json(member)).sum(),
-            Json::Null | Json::String(_) | Json::Bool(_) => 0,
-        }
-    }
-    match value {
-        Value::Numeric(number) => of_number(number),
-        Value::Json(json) => of_json(json),
-        Value::Array(elements) => elements.iter().map(spelled_bytes).sum(),
-        _ => 0,
-    }
 }

@@ -99,7 +99,7 @@ impl Migrations {
             if consequences.unfit.len() > culprits.len() && pursuit.shorten(length, started) {
                 continue;
             }
-            if !super::size::fits(&[], &[], &consequences, state).await {
+            if !super::size::fits(&[], &[], &consequences, state) {
                 if pursuit.shorten(length, started) {
                     continue;
                 }
