@@ -14,6 +14,8 @@ Rows in memory do have a value there. It is dropped wherever a row passes from o
 replaced versions too), when it reads a row of the snapshot under its own DDL, and when a `COPY` was bound earlier. Indexes and stored tables that hold the failed value go with their migration,
 before the place is free. A backup has only the visible columns.
 
+Such places also made a table look changed, so a block that altered it got `40001` for a migration that had failed. They no longer count there.
+
 **Test.** `crates/weir/tests/migrations/places.rs`. In `commits.rs` beside it: `a_failed_migration_keeps_no_place_for_columns_that_it_did_not_check_or_index`,
 `a_migration_that_is_tried_again_takes_the_places_of_the_columns_that_failed`, and
 `a_column_that_takes_the_place_of_a_failed_one_fails_under_its_own_name`, for an error that at first named the column which had left the place.

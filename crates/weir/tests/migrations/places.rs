@@ -109,3 +109,25 @@ fn a_transaction_that_adds_a_column_finds_nothing_of_the_one_that_failed() -> Re
     assert_eq!(values(&mut client, "d")?, "4: 9,20001 10,1");
     Ok(())
 }
+
+#[test]
+fn a_failed_column_fails_no_open_change_of_its_table() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    load(&mut client, 10)?;
+    for (count, change) in (1..).zip([
+        "ALTER TABLE t DROP b",
+        "ALTER TABLE t ADD d int DEFAULT 7",
+        "CREATE MATERIALIZED VIEW v AS SELECT d, count(*) FROM t GROUP BY d",
+    ]) {
+        client.batch_execute(&format!("BEGIN; {change}"))?;
+        let more = String::from_iter((0..count).map(|n| format!(", ADD e{n} int")));
+        let failing = format!("ALTER TABLE t ADD c text DEFAULT 'failed' UNIQUE{more}");
+        assert_eq!(codes(&mut other, &failing), "23505");
+        assert_eq!(codes(&mut client, "COMMIT"), "ok", "{change}");
+    }
+    client.batch_execute("INSERT INTO t VALUES (-1, 0, 8)")?;
+    assert_eq!(values(&mut client, "d")?, "4: 7,10 8,1");
+    assert_eq!(rows(&mut client, "SELECT * FROM v ORDER BY d")?, "7,10 8,1");
+    Ok(())
+}

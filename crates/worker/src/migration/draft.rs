@@ -17,7 +17,7 @@ use weir_types::{Error, Notice, ReaderId, Result, TableId};
 
 use super::concurrent_change;
 use super::footprint::Footprint;
-use super::phases::{difference, written};
+use super::phases::{difference, with_places_of, written};
 
 /// A DDL statement, and who asks for it.
 #[derive(Clone)]
@@ -233,6 +233,14 @@ impl Draft {
             }
             // What Weir has made for itself gives way. It will be learned again if it is still of use.
             ours.splice(0..0, difference(&merged.base, &self.base));
+        }
+        // A migration that has failed meanwhile may have left places, and plans count on a table never getting narrower.
+        for edit in &mut ours {
+            if let Edit::Put(Object::Table(table)) = edit
+                && let Some(latest) = merged.base.table(table.id)
+            {
+                *table = Arc::new(with_places_of(table, latest));
+            }
         }
         Arc::make_mut(&mut merged.catalog).apply(&ours);
         Ok(merged)

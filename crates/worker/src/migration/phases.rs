@@ -144,9 +144,22 @@ impl<'a> Declared<'a> {
     }
 }
 
-/// The edits that turn one catalog into another.
+/// The edits that turn one catalog into another. Places that are unpublished do not count.
 pub(super) fn difference(from: &Catalog, to: &Catalog) -> Vec<Edit> {
-    edits(from, to, |old, new| old == new)
+    edits(from, to, |old, new| match (old, new) {
+        (Edit::Put(Object::Table(old)), Edit::Put(Object::Table(new))) if old != new => {
+            with_places_of(old, new) == **new
+        }
+        _ => old == new,
+    })
+}
+
+/// `table`, with those of the unpublished places of `other` that it has not taken, instead of its own.
+pub(super) fn with_places_of(table: &Table, other: &Table) -> Table {
+    let (mut table, width) = (table.clone(), table.published_width());
+    let places = other.columns.iter().skip(width.max(other.published_width()));
+    table.columns.splice(width.., places.cloned());
+    table
 }
 
 /// The same, for a catalog that statements have made of `from`. It also has what they put back as it
