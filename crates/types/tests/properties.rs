@@ -21,6 +21,18 @@ fn numeric() -> impl Strategy<Value = Numeric> {
     text.prop_map(|text| text.parse().unwrap())
 }
 
+/// Two numbers of any of the lengths that keys treat differently. They start alike, and are often equal at different scales.
+fn long_numerics() -> impl Strategy<Value = [Numeric; 2]> {
+    let whole = prop_oneof!["0", "[0-9]{1,45}", "[1-9]0{0,200}", "[0-9]{150,160}", "[0-9]{300}"];
+    let fraction = prop_oneof!["[0-9]{0,50}", "0{0,300}[09]{0,45}", "[0-9]{250,260}"];
+    let ending = || ("[019]{0,2}", prop_oneof![0..3_usize, 200..400_usize]);
+    ("-?", whole, fraction, [ending(), ending()]).prop_map(|(sign, whole, fraction, endings)| {
+        endings.map(|(last, zeros)| {
+            format!("{sign}{whole}.{fraction}{last}{}", "0".repeat(zeros)).parse().unwrap()
+        })
+    })
+}
+
 fn int() -> impl Strategy<Value = i64> {
     let near_a_length =
         (0..63_u32, -1..2_i64, any::<bool>()).prop_map(|(bit, by, minus): (u32, i64, bool)| {
@@ -143,6 +155,24 @@ proptest! {
         prop_assert_eq!(Key::of(&a).cmp(&Key::of(&b)), order);
         let has_prefix = Key::of(&a).as_bytes().starts_with(Key::of(&b[..1]).as_bytes());
         prop_assert_eq!(has_prefix, a[0].sql_cmp(&b[0]).is_eq());
+    }
+
+    #[test]
+    fn long_numbers_keep_their_order_and_identity_when_packed([a, b] in long_numerics(), [c, _] in long_numerics()) {
+        let packed = |number: &Numeric| PackedRow::pack(&[number.clone().into()]);
+        let unpacked = |number: &Numeric| packed(number).get(0).unwrap();
+        for other in [&b, &c] {
+            prop_assert_eq!(packed(&a).key(&[0]).cmp(&Key::of([Value::from(other.clone())])), a.sql_cmp(other));
+            prop_assert_eq!(unpacked(&a).sql_cmp(&unpacked(other)), a.sql_cmp(other));
+            let is_identical = a.to_string() == other.to_string();
+            prop_assert_eq!(unpacked(&a) == unpacked(other), is_identical);
+            prop_assert_eq!(packed(&a) == packed(other), is_identical);
+        }
+        let (value, hasher) = (Value::from(a.clone()), FixedState::default());
+        prop_assert_eq!(unpacked(&a).to_text(&Type::Numeric(None)), value.to_text(&Type::Numeric(None)));
+        prop_assert_eq!(hasher.hash_one(unpacked(&a)), hasher.hash_one(&value));
+        prop_assert_eq!(PackedRow::pack(&[unpacked(&a)]), packed(&a));
+        prop_assert!(packed(&a).key(&[0]).values()[0].sql_cmp(&value).is_eq());
     }
 
     #[test]
