@@ -79,3 +79,20 @@ The last won: it is the only one that keeps both quick DDL and reads through a l
 all, so a round costs messages in proportion to the workers, and not to their square. Its result is not kept, because each answer would
 then be a lease that the next migration had to wait out. The wait for a silent worker is now a constant second.
 [What is still not covered](../docs/promises.md#where-two-promises-meet).
+
+## An outage with a worker away
+
+**Problem.** On 200 workers one is nearly always down, so asking every member meant that a raised bound seldom served.
+
+Whoever acknowledges news and whoever calls the roll must meet in one worker. **Options,** argued:
+
+- *News reaches a majority, or a replica of every shard, and a read asks enough to meet those.* It would also serve with a worker that died with the voters.
+  But the last worker of three could no longer change the schema.
+- *A read leaves out those that are marked down, and a worker that comes up asks a peer to take note.* It is right for one change. But after a restart a worker does not
+  know whether it ever did, so the last of three would be refused after any restart. And the peer may itself have just come up.
+- *The log says who is asked and who may acknowledge.* The leader hears from both anyway, and the log does not forget.
+
+We took the last. The argument is at the top of `cluster/src/roll.rs`. The check that counts is made after the commit, since a gateway can be done without
+while its change is under way. That replaced the calls by which a new worker had itself introduced.
+
+A worker that returns to silent peers must wait for as long as those may serve without it. Peers that are gone for good would make that for ever, so both end after an hour.

@@ -6,9 +6,8 @@
 
 **Cause.** A roll call asks the members that the caller knows, and none of those had heard of the new one.
 
-**Fix.** A worker submits no change of the schema, a setting or a sequence until a member that serves a shard has heard of its joining (`log/src/stream/roll_call.rs`). A roll call by any older placement then fails.
-And a roll call is made again if the entries that it brings to light change the placement.
+**Fix.** A worker makes no change of the schema, a setting or a sequence until a member that is asked has heard of its joining (`cluster/src/roll.rs`). A roll call by any older placement then fails.
 
 **Test.** The scene `change-through-new-worker` in `tools/simulator/src/scene.rs`, run by `every_scene_passes`.
 
-**Cost.** A worker that serves no shard, and has never reached one that does, refuses such statements with `57P03` after five seconds.
+**Cost.** A new worker of which no older one has heard refuses such statements with `57P03` after five seconds.

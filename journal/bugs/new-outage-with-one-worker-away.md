@@ -1,11 +1,21 @@
 # With the voters down, one worker that is down makes all others refuse, whatever their bound
 
-**Status:** open
+**Status:** partly fixed. A worker that was down before the outage no longer matters. For one that fails with the voters no safe fix exists that costs no migration.
 
 **How it showed.** A worker of three was killed and marked down, and then the voters were. A connection with `weir.max_staleness` at an hour got `57P03` for every read.
 
-**Cause.** A worker that has lost the log answers only once every member has confirmed that it knows of no later migration. One that is silent might be running one with the voters, on the other side of a partition.
+**Cause.** A worker that has lost the log answered only once every member had confirmed that it knew of no later migration. One that is silent might be running one with the voters, on the other side of a partition.
 
-**Fix.** None. [Two promises meet here](../../docs/promises.md#where-two-promises-meet): to serve, either a migration would have to wait out the longest bound whenever a worker is silent, or a read could miss it.
+**Fix.** The log *excuses* a silent member from roll calls, while most members run. When it returns it acknowledges no change until one that is asked has heard of that.
+`crates/cluster/src/roll.rs` has the argument, and [the journal](../freshness-proofs.md#an-outage-with-a-worker-away) the options.
+That also closes a hole of [2.21](2.21-migration-through-new-worker.md): a gateway was checked only before it sent a change, and could be given up and join again before it acknowledged it.
 
-**Test.** Expected to fail: `tests/known-bugs/outage_with_one_worker_away.py`.
+**What remains, and why.** Take workers A, B and C, and two runs. In the first, C and the voters die together. In the second they are only cut off from A and B, and a client replaces a view through C.
+A and B see the same in both. C and the voters see the same as if A and B had died, when the migration must complete. So A and B must refuse in the second run, and therefore in the first.
+
+**Test.** The scenes in `tools/simulator/src/scene/outages.rs`, run by `a_raised_bound_serves_with_a_worker_away_and_misses_no_migration`; `crates/cluster/tests/controller/roll.rs`.
+Expected to fail: `tests/known-bugs/outage_takes_a_worker_too.py`.
+
+**Cost.** The same two runs, with C returning from an absence, show that one of the two sides must give way there too. It is now C. If it has been excused, and all that were not (over half of the workers) are silent when it returns,
+it refuses changes of the schema, of settings and of sequences with `57P03` until one of them is back, or for an hour. Roll calls that leave a member out count for that hour only.
+A gateway that has not received its own change 11 s after the commit, or is in that position, answers `40003`. A worker's absence takes two more entries. The log is `weirlogB`, the store 16 and the protocol `weir/015`.

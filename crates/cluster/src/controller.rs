@@ -13,6 +13,7 @@ use weir_types::{Position, ShardId};
 use crate::layout::Layout;
 use crate::report::{Reports, SILENCE};
 use crate::retention::Retention;
+use crate::roll::{Roll, heard_by_introduced};
 use crate::{
     Adjustment, ClusterState, Command, Connectivity, Placement, Replica, Report, Status, WorkerId,
 };
@@ -46,6 +47,7 @@ pub struct Controller {
     reports: Reports,
     voter_capacities: BTreeMap<Address, u64>,
     retention: Retention,
+    roll: Roll,
     /// Oldest first, and reaching just past [`STRAGGLING`].
     marks: VecDeque<Mark>,
     /// The placement's version and the lost workers when the layout last needed no change.
@@ -59,6 +61,7 @@ impl Controller {
             reports: Reports::new(now),
             voter_capacities: BTreeMap::new(),
             retention: Retention::default(),
+            roll: Roll::default(),
             marks: VecDeque::new(),
             settled: None,
         }
@@ -105,7 +108,8 @@ impl Controller {
 
         // Each kind of decision waits for the one before to be in the placement that it sees.
         let lost = self.lost(state, now);
-        let mut adjustments = self.membership(placement, &lost, now);
+        let mut adjustments = self.roll.revise(placement, &self.reports, now);
+        adjustments.extend(self.membership(placement, &lost, now));
         adjustments.extend(self.capacities(state, now));
         if adjustments.is_empty() {
             adjustments = self.replica_progress(placement, now);
@@ -223,6 +227,8 @@ impl Controller {
         let few_are_cut_off =
             reporting.clone().filter(|report| is_cut_off(report)).count() * 2 < reporting.count();
         let is_away = |report: &Report| report.stopping || (few_are_cut_off && is_cut_off(report));
+        // The last members that are introduced must stay, since only they can introduce others.
+        let has_introduced = heard_by_introduced(placement, &self.reports, now).next().is_some();
 
         let mut adjustments = Vec::new();
         let mut known = BTreeSet::new();
@@ -237,6 +243,7 @@ impl Controller {
                 adjustments.push(Adjustment::Up(worker));
             } else if silent
                 && (member.draining || lost.contains(&worker))
+                && (has_introduced || !member.is_introduced())
                 && placement.shards_of(worker).next().is_none()
             {
                 adjustments.push(Adjustment::Remove(worker));

@@ -14,6 +14,7 @@ mod placement;
 mod report;
 mod retention;
 mod rivals;
+mod roll;
 mod roster;
 mod state;
 mod status;
@@ -29,6 +30,7 @@ pub use migration::{
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report, Room};
 pub use rivals::{Rival, Rivals};
+pub use roll::{Attendance, EXCUSE_LIFETIME};
 pub use roster::Roster;
 pub use state::{ClusterState, Setting, Settings};
 pub use status::{Status, WorkerStatus};

@@ -12,6 +12,7 @@ use weir_net::Address;
 use weir_types::{Error, Key, Position, Result, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Attendance;
 use crate::tree::Tree;
 
 /// Copies of each shard, given enough workers.
@@ -40,6 +41,8 @@ pub struct Member {
     pub draining: bool,
     /// Whether its disk has only its reserve left, or not even that.
     pub disk_full: bool,
+    /// Whether roll calls ask it, and whether it may acknowledge a change of the schema.
+    pub attendance: Attendance,
 }
 
 /// One worker's part in one shard.
@@ -76,6 +79,8 @@ pub enum Adjustment {
     DiskFull(WorkerId, bool),
     /// Records the capacity of a worker or a voter, or forgets that of a node which has left.
     Capacity(Address, Option<u64>),
+    /// Changes how a member stands towards roll calls.
+    Attend(WorkerId, Attendance),
 }
 
 /// Members and shards.
@@ -321,6 +326,7 @@ impl Placement {
                 Adjustment::Up(worker) => self.set_up(*worker, true),
                 Adjustment::Down(worker) => self.set_up(*worker, false),
                 Adjustment::DiskFull(worker, full) => self.member_mut(*worker).disk_full = *full,
+                Adjustment::Attend(worker, now) => self.member_mut(*worker).attendance = *now,
                 Adjustment::Capacity(node, Some(bytes)) => {
                     Arc::make_mut(&mut self.capacities).insert(node.clone(), *bytes);
                 }
@@ -374,6 +380,10 @@ impl Placement {
             up: false,
             draining,
             disk_full: false,
+            attendance: match self.is_placed() {
+                true => Attendance::Joined(self.version),
+                false => Attendance::Introduced,
+            },
         };
         self.workers.insert(WorkerId(self.next_worker), member);
         self.next_worker += 1;

@@ -8,6 +8,7 @@ use weir_net::Address;
 use weir_types::Position;
 
 use crate::report::Reports;
+use crate::roll::heard_by_introduced;
 use crate::{ClusterState, Connectivity, Member, Placement, Report, WorkerId};
 
 /// What `weir status` shows of the workers and shards.
@@ -121,6 +122,16 @@ impl Status {
         status.healthy = status.problems.is_empty();
         status.check_workers(placement, reports, expected, now);
         status.check_shards(placement, reports, cut, now);
+        if heard_by_introduced(placement, reports, now).next().is_none()
+            && placement.up_workers().iter().any(|up| !placement.workers[up].is_introduced())
+            && let Some(member) = placement.workers.values().find(|it| it.is_introduced())
+        {
+            status.add_problem(format!(
+                "changes of the schema wait for a worker that may be serving without the log, \
+                 such as {}: start it, if need be with an empty folder",
+                member.address
+            ));
+        }
         status
     }
 

@@ -175,7 +175,7 @@ impl Request for CopyHead {
 }
 
 /// Asks a worker to call the roll, after this request arrives. The reply is a position that covers all
-/// the news that any member has acknowledged, if every member answered.
+/// the news that any member has acknowledged, if all on the roll answered.
 #[derive(Serialize, Deserialize)]
 pub struct CallRoll;
 
@@ -191,7 +191,7 @@ pub struct Roll;
 
 #[derive(Serialize, Deserialize)]
 pub struct Present {
-    /// Covers all that it has received, and all the news that it has acknowledged to a client.
+    /// Its head, which covers all the news that it has acknowledged to a client.
     pub position: Position,
     /// The version of its placement.
     pub placement: u64,

@@ -90,10 +90,7 @@ impl Worker {
     pub(crate) async fn restart_sequence(&self, submission: Submission) -> Result<()> {
         let stream = self.stream();
         let position = self.submit(submission).await?;
-        stream.everywhere(position).await;
-        // It has taken effect, so nothing may fail now. A draw waits for the news by itself.
-        self.catch_up(position).await;
-        Ok(())
+        stream.everywhere(position).await
     }
 
     fn source(&self, sequence: SequenceId) -> Arc<Source> {

@@ -239,6 +239,10 @@ impl Network {
         cuts.swap_remove(cuts.iter().position(|cut| *cut == link).expect("the link was cut"));
     }
 
+    pub fn mend_all(&self) {
+        self.0.lock().cuts.clear();
+    }
+
     /// Delays each packet to or from a machine by up to `extra` more.
     pub fn congest(&self, name: Name, extra: Millis) {
         self.0.lock().congestion.insert(name, extra);

@@ -1,6 +1,7 @@
 //! Fixed orders of events that random faults seldom line up, or that take minutes of real time.
 
 mod commits;
+mod outages;
 mod precedence;
 mod time;
 
@@ -71,6 +72,16 @@ pub enum Scene {
     ChangeWhileCutOff,
     /// Nor do workers that are cut off from one that has just joined, and makes the change.
     ChangeThroughNewWorker,
+    /// A raised bound serves without the voters, though a worker has been down since before they were lost.
+    OutageWithOneAway,
+    /// That worker changes no schema on its return, while the others may be serving without it.
+    ChangeThroughReturningWorker,
+    /// Nor is a client told that a migration is complete, by a worker that has been done without since it began.
+    CompletionAtReturningWorker,
+    /// The schema can be changed through the last worker of all, or through the first that starts again.
+    ChangeThroughLastWorker,
+    /// Whatever sides the nodes are parted into, one after another, no worker serves a view that has been replaced.
+    ChangesAcrossPartitions,
     /// A read that uses the time sees what has expired by its own writes, and never goes back in time.
     TimeFloor,
     /// A connection's staleness bound holds for stored windows that have stopped moving.
@@ -136,6 +147,11 @@ impl Scene {
             Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::ChangeWhileCutOff => change_while_cut_off(world),
             Scene::ChangeThroughNewWorker => change_through_new_worker(world),
+            Scene::OutageWithOneAway => outages::with_one_away(world),
+            Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
+            Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),
+            Scene::ChangeThroughLastWorker => outages::through_last_worker(world),
+            Scene::ChangesAcrossPartitions => outages::across_partitions(world),
             Scene::TimeFloor => time::time_floor(world),
             Scene::WindowsStandStill => time::windows_stand_still(world),
             Scene::LogStandsStill => time::log_stands_still(world),

@@ -69,6 +69,19 @@ fn every_scene_passes() {
 }
 
 #[test]
+fn a_raised_bound_serves_with_a_worker_away_and_misses_no_migration() {
+    for scene in [
+        "outage-with-one-away",
+        "change-through-returning-worker",
+        "completion-at-returning-worker",
+        "change-through-last-worker",
+        "changes-across-partitions",
+    ] {
+        simulate(&["0..2", "--scene", scene]);
+    }
+}
+
+#[test]
 fn what_a_client_is_told_of_its_commit_is_true() {
     for scene in [
         "cut-off-at-commit",

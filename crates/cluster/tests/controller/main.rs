@@ -3,6 +3,7 @@
 mod copies;
 mod properties;
 mod rig;
+mod roll;
 
 use rig::{Rig, address};
 use weir_cluster::{Command, Report};

@@ -189,7 +189,7 @@ impl Rig {
             Adjustment::Remove(id) => {
                 self.events.push(format!("{} leaves", placement.address(*id)))
             }
-            Adjustment::DiskFull(..) | Adjustment::Capacity(..) => {}
+            Adjustment::DiskFull(..) | Adjustment::Capacity(..) | Adjustment::Attend(..) => {}
             Adjustment::Place(shards) => {
                 self.events.push(format!("{} shards are placed", shards.len()))
             }

@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{
     ClusterState, Command, Connectivity, Placement, Progress, Report, Room, Submission,
-    SubmissionId, WorkerId,
+    SubmissionId,
 };
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result};
@@ -92,12 +92,10 @@ struct Shared {
     rolls: Proofs,
     /// The latest that [`Stream::now`] has given.
     latest_time: AtomicI64,
-    /// Covers all the news that its clients have been told of. Only a proof can cover its earlier lives.
-    told: Mutex<Option<Position>>,
+    /// The position of its first proof. A head that has reached this covers all that its earlier lives knew.
+    first_proof: Mutex<Option<Position>>,
     /// Set for good once it is known to have entries that the log has lost.
     parting: watch::Sender<Option<Parting>>,
-    /// Its name as a member, once another is known to have [heard of that](roll_call).
-    introduced_as: Mutex<Option<WorkerId>>,
     route: Mutex<Route>,
     parent: watch::Sender<Option<Address>>,
     complaints: Mutex<BTreeMap<Address, String>>,
@@ -155,9 +153,8 @@ impl Stream {
             proofs: Proofs::new(host.clone()),
             rolls: Proofs::new(host.clone()),
             latest_time: AtomicI64::new(i64::MIN),
-            told: Mutex::default(),
+            first_proof: Mutex::default(),
             parting: watch::Sender::new(None),
-            introduced_as: Mutex::default(),
             route,
             parent: watch::Sender::new(None),
             complaints: Mutex::default(),
@@ -240,16 +237,14 @@ impl Stream {
     }
 
     /// Like [`required`](Self::required), for a bound that outlasts the loss of the log. It waits, without
-    /// limit, until that is lost and all the other members show that the head has missed no news.
+    /// limit, until that is lost and a [roll call](roll_call) shows that the head has missed no news.
     pub async fn required_without_log(&self, max_staleness: Duration) -> Position {
         loop {
-            let placement = self.head().state.placement.version;
             if self.proved(SPREAD).is_none()
                 && let Some(writes) = self.proved(max_staleness)
                 && let Some(news) = self.0.call_roll().await
-                // The entries that it had missed may add members, who were not asked.
-                && self.wait_for(news).await.state.placement.version == placement
             {
+                self.wait_for(news).await;
                 return writes;
             }
             sleep(ROLL_CALL_RETRY).await;
@@ -305,14 +300,18 @@ impl Stream {
     /// Waits until every worker has received the committed `position`, or could no longer serve a
     /// read without it. That takes a second at most. A worker that has been marked down for that long
     /// is not waited for: it either knows so, or has no proof that is fresh.
-    pub async fn everywhere(&self, position: Position) {
-        self.0.told.lock().iter_mut().for_each(|told| *told = position.max(*told));
+    ///
+    /// It also waits to be sure that [roll calls](roll_call) will find that position, and fails if it cannot be.
+    /// No client may then be told that the change is complete.
+    pub async fn everywhere(&self, position: Position) -> Result<()> {
         let spread = async {
             while self.0.proofs.begun_later(true).await.everywhere < position {
                 sleep(SPREAD_POLL).await;
             }
         };
         let _ = timeout(SPREAD, spread).await;
+        let introduced = timeout(PATIENCE_IN_DOUBT, self.0.await_introduction(position)).await;
+        introduced.map_err(|_| Refusal::Unknown.into())
     }
 
     /// A position that covers all that has been [`everywhere`](Self::everywhere) by now. It seldom waits.
@@ -399,6 +398,7 @@ impl Stream {
         let proved = shared.proofs.newest().map(|proof| proof.position);
         let head = self.head().stamp();
         let born = head.position.max(proved.unwrap_or_default());
+        // It is better refused now than left in doubt afterwards.
         if submission.commands.iter().any(is_news) {
             let introduced = timeout(PATIENCE, Box::pin(shared.await_introduction(born))).await;
             introduced.map_err(|_| Refusal::Unavailable)?;

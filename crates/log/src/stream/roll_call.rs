@@ -3,23 +3,22 @@
 //! A read with a raised staleness bound may miss writes, but never a completed migration. A worker that
 //! has no recent proof cannot tell whether the voters are gone, or only out of its reach while a
 //! migration completes without it. But a client is told of that completion by some worker. So if every
-//! member says, after a read was sent, how far it has got, the furthest covers all that any client has
-//! been told. One member that is silent could be that worker, and then the read is refused.
+//! member that could be that worker says, after a read was sent, how far it has got, the furthest covers
+//! all that any client has been told. If one of them is silent, the read is refused.
 //!
-//! That worker may have joined since the caller was cut off, and so not be asked. So a worker makes no news until it
-//! has been *introduced*: a member that serves a shard has heard of its joining. Such a member was there from the start,
-//! or copied its shard from one that had heard of it in turn. Either way, every older placement has a member that
-//! knows of a later one, and a roll call by that placement fails.
+//! Those members are the placement's roll. [`Attendance`](weir_cluster::Attendance) has the argument that no other can
+//! be that worker, whoever has joined or returned since the caller was cut off.
 //!
-//! The first member calls the roll for all, so a round costs two messages for each worker.
+//! The first on the roll calls it for all, so a round costs two messages for each worker.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep_until, timeout};
+use weir_cluster::EXCUSE_LIFETIME;
 use weir_types::Position;
 
-use super::{ROLL_CALL_RETRY, Shared};
+use super::Shared;
 use crate::freshness::{Moment, Proof};
 use crate::protocol::{CallRoll, Present, Roll};
 
@@ -28,45 +27,26 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 const CALL_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_mul(2);
 /// Rounds are at least this far apart. All the requests that come meanwhile share the next.
 const ROUND_INTERVAL: Duration = Duration::from_millis(5);
-/// How many members a new worker asks at once whether they have heard of it.
-const INTRODUCTIONS_AT_ONCE: usize = 8;
 
 impl Shared {
-    /// Waits, without limit, until this worker has been introduced. The log has reached `proved`.
-    pub(super) async fn await_introduction(&self, proved: Position) {
+    /// Waits, without limit, until the head has reached `position`, and says that this worker is introduced.
+    /// No roll call can then succeed and miss that position.
+    pub(super) async fn await_introduction(&self, mut position: Position) {
         loop {
-            let head = self.window.wait_for(proved).await;
+            let head = self.window.wait_for(position).await;
             let placement = &head.state.placement;
-            let replicas = placement.shards().flat_map(|(_, replicas)| replicas);
-            let serving = BTreeSet::from_iter(replicas.filter(|it| it.serving).map(|it| it.worker));
-            if serving.is_empty() {
+            let me = placement.worker_at(self.endpoint.address());
+            if me.is_some_and(|me| placement.workers[&me].is_introduced()) {
                 return;
             }
-            if let Some(me) = placement.worker_at(self.endpoint.address()) {
-                if serving.contains(&me) || *self.introduced_as.lock() == Some(me) {
-                    return;
-                }
-                let mut members = Vec::from_iter(serving);
-                members.sort_by_key(|&member| !placement.is_up(member));
-                let ask =
-                    |member| self.endpoint.call(placement.address(member), Roll, ANSWER_TIMEOUT);
-                let mut answers =
-                    stream::iter(members).map(ask).buffer_unordered(INTRODUCTIONS_AT_ONCE);
-                while let Some(answer) = answers.next().await {
-                    if answer.ok().flatten().is_some_and(|it| it.placement >= placement.version) {
-                        *self.introduced_as.lock() = Some(me);
-                        return;
-                    }
-                }
-            }
-            sleep(ROLL_CALL_RETRY).await;
+            position = head.position.next();
         }
     }
 
     /// A position that covers all the news that had been acknowledged before this call.
     pub(super) async fn call_roll(&self) -> Option<Position> {
         let head = self.window.head();
-        let first = head.state.placement.workers.values().next()?;
+        let first = head.state.placement.roll().next()?;
         self.endpoint.call(&first.address, CallRoll, CALL_TIMEOUT).await.ok()?
     }
 
@@ -97,15 +77,20 @@ impl Shared {
     }
 
     fn present(&self) -> Option<Present> {
-        let (told, head) = (self.told.lock().filter(|_| !self.has_parted())?, self.window.head());
-        Some(Present { position: told.max(head.position), placement: head.state.placement.version })
+        let (first_proof, head) = ((*self.first_proof.lock())?, self.window.head());
+        let present = Present { position: head.position, placement: head.state.placement.version };
+        (head.position >= first_proof && !self.has_parted()).then_some(present)
     }
 
     async fn ask_every_member(&self) -> Option<Position> {
         let head = self.window.head();
         let placement = &head.state.placement;
-        // Those that are marked down count too: they may have come back on the log's side of a partition.
-        let members = placement.workers.values();
+        // One that is excused may have returned since, and waits only so long to be introduced.
+        let is_recent =
+            self.proofs.required(EXCUSE_LIFETIME).is_some_and(|it| it.position <= head.position);
+        let is_everyone = placement.roll().count() == placement.workers.len();
+        (placement.is_placed() && (is_everyone || is_recent)).then_some(())?;
+        let members = placement.roll();
         let calls = members.map(|member| self.endpoint.call(&member.address, Roll, ANSWER_TIMEOUT));
         join_all(calls).await.into_iter().try_fold(head.position, |furthest, answer| {
             // A later placement may have members that were not asked.

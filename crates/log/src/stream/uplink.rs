@@ -109,7 +109,7 @@ impl Shared {
         if let Confirmed::Proof { epoch, position, waited, everywhere, time } = reply
             && epoch == self.epoch()
         {
-            self.told.lock().get_or_insert(position);
+            self.first_proof.lock().get_or_insert(position);
             let (as_of, arrival) = (sent.plus(waited), self.host.uptime());
             self.proofs.add(Proof { position, as_of, everywhere, time, arrival });
             // Voters listen for longer than this before they go on without a worker.

@@ -108,7 +108,7 @@ impl Worker {
 
     async fn check_spread(&self, position: weir_types::Position) {
         let began = now();
-        self.stream.everywhere(position).await;
+        self.stream.everywhere(position).await.expect("it is introduced");
         assert!(now() - began < Duration::from_millis(500), "it waited out the staleness bound");
         assert!(self.record.borrow().saved.values().all(|(saved, ..)| *saved >= position));
     }

@@ -121,7 +121,7 @@ impl Migrations {
             Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
             _ => unreachable!("only a transaction holds its migration"),
         };
-        self.announce(&draft, position, guard).await;
+        self.announce(&draft, position, guard).await?;
         Ok((position, notices))
     }
 
@@ -230,7 +230,7 @@ impl Migrations {
             Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
             _ => unreachable!("it has got into the log"),
         };
-        self.announce(&draft, position, guard).await;
+        self.announce(&draft, position, guard).await?;
         Ok(position)
     }
 
@@ -452,18 +452,20 @@ impl Migrations {
     }
 
     /// Waits for what has been committed at `position` to be readable everywhere. Without its wait
-    /// for stored tables it is only slow to read at first, so `guard` may cut that short.
-    pub(super) async fn announce(&self, draft: &Draft, position: Position, guard: &Guard) {
-        self.0.stream.everywhere(position).await;
+    /// for stored tables it is only slow to read at first, so `guard` may cut that short. It can fail only with `40003`.
+    pub(super) async fn announce(
+        &self,
+        draft: &Draft,
+        position: Position,
+        guard: &Guard,
+    ) -> Result<()> {
+        self.0.stream.everywhere(position).await?;
         let unbuilt = draft.unbuilt();
         if !unbuilt.is_empty() {
-            let built = async {
-                self.reach(position).await?;
-                self.0.stream.everywhere(self.built(&unbuilt).await?).await;
-                Ok(())
-            };
+            let built = async { self.0.stream.everywhere(self.built(&unbuilt).await?).await };
             let _ = guard.run(built).await;
         }
+        Ok(())
     }
 }
 

@@ -267,7 +267,7 @@ impl Load {
                 guard.run(self.take_turn(&writer)).await.map_err(harmless)?;
                 let (draft, position) = self.publish(&writer, &guard).await?;
                 drop(writer);
-                self.worker.migrations().announce(&draft, position, &guard).await;
+                self.worker.migrations().announce(&draft, position, &guard).await?;
                 Ok(position)
             })
             .await

@@ -31,7 +31,7 @@ impl Migrations {
         let declaration = Phases { edits, migration: None }.declaration(&draft);
         let emptied = self.race(declaration, self.empty_submission(step.position)).await?;
         if let Some(at) = emptied {
-            self.announce(&draft, at, guard).await;
+            self.announce(&draft, at, guard).await?;
         }
         Ok(emptied)
     }

@@ -177,7 +177,7 @@ impl Session {
         };
         let submission = self.command(Command::Set(setting)).await?;
         let stream = self.worker.stream();
-        stream.everywhere(stream.submit(submission).await?).await;
+        stream.everywhere(stream.submit(submission).await?).await?;
         self.horizon = None;
         Ok(())
     }

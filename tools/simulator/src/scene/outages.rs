@@ -1,0 +1,170 @@
+//! A raised staleness bound while workers are away: it serves, and yet misses no migration that has completed.
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use tokio_postgres::error::SqlState;
+
+use super::{execute, expect_refusal};
+use crate::convergence::await_health;
+use crate::network::Name;
+use crate::sql;
+use crate::world::World;
+
+/// A view of no table needs nothing from any other worker.
+fn define(edition: u32) -> String {
+    format!("CREATE OR REPLACE VIEW edition AS SELECT {edition} n")
+}
+
+/// Divides by zero if the view is older than that.
+fn read(edition: u32) -> String {
+    format!("SELECT 1 / (n >= {edition})::int FROM edition")
+}
+
+fn raise_bound(world: &mut World) -> Result<()> {
+    execute(world, 0, "ALTER SYSTEM SET weir.max_staleness = '1h'")?;
+    execute(world, 0, &define(1))
+}
+
+/// Has only `workers` reach the voters and each other, and the rest only each other.
+fn keep_with_the_log(world: &mut World, workers: &[usize]) {
+    let is_with_log = |name| !matches!(name, Name::Worker(number) if !workers.contains(&number));
+    world.network.mend_all();
+    for &a in world.nodes.keys() {
+        for &b in world.nodes.keys() {
+            if is_with_log(a) != is_with_log(b) {
+                world.network.cut((a, b));
+            }
+        }
+    }
+}
+
+/// Whether a statement succeeded. It may only fail with one of `codes`.
+fn succeeds(outcome: Result<()>, codes: &[SqlState]) -> Result<bool> {
+    let Err(error) = outcome else { return Ok(true) };
+    let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
+    ensure!(code.is_some_and(|code| codes.contains(code)), "{error:?}");
+    Ok(false)
+}
+
+pub fn with_one_away(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    // The first is the one that would call the roll.
+    world.node(Name::Worker(0)).kill();
+    world.run_for(3000);
+    world.voters().into_iter().for_each(|voter| world.node(voter).kill());
+    world.run_for(3000);
+    let count = "SELECT 1 / (count(*) = 2000)::int FROM busy";
+    (1..4).try_for_each(|worker| execute(world, worker, count))?;
+
+    // One that falls silent only now may be with the voters, changing the schema.
+    world.node(Name::Worker(3)).kill();
+    expect_refusal(world, 1, &read(1))?;
+    Ok("three workers of four served".to_owned())
+}
+
+pub fn through_returning_worker(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    keep_with_the_log(world, &[0, 1, 2]);
+    world.run_for(3000);
+    // To the others, this is an outage with one worker away.
+    keep_with_the_log(world, &[3]);
+    world.run_for(5000);
+    expect_refusal(world, 3, &define(2))?;
+    execute(world, 0, &read(1))?;
+
+    // One of them is enough, and ends the roll calls of the rest.
+    keep_with_the_log(world, &[2, 3]);
+    world.run_for(3000);
+    execute(world, 3, &define(2))?;
+    keep_with_the_log(world, &[3]);
+    execute(world, 3, &define(3))?;
+    (0..3).try_for_each(|worker| expect_refusal(world, worker, &read(3)))?;
+    Ok("it was refused until one of the others had heard of its return".to_owned())
+}
+
+/// The gateway is done without between sending its change and hearing that it has committed.
+pub fn completion_at_returning_worker(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    let (mut unknown, mut edition) = (0, 1);
+    // Some of these pauses fall between its check and its submission.
+    for lead in (0..40).step_by(2) {
+        edition += 1;
+        let change = sql::execute(world.network.clone(), Name::Worker(3), define(edition));
+        let change = world.outside.spawn(change);
+        world.run_for(lead);
+        keep_with_the_log(world, &[0, 1, 2]);
+        world.run_for(2500);
+        keep_with_the_log(world, &[3]);
+        let outcome = world.join("the change ends", change)?;
+        let in_doubt = SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN;
+        unknown += u32::from(outcome.as_ref().is_err_and(|error: &anyhow::Error| {
+            error.downcast_ref().and_then(tokio_postgres::Error::code) == Some(&in_doubt)
+        }));
+        if succeeds(outcome, &[SqlState::CANNOT_CONNECT_NOW, in_doubt])? {
+            succeeds(execute(world, 0, &read(edition)), &[SqlState::CANNOT_CONNECT_NOW])?;
+        }
+        keep_with_the_log(world, &[0, 1, 2, 3]);
+        await_health(world)?;
+        world.run_for(500);
+    }
+    ensure!(unknown > 0, "no change was under way when its gateway was cut off");
+    Ok(format!("{unknown} changes were left in doubt"))
+}
+
+pub fn through_last_worker(world: &mut World) -> Result<String> {
+    for worker in 1..4 {
+        world.node(Name::Worker(worker)).kill();
+        world.run_for(3000);
+        execute(world, 0, &define(1))?;
+    }
+    (1..4).for_each(|worker| world.start(Name::Worker(worker)));
+    await_health(world)?;
+    world.run_for(500);
+    (0..4).for_each(|worker| world.node(Name::Worker(worker)).kill());
+    world.run_for(3000);
+    world.start(Name::Worker(2));
+    world.run_for(3000);
+    execute(world, 2, &define(2))?;
+    Ok("one worker was enough".to_owned())
+}
+
+pub fn across_partitions(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '5s'")?;
+    let (mut completed, mut served) = (1, 0);
+    let mut with_log = vec![0, 1, 2, 3];
+    for edition in 2..30 {
+        let workers = world.roster.borrow().clone();
+        // Mostly the sides swap, or one worker is left out, since that is when some are done without.
+        let one = workers[world.random.random_range(0..workers.len())];
+        with_log = match world.random.random_range(0..5) {
+            0 | 1 => workers.iter().copied().filter(|it| !with_log.contains(it)).collect(),
+            2 | 3 => workers.iter().copied().filter(|&it| it != one).collect(),
+            _ => workers.iter().copied().filter(|_| world.random.random()).collect(),
+        };
+        match world.random.random_range(0..12) {
+            0 => {
+                world.add_worker();
+                with_log.push(workers.len());
+            }
+            1 => {
+                world.node(Name::Worker(one)).kill();
+                world.start(Name::Worker(one));
+            }
+            _ => {}
+        }
+        keep_with_the_log(world, &with_log);
+        let pause = world.random.random_range(500..4000);
+        world.run_for(pause);
+        let passing = [SqlState::CANNOT_CONNECT_NOW, SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN];
+        if let Some(&gateway) = with_log.last()
+            && succeeds(execute(world, gateway, &define(edition)), &passing)?
+        {
+            completed = edition;
+        }
+        for &worker in workers.iter().filter(|it| !with_log.contains(it)) {
+            served += u32::from(succeeds(execute(world, worker, &read(completed)), &passing[..1])?);
+        }
+    }
+    Ok(format!("{served} reads were served without the log, up to edition {completed}"))
+}
