@@ -51,9 +51,19 @@ impl Moment {
 
     /// How long ago it may be. A virtual machine that was stopped can find out only by its wall clock. If that
     /// has merely jumped, a proof expires early, and the next takes its place.
-    fn age(self, now: Moment) -> Duration {
+    pub fn age(self, now: Moment) -> Duration {
         let by_wall = u64::try_from(now.wall_clock_micros - self.wall_clock_micros).unwrap_or(0);
         now.uptime.saturating_sub(self.uptime).max(Duration::from_micros(by_wall))
+    }
+}
+
+#[cfg(test)]
+impl Moment {
+    pub const ZERO: Moment = Moment { uptime: Duration::ZERO, wall_clock_micros: 0 };
+
+    /// The moment at which a virtual machine wakes that was stopped now.
+    pub fn after_stop(self, stop: Duration) -> Moment {
+        Moment { uptime: self.uptime, ..self.plus(stop) }
     }
 }
 

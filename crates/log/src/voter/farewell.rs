@@ -28,6 +28,7 @@ use weir_net::{Address, Request};
 use super::record::Record;
 use super::standing::Standing;
 use super::{Member, Shared};
+use crate::freshness::Moment;
 
 /// How long a witness confirms a token. It is enough to restart a process, and is what a forced recovery has to wait.
 const LIFETIME: Duration = Duration::from_secs(15);
@@ -87,12 +88,12 @@ enum Stage {
     Claimed(u64),
 }
 
-/// The last token that a witness has issued to each voter, and its uptime then.
+/// The last token that a witness has issued to each voter, and when.
 #[derive(Default)]
-pub struct Tokens(BTreeMap<Address, (u64, Duration, Stage)>);
+pub struct Tokens(BTreeMap<Address, (u64, Moment, Stage)>);
 
 impl Tokens {
-    fn issue(&mut self, voter: Address, token: u64, now: Duration) {
+    fn issue(&mut self, voter: Address, token: u64, now: Moment) {
         self.0.insert(voter, (token, now, Stage::Issued));
     }
 
@@ -104,10 +105,10 @@ impl Tokens {
         }
     }
 
-    fn claim(&mut self, voter: &Address, life: u64, now: Duration) -> Option<u64> {
+    fn claim(&mut self, voter: &Address, life: u64, now: Moment) -> Option<u64> {
         let (token, issued_at, stage) = self.0.remove(voter)?;
         let is_due = stage == Stage::Left || stage == Stage::Claimed(life);
-        (is_due && now < issued_at + LIFETIME).then(|| {
+        (is_due && issued_at.age(now) < LIFETIME).then(|| {
             // The reply may be lost.
             self.0.insert(voter.clone(), (token, issued_at, Stage::Claimed(life)));
             token
@@ -127,14 +128,14 @@ impl Shared {
         self.serve(|witness, AskToken(voter)| async move {
             witness.member().and(witness.voters().seat_of(&voter))?;
             let token = witness.host.random();
-            witness.tokens.lock().issue(voter, token, witness.host.uptime());
+            witness.tokens.lock().issue(voter, token, Moment::now(&witness.host));
             Some(token)
         });
         self.serve(|witness, Leave(voter, token)| async move {
             witness.tokens.lock().note_left(&voter, token);
         });
         self.serve(|witness, Survey { voter, life }| async move {
-            let token = witness.tokens.lock().claim(&voter, life, witness.host.uptime());
+            let token = witness.tokens.lock().claim(&voter, life, Moment::now(&witness.host));
             (witness.standing(), token.filter(|_| !witness.has_parted()))
         });
     }
@@ -166,7 +167,7 @@ impl Shared {
 
 #[test]
 fn a_token_is_confirmed_to_the_first_life_alone_and_not_for_long() {
-    let (voter, now) = (&Address::from("v:1"), Duration::ZERO);
+    let (voter, now) = (&Address::from("v:1"), Moment::ZERO);
     let issued = || {
         let mut tokens = Tokens::default();
         tokens.issue(voter.clone(), 7, now);
@@ -186,7 +187,9 @@ fn a_token_is_confirmed_to_the_first_life_alone_and_not_for_long() {
         assert_eq!(tokens.claim(voter, 2, now), None);
     }
 
-    let mut tokens = issued();
-    tokens.note_left(voter, 7);
-    assert_eq!(tokens.claim(voter, 1, now + LIFETIME), None);
+    for late in [now.plus(LIFETIME), now.after_stop(LIFETIME)] {
+        let mut tokens = issued();
+        tokens.note_left(voter, 7);
+        assert_eq!(tokens.claim(voter, 1, late), None);
+    }
 }

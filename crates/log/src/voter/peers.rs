@@ -29,6 +29,7 @@ use weir_net::{Address, Endpoint, Request};
 use super::Shared;
 use super::storage::Storage;
 use super::types::{Checkpoint, LogId, Snapshot, Types, Vote};
+use crate::freshness::Moment;
 use crate::protocol::BATCH_BYTES;
 
 const CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -144,8 +145,19 @@ pub struct Peers {
     candidacy: Arc<Candidacy>,
 }
 
-/// This voter's latest bid to lead, and its uptime when it first asked anyone for a vote.
-type Candidacy = Mutex<Option<(Vote, Duration)>>;
+/// This voter's latest bid to lead, and when it first asked anyone for a vote.
+#[derive(Default)]
+struct Candidacy(Mutex<Option<(Vote, Moment)>>);
+
+impl Candidacy {
+    /// Notes a request for `vote`, and gives a test of whether its reply has come in time.
+    fn ask(&self, vote: Vote, now: Moment) -> impl Fn(Moment) -> bool + use<> {
+        let mut latest = self.0.lock();
+        latest.take_if(|(earlier, _)| *earlier < vote);
+        let began = latest.get_or_insert((vote, now)).1;
+        move |replied| began.age(replied) <= CANDIDACY_LIFETIME
+    }
+}
 
 /// No vote counts that comes later than this after a candidate's first request. Recovery relies on it,
 /// and waits it out, so its length is a matter of time alone. It allows for two slow syncs at the voter.
@@ -256,15 +268,13 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let began = {
-            let mut candidacy = self.candidacy.lock();
-            candidacy.take_if(|(vote, _)| *vote < request.vote);
-            candidacy.get_or_insert((request.vote, self.endpoint.host().uptime())).1
-        };
+        let now = || Moment::now(self.endpoint.host());
+        let is_in_time = self.candidacy.ask(request.vote, now());
         let response =
             self.call(Canvass { request, is_pre_vote: false }, CANDIDACY_LIFETIME).await?;
-        let in_time = self.endpoint.host().uptime() - began <= CANDIDACY_LIFETIME;
-        if in_time { Ok(response) } else { Err(unreachable("its vote came too late").into()) }
+        is_in_time(now())
+            .then_some(response)
+            .ok_or_else(|| unreachable("its vote came too late").into())
     }
 
     async fn pre_vote(
@@ -299,4 +309,11 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
         Ok(self.call(HandOver(request), CONTROL_TIMEOUT).await?)
     }
+}
+
+#[test]
+fn a_vote_does_not_count_for_a_candidate_whose_machine_was_stopped_meanwhile() {
+    let is_in_time = Candidacy::default().ask(Vote::new(1, 0), Moment::ZERO);
+    assert!(is_in_time(Moment::ZERO.plus(CANDIDACY_LIFETIME)));
+    assert!(!is_in_time(Moment::ZERO.after_stop(2 * CANDIDACY_LIFETIME)));
 }
