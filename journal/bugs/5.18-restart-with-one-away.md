@@ -21,7 +21,15 @@ Whatever B does must rest on its folder, on C, or on the workers. The folder is 
 That is a third durable copy on the path of every write, and so a larger cluster of voters: five already allow one away and one restarting. Promising C not to go on without it would end the tolerance of one failure.
 Marks of the file system, such as inode numbers and times, come back with a snapshot of the volume.
 
-One thing is left to try, for a planned stop only: a farewell that lasts longer, such as through a reboot. The price is that [every forced recovery](new-farewell-outlives-a-forced-life.md) waits as long.
+Those runs restart a worker, and the script does not. So could B go on if *every* worker has kept running, and vouches that it knows of nothing beyond C's log? Take a third run.
+
+3. A and B are cut off from C and from all workers, and the operator has them replace C by a new voter. Then B crashes, and starts on a copy from before, within reach of C and the workers only.
+
+B, C and the workers see what they see in the script. If B and C go on, there are two running majorities, and a voter that was replaced counts again. A new worker that joins A and B and draws from a sequence does like harm.
+To rule those out, no voter could be replaced, and no worker serve, without the older workers' word, and each worker would have to keep on disk a promise to disregard A. That makes the workers voters, and stops the repair of a log whenever they are down.
+
+**A longer farewell** was considered, to outlast a reboot, and is not worth its price. A [forced voter](new-farewell-outlives-a-forced-life.md) must wait out any token that the silent voter may hold, and neither it nor the other can know whether there is one.
+So each second of a token is a second more of every forced recovery, when the cluster is already down. A planned stop that takes longer has a safe way already: `weir force-recovery` on a folder that is known to be the latest loses nothing.
 
 **Test.** `crates/log/tests/simulation/farewells.rs`. `a_rolled_back_voter_cannot_help_a_stale_one_to_lead`, in `main.rs` there, shows the run in which waiting is right. Expected to fail: `tests/known-bugs/crash_with_one_away.py`.
 
