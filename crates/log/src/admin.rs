@@ -10,8 +10,9 @@ use weir_cluster::{Command, Roster, Status, Submission, SubmissionId};
 use weir_net::{Address, CallError, Endpoint};
 use weir_types::{Error, Position, Result, SqlState};
 
-use crate::advice::advise;
+use crate::advice::{STRANGERS, advise};
 use crate::protocol::{Envelope, Refusal, Submit};
+use crate::voter::LOG_IS_GONE;
 use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
 use crate::voter::types::term;
 
@@ -93,6 +94,12 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     let unreachable = unreachable_leader(&voters, &before).filter(|_| status.leader.is_none());
     if status.leader.is_none() && unreachable.is_none() {
         status.problems.push("the log has no leader".into());
+    }
+    // A stray node is no concern of a cluster that has its workers.
+    if status.cluster.as_ref().is_some_and(|cluster| cluster.shards == 0)
+        && before.iter().flatten().any(|standing| standing.has_strangers)
+    {
+        status.problems.push(STRANGERS.into());
     }
     let voters = join_all(voters.iter().zip(before).map(async |(voter, standing)| {
         let committed = status.cluster.as_ref().map(|cluster| cluster.position);
@@ -262,11 +269,13 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
         }
         let cluster = standings.iter().find_map(|standing| standing.cluster);
         let answering = standings.iter().map(|standing| &standing.address);
+        // The workers may reach only some of the voters.
+        let is_new = standings.iter().all(|standing| standing.obstacle != LOG_IS_GONE);
         match (cluster, find_leader(endpoint, answering).await) {
-            (None, _) if standings.len() == voters.len() => {
+            (None, _) if is_new && standings.len() == voters.len() => {
                 // Always the same voter, so that of two runs at once only one founds anything.
                 let cluster = endpoint.host().random().max(1);
-                let _ = endpoint.call(&voters[0], Found { cluster }, CALL_TIMEOUT).await;
+                let _ = endpoint.call(&voters[0], Found { cluster, workers }, CALL_TIMEOUT).await;
             }
             (Some(id), Some((_, status))) if status.cluster.is_none() => {
                 // Whatever the outcome, the next round sees it.

@@ -9,7 +9,18 @@ use crate::{LogStatus, VoterRole};
 /// A longer list of addresses is cut short.
 const NAMES_SHOWN: usize = 5;
 
+pub(crate) const STRANGERS: &str =
+    "the voters have a new cluster, and are turning away nodes of another";
+
 pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
+    if status.problems.iter().any(|problem| problem == STRANGERS) {
+        return vec![
+            "If those are your workers, `weir init` was run on voters that had lost their log, and the \
+             workers' folders have the only copy of the rows. Stop all voters, move their folders aside, \
+             and start them: read docs/operations.md first. Only for a new cluster, empty the workers' folders."
+                .into(),
+        ];
+    }
     let mut advice = about_voters(status);
     advice.extend(about_disks(status));
     advice.extend(status.cluster.iter().flat_map(about_workers));

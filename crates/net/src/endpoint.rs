@@ -136,6 +136,11 @@ impl Endpoint {
         self.0.server.cluster.store(id, Ordering::Relaxed);
     }
 
+    /// Whether it has refused a call from a member of another cluster this lately.
+    pub fn has_refused_stranger_within(&self, age: Duration) -> bool {
+        self.0.server.stranger_refused.lock().is_some_and(|at| at.elapsed() < age)
+    }
+
     /// From now on, calls to and from nodes in any other epoch are refused, and those under way fail.
     /// Nodes in different epochs may mean different things by one position of the log.
     pub fn enter_epoch(&self, epoch: u64) {

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, io, task::Poll, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -44,6 +44,8 @@ pub struct Server {
     handlers: RwLock<BTreeMap<u32, (Method, Handler)>>,
     /// Zero until this node has joined a cluster.
     pub cluster: Arc<AtomicU64>,
+    /// When it last refused a node of another.
+    pub stranger_refused: Mutex<Option<Instant>>,
     pub epoch: Period,
     pub term: Period,
     address: Address,
@@ -86,6 +88,7 @@ impl Server {
             traffic,
             handlers: RwLock::default(),
             cluster: Arc::default(),
+            stranger_refused: Mutex::default(),
             epoch: Period::default(),
             term: Period::default(),
             address,
@@ -236,6 +239,7 @@ impl Server {
         let refuse = |reason: &str| std::future::ready(refusal_frame(call, reason)).boxed();
         let ours = self.cluster.load(Ordering::Relaxed);
         if let Some(reason) = mismatch(ours, cluster) {
+            *self.stranger_refused.lock() = Some(Instant::now());
             return refuse(&reason);
         }
         if node.is_some_and(|node| node != self.address.checksum()) {

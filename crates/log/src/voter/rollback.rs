@@ -83,9 +83,9 @@ impl Heads {
         self.latest.values().filter(|(head, _)| head.shards > 0).count() * 2 > self.latest.len()
     }
 
-    /// Whether a blank voter may found a cluster. If the workers have one, that would shut them all out.
-    pub fn allow_founding(&mut self, now: Instant) -> bool {
-        !self.show_a_cluster(now) && (!self.latest.is_empty() || !self.has_just_started(now))
+    /// Whether a blank voter may found a cluster of so many `workers`. If they have one, that would shut them all out.
+    pub fn allow_founding(&mut self, workers: usize, now: Instant) -> bool {
+        !self.show_a_cluster(now) && (self.latest.len() >= workers || !self.has_just_started(now))
     }
 
     fn hear(&mut self, head: CompareHead, now: Instant) {
@@ -338,6 +338,19 @@ mod tests {
             Start::OwnEnd => Some(LOG_END),
             Start::HeadOf(_, head) => Some(head.position.0),
         }
+    }
+
+    #[test]
+    fn a_blank_worker_that_speaks_first_is_no_sign_that_the_cluster_is_new() {
+        let now = Instant::now();
+        let mut heads = Heads::new(now, true);
+        let (address, head, progress) = (Address::from("w0"), at(0), Progress::default());
+        heads.hear(
+            CompareHead { address, head, progress, members: 0, shards: 0, has_parted: false },
+            now,
+        );
+        assert!(heads.allow_founding(1, now) && !heads.allow_founding(3, now));
+        assert!(heads.allow_founding(3, now + LISTENING));
     }
 
     #[test]

@@ -14,6 +14,8 @@ use super::types::{Checkpoint, LogId, Vote};
 
 /// A failure to relay counts for this long. Workers try each voter in turn, well within it.
 const RELAY_FAILURE_LASTS: Duration = Duration::from_secs(2);
+/// So does a call from another cluster.
+const STRANGER_LASTS: Duration = Duration::from_secs(2);
 
 /// Asks a voter how it stands.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +44,8 @@ pub struct Standing {
     pub cannot_relay: bool,
     /// The other voter that leads, if it has just heard from one.
     pub follows: Option<Address>,
+    /// Whether it has just turned away a node of another cluster.
+    pub has_strangers: bool,
 }
 
 impl Request for Inquire {
@@ -67,6 +71,7 @@ impl Request for Inspect {
 #[derive(Serialize, Deserialize)]
 pub struct Found {
     pub cluster: u64,
+    pub workers: u32,
 }
 
 impl Request for Found {
@@ -93,10 +98,10 @@ impl Shared {
             voter.heads.lock().force();
             voter.forced.store(true, Ordering::Relaxed);
         });
-        self.serve(|voter, Found { cluster }| async move {
+        self.serve(|voter, Found { cluster, workers }| async move {
             let _one_at_a_time = voter.founding.lock();
             let is_blank = voter.storage.contents().base.is_none();
-            if is_blank && voter.heads.lock().allow_founding(Instant::now()) {
+            if is_blank && voter.heads.lock().allow_founding(workers as usize, Instant::now()) {
                 voter.storage.start_from(&Checkpoint::founding(cluster, voter.listed.clone()));
             }
         });
@@ -128,6 +133,7 @@ impl Shared {
             disk_room,
             cannot_relay,
             follows,
+            has_strangers: self.endpoint.has_refused_stranger_within(STRANGER_LASTS),
         }
     }
 }

@@ -275,6 +275,7 @@ fn a_majority_ends_recovery_only_with_its_leader_and_after_the_quarantine() {
         applied: caught_up.then_some(Position(1)),
         obstacle: String::new(),
         disk_full: false,
+        has_strangers: false,
         disk_stall: Duration::ZERO,
         disk_room: None,
         cannot_relay: false,

@@ -280,6 +280,41 @@ fn init_waits_for_a_worker_that_is_missing_from_a_cluster_with_no_log() {
     cluster.converge();
 }
 
+fn init_for(cluster: &mut Cluster, time: std::time::Duration) {
+    cluster.operate(async move |endpoint, voters: Vec<_>| {
+        drop(tokio::time::timeout(time, weir_log::init(&endpoint, &voters, 3)).await);
+    });
+}
+
+#[test]
+fn init_creates_no_cluster_while_the_workers_reach_only_the_other_voters() {
+    let mut cluster = Cluster::running(32, 3, 3);
+    cluster.lose_log();
+    cluster.mend();
+    cluster.crash("w2");
+    ["w0", "w1"].iter().for_each(|worker| cluster.cut(worker, "v0", false));
+    init_for(&mut cluster, 5 * SECOND);
+    cluster.converge();
+}
+
+#[test]
+fn a_cluster_that_init_creates_over_silent_workers_says_so_and_can_be_undone() {
+    let mut cluster = Cluster::running(33, 3, 3);
+    let id = |cluster: &mut Cluster| cluster.status().cluster.unwrap().cluster;
+    let before = id(&mut cluster);
+    cluster.lose_log();
+    cluster.mend();
+    ["w0", "w1", "w2"].iter().for_each(|worker| cluster.freeze(worker));
+    init_for(&mut cluster, 5 * SECOND);
+    cluster.heal();
+    cluster.run_for(5 * SECOND);
+    let advice = cluster.status().advice;
+    assert!(advice.len() == 1 && advice[0].starts_with("If those are your workers"), "{advice:?}");
+    cluster.lose_log();
+    cluster.converge();
+    assert_eq!(id(&mut cluster), before);
+}
+
 #[derive(Serialize, Deserialize)]
 struct AskForRows;
 
