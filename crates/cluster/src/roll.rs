@@ -16,6 +16,8 @@
 //! - A placement that excuses anyone also closes by itself, [`EXCUSE_LIFETIME`] after the next was committed. So a member
 //!   that returns is introduced by then in any case.
 //!
+//! All that is about one history. A log that has [gone back](crate::Lineage) may have forgotten whom it excused.
+//!
 //! The price is that a member which returns makes no news while all that are introduced are silent. They may be
 //! alive, and doing without it. To make that rare, none is excused unless most members are introduced and running.
 

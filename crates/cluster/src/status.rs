@@ -155,6 +155,10 @@ impl Status {
                         "worker {address} is catching up, {behind} entries behind"
                     ));
                 }
+                // An operator may stop the others as soon as all is healthy, and then nobody could introduce it.
+                Some(_) if !member.is_introduced() => self.add_problem(format!(
+                    "worker {address} changes no schema until another has heard that it is here"
+                )),
                 Some(_) => {}
             }
         }

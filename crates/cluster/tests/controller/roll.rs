@@ -31,6 +31,22 @@ fn silent_members_are_excused_only_while_most_remain() {
 }
 
 #[test]
+fn the_cluster_is_not_healthy_until_a_member_that_returns_is_introduced() {
+    let mut rig = Rig::new(&["a"; 3]);
+    rig.worker(0).silent = true;
+    rig.run_ms(2000);
+    rig.worker(0).silent = false;
+    // They report, but their stores do not get to the entry that puts it back on the roll.
+    (1..3).for_each(|number| rig.worker(number).stuck = true);
+    rig.run_ms(500);
+    let problems = rig.status().problems;
+    assert!(problems.iter().any(|it| it.contains("w0 changes no schema")), "{problems:?}");
+    (1..3).for_each(|number| rig.worker(number).stuck = false);
+    rig.run_ms(500);
+    assert_eq!(introduced(&rig), [0, 1, 2].map(address));
+}
+
+#[test]
 fn of_members_that_fail_together_none_is_excused() {
     let mut rig = Rig::new(&["a"; 3]);
     for number in 0..3 {

@@ -119,7 +119,6 @@ pub fn through_last_worker(world: &mut World) -> Result<String> {
     }
     (1..4).for_each(|worker| world.start(Name::Worker(worker)));
     await_health(world)?;
-    world.run_for(500);
     (0..4).for_each(|worker| world.node(Name::Worker(worker)).kill());
     world.run_for(3000);
     world.start(Name::Worker(2));
