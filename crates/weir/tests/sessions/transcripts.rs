@@ -134,6 +134,8 @@ fn transactions_and_savepoints() {
          SHOW transaction_read_only
          DELETE FROM t
          ROLLBACK
+         BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE
+         ROLLBACK
          BEGIN READ ONLY; SET TRANSACTION READ WRITE; SET TRANSACTION READ ONLY; SELECT count(*) FROM t
          SET TRANSACTION READ WRITE
          ROLLBACK

@@ -159,6 +159,7 @@ impl Session {
         let guard = self.guard.clone();
         // A sequence may exist only in the transaction.
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
+            self.transaction.iter_mut().for_each(|open| open.has_queried = true);
             let binding = self.current_binding(statement).await?;
             self.check_only_reads(&binding)?;
             let context = Context::new(params, self.now());

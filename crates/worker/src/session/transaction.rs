@@ -53,6 +53,8 @@ pub(super) struct Transaction {
     /// What its failed statements relied on. They may have failed before it had a snapshot.
     premises_of_errors: BTreeSet<Premise>,
     pub read_only: bool,
+    /// Whether it has run a query that needed no snapshot.
+    pub has_queried: bool,
     /// The value of `now()`.
     pub began: i64,
     /// What a rollback restores.
@@ -242,6 +244,7 @@ impl Session {
                 failed: false,
                 premises_of_errors: BTreeSet::new(),
                 read_only: self.settings.current.default_read_only(),
+                has_queried: false,
                 began: self.worker.now(),
                 settings: self.settings.clone(),
                 savepoints: Vec::new(),
@@ -936,7 +939,7 @@ impl Transaction {
                 return refuse(
                     "cannot set transaction read-write mode inside a read-only transaction",
                 );
-            } else if self.data.is_some() {
+            } else if self.data.is_some() || self.has_queried {
                 return refuse("transaction read-write mode must be set before any query");
             }
         }
