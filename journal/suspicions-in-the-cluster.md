@@ -30,7 +30,7 @@ This settles those that concern the cluster, but for bounds on memory and full d
 | A restore meets a lost disk, a drain, a second run, or a log that goes back | held, in 30 restores | run |
 | A late `COPY`, `ALTER SYSTEM` or finish of a restore; the largest schema | held | tested |
 | `DROP SEQUENCE` of an identity | [fixed](bugs/new-identity-loses-its-sequence.md) | run |
-| `DEFAULT nextval('s'::text)` follows a rename of the sequence | it does, as without the cast. PostgreSQL looks the name up each time, and fails | run |
+| `DEFAULT nextval('s'::text)` follows a rename of the sequence | it did, as without the cast. PostgreSQL looks the name up each time, and fails. [Now refused](bugs/new-sequence-named-by-text.md) | run |
 | A correction of a build outlasts its snapshot | held: it has threads of its own, and rests at most 0.2 s a lookup | read |
 | Deleted rows hold the thread that serves clients | [fixed](bugs/new-deleted-rows-hold-the-serving-thread.md) | run |
 | The pause before a rebuild only grows | [fixed](bugs/new-pause-of-a-rebuild-only-grew.md) | tested |

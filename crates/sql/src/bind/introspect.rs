@@ -288,6 +288,10 @@ impl Binder<'_> {
         {
             return self.resolver.cast(value, to, context);
         }
+        if value.1 != Type::Unknown {
+            // PostgreSQL looks such a name up each time, even a constant one. A definition would keep the object.
+            self.may_introspect(&format!("a cast from text to {to}"))?;
+        }
         let text = self.resolver.cast(value, &Type::Text, CastContext::Implicit)?;
         let (code, kind) = match to {
             Type::RegClass => (SqlState::UNDEFINED_TABLE, "relation"),

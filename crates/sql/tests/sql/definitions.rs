@@ -143,3 +143,17 @@ fn a_change_is_refused_if_it_breaks_a_part_of_a_view_that_was_optimized_away() {
     assert_eq!(code(db, "SELECT * FROM whole"), "42P01");
     bind_abroad(db, "SELECT * FROM due");
 }
+
+#[test]
+fn a_default_cannot_ask_for_a_sequence_to_be_looked_up_each_time() {
+    let db = &mut database(&["CREATE TABLE t (id int PRIMARY KEY)", "CREATE SEQUENCE s"]);
+    for (name, expected) in [
+        ("'s'", "ok"),
+        ("'s'::regclass", "ok"),
+        ("'s'::text", "0A000"),
+        ("'s'::text::regclass", "0A000"),
+    ] {
+        let sql = format!("ALTER TABLE t ALTER id SET DEFAULT nextval({name})");
+        assert_eq!(code(db, &sql), expected, "{name}");
+    }
+}
