@@ -11,7 +11,7 @@ use weir_plan::{Catalog, ForeignKey, JoinKind, Plan, Timing};
 use weir_types::{Error, IndexId, Key, Result, Row, SqlState, TableId};
 
 use crate::constraint::{on, orphans};
-use crate::{Transaction, violation};
+use crate::{Savepoint, Transaction, violation};
 
 /// Which deferred checks to make.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,9 +45,10 @@ impl Transaction {
         !self.suspects.is_empty()
     }
 
-    /// Whether the checks that are waiting would still be made under `catalog`. A large load gives a key another index.
-    pub fn keeps_deferred_in(&self, catalog: &Catalog) -> bool {
-        let was_gone = |index| self.scope.catalog.index(index).is_none();
+    /// Whether the checks that are waiting at `savepoint` would still be made under `catalog`. A large load gives
+    /// a key another index.
+    pub fn keeps_deferred_in(&self, savepoint: &Savepoint, catalog: &Catalog) -> bool {
+        let was_gone = |index| savepoint.catalog().index(index).is_none();
         self.suspects.keys().all(|&(.., index)| was_gone(index) || catalog.index(index).is_some())
     }
 

@@ -44,6 +44,11 @@ pub struct Savepoint {
 }
 
 impl Savepoint {
+    /// The catalog that a rollback to it restores.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
     /// Follows its transaction's [move](Transaction::move_to). `catalog` is what its own has become.
     pub fn move_to(&mut self, catalog: Arc<Catalog>) {
         self.catalog = catalog;
@@ -164,10 +169,13 @@ impl Transaction {
         blank
     }
 
-    /// Takes the writes of `other` for its own, so that they can be [rechecked](Self::recheck) on its snapshot under `catalog`.
-    pub fn imitate(&mut self, other: &Transaction, catalog: Arc<Catalog>) {
+    /// Takes the writes that `other` had at `savepoint` for its own, so that they can be [rechecked](Self::recheck)
+    /// on its snapshot under `catalog`.
+    pub fn imitate(&mut self, other: &Transaction, savepoint: &Savepoint, catalog: Arc<Catalog>) {
         (self.scope.overlay, self.scope.catalog) =
             (other.scope.overlay.clone(), other.scope.catalog.clone());
+        self.undo = other.undo[savepoint.writes..].to_vec();
+        self.roll_back(&Savepoint { writes: 0, ..savepoint.clone() });
         self.set_catalog(catalog);
     }
 
@@ -266,6 +274,16 @@ impl Transaction {
         let reads = reads.lock();
         reads.has_table(table)
             || stored.indexes_of(table).iter().any(|it| reads.count(it.id, &Key::default()) > 0)
+    }
+
+    /// Whether any row of `table` was written before the `later` savepoint, and after the `earlier` if there is one.
+    pub fn has_written_between(
+        &self,
+        (earlier, later): (Option<&Savepoint>, &Savepoint),
+        table: TableId,
+    ) -> bool {
+        let writes = &self.undo[earlier.map_or(0, |it| it.writes)..later.writes];
+        writes.iter().any(|((written, _), _)| *written == table)
     }
 
     /// The tables of the snapshot, as SQL knows them, that it has read or written.

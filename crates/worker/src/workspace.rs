@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use weir_cluster::Submission;
-use weir_exec::{Page, Recheck, RowStream, Snapshot, Transaction, Written};
+use weir_exec::{Page, Recheck, RowStream, Savepoint, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{
@@ -110,25 +110,35 @@ impl Workspace {
         }
     }
 
-    /// Whether its rows would meet the constraints that are new to it, if it moved on to `step` and `catalog`.
+    /// Whether the rows at each of `savepoints` would meet the constraints that are new to them, if it moved on to
+    /// `step`. They are in order, each with the catalog that it would have there.
     pub(crate) async fn fits(
         &self,
         step: &Arc<Step>,
-        catalog: &Arc<Catalog>,
+        savepoints: &[(&Savepoint, &Arc<Catalog>)],
         now: i64,
     ) -> Result<bool> {
-        let mut added = Constraint::added(self.transaction.catalog(), catalog);
-        added.retain(|it| it.tables(catalog).any(|table| self.transaction.has_written(table)));
-        if added.is_empty() {
-            return Ok(true);
-        }
         let StoreAt { worker, purpose, grant, .. } = &*self.snapshot;
-        let mut trial =
-            Workspace::within(grant.clone(), worker, step.clone(), *purpose).transaction;
-        trial.imitate(&self.transaction, catalog.clone());
-        for constraint in &added {
-            if let Recheck::Broken(_) = trial.recheck(constraint, now).await? {
-                return Ok(false);
+        for alike in savepoints.chunk_by(|(_, a), (_, b)| Arc::ptr_eq(a, b)) {
+            let (first, catalog) = alike[0];
+            let (added, mut checked) = (Constraint::added(first.catalog(), catalog), None);
+            for &(savepoint, _) in alike {
+                // What held at the last savepoint still does, unless one of its tables has been written since.
+                let between = (checked.replace(savepoint), savepoint);
+                let is_written = |table| self.transaction.has_written_between(between, table);
+                let due =
+                    Vec::from_iter(added.iter().filter(|it| it.tables(catalog).any(is_written)));
+                if due.is_empty() {
+                    continue;
+                }
+                let mut trial =
+                    Workspace::within(grant.clone(), worker, step.clone(), *purpose).transaction;
+                trial.imitate(&self.transaction, savepoint, catalog.clone());
+                for constraint in due {
+                    if let Recheck::Broken(_) = trial.recheck(constraint, now).await? {
+                        return Ok(false);
+                    }
+                }
             }
         }
         Ok(true)

@@ -4,6 +4,7 @@ mod commits;
 mod copies;
 mod moves;
 mod places;
+mod order;
 mod stored;
 mod transactions;
 mod waits;

@@ -87,7 +87,7 @@ fn what_a_transaction_takes_along_still_meets_the_writes_of_others() -> Result<(
         assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{before}");
         assert_eq!(rows(&mut admin, "SELECT total FROM archive")?, total, "{before}");
     }
-    // A rollback can bring back a row that breaks a constraint which the transaction has moved past.
+    // A rollback can bring back a row that breaks a new constraint.
     admin.batch_execute(ORDERS)?;
     writer.batch_execute(
         "BEGIN; INSERT INTO archive VALUES (1, 9); SAVEPOINT s; UPDATE archive SET total = 1",
@@ -159,7 +159,8 @@ fn a_commit_meets_a_constraint_that_any_of_its_snapshots_lacked() -> Result<()> 
             }
             [stricter, &moving("c")].iter().try_for_each(|step| admin.batch_execute(step))?;
             if is_hidden {
-                assert_eq!(rows(&mut writer, &insert("c"))?, "7");
+                // What its savepoint hides keeps it from moving on again, so the column has no default yet.
+                assert_eq!(codes(&mut writer, &insert("c")), "23502");
                 writer.batch_execute("ROLLBACK TO s")?;
             }
             assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{write}, hidden: {is_hidden}");

@@ -352,16 +352,19 @@ impl Committing {
     /// know, but for those of its `own` migration. Fails if they break one that is published.
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
+        let mut order = Ok(());
         if !Arc::ptr_eq(&self.known, &state.catalog) {
             self.transaction().check_dropped_columns(&self.known)?;
             if self.transaction().has_writes() {
-                self.check_premises(&state)?;
+                order = self.check_premises(&state);
             }
         }
         if self.first_version != state.catalog.version() {
             self.check_copies(&state)?;
             reads = Box::pin(self.meet_published(&state.catalog)).await?;
         }
+        // A constraint's error comes first, since running it again would not help.
+        order?;
         let pending =
             Vec::from_iter(state.pending_constraints().filter(|(id, _)| Some(*id) != own));
         // Waiting for another migration while holding one could deadlock.

@@ -96,9 +96,15 @@ impl Session {
             (&data.workspace.transaction, &data.workspace.step().state.catalog);
 
         // Its next statements would be planned as if every constraint held. It may yet mend its rows, so that is for its commit to judge.
-        let catalog =
-            drafts.last().and_then(Option::as_ref).map_or(&step.state.catalog, Draft::catalog);
-        if !data.workspace.fits(&step, catalog, now).await.map_err(expired)? {
+        // A rollback does not take it back to this snapshot, so the same goes for whatever a savepoint can bring back.
+        let present = transaction.savepoint();
+        let states = open.savepoints.iter().map(|it| it.rows.as_ref()).chain([Some(&present)]);
+        let states = Vec::from_iter(states.zip(&drafts).filter_map(|(rows, draft)| {
+            Some((rows?, draft.as_ref().map_or(&step.state.catalog, Draft::catalog)))
+        }));
+        if !states.iter().all(|(rows, catalog)| transaction.keeps_deferred_in(rows, catalog))
+            || !data.workspace.fits(&step, &states, now).await.map_err(expired)?
+        {
             return Ok(false);
         }
 
@@ -155,8 +161,7 @@ impl Transaction {
             });
             last = draft.as_ref();
         }
-        let catalog = moved.last()?.as_ref().map_or(latest, Draft::catalog);
-        transaction.keeps_deferred_in(catalog).then_some(moved)
+        Some(moved)
     }
 
     async fn move_to(
