@@ -37,4 +37,4 @@ that has an answer. So were variants of the fixes. "Held" means that an attempt 
 
 Some differences were left, since PostgreSQL's own behaviour there follows from its plan: which draws of `nextval` are skipped, when a write in `WITH` runs,
 and whether the default of `lag` is computed for rows that do not need it. And a statement that was rolled back to a savepoint is not tested against a constraint that is added later.
-`SET CONSTRAINTS` goes by names, so a key that its block then renames is checked when it would have been without that. And `nextval('s'::text)` in a default follows a renamed sequence, as `nextval('s')` does.
+Two more were fixed later: [a deferred key that is renamed](bugs/new-key-deferred-by-its-old-name.md), and [`nextval('s'::text)` in a default](bugs/new-sequence-named-by-text.md).

@@ -26,7 +26,15 @@ pub enum Due {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Modes {
     all: Option<bool>,
-    named: BTreeMap<String, bool>,
+    /// Each key as it was when it was named.
+    named: Vec<(ForeignKey, bool)>,
+}
+
+/// Whether `key` is what `earlier` has become. A new name leaves its ordinal alone, and a wider type its name.
+fn is_same_key(earlier: &ForeignKey, key: &ForeignKey) -> bool {
+    earlier.columns == key.columns
+        && (earlier.name == key.name
+            || (earlier.ordinal, earlier.references) == (key.ordinal, key.references))
 }
 
 /// For each foreign key, by what a renaming leaves alone: its suspect keys, each with the parent's
@@ -71,14 +79,20 @@ impl Transaction {
         }
         let modes = self.modes.get_or_insert_default();
         if names.is_empty() {
-            *modes = Modes { all: Some(deferred), named: BTreeMap::new() };
+            *modes = Modes { all: Some(deferred), named: Vec::new() };
         }
-        modes.named.extend(names.iter().map(|name| (name.clone(), deferred)));
+        for (_, key) in catalog.foreign_keys().filter(|(_, key)| names.contains(&key.name)) {
+            modes.named.retain(|(earlier, _)| earlier != key);
+            modes.named.push((key.clone(), deferred));
+        }
         Ok(())
     }
 
     pub(crate) fn defers(&self, key: &ForeignKey) -> bool {
-        let mode = self.modes.as_ref().and_then(|it| it.named.get(&key.name).copied().or(it.all));
+        let mode = self.modes.as_ref().and_then(|modes| {
+            let named = modes.named.iter().rfind(|(earlier, _)| is_same_key(earlier, key));
+            named.map(|&(_, deferred)| deferred).or(modes.all)
+        });
         key.timing != Timing::NotDeferrable
             && mode.unwrap_or(key.timing == Timing::InitiallyDeferred)
     }

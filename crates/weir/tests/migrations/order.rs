@@ -39,3 +39,24 @@ fn a_transaction_does_not_move_past_a_constraint_that_a_savepoint_would_break() 
     }
     Ok(())
 }
+
+#[test]
+fn a_key_stays_deferred_under_a_new_name() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let rename = "ALTER TABLE o RENAME CONSTRAINT k TO l";
+    for (own, others) in [(rename, ""), ("", rename)] {
+        admin.batch_execute(SCHEMA)?;
+        admin.batch_execute(
+            "ALTER TABLE o ADD CONSTRAINT k FOREIGN KEY (id) REFERENCES t DEFERRABLE",
+        )?;
+        writer.batch_execute(&format!("BEGIN; SET CONSTRAINTS k DEFERRED; {own}"))?;
+        admin.batch_execute(others)?;
+        // That has it move on.
+        admin.batch_execute(SET_DEFAULT)?;
+        let rest =
+            format!("INSERT INTO t VALUES (2); INSERT INTO o VALUES (1); {BY_DEFAULT}; COMMIT");
+        assert_eq!(codes(&mut writer, &rest), "ok ok ok ok", "{own}");
+    }
+    Ok(())
+}
