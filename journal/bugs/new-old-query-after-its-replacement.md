@@ -1,14 +1,41 @@
-# A transaction can commit what it made of a view's old query after the replacement has returned
+# A transaction could commit what it made of a view's old query after the replacement had returned
 
-**Status:** open
+**Status:** partly fixed. What remains has no fix.
 
 **How it showed.** A block read a view and inserted what it found. `CREATE OR REPLACE` returned, a `strict` read found no row, and a later one found the row that the old query gave.
-The rows are serializable among themselves, but no order has a place for the replacement. So it is with an old default, if the writer's worker did not answer the change, or if the writer came later and could not move its snapshot.
+The rows are serializable among themselves, but no order has a place for the replacement. So it was with a lone statement or a batch that a replacement overtook, with a block that came to the view later,
+and with an old default if the writer's worker had not answered the change.
 
-**Cause.** A transaction keeps the schema of its snapshot, and is carried over a migration that has read none of its rows.
+**Cause.** A transaction kept the schema of its snapshot, and was carried over any migration that had read none of its rows. The log knew nothing of the views that a write went by.
 
-**Fix.** None. Three promises meet here. To refuse the commit is to fail a valid write. To wait only for those who have written leaves out all who have read the view and will write next, so under load it mends nothing.
-To wait for every block that has read the view, as PostgreSQL does, means stopping new readers until they have ended, but a view must serve throughout its replacement.
-Left to try: publish in two steps, so that new blocks take the new query at once while the statement returns only when the older ones have ended. Those older writers would still have to come before the new readers.
+**Fix.** A new query or default *supersedes* the old one (`Premise::is_superseded`).
 
-**Test.** Expected to fail: `tests/known-bugs/old_query_after_its_replacement.py`.
+- The change waits for every open transaction that has written and has relied on the old one, also through a view above. So does a rename that gives a view's name to another relation.
+- It waits up to 2 s for a *latecomer*: a block that could not move on past it, and may yet write by the old one. Each of its closed rounds also waits for the short ones, and stops new ones for at most 250 ms.
+- A block that comes to the view afterwards moves on to the new query.
+- A writer that it should have waited for and missed gets `40001`. Its own worker knows which those are: it had written, and had relied on the old one, before that worker saw the change (`Writer::hold`).
+- A submission names its views, and the leader refuses it if one has been replaced since its snapshot. So a lone statement, or a batch whose replies have not been sent, is run again.
+
+**What remains.** A latecomer that outlasts the wait and then writes commits, and its rows may be the old query's or the old default's. So may those of a batch whose read has been answered already.
+
+No fix is possible within promise 4. Take a block that has read the view and then says nothing. It has seen the old query, so it comes before the replacement.
+If the replacement waits for it without bound, a silent reader holds a migration for ever. And blocks that always overlap do too, unless new readers are stopped for as long as the old ones last, so that the view does not serve.
+If the replacement returns, a reader may next find no row 7, and comes after it. Nobody knows yet what the block will write, so that reader could be delayed only by delaying every read of every table.
+If the block then inserts row 7, it comes after that reader, which closes a circle. The one way left is to refuse the insert, and that fails a valid write.
+
+The other premises were settled so:
+
+| Changed | A writer that relied on it |
+|---|---|
+| A dropped view, even if its name is used again | Commits. A `DROP` waits for no reader, since its client may well be the one that holds the transaction. Its rows are those of a latecomer |
+| A view's name | Is waited for if the same migration gives the name to another relation. Otherwise, or if it was missed, it commits as for a dropped view |
+| The name of a table or a column that it writes | Is waited for, or refused, as [before](1.5-write-lost-across-a-rename.md) |
+| Any other name, or a list of columns | Commits. The statement read or wrote the same stored values, and only its text would now mean something else |
+| A grant | Commits, as in PostgreSQL, where `REVOKE` waits for nobody |
+| A constraint or a key that is dropped | Commits. Its rows met the stricter schema, and so meet the laxer one. An action or an `ON CONFLICT` that it set off stands, as for a dropped view |
+
+**Test.** `crates/weir/tests/migrations/order.rs`: the five tests of a replacement, and `a_writer_that_a_new_query_or_default_has_missed_is_refused`. `crates/worker/src/migration/writers.rs`:
+`a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`. Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py`.
+
+**Cost.** A replacement waits for as long as a writer that has read the view stays open, and 2 s for an idle reader or a silent worker. Blocks that may write are stopped for up to 250 ms at their first read of the view,
+and at their first write as for a rename. A writer on a worker that did not answer gets `40001`. `Submission` and the request for writers have new fields, so all nodes must be of one version. Nothing stored has changed.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::{Amendment, Catalog, Changes, Derived, Edit, Read, Upkeep};
-use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, TableId};
+use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, TableId, ViewId};
 
 use crate::{
     Absorption, Adjustment, Backfill, Loaded, Migration, MigrationId, Rival, Setting, Stamp,
@@ -62,6 +62,8 @@ pub struct Submission {
     /// Whether the definitions of the tables that it reads may have changed. Otherwise they must be as
     /// they were at the snapshot, like those of the tables that it writes.
     pub reads_any_schema: bool,
+    /// The views that must not have been given another query since the snapshot.
+    pub views: Vec<ViewId>,
     /// Changes to the cluster's state.
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
@@ -106,6 +108,7 @@ impl Submission {
             snapshot,
             reads: vec![],
             reads_any_schema: false,
+            views: vec![],
             commands: vec![],
             changes: vec![],
             amendments: vec![],
@@ -154,6 +157,7 @@ impl Submission {
             snapshot: _,
             reads: _,
             reads_any_schema: _,
+            views: _,
             precedence: _,
             commands,
             changes,

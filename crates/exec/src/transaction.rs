@@ -352,6 +352,11 @@ impl Transaction {
         self.scope.shared.reads.lock().premises.clone()
     }
 
+    /// Those of them that are `wanted`.
+    pub fn premises_where(&self, wanted: impl Fn(&Premise) -> bool) -> Vec<Premise> {
+        self.scope.shared.reads.lock().premises.iter().copied().filter(wanted).collect()
+    }
+
     fn tables_read(&self) -> impl Iterator<Item = TableId> {
         let read = self.reads().into_iter().filter_map(|read| match read {
             Read::Table(table) | Read::Schema(table) => Some(table),

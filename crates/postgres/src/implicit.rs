@@ -93,6 +93,11 @@ impl Transcript {
         self.repeats
     }
 
+    /// Whether it is complete, and all its replies can still be replaced.
+    fn is_unsent(&self, wire: &Wire) -> bool {
+        !self.incomplete && self.steps.first().is_some_and(|step| step.start >= wire.sent())
+    }
+
     /// A prepared statement has been closed, so its name may come to mean another.
     pub(crate) fn note_close(&mut self) {
         self.incomplete |= self.uses_names;
@@ -177,8 +182,14 @@ impl Transcript {
 
 impl Connection {
     pub(crate) async fn commit_implicit(&mut self) -> Result<()> {
-        while let Err(error) = self.wire.meanwhile(self.session.commit_implicit()).await {
-            self.start_over(error).await?;
+        loop {
+            if self.transcript.is_unsent(&self.wire) && self.session.has_run_in_order() {
+                self.session.note_unseen();
+            }
+            match self.wire.meanwhile(self.session.commit_implicit()).await {
+                Ok(()) => break,
+                Err(error) => self.start_over(error).await?,
+            }
         }
         self.transcript.clear();
         Ok(())

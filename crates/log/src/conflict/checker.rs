@@ -325,7 +325,10 @@ impl Batch<'_> {
     /// the definition of every table that it writes, and as a rule of those that it reads.
     fn conflict(&self, submission: &Submission) -> Option<Position> {
         let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
-        if submission.reads.is_empty() && submission.changes.is_empty() {
+        if submission.reads.is_empty()
+            && submission.changes.is_empty()
+            && submission.views.is_empty()
+        {
             return None;
         }
         if snapshot < self.history.writes_known_after() {
@@ -341,7 +344,8 @@ impl Batch<'_> {
         let any_row = |table: TableId| spans().find_map(|span| span.tables.get(&table).copied());
 
         let mut tables: Vec<TableId> = submission.changes.iter().map(|c| c.table).collect();
-        let mut last = None;
+        let replaced = |view| spans().find_map(|span| span.views.get(view).copied());
+        let mut last = submission.views.iter().filter_map(replaced).max();
         let mut depend = |table: TableId, written: Option<Position>| {
             let is_users = || catalog.table(table).is_some_and(|t| t.derivation.is_none());
             tables.extend((!submission.reads_any_schema || !is_users()).then_some(table));

@@ -52,8 +52,8 @@ struct Facts {
 struct Rows {
     tables: HashSet<TableId>,
     keys: Vec<(TableId, Token)>,
-    /// The tables of all those, and the ones that the holder writes.
-    schemas: HashSet<TableId>,
+    /// The tables of all those, the ones that the holder writes, and the views that it goes by.
+    schemas: HashSet<ObjectId>,
 }
 
 impl Rows {
@@ -94,30 +94,36 @@ impl Rows {
     fn new(tables: HashSet<TableId>, keys: Vec<(TableId, Token)>, asker: &Submission) -> Rows {
         let written = asker.changes.iter().map(|change| change.table);
         let read = tables.iter().chain(keys.iter().map(|(table, _)| table)).copied();
-        Rows { schemas: written.chain(read).collect(), tables, keys }
+        let views = asker.views.iter().copied().map(ObjectId::View);
+        Rows {
+            schemas: written.chain(read).map(ObjectId::Table).chain(views).collect(),
+            tables,
+            keys,
+        }
     }
 
-    /// Whether they would be changed by the writes of `span`, or with the tables that are `redefined`.
-    fn are_changed_by(&self, span: &Span, redefined: &[TableId]) -> bool {
-        redefined.iter().any(|table| self.schemas.contains(table))
+    /// Whether they would be changed by the writes of `span`, or with the relations that are `redefined`.
+    fn are_changed_by(&self, span: &Span, redefined: &[ObjectId]) -> bool {
+        redefined.iter().any(|relation| self.schemas.contains(relation))
             || span.tables.keys().any(|table| self.tables.contains(table))
             || self.keys.iter().any(|&(table, token)| span.written(table, token).is_some())
     }
 }
 
-/// The tables that `commands` define anew, or whose rows they replace, or to which they begin to add a constraint.
-fn redefined(commands: &[Command]) -> Vec<TableId> {
-    let mut tables = Vec::new();
+/// The relations that `commands` define anew, or whose rows they replace, or to which they begin to add a constraint.
+fn redefined(commands: &[Command]) -> Vec<ObjectId> {
+    let mut relations = Vec::new();
     for command in commands {
         let Command::Declare { edits, migration, .. } = command else { continue };
-        tables.extend(edits.iter().filter_map(|edit| match edit {
-            Edit::Put(Object::Table(table)) => Some(table.id),
-            Edit::Remove(ObjectId::Table(id)) => Some(*id),
+        relations.extend(edits.iter().filter_map(|edit| match edit {
+            Edit::Put(object @ (Object::Table(_) | Object::View(_))) => Some(object.id()),
+            Edit::Remove(id @ ObjectId::Table(_)) => Some(*id),
             _ => None,
         }));
-        tables.extend(migration.iter().flat_map(|it| &it.constraints).map(|it| it.table()));
+        let constraints = migration.iter().flat_map(|it| &it.constraints);
+        relations.extend(constraints.map(|it| ObjectId::Table(it.table())));
     }
-    tables
+    relations
 }
 
 fn term(now: i64, duration: Duration) -> Range<i64> {

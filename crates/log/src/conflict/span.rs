@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
-use weir_plan::{Catalog, Constraint, Read, Table};
-use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
+use weir_plan::{Catalog, Constraint, Premise, Read, Table};
+use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId, ViewId};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::dropped::{Dropped, Source};
@@ -81,6 +81,8 @@ pub struct Span {
     /// The last position at which the catalog changed in any way.
     pub catalog: Position,
     pub schemas: HashMap<TableId, Position>,
+    /// The views that were given another query.
+    pub views: HashMap<ViewId, Position>,
     pub tables: HashMap<TableId, Position>,
     /// The tables that changed in a way that deriving goes by: in their definitions, their indexes, whether they are
     /// stale, or which stored tables read them.
@@ -166,12 +168,15 @@ impl Span {
 
     /// Records, at the last position, each table whose writers must now act differently.
     ///
-    /// Views and plain indexes ask nothing of a writer.
+    /// Plain indexes ask nothing of a writer, and a view only of those that have read it.
     pub fn edit(&mut self, before: &Catalog, after: &Catalog) {
         if before.version() == after.version() {
             return;
         }
         self.catalog = self.last;
+        let views = before.views().map(|view| view.id);
+        let replaced = views.filter(|&id| Premise::View(id).is_superseded(before, after));
+        self.views.extend(replaced.map(|id| (id, self.last)));
         for new in after.tables().chain(after.stored_tables()) {
             let id = new.id;
             if before.table(id) != Some(new)
@@ -249,6 +254,8 @@ impl Span {
     pub fn absorb(&mut self, next: Self, catalog: &Catalog) {
         self.last = next.last;
         self.catalog = self.catalog.max(next.catalog);
+        self.views.extend(next.views);
+        self.views.retain(|&view, _| catalog.view(view).is_some());
         for (ours, theirs) in [
             (&mut self.schemas, next.schemas),
             (&mut self.tables, next.tables),

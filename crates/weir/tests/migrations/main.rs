@@ -3,8 +3,8 @@
 mod commits;
 mod copies;
 mod moves;
-mod places;
 mod order;
+mod places;
 mod stored;
 mod transactions;
 mod waits;

@@ -247,7 +247,7 @@ fn two_blocks_cannot_each_change_what_the_other_has_used() -> Result<()> {
         "{FAMILY}; CREATE VIEW v AS SELECT 1 n; CREATE VIEW w AS SELECT 1 n"
     ))?;
     writer.batch_execute("BEGIN; INSERT INTO o TABLE v")?;
-    admin.batch_execute("TABLE w; CREATE OR REPLACE VIEW v AS SELECT 2 n")?;
+    admin.batch_execute("TABLE w; DROP VIEW v")?;
     assert_eq!(codes(&mut writer, "CREATE OR REPLACE VIEW w AS SELECT 2 n; COMMIT"), "ok 40001");
     // Nor does its own DDL let a write get past a rename that has missed it.
     admin.batch_execute(ORDERS)?;

@@ -1,16 +1,24 @@
 //! A transaction that is open during a migration has a place before it or after it.
 
-use anyhow::Result;
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use weir_harness::wait_for;
 
 use crate::transactions::{codes, rows};
-use crate::{cluster, connect};
+use crate::waits::{Migrating, unheard};
+use crate::{cluster, code, connect, number};
 
 const SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o CASCADE; DROP VIEW IF EXISTS one;
     CREATE TABLE t (id int PRIMARY KEY, x int DEFAULT 1); CREATE TABLE o (id int PRIMARY KEY);
     CREATE TABLE u (id int PRIMARY KEY, n int); INSERT INTO u VALUES (1, 1);
     CREATE VIEW v AS SELECT n FROM u; CREATE VIEW next AS SELECT n + 1 AS n FROM u;
     CREATE MATERIALIZED VIEW m AS SELECT n FROM v; CREATE VIEW one AS SELECT 1 AS n";
+const REPLACE: &str = "CREATE OR REPLACE VIEW v AS SELECT n + 1 AS n FROM u";
 const SET_DEFAULT: &str = "ALTER TABLE t ALTER x SET DEFAULT 2";
+const FROM_VIEW: &str = "INSERT INTO t SELECT 1, n FROM v";
 const BY_DEFAULT: &str = "INSERT INTO t (id) VALUES (1)";
 
 #[test]
@@ -38,6 +46,155 @@ fn a_transaction_does_not_move_past_a_constraint_that_a_savepoint_would_break() 
         assert_eq!(codes(&mut writer, "COMMIT"), "ok");
     }
     Ok(())
+}
+
+#[test]
+fn a_replacement_waits_for_the_writers_that_have_read_the_view() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let built =
+        "CREATE OR REPLACE MATERIALIZED VIEW m WITH (key = 'n') AS SELECT n FROM u GROUP BY n";
+    let swap = "ALTER VIEW v RENAME TO old; ALTER VIEW next RENAME TO v";
+    for (work, change, conduct) in [
+        (FROM_VIEW, REPLACE, "waits"),
+        ("INSERT INTO t SELECT 1, n FROM m", REPLACE, "waits"),
+        ("TABLE m; INSERT INTO t VALUES (1, 1)", built, "waits"),
+        (FROM_VIEW, swap, "waits"),
+        (FROM_VIEW, "ALTER VIEW v RENAME TO old", "passes"),
+        (FROM_VIEW, "DROP VIEW v CASCADE", "passes"),
+        (FROM_VIEW, built, "passes"),
+        ("INSERT INTO t SELECT 1, n FROM u", REPLACE, "passes"),
+    ] {
+        let case = format!("{work}, then {change}");
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
+        let migration = Migrating::start(&cluster, &[change])?;
+        assert_eq!(migration.conduct, conduct, "{case}");
+        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{case}");
+        assert_eq!(rows(&mut admin, "TABLE t")?, "1,1", "{case}");
+    }
+    // That is so for longer than it waits for a reader, and others read and write meanwhile.
+    admin.batch_execute(SCHEMA)?;
+    writer.batch_execute(&format!("BEGIN; {FROM_VIEW}"))?;
+    assert_eq!(codes(&mut admin, &format!("SET lock_timeout = 3000; {REPLACE}")), "ok 55P03");
+    let migration = Migrating::start(&cluster, &[REPLACE])?;
+    admin.batch_execute("RESET lock_timeout; BEGIN; INSERT INTO o TABLE v; COMMIT")?;
+    assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_block_that_has_only_read_holds_no_change_up_for_long_and_is_not_failed() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let add = "ALTER TABLE o ADD y int";
+    for (read, steps, write) in
+        [("TABLE v", [add, REPLACE], FROM_VIEW), ("TABLE o", [add, SET_DEFAULT], BY_DEFAULT)]
+    {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(&format!("BEGIN; {read}"))?;
+        steps.iter().try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, &format!("{write}; COMMIT")), "ok ok", "{write}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_block_that_comes_to_a_view_after_its_replacement_takes_the_new_query() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for change in [
+        REPLACE,
+        "ALTER VIEW v RENAME TO old; ALTER VIEW next RENAME TO v",
+        "DROP VIEW v CASCADE; CREATE VIEW v AS TABLE next",
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute("BEGIN; INSERT INTO o VALUES (1)")?;
+        admin.batch_execute(change)?;
+        assert_eq!(codes(&mut writer, &format!("{FROM_VIEW}; COMMIT")), "ok ok", "{change}");
+        assert_eq!(rows(&mut admin, "TABLE t")?, "1,2", "{change}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_writer_that_a_new_query_or_default_has_missed_is_refused() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (work, change) in [
+        (FROM_VIEW, REPLACE),
+        ("TABLE m; INSERT INTO o VALUES (1)", REPLACE),
+        ("INSERT INTO o TABLE one", "CREATE OR REPLACE VIEW one AS SELECT 2 AS n"),
+        (BY_DEFAULT, SET_DEFAULT),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
+        unheard(&cluster, &mut admin, &[change])?;
+        // Nothing that it does afterwards makes it a latecomer.
+        let rest = "INSERT INTO t (id) SELECT 2 FROM v; COMMIT";
+        assert_eq!(codes(&mut writer, rest), "ok 40001", "{work}");
+    }
+    for mode in ["auto", "staged"] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
+        writer.batch_execute("BEGIN; TABLE v")?;
+        let mut copy = writer.copy_in("COPY o FROM STDIN")?;
+        writeln!(copy, "1")?;
+        copy.finish()?;
+        unheard(&cluster, &mut admin, &[REPLACE])?;
+        // A load may also have ended because its worker was marked down.
+        assert_ne!(codes(&mut writer, "COMMIT"), "ok", "{mode}");
+        assert_eq!(rows(&mut admin, "TABLE o")?, "", "{mode}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_statement_or_a_batch_that_a_replacement_overtakes_is_run_again() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 1)?;
+    // Each is bound, and then takes its time. If it ends first, its row is there already.
+    let slow = "INSERT INTO t SELECT 1, min(n) FROM v, generate_series(1, 2000) a, generate_series(1, 2000) b WHERE (a + b) % 7 > n";
+    let paused = "TABLE v; SELECT pg_sleep(1); INSERT INTO t SELECT 1, n FROM v";
+    for write in [slow, paused] {
+        admin.batch_execute(SCHEMA)?;
+        let mut writer = connect(&cluster, 0)?;
+        let written = thread::spawn(move || code(writer.batch_execute(write)));
+        admin.batch_execute("SELECT pg_sleep(0.2)")?;
+        admin.batch_execute(REPLACE)?;
+        let expected = if rows(&mut admin, "TABLE t")? == "1,1" { "1,1" } else { "1,2" };
+        assert_eq!(written.join().unwrap(), "ok");
+        assert_eq!(rows(&mut admin, "TABLE t")?, expected, "{write}");
+    }
+    Ok(())
+}
+
+#[test]
+fn replacements_end_among_blocks_that_always_overlap_and_fail_none() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 1)?;
+    admin.batch_execute(SCHEMA)?;
+    let is_over = AtomicBool::new(false);
+    let write = |worker: usize| -> Result<()> {
+        let mut client = connect(&cluster, worker)?;
+        for count in (1..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+            client.batch_execute("BEGIN; TABLE v; SELECT pg_sleep(0.02)")?;
+            client.batch_execute(&format!("INSERT INTO o VALUES ({count}0{worker})"))?;
+            client.batch_execute("SELECT pg_sleep(0.02); COMMIT")?;
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let writers = [0, 1, 2].map(|worker| scope.spawn(move || write(worker)));
+        let started = wait_for("writes", || {
+            ensure!(number(&mut admin, "SELECT count(*) FROM o")? > 3, "too few");
+            Ok(())
+        });
+        let replace = |n| admin.batch_execute(&format!("{REPLACE} WHERE n < {n}"));
+        let replaced = started.and_then(|()| Ok((2..5).try_for_each(replace)?));
+        is_over.store(true, Ordering::Relaxed);
+        writers.into_iter().try_for_each(|it| it.join().unwrap()).and(replaced)
+    })
 }
 
 #[test]

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use postgres::{Client, NoTls};
 use weir_harness::{Cluster, Options, text_rows, wait_for};
 
-use crate::waits::{Migrating, unheard};
+use crate::waits::Migrating;
 use crate::{assert_index_is_exact, cluster, code, connect, load, number, stalled};
 
 const RESUME: &str = "ALTER SYSTEM RESET weir.max_backfill_rate";
@@ -160,9 +160,10 @@ fn a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second() ->
         (omits, counts, &format!("{add}; ALTER TABLE t ALTER z SET DEFAULT 4"), YIELDS),
         (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", YIELDS),
         // The migration read nothing that the transaction writes, and so can come second.
-        (reader, "", replace, PASSES),
+        (reader, "", "DROP MATERIALIZED VIEW m", PASSES),
         ("SET TRANSACTION READ ONLY; SELECT FROM m, t", counts, replace, PASSES),
-        // Whoever found no row after it could not then find one with the old default.
+        // Whoever found no row after it could not then find one from the old query, or with the old default.
+        (reader, "", replace, WAITS),
         (omits, "INSERT INTO o VALUES (1)", set, WAITS),
         // It has not written what the migration read, but may, and could not move past it.
         (reader, "SELECT FROM o", replace, WAITS),
@@ -307,7 +308,7 @@ fn a_writer_relies_on_the_privileges_that_it_used() -> Result<()> {
 fn checking_a_reference_to_a_new_key_fails_no_valid_write() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let migration = "BEGIN; ALTER TABLE u ALTER w SET DEFAULT 1; ALTER TABLE t ADD UNIQUE (y);
+    let migration = "BEGIN; DROP VIEW v; ALTER TABLE t ADD UNIQUE (y);
         ALTER TABLE u ADD FOREIGN KEY (w) REFERENCES t (y)";
     admin.batch_execute("CREATE ROLE web")?;
     for (work, expected) in [
@@ -316,13 +317,9 @@ fn checking_a_reference_to_a_new_key_fails_no_valid_write() -> Result<()> {
         ("DELETE FROM t WHERE id = 5", "23503"),
     ] {
         admin.batch_execute(&format!("{PREMISES_SCHEMA}; INSERT INTO u VALUES (1, 5)"))?;
-        writer.batch_execute(&format!("BEGIN; {work}"))?;
-        // It would wait for a writer that had taken the default, if it knew of one.
-        let migration = format!("{migration}; COMMIT");
-        match work.starts_with("INSERT") {
-            true => unheard(&cluster, &mut admin, &[&migration])?,
-            false => admin.batch_execute(&migration)?,
-        }
+        // It relies on what the migration changes, so it would be refused if the check counted as a read.
+        writer.batch_execute(&format!("BEGIN; SELECT FROM v WHERE id = 7; {work}"))?;
+        admin.batch_execute(&format!("{migration}; COMMIT"))?;
         assert_eq!(codes(&mut writer, "COMMIT"), expected, "{work}");
     }
     // A write that comes first fails the migration, whose check has not seen it.
@@ -350,7 +347,7 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
         (&insert, "ALTER TABLE t DROP CONSTRAINT one", "waits"),
         (&insert, "ALTER TABLE t ADD z int", "waits"),
         (&with("SELECT FROM u"), rename, "waits"),
-        (&with("SELECT FROM v"), "CREATE OR REPLACE VIEW v AS SELECT w AS id FROM u", "40001"),
+        (&with("SELECT FROM v"), "DROP VIEW v; CREATE VIEW v AS SELECT w AS id FROM u", "40001"),
         (&with("SELECT * FROM u"), "ALTER TABLE u ADD z int", "40001"),
         (&with("SELECT FROM u"), "ALTER TABLE u ADD z int", "ok"),
         ("CREATE INDEX ON u (w)", rename, "40001"),

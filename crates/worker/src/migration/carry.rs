@@ -10,10 +10,11 @@
 //!   none through. Meanwhile nobody may change what it has read. If somebody wants to, it waits no longer: it
 //!   commits, and the same entry aborts the migration, which would have failed on its rows if it had come later.
 //!
-//! Three kinds of migration cannot be followed. They [wait](super::wait) for the transaction instead, and it is
+//! Four kinds of migration cannot be followed. They [wait](super::wait) for the transaction instead, and it is
 //! refused here only if it was missed:
 //!
 //! - A table or a column that it wrote has been [renamed](renamed_destinations), and may have been copied.
+//! - A view's query or a default by which it wrote has been [superseded](Premise::is_superseded).
 //! - A migration changed something that the transaction relied on, and its own transaction read a row
 //!   that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
 //! - The transaction changes the schema too, and each of the two has changed what the other relied on.
@@ -60,6 +61,8 @@ pub(crate) struct Committing {
     pub written_by: BTreeMap<TableId, Arc<Catalog>>,
     /// Those of its earlier snapshots that lacked some constraint. It has met for sure only what all of them had.
     pub laxer: Vec<Arc<Catalog>>,
+    /// The queries and defaults that must not have been superseded. Unless it says, those are all that it relied on.
+    pub held: Option<BTreeSet<Premise>>,
     /// The tables that its statements have used, once foreign keys have acted on their behalf.
     used: Option<BTreeSet<TableId>>,
     /// The value of `now()`.
@@ -98,6 +101,7 @@ impl Committing {
             first_version: workspace.step().state.catalog.version(),
             laxer: Vec::new(),
             written_by: BTreeMap::new(),
+            held: None,
             used: None,
             workspace,
             now,
@@ -384,6 +388,9 @@ impl Committing {
         }
         let mut submission = self.workspace.submission();
         check_rows(&submission.changes, &state.catalog, &state.placement)?;
+        let view = |premise| if let Premise::View(id) = premise { Some(id) } else { None };
+        let views = self.held_where(|it| matches!(it, Premise::View(_)));
+        submission.views = views.into_iter().filter_map(view).collect();
         let read_by_statements = submission.reads.len();
         submission.reads.append(&mut reads);
         submission.commands.extend(self.rival.clone().map(Command::Rival));
@@ -465,12 +472,19 @@ impl Committing {
         let premises = Premises { version: known.version(), used: transaction.premises() };
         let mut written = transaction.tables_written().filter_map(|table| known.table(table));
         if state.rivals.forbid(&premises, |rows| transaction.changes(rows))
+            || !self.held_where(|it| it.is_superseded(known, &state.catalog)).is_empty()
             || written
                 .any(|it| !renamed_destinations(it, &state.catalog).is_disjoint(&premises.used))
         {
             return Err(concurrent_change());
         }
         Ok(())
+    }
+
+    /// The premises that it [holds](Self::held) and that are `wanted`.
+    fn held_where(&self, wanted: impl Fn(&Premise) -> bool) -> Vec<Premise> {
+        let is_held = |premise: &Premise| self.held.as_ref().is_none_or(|it| it.contains(premise));
+        self.transaction().premises_where(|premise| is_held(premise) && wanted(premise))
     }
 
     /// Fails if a column has been [copied](super::copies) without its writes, even if it has moved on since.

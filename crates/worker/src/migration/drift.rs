@@ -61,6 +61,11 @@ impl Drift {
         self.change.strands(usage)
     }
 
+    /// Whether another query or default has taken the place of this one.
+    pub fn supersedes(&self, premise: &Premise) -> bool {
+        self.change.superseded.contains(premise)
+    }
+
     /// Whether the rows that `transaction` has inserted would have taken other defaults in the columns that `latest` adds.
     pub fn changes_rows_of(&self, transaction: &Transaction, latest: &Catalog) -> bool {
         transaction.later_defaults(latest).iter().any(|it| self.change.altered.contains(it))
@@ -83,9 +88,12 @@ impl Drift {
     /// Whether a statement with this `usage` had better be bound again, if it still makes sense.
     pub fn outdates(&self, usage: &Usage) -> bool {
         let is_altered = |premise: &Premise| self.change.altered.contains(premise);
-        let mut defaults = usage.premises.iter().filter(|it| matches!(it, Premise::Default(..)));
+        let is_outdated = |premise: &Premise| match premise {
+            Premise::Default(..) | Premise::View(_) => is_altered(premise),
+            _ => self.supersedes(premise),
+        };
         let mut changed = usage.written.iter().chain(&usage.reached);
-        defaults.any(is_altered)
+        usage.premises.iter().any(is_outdated)
             || changed.any(|&table| is_altered(&Premise::Referrers(table)))
             || self.fenced.iter().any(|&table| usage.touches(table))
             || (!self.fenced.is_empty() && self.strands(usage))

@@ -254,7 +254,7 @@ impl Load {
         mut self,
         guard: Guard,
         observed: Observed,
-        writer: Writer,
+        (writer, known): (Writer, Arc<Catalog>),
     ) -> Result<Position> {
         self.premises.used.extend(&observed.premises);
         // A cursor reads as it is fetched from, and so may have gone on since the load began.
@@ -265,7 +265,7 @@ impl Load {
         migrations
             .detached(async move {
                 guard.run(self.take_turn(&writer)).await.map_err(harmless)?;
-                let (draft, position) = self.publish(&writer, &guard).await?;
+                let (draft, position) = self.publish(&writer, &known, &guard).await?;
                 drop(writer);
                 self.worker.migrations().announce(&draft, position, &guard).await?;
                 Ok(position)
@@ -290,7 +290,12 @@ impl Load {
         }
     }
 
-    async fn publish(&mut self, writer: &Writer, guard: &Guard) -> Result<(Draft, Position)> {
+    async fn publish(
+        &mut self,
+        writer: &Writer,
+        known: &Catalog,
+        guard: &Guard,
+    ) -> Result<(Draft, Position)> {
         let (migrations, tables) = (self.worker.migrations().clone(), [self.copy.table]);
         // The first inspection takes long, and its outcome is seldom new enough to be submitted.
         guard.run(self.inspect()).await?;
@@ -302,7 +307,7 @@ impl Load {
                 .ok_or_else(concurrent_change)
         };
         let (mut draft, mut edits) = renew().await?;
-        let mut losses = Losses::default();
+        let (mut losses, held) = (Losses::default(), writer.held());
         for _ in 0..MAX_ATTEMPTS {
             let (started, mut at) = (Instant::now(), self.worker.stream().head());
             if at.state.catalog.version() != draft.origin().state.catalog.version() {
@@ -315,6 +320,7 @@ impl Load {
             let rivals = &draft.origin().state.rivals;
             if !renamed_destinations(&self.copy.bound, draft.base())
                 .is_disjoint(&self.premises.used)
+                || held.iter().any(|it| it.is_superseded(known, draft.base()))
                 || rivals.forbid(&self.premises, |rows| rows.table == tables[0])
                 || is_missed_by_a_copy(tables[0], &self.began_by, rivals)
             {

@@ -28,6 +28,11 @@ pub fn statements(script: &str) -> Vec<Ddl> {
     weir_sql::parse(script).unwrap().iter().map(bind).collect()
 }
 
+/// A catalog with some tables and views.
+pub fn some_catalog() -> Arc<weir_plan::Catalog> {
+    Log::new().0.catalog
+}
+
 #[derive(Clone)]
 struct Log(ClusterState);
 

@@ -6,6 +6,8 @@
 //! So an idle transaction delays only the change. Each closed round is twice as long as the last, so that
 //! transactions which overlap cannot starve it.
 //!
+//! Latecomers are waited for only in the first [`LATECOMER_PATIENCE`], and after that at the start of each closed round.
+//!
 //! A worker that is down, or does not answer, is not waited for. Its transactions are refused at their commit.
 
 use std::collections::BTreeMap;
@@ -29,7 +31,9 @@ use super::{Draft, Migrations, concurrent_change, progress};
 use crate::interrupt::Guard;
 
 /// How long the first closed round lasts. A later one is at most twice as long as some transaction was seen to last.
-const FIRST_ROUND: Duration = Duration::from_millis(250);
+pub(super) const FIRST_ROUND: Duration = Duration::from_millis(250);
+/// How long a change waits for transactions that have not written by what it supersedes, and may never.
+pub(super) const LATECOMER_PATIENCE: Duration = Duration::from_secs(2);
 /// How often the workers are asked in a closed round, and in an open one.
 const CLOSED_POLL: Duration = Duration::from_millis(10);
 pub(super) const OPEN_POLL: Duration = Duration::from_millis(50);
@@ -70,6 +74,8 @@ pub(super) struct Wait {
     gate: SubmissionId,
     round: Round,
     closed_for: Duration,
+    /// Until when it waits for latecomers.
+    patient_until: Option<Instant>,
     /// What `weir_migrations` shows of it, and whether new loads queue behind that.
     notice: Option<Hold>,
     stops_loads: bool,
@@ -90,6 +96,7 @@ impl Wait {
             migrations: migrations.clone(),
             round: Round::None,
             closed_for: FIRST_ROUND,
+            patient_until: None,
             notice: None,
             stops_loads: false,
             predecessor: None,
@@ -120,7 +127,7 @@ impl Wait {
             return true;
         }
         let until = match &self.round {
-            Round::None => Instant::now() + self.closed_for,
+            Round::None => self.begin_round(change),
             Round::Closed { until } => *until,
             Round::Open(outlasted) => {
                 let found = self.ask(change, None).await;
@@ -131,7 +138,7 @@ impl Wait {
                     return false;
                 }
                 self.closed_for *= if change.is_severe() { 2 } else { 1 };
-                Instant::now() + self.closed_for
+                self.begin_round(change)
             }
         };
         let lease = change.is_severe().then_some(GATE_LEASE);
@@ -142,6 +149,17 @@ impl Wait {
             self.ask(change, None).await;
         }
         found.is_empty()
+    }
+
+    /// When a closed round ends that begins now.
+    fn begin_round(&mut self, change: &Change) -> Instant {
+        let now = Instant::now();
+        if change.is_severe() {
+            // Short transactions are outlasted in any round, though an idle one has used up the patience.
+            let until = self.patient_until.get_or_insert(now + LATECOMER_PATIENCE);
+            *until = (*until).max(now + FIRST_ROUND);
+        }
+        now + self.closed_for
     }
 
     /// Waits until `change`, which is that of `draft`, is clear, or for `at_most`.
@@ -284,6 +302,7 @@ impl Wait {
     ) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
         let (mut change, after) = (change.clone(), Position::default());
         change.migration = self.publication;
+        change.is_patient = self.patient_until.is_some_and(|until| Instant::now() < until);
         self.migrations
             .find_writers(FindWriters { gate: self.gate, change, closed_for, after })
             .await

@@ -7,6 +7,10 @@
 //! is about to be published, it is stopped at a *gate* for a moment. Those that matter already are never
 //! stopped, since the migration waits for them.
 //!
+//! A change of a view's query or of a default also waits for the writers that have relied on the old one, since a row
+//! that was made by it would fit no order if it appeared afterwards. A *latecomer* is a transaction that is not one of
+//! those yet, but could not move on and may become one. It is waited for only for a while.
+//!
 //! No commit rests on any of this. One that slips through, as on a worker that was cut off, is refused
 //! when it is [carried over](super::carry).
 
@@ -30,6 +34,7 @@ use weir_types::TableId;
 
 use super::Draft;
 use super::drift::Drift;
+use super::wait::{FIRST_ROUND, LATECOMER_PATIENCE};
 use crate::statement::Binding;
 
 /// A new column's default is added to each row of a transaction that is carried over. If it is longer
@@ -150,6 +155,18 @@ impl Usage {
         };
         self.writes(table) || self.snapshot.as_ref().is_some_and(is_allowed)
     }
+
+    fn may_write_any(&self) -> bool {
+        let mut tables = self.snapshot.iter().flat_map(|(_, catalog)| catalog.tables());
+        tables.any(|table| self.may_write(table.id))
+    }
+
+    /// Whether they have inserted into `table` without knowing the column `number`.
+    fn inserts_without(&self, table: TableId, number: usize) -> bool {
+        let known = self.snapshot.as_ref().and_then(|(_, catalog)| catalog.table(table));
+        self.premises.contains(&later_columns(table))
+            && known.is_some_and(|it| it.columns.get(number).is_none_or(|column| column.dropped))
+    }
 }
 
 /// What a migration does that an open transaction cannot be carried over.
@@ -158,8 +175,10 @@ pub(super) struct Change {
     /// For each table, the premises of the writes that must come first, whatever it has read.
     pub earlier: BTreeMap<TableId, BTreeSet<Premise>>,
     pub altered: BTreeSet<Premise>,
-    /// The defaults that it changes. A row with the old one, which was not there yet when it had ended, would fit no order.
-    defaults: BTreeSet<Premise>,
+    /// The defaults and the queries that it replaces, and the views whose names it gives to other relations.
+    pub superseded: BTreeSet<Premise>,
+    /// Whether it still waits for latecomers.
+    pub is_patient: bool,
     /// The tables that its own transaction has read, and whether it has left any of those rows as they were.
     read: BTreeMap<TableId, bool>,
     /// The relations that it defines anew. A writer with DDL that has used one had better come first.
@@ -197,11 +216,17 @@ impl Change {
             if added.iter().any(|column| column.missing.heap_size() > MAX_CARRIED_DEFAULT_BYTES) {
                 earlier.insert(Premise::Name(ObjectId::Table(table.id)));
             }
-            change.defaults.extend(changed_defaults(table, new));
+            change.superseded.extend(changed_defaults(table, new));
             change.earlier.extend((!earlier.is_empty()).then_some((table.id, earlier)));
             if Premise::of_later_columns(table, new).any(|it| change.altered.contains(&it)) {
                 change.altered.insert(later_columns(table.id));
             }
+        }
+        for view in old.views().filter(|view| new.view(view.id).is_some()) {
+            let (query, id) = (Premise::View(view.id), ObjectId::View(view.id));
+            change.superseded.extend(query.is_superseded(old, new).then_some(query));
+            let is_captured = new.named(&view.name).is_some_and(|other| other.id() != id);
+            change.superseded.extend(is_captured.then_some(Premise::Name(id)));
         }
         // One that is dropped makes its writes invalid, and has an error of its own.
         let kept = old.objects().map(|object| object.id()).filter(|&id| new.object(id).is_some());
@@ -251,7 +276,7 @@ impl Change {
     /// Whether it may have to wait for a transaction that has no DDL. Few changes may, and only those stop newcomers.
     pub fn is_severe(&self) -> bool {
         !(self.earlier.is_empty()
-            && self.defaults.is_empty()
+            && self.superseded.is_empty()
             && self.read.is_empty()
             && self.untraced.is_empty())
     }
@@ -286,11 +311,24 @@ impl Change {
                 || used.any(|id| self.redefined.contains(&id))
         };
         self.earlier.keys().any(is_renamed)
-            || !self.defaults.is_disjoint(&usage.premises)
             || self.read.iter().any(is_rival)
             || (!usage.written.is_empty()
                 && (usage.edited.as_ref().is_some_and(is_outdated)
+                    || !self.superseded.is_disjoint(&usage.premises)
                     || !self.untraced.is_disjoint(&usage.premises)))
+    }
+
+    /// Whether a transaction could not move on past it, and may yet write by what it supersedes.
+    fn has_latecomer(&self, usage: &Usage, has_drifted: bool) -> bool {
+        let is_stranded = has_drifted || !self.altered.is_disjoint(&usage.premises);
+        let may_take = |premise: &Premise| match *premise {
+            Premise::Default(table, number) => {
+                (is_stranded && usage.may_write(table)) || usage.inserts_without(table, number)
+            }
+            _ => false,
+        };
+        let has_view = self.superseded.iter().any(|it| !matches!(it, Premise::Default(..)));
+        self.superseded.iter().any(may_take) || (has_view && is_stranded && usage.may_write_any())
     }
 }
 
@@ -303,13 +341,20 @@ struct Register {
     /// By their numbers, which count up.
     open: BTreeMap<u64, Entry>,
     next: u64,
-    /// For each migration that is stopping newcomers, until when.
-    gates: BTreeMap<SubmissionId, (Change, Instant)>,
+    /// For each migration that is stopping newcomers.
+    gates: BTreeMap<SubmissionId, Gate>,
     /// For the versions of the catalog that transactions have, what has changed by the version `drifted_to`.
     drifts: BTreeMap<u64, Arc<Drift>>,
     drifted_to: u64,
     /// The migrations that are waiting for transactions.
     waiting: BTreeSet<MigrationId>,
+}
+
+struct Gate {
+    change: Change,
+    until: Instant,
+    /// The transactions that its last survey found. The change will ask again before it goes ahead.
+    awaited: BTreeSet<u64>,
 }
 
 struct Entry {
@@ -319,6 +364,20 @@ struct Entry {
     may_wait: bool,
     /// For which, if nothing can be waiting for the transaction in turn but a change that it is in the way of.
     awaits: Option<MigrationId>,
+    /// Until when changes wait for it as a latecomer, once one has found it to be that.
+    awaited_until: Option<Instant>,
+    /// Until when gates may keep it from becoming a latecomer, once one has.
+    stopped_until: Option<Instant>,
+    /// The queries and defaults whose changes wait for it. If one is published all the same, it has been missed.
+    held: BTreeSet<Premise>,
+}
+
+/// What a transaction is to a change.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Bystander,
+    Latecomer,
+    InTheWay,
 }
 
 /// A transaction's place among the [`Writers`], until it is dropped.
@@ -376,31 +435,39 @@ impl Writers {
         change: Change,
         closed_for: Option<Duration>,
     ) -> Option<RangeInclusive<u64>> {
-        let mut register = self.0.0.lock();
-        let is_awaited = |entry: &Entry| {
+        let (mut register, now) = (self.0.0.lock(), Instant::now());
+        let Register { open, drifts, waiting, .. } = &mut *register;
+        let is_awaited = |entry: &mut Entry| {
             // Two transactions must not wait for each other. A lone statement has nothing to be waited for.
             // Of two migrations that may each be waiting for a commit that waits for the other, the older goes ahead.
             let will_end = |other: MigrationId| {
-                change.migration.is_none_or(|own| {
-                    other < own || (other > own && !register.waiting.contains(&other))
-                })
+                change
+                    .migration
+                    .is_none_or(|own| other < own || (other > own && !waiting.contains(&other)))
             };
             let may_deadlock =
                 entry.may_wait && change.in_transaction && !entry.awaits.is_some_and(will_end);
             let is_exempt = entry.session == gate || may_deadlock;
-            !is_exempt && register.is_in_the_way(&entry.usage, &change)
+            !is_exempt
+                && match standing(&entry.usage, &change, drifts) {
+                    Standing::Bystander => false,
+                    Standing::Latecomer => {
+                        change.is_patient
+                            && *entry.awaited_until.get_or_insert(now + LATECOMER_PATIENCE) > now
+                    }
+                    Standing::InTheWay => true,
+                }
         };
-        let mut awaited = register.open.iter().filter(|(_, entry)| is_awaited(entry));
-        let first = awaited.next().map(|(&number, _)| number);
-        let last = awaited.next_back().map(|(&number, _)| number);
-        let now = Instant::now();
-        register.gates.retain(|_, (_, until)| *until > now);
+        let awaited = open.iter_mut().filter_map(|(&at, it)| is_awaited(it).then_some(at));
+        let awaited = BTreeSet::from_iter(awaited);
+        let found = awaited.first().zip(awaited.last()).map(|(&first, &last)| first..=last);
+        register.gates.retain(|_, gate| gate.until > now);
         if let Some(lease) = closed_for {
-            register.gates.insert(gate, (change, now + lease));
+            register.gates.insert(gate, Gate { change, until: now + lease, awaited });
         } else if register.gates.remove(&gate).is_some() {
             self.0.1.notify_waiters();
         }
-        first.map(|first| first..=last.unwrap_or(first))
+        found
     }
 
     /// Shows each transaction's number, session and usage, and whether it may be waiting for another.
@@ -441,6 +508,27 @@ impl Writer {
         self.writers.0.0.lock().entry(self).usage.add(usage);
     }
 
+    /// Notes that a statement with this `usage` has been admitted and will be run, after the changes of `drift`.
+    /// What those have superseded did not wait for it, and so cannot have missed it.
+    pub fn hold(&self, usage: &Usage, drift: Option<&Drift>) {
+        let mut register = self.writers.0.0.lock();
+        let entry = register.entry(self);
+        if entry.usage.written.is_empty() {
+            return;
+        }
+        // A view that it read before its first write counts from that write on.
+        let views = entry.usage.premises.iter().filter(|it| matches!(it, Premise::View(_)));
+        let defaults = usage.premises.iter().filter(|it| matches!(it, Premise::Default(..)));
+        let is_current = |premise: &&Premise| !drift.is_some_and(|it| it.supersedes(premise));
+        entry.held.extend(views.chain(defaults).filter(is_current));
+    }
+
+    /// The queries and defaults that must not have been superseded by its commit.
+    pub fn held(&self) -> BTreeSet<Premise> {
+        let register = self.writers.0.0.lock();
+        register.open.get(&self.number).map(|entry| entry.held.clone()).unwrap_or_default()
+    }
+
     /// Notes that it may wait for a migration from now on.
     pub fn may_wait(&self) {
         self.writers.0.0.lock().entry(self).may_wait = true;
@@ -464,30 +552,54 @@ impl Writer {
 
 impl Register {
     fn entry(&mut self, &Writer { number, session, .. }: &Writer) -> &mut Entry {
-        let new = || Entry { session, usage: Usage::default(), may_wait: false, awaits: None };
+        let new = || Entry {
+            session,
+            usage: Usage::default(),
+            may_wait: false,
+            awaits: None,
+            awaited_until: None,
+            stopped_until: None,
+            held: BTreeSet::new(),
+        };
         self.open.entry(number).or_insert_with(new)
     }
 
-    fn is_in_the_way(&self, usage: &Usage, change: &Change) -> bool {
-        let drift =
-            usage.snapshot.as_ref().and_then(|(_, known)| self.drifts.get(&known.version()));
-        change.could_fail(usage, drift.is_some_and(|drift| drift.strands(usage)))
-    }
-
-    /// When the lease ends of a gate that keeps a transaction from using `more`.
-    fn closed_until(&self, writer: &Writer, more: &Usage) -> Option<Instant> {
+    /// Until when some gate keeps a transaction from using `more`.
+    fn closed_until(&mut self, writer: &Writer, more: &Usage) -> Option<Instant> {
         let now = Instant::now();
         let others = self.gates.iter().filter(|(gate, _)| **gate != writer.session);
-        let mut closed = others.map(|(_, gate)| gate).filter(|(_, until)| *until > now).peekable();
+        let mut closed = others.map(|(_, gate)| gate).filter(|gate| gate.until > now).peekable();
         closed.peek()?;
-        let before =
-            self.open.get(&writer.number).map(|entry| entry.usage.clone()).unwrap_or_default();
+        let entry = self.open.get(&writer.number);
+        let before = entry.map(|entry| entry.usage.clone()).unwrap_or_default();
         let mut after = before.clone();
         after.add(more);
-        let stops = |change: &Change| {
-            !self.is_in_the_way(&before, change) && self.is_in_the_way(&after, change)
-        };
-        closed.find(|(change, _)| stops(change)).map(|(_, until)| *until)
+        let mut brief = None;
+        for Gate { change, until, awaited } in closed {
+            match [&before, &after].map(|usage| standing(usage, change, &self.drifts)) {
+                [Standing::InTheWay, _] => {}
+                [Standing::Latecomer, _] if awaited.contains(&writer.number) => {}
+                [_, Standing::InTheWay] => return Some(*until),
+                [Standing::Bystander, Standing::Latecomer] => brief = Some(*until),
+                _ => {}
+            }
+        }
+        // A view must go on serving, however long the round or the publication takes.
+        let until = brief?.min(*self.entry(writer).stopped_until.get_or_insert(now + FIRST_ROUND));
+        (until > now).then_some(until)
+    }
+}
+
+/// `drifts` tell which transactions other changes have stranded.
+fn standing(usage: &Usage, change: &Change, drifts: &BTreeMap<u64, Arc<Drift>>) -> Standing {
+    let drift = usage.snapshot.as_ref().and_then(|(_, known)| drifts.get(&known.version()));
+    let has_drifted = drift.is_some_and(|drift| drift.strands(usage));
+    if change.could_fail(usage, has_drifted) {
+        Standing::InTheWay
+    } else if change.has_latecomer(usage, has_drifted) {
+        Standing::Latecomer
+    } else {
+        Standing::Bystander
     }
 }
 
@@ -536,6 +648,40 @@ mod tests {
         let own = writers.enroll(GATE);
         own.note(&write(1));
         assert_eq!(writers.survey(GATE, rename(), None), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while() {
+        let catalog = crate::migration::tests::some_catalog();
+        let query = BTreeSet::from([Premise::View(weir_types::ViewId(7))]);
+        let (superseded, altered) = (query.clone(), query.clone());
+        let replace = Change { superseded, altered, is_patient: true, ..Change::default() };
+        let read = |role| {
+            let snapshot = Some((role, catalog.clone()));
+            Usage { premises: query.clone(), snapshot, ..Usage::default() }
+        };
+        let writers = Writers::default();
+        let [guest, idle, short, new] = [(); 4].map(|()| writers.enroll(OTHER));
+        guest.note(&read(RoleId::PUBLIC));
+        [&idle, &short].iter().for_each(|it| it.note(&read(RoleId::ROOT)));
+        assert_eq!(writers.survey(GATE, replace.clone(), Some(LEASE)), Some(2..=3));
+        assert_eq!(short.admit(&write(1)).now_or_never(), Some(true));
+        let began = Instant::now();
+        assert!(!new.admit(&read(RoleId::ROOT)).await);
+        assert_eq!(began.elapsed(), FIRST_ROUND);
+        assert_eq!(new.admit(&read(RoleId::ROOT)).now_or_never(), Some(true));
+        // The change does not know of it, and may be published at any moment.
+        assert_eq!(new.admit(&write(1)).now_or_never(), None);
+        // That another change knows of it is no help.
+        let another = SubmissionId { origin: 2, sequence: 1 };
+        assert_eq!(writers.survey(another, replace.clone(), None), Some(2..=4));
+        assert_eq!(new.admit(&write(1)).now_or_never(), None);
+        drop(new);
+        tokio::time::sleep(LATECOMER_PATIENCE).await;
+        assert_eq!(writers.survey(GATE, replace.clone(), Some(LEASE)), Some(3..=3));
+        assert_eq!(idle.admit(&write(1)).now_or_never(), None);
+        drop(short);
+        assert_eq!(writers.survey(GATE, replace, None), None);
     }
 
     #[tokio::test(start_paused = true)]

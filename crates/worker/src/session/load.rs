@@ -54,6 +54,11 @@ impl Copying {
         copy
     }
 
+    /// Its own place among the writers, if it began without a snapshot.
+    pub(super) fn writer(&self) -> Option<&Writer> {
+        self.2.as_deref()
+    }
+
     /// The first column that it fills and that is gone from `catalog`.
     fn lost_column(&self, catalog: &Catalog) -> Option<&Column> {
         let copy = self.plan();

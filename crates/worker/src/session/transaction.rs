@@ -26,10 +26,10 @@ use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 
 use super::control::outside_block;
 use super::view_reads::ViewReads;
-use super::{Input, Session, TransactionStatus};
+use super::{Copying, Input, Session, TransactionStatus};
 use crate::losses::{MAX_IDLE, Retry, are_wide};
 use crate::migration::{
-    Committing, Copied, Draft, Load, Provisional, Request, Usage, Writer, concurrent_change,
+    Committing, Copied, Draft, Drift, Load, Provisional, Request, Usage, Writer, concurrent_change,
 };
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
@@ -55,6 +55,8 @@ pub(super) struct Transaction {
     pub read_only: bool,
     /// Whether it has run a query that needed no snapshot.
     pub has_queried: bool,
+    /// Whether it is a batch that can be run again without its client's noticing.
+    is_unseen: bool,
     /// The value of `now()`.
     pub began: i64,
     /// What a rollback restores.
@@ -216,6 +218,11 @@ impl Session {
         self.commit().await
     }
 
+    /// Notes that the batch which is about to commit could be run again, and that no reply of it has been sent.
+    pub fn note_unseen(&mut self) {
+        self.transaction.iter_mut().for_each(|open| open.is_unseen = !open.explicit);
+    }
+
     /// Starts a batch afresh after its `conflicts`-th conflict, once its rivals have had a turn.
     /// `values` were [saved](Self::save_values) before it.
     pub async fn give_way(&mut self, conflicts: u32, values: &SavedValues) -> Result<()> {
@@ -245,6 +252,7 @@ impl Session {
                 premises_of_errors: BTreeSet::new(),
                 read_only: self.settings.current.default_read_only(),
                 has_queried: false,
+                is_unseen: false,
                 began: self.worker.now(),
                 settings: self.settings.clone(),
                 savepoints: Vec::new(),
@@ -437,16 +445,24 @@ impl Session {
         let (guard, since) = (self.guard.clone(), Instant::now());
         loop {
             let binding = self.current_binding(statement).await?;
-            let usage = self.with_grants(Usage::of(&binding));
+            let mut usage = self.with_grants(Usage::of(&binding));
             // A batch that has only read can be run again.
             let may_write =
                 self.in_block() || self.data().has_written() || !usage.written.is_empty();
             if !may_write || (self.is_read_only() && !self.data().has_written()) {
                 return Ok(binding);
             }
+            // Migrations know nothing yet of what it has read as a batch, or while it could not write.
+            if !usage.written.is_empty() && self.data().writes == 0 {
+                usage.premises.extend(self.data().view_reads.premises());
+                usage = self.with_earlier(usage);
+            }
             // A gate must know whether the statement would strand it.
             self.drift();
             let is_admitted = guard.wait(since, self.data().writer.admit(&usage).map(Ok)).await?;
+            if is_admitted {
+                self.hold(&usage);
+            }
             let has_moved = match self.is_behind() {
                 true if is_first => Box::pin(self.move_to_latest()).await?,
                 true => {
@@ -457,6 +473,38 @@ impl Session {
             };
             if is_admitted && !has_moved {
                 return Ok(binding);
+            }
+        }
+    }
+
+    /// Notes which queries and defaults of a statement that has just been admitted are still current.
+    fn hold(&mut self, usage: &Usage) {
+        let drift = self.drift();
+        self.data().writer.hold(usage, drift.as_deref());
+    }
+
+    /// Binds a `COPY` whose rows have come. It was admitted when it began, but not for its defaults if it could still
+    /// be bound again.
+    async fn admit_rows(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+        begun: &Copying,
+    ) -> Result<Arc<Binding>> {
+        let (guard, since) = (self.guard.clone(), Instant::now());
+        loop {
+            let binding = self.binding_of_write(statement, input).await?;
+            let mut usage = Usage::of(&binding);
+            usage.premises.retain(|premise| matches!(premise, Premise::Default(..)));
+            let is_old = |drift: Arc<Drift>| usage.premises.iter().any(|it| drift.supersedes(it));
+            // A gate lets it by if its migration is waiting for the `COPY` already.
+            let writer = begun.writer().unwrap_or(&self.data().writer);
+            if guard.wait(since, writer.admit(&usage).map(Ok)).await? {
+                self.data().writer.note(&usage);
+                self.hold(&usage);
+                if !(self.drift().is_some_and(is_old) && Box::pin(self.move_to_latest()).await?) {
+                    return Ok(binding);
+                }
             }
         }
     }
@@ -577,8 +625,7 @@ impl Session {
         self.ensure_snapshot().await?;
         let binding = match input {
             Input::Params(_) => self.admit_write(statement).await?,
-            // It was admitted when it began.
-            Input::Rows(..) => self.binding_of_write(statement, input).await?,
+            Input::Rows(begun, _) => Box::pin(self.admit_rows(statement, input, begun)).await?,
         };
         let (guard, now) = (self.guard.clone(), self.now());
         let _at_work = self.losses.at_work();
@@ -814,12 +861,16 @@ impl Session {
             transaction.rely_on(named.into_iter().map(|object| Premise::Grants(self.role, object)));
         }
         let position = if let Some(load) = data.load {
-            load.commit(guard, data.workspace.observed(), data.writer).await?
+            let known = data.workspace.step().state.catalog.clone();
+            load.commit(guard, data.workspace.observed(), (data.writer, known)).await?
         } else {
             let run = data.run(retry);
             self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
             self.losses.worked = data.worked;
             let mut transaction = Committing::new(data.workspace, self.now(), retry);
+            // A latecomer commits by what has been superseded, unless it can simply be run again.
+            let is_unseen = self.transaction.as_ref().is_some_and(|open| open.is_unseen);
+            transaction.held = (!is_unseen).then(|| data.writer.held());
             (transaction.writer, transaction.laxer) = (Some(data.writer), data.laxer);
             (transaction.first_version, transaction.written_by) =
                 (data.first_version, data.written_by);

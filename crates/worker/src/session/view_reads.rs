@@ -54,6 +54,11 @@ impl ViewReads {
         self.tables.is_empty().then_some(reads)
     }
 
+    /// The parts of the schema that they relied on.
+    pub fn premises(&self) -> impl Iterator<Item = &Premise> {
+        self.bindings.iter().flat_map(|binding| &binding.premises).chain(&self.premises)
+    }
+
     pub fn push(&mut self, binding: &Arc<Binding>, params: &[Value]) {
         let bytes: usize = params.iter().map(|value| size_of::<Value>() + value.heap_size()).sum();
         if self.is_full() || bytes > MAX_BYTES {
