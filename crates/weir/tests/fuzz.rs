@@ -182,3 +182,16 @@ fn a_rename_and_a_copy_refuse_no_writer_and_leave_no_history_undecided() {
         assert_eq!(tally.undecided.values().sum::<usize>(), 0, "{tally}");
     }
 }
+
+#[test]
+fn a_replacement_leaves_no_history_undecided_for_an_open_writer() {
+    accepts(
+        "a: CREATE TABLE t0 (id int PRIMARY KEY)\n\
+         a: CREATE VIEW v0 AS SELECT 1 AS id\n\
+         a: BEGIN\n\
+         a: INSERT INTO t0 (id) SELECT id FROM v0\n\
+         b: CREATE OR REPLACE VIEW v0 AS SELECT 2 AS id\n\
+         audit on 2\n\
+         a: COMMIT",
+    );
+}

@@ -35,7 +35,8 @@
 //! - It relied on what the migration changed, and *another* transaction then read rows that it writes.
 //! - The migration read those rows, and added a constraint that only earlier versions of them break.
 //!
-//! It is a failure if one migration changed what a writer relied on and read its rows, and both committed.
+//! It is a failure if one migration changed what a writer relied on and read its rows, and both committed. It is one
+//! too if the writer had written, and had used a query or a default, before the migration that replaced that was sent.
 //!
 //! The same seed gives the same steps as long as it gets the same replies, which races can change.
 //! So a failure is reported as a script, made as short as possible, that can be played again.

@@ -160,6 +160,35 @@ impl Transaction<'_> {
         })
     }
 
+    /// Whether `migration` had to wait for it: before that was sent, it had written, and had used a view's query or a
+    /// default that the migration replaced. `all` are the transactions of its history.
+    pub fn was_awaited_by(&self, migration: &Transaction, all: &[Transaction]) -> bool {
+        let in_time = self.statements.partition_point(|it| it.answered < migration.last().sent);
+        let so_far = Transaction { statements: &self.statements[..in_time], ..*self };
+        // A name may then have meant one thing to it, and another to the migration.
+        let moves_names = |sql: &str| sql.starts_with("DROP") || sql.contains(" RENAME ");
+        let changes_names = |other: &Transaction| {
+            other.migrates_during(&self.life())
+                && (other.drops_a_column() || other.texts().any(moves_names))
+        };
+        so_far.lasting_texts().any(|sql| Kind::of(sql) == Kind::Write)
+            && so_far.used_what_changed_in(migration)
+            && !all.iter().any(changes_names)
+    }
+
+    /// Whether it may have left any rows written. Only a plain statement's count tells that it has not.
+    pub fn may_keep_rows(&self) -> bool {
+        let is_counted = |sql: &str| {
+            !sql.contains(BATCH) && !sql.starts_with("WITH") && !sql.starts_with("TRUNCATE")
+        };
+        self.statements.iter().enumerate().any(|(at, statement)| {
+            let Reply::Done { count, .. } = statement.reply else { return false };
+            statement.sql.split(BATCH).any(|sql| Kind::of(sql) == Kind::Write)
+                && (count > 0 || !is_counted(&statement.sql))
+                && self.undoing(at).is_none()
+        })
+    }
+
     /// Whether it commits a change of the schema that it has not rolled back.
     pub fn keeps_ddl(&self) -> bool {
         self.is_committed && self.lasting_texts().any(|sql| Kind::of(sql) == Kind::Ddl)

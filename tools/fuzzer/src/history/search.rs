@@ -195,7 +195,7 @@ impl Search<'_> {
         let (writer, transactions) = (self.items[item].transaction, self.transactions);
         let life = transactions[writer].life();
         // At the end, or else before a migration that it was carried over. One with DDL is only if it wrote rows.
-        let is_carried = !transactions[writer].keeps_ddl() || transactions[writer].has(Kind::Write);
+        let is_carried = !transactions[writer].keeps_ddl() || transactions[writer].may_keep_rows();
         let carried = order
             .iter()
             .positions(|&other| transactions[other].migrates_during(&life) && is_carried);
@@ -249,13 +249,14 @@ impl Search<'_> {
     }
 
     /// Excuses a writer that may have relied on what `migration` changed, if a later `reader` may have
-    /// read its rows. There is no excuse if the reader changed what it relied on as well.
+    /// read its rows. There is no excuse if the migration had to wait for it, or if the reader changed what it relied on as well.
     fn excuse_by_reader(&mut self, item: usize, migration: usize, reader: usize) {
         let all = self.transactions;
         let (writer, are_linked) = (&all[self.items[item].transaction], are_linked(all));
         if writer.may_rely_on(&all[migration], are_linked)
             && writer.may_write_under(&all[reader], are_linked)
             && !writer.used_what_changed_in(&all[reader])
+            && !writer.was_awaited_by(&all[migration], all)
         {
             let why = "one transaction changed a writer's schema, and another read its rows";
             self.excused.insert(item, why);
