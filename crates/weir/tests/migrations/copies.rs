@@ -159,9 +159,14 @@ fn a_block_that_has_taken_precedence_for_one_copy_still_waits_for_the_next() -> 
     let mut rival = connect(&cluster, 1)?;
     admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ADD tax int"))?;
     writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
-    admin.batch_execute(&format!("BEGIN; {ADD}"))?;
+    // It waits before it takes precedence, if it knows by then of the column.
+    let tax = "UPDATE orders SET tax = total / 10";
+    let early = format!("BEGIN; SET lock_timeout = 200; {ADD}; {tax}; ROLLBACK");
+    assert_eq!(codes(&mut admin, &early), "ok ok ok 55P03 ok");
+
+    admin.batch_execute("BEGIN; ALTER TABLE archive ADD sum int")?;
     rival.batch_execute("UPDATE orders SET total = 11 WHERE id = 1")?;
-    admin.batch_execute("UPDATE orders SET tax = total / 10; SET lock_timeout = 200")?;
+    admin.batch_execute(&format!("{tax}; {ADD}; SET lock_timeout = 200"))?;
     assert_eq!(codes(&mut admin, COPY), "55P03");
     Ok(())
 }

@@ -316,12 +316,25 @@ impl Findings {
 
 impl Migrations {
     /// What a statement must [outlast the older writers](Self::outlast_older_writers) of before it is run, if
-    /// anything. If its transaction has DDL, its queries may have `scanned` some tables.
-    pub fn copy_by<'a>(&self, binding: &'a Binding, scanned: &[TableId]) -> Option<ColumnCopy<'a>> {
-        let successors = Some(successors_of(binding, scanned)).filter(|it| !it.is_empty())?;
+    /// anything. If its transaction has DDL, that made its catalog from a `base`, and its queries may have `scanned` some tables.
+    pub fn copy_by<'a>(
+        &self,
+        binding: &'a Binding,
+        migration: Option<(&Catalog, &[TableId])>,
+    ) -> Option<ColumnCopy<'a>> {
+        let (base, scanned) = migration.unzip();
+        let (catalog, scanned) = (&*binding.catalog, scanned.unwrap_or_default());
+        let mut successors = Some(successors_of(binding, scanned)).filter(|it| !it.is_empty())?;
         let is_bulk = successors.iter().any(|it| scanned.contains(&it.source()))
             || !steps_of(binding).iter().any(looks_up);
-        ColumnCopy { successors, catalog: &binding.catalog, is_bulk }.after(&self.0.copied.lock())
+        // It may take precedence for this copy, after which it cannot wait for one to a column that it has added.
+        if let Some(base) = base.filter(|_| is_bulk) {
+            let sources = successors.iter().filter_map(|it| catalog.table(it.source()));
+            let newest =
+                sources.filter_map(|it| Some(Successor::Column(it.id, newest_column(it)?)));
+            successors.extend(Vec::from_iter(newest.filter(|it| !it.is_known(None, base))));
+        }
+        ColumnCopy { successors, catalog, is_bulk }.after(&self.0.copied.lock())
     }
 
     /// Has copies wait for a lone write. That must give its place up before it waits for a migration or a transaction.

@@ -515,9 +515,14 @@ impl Session {
         let (worker, guard) = (self.worker.clone(), self.guard.clone());
         let Data { workspace, draft, queried, copied, .. } = self.data();
         // Without DDL, a scan and then a write is an everyday transaction.
-        let is_scanned = |&it: &TableId| draft.is_some() && workspace.transaction.has_scanned(it);
-        let scanned = Vec::from_iter(queried.iter().copied().filter(is_scanned));
-        let copy = worker.migrations().copy_by(&binding, &scanned);
+        let scanned = queried.iter().copied().filter(|&it| workspace.transaction.has_scanned(it));
+        let copy = match draft {
+            Some(_) => worker.migrations().copy_by(
+                &binding,
+                Some((&workspace.step().state.catalog, &Vec::from_iter(scanned))),
+            ),
+            None => worker.migrations().copy_by(&binding, None),
+        };
         let Some(copy) = copy.and_then(|it| it.after(copied)) else { return Ok(binding) };
         // Those that its precedence holds back could not end, and came after it had waited for all the others.
         if self.losses.has_asked() && copy.tables().is_subset(&self.losses.outlasted) {

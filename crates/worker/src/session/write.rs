@@ -87,7 +87,7 @@ impl Session {
             let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
             let binding = self.binding_of_write(statement, input).await?;
             let migrations = self.worker.migrations();
-            if let Some(copy) = migrations.copy_by(&binding, &[]) {
+            if let Some(copy) = migrations.copy_by(&binding, None) {
                 place = None;
                 Box::pin(migrations.outlast_older_writers(&copy, None, &self.guard)).await?;
             }
@@ -120,7 +120,7 @@ impl Session {
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.batching.apart == 0
-            && self.worker.migrations().copy_by(&binding, &[]).is_none()
+            && self.worker.migrations().copy_by(&binding, None).is_none()
             && !self.is_read_only()
     }
 
