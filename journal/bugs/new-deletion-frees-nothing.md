@@ -1,12 +1,16 @@
-# On a full disk, deleting a part of a table's rows may free no room
+# On a full disk, deleting a part of a table's rows could free no room
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** Inserts filled a disk of 128 MiB down to its reserve. A third of the rows, spread over the table, were deleted, and 100 s later inserts still got `53100`. Nothing is lost or wrong. Reads and deletions go on, and
-`TRUNCATE`, `DROP`, a larger disk, or deleting nearly all the rows frees the room.
+**How it showed.** Inserts filled a disk of 128 MiB down to its reserve. A third of the rows, spread over the table, were deleted, and 100 s later inserts still got `53100`. Nothing was lost or wrong.
 
-**Cause.** A compaction writes the rows that remain before it removes its input. Here that was two files of the first level, of 46 MB, and all that they overlap, and the reserve was 16 MiB. It fails, and is tried again each minute.
+**Cause.** A compaction writes the rows that remain before it removes its input. Here that was two files of the first level, of 46 MB, and all that they overlap, and the reserve was 16 MiB. It failed, and was tried again each minute.
+Dropping one table among others could fail in the same way.
 
-**Fix.** None yet. Smaller steps are not enough, since one flushed file can be larger than the reserve. Left to try: size the memtables and the compactions by the disk too, so that the largest step fits in the reserve.
+**Fix.** Memtables, files and parcels' files are sized by the reserve, so that none is large beside it. On a disk that is nearly full, files with tombstones go down one at a time, from the oldest of level 0 on.
+One that overlaps more than a quarter of the reserve is first cut into pieces, down to single keys if need be (`crates/store/src/engine/rocks/tombstones.rs`).
 
-**Test.** Expected to fail: `tests/known-bugs/deletion_frees_nothing.py`.
+**Test.** `crates/store/tests/full_disk.rs`.
+
+**Cost.** The reserve is still a fiftieth of the disk, but now up to 1 GiB, where it was 256 MiB. So from 50 GiB up the files are as large as before. Under 25 GiB, memtables and files are smaller, so rows are compacted more often: that was not measured.
+A single row that is larger than the reserve still cannot be moved, so rows that share its file keep their room until it is deleted too.

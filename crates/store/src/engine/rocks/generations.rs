@@ -38,7 +38,7 @@ const OPEN_ATTEMPTS: u32 = 3;
 /// New rows leave a fiftieth of the disk free, within these bounds, for deletions and compactions.
 /// But never more than an eighth.
 const MIN_RESERVE: u64 = 16 * MIB;
-const MAX_RESERVE: u64 = 256 * MIB;
+const MAX_RESERVE: u64 = 1024 * MIB;
 /// The ballast holds this much of the reserve, and half the size of the store besides.
 const MIN_HELD_RESERVE: u64 = 3 * MIB;
 /// A deletion may take half of what is left above this, which is for the compaction that applies it.
@@ -392,7 +392,7 @@ impl Generations {
         // Some file systems give no size at all.
         let disk = rustix::fs::statvfs(&self.root).ok().filter(|disk| disk.f_blocks > 0)?;
         let (size, free) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
-        let reserve = (size / 50).clamp(MIN_RESERVE, MAX_RESERVE).min(size / 8);
+        let reserve = reserve_of(size);
         let stored = self.current().property(properties::LIVE_SST_FILES_SIZE);
         let in_memory = self.bytes_in_memory();
         // A disk with nothing free is full, however large the ballast still is.
@@ -462,6 +462,17 @@ impl Generations {
         }
         Ok(())
     }
+}
+
+fn reserve_of(disk_bytes: u64) -> u64 {
+    (disk_bytes / 50).clamp(MIN_RESERVE, MAX_RESERVE).min(disk_bytes / 8)
+}
+
+/// The reserve of the disk that `root` is on, or will be on once it has been made.
+pub fn reserve_at(root: &Path) -> u64 {
+    let disk = root.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
+    let size = disk.map(|disk| disk.f_blocks * disk.f_frsize).filter(|&size| size > 0);
+    size.map_or(MAX_RESERVE, reserve_of)
 }
 
 /// A number for the file system of `root`, which other processes of this machine give it too.
@@ -625,14 +636,15 @@ impl Generation {
         self.faults.damage.lock().take()
     }
 
-    fn property(&self, name: &properties::PropName) -> u64 {
+    pub fn property(&self, name: &properties::PropName) -> u64 {
         self.db.property_int_value(name).ok().flatten().unwrap_or(0)
     }
 }
 
 #[test]
 fn compactions_go_on_once_there_is_room_but_not_again_and_again() {
-    let (folder, options) = (tempfile::tempdir().unwrap(), super::options(64 * MIB));
+    let options = super::options(64 * MIB, super::Sizes::new(64 * MIB, MAX_RESERVE));
+    let folder = tempfile::tempdir().unwrap();
     let store = Generations::open(folder.path().into(), options).unwrap().current();
     let compacts_after = |fails, has_room| {
         store.faults.compaction_failed.store(fails, Ordering::SeqCst);

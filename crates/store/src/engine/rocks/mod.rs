@@ -7,6 +7,7 @@ mod ballast;
 mod generations;
 mod manifest;
 mod parcel;
+mod tombstones;
 
 use std::io;
 use std::path::PathBuf;
@@ -23,7 +24,7 @@ use rust_rocksdb::{
 use rustix::process::{Resource, getrlimit};
 use weir_types::fuel;
 
-use self::generations::{Generation, Generations};
+use self::generations::{Generation, Generations, reserve_at};
 use self::parcel::RocksParcel;
 use super::{Batch, Engine, EngineError, Parcel, Snapshot, Space, Visitor, Write};
 use crate::keys;
@@ -58,9 +59,32 @@ const MAX_SKIPPED_FORWARDS: u64 = 64;
 /// How many deleted rows in a row an [attempt](fuel::attempt) steps over. There may be millions.
 const MAX_SKIPPED_IN_ATTEMPT: u64 = 1024;
 
+/// Sizes that are smaller on a small disk, so that a compaction fits in its reserve. See [`tombstones`].
+#[derive(Clone, Copy)]
+struct Sizes {
+    memtable_bytes: u64,
+    base_level_bytes: u64,
+    file_bytes: u64,
+    /// The most in a parcel's file, and about the most that a file may overlap when the disk is full. A parcel's file
+    /// has its index and filter in memory until it is finished. But too many in level 0 would slow writes.
+    step_bytes: u64,
+}
+
+impl Sizes {
+    fn new(memory_bytes: u64, reserve: u64) -> Self {
+        Self {
+            memtable_bytes: memtable_bytes(memory_bytes).min(reserve / 8),
+            base_level_bytes: BASE_LEVEL_BYTES.min(reserve / 4),
+            file_bytes: BASE_FILE_BYTES.min(reserve / 16),
+            step_bytes: reserve / 4,
+        }
+    }
+}
+
 /// RocksDB in a directory of its own.
 pub struct RocksEngine {
     options: Options,
+    sizes: Sizes,
     generations: Arc<Generations>,
     max_batch_bytes: usize,
     /// A value that fills half a memtable is very large.
@@ -71,11 +95,13 @@ impl RocksEngine {
     /// Opens or creates the store in `root`, to use about `memory_bytes` for buffers and caches.
     /// One too corrupt to open is renamed, since it may be the last copy of something.
     pub fn open(root: impl Into<PathBuf>, memory_bytes: u64) -> Result<Self, EngineError> {
-        let options = options(memory_bytes);
-        let generations = Arc::new(Generations::open(root.into(), options.clone())?);
-        let max_batch_bytes = memtable_bytes(memory_bytes).clamp(4 * MIB, 16 * MIB) as usize;
+        let root = root.into();
+        let sizes = Sizes::new(memory_bytes, reserve_at(&root));
+        let options = options(memory_bytes, sizes);
+        let generations = Arc::new(Generations::open(root, options.clone())?);
+        let max_batch_bytes = sizes.memtable_bytes.clamp(4 * MIB, 16 * MIB) as usize;
         let large_value_bytes = memtable_bytes(memory_bytes) as usize / 2;
-        Ok(Self { options, generations, max_batch_bytes, large_value_bytes })
+        Ok(Self { options, sizes, generations, max_batch_bytes, large_value_bytes })
     }
 
     fn generation(&self) -> Arc<Generation> {
@@ -94,35 +120,14 @@ impl RocksEngine {
             }
             (*covered, *at) = (if is_news { latest } else { *covered }, Instant::now());
         }
-        let files = || generation.db.live_files().unwrap_or_default().into_iter();
-        for level in 0..LEVELS as i32 {
-            let Some(last) = files().map(|file| file.level).max() else { return };
-            for file in files().filter(|file| file.level == level && file.num_deletions > 0) {
-                // Of the last level, only the files that have tombstones, or that get some, are rewritten.
-                let bottom = match level == last {
-                    true => BottommostLevelCompaction::ForceOptimized,
-                    false => BottommostLevelCompaction::Skip,
-                };
-                if files().any(|live| live.name == file.name) {
-                    self.compact(generation, (file.start_key, file.end_key), bottom);
-                }
-            }
-        }
+        self.sink_tombstones(generation);
     }
 
-    fn compact(
-        &self,
-        generation: &Generation,
-        (start, end): (Option<Vec<u8>>, Option<Vec<u8>>),
-        bottom: BottommostLevelCompaction,
-    ) {
-        // A compaction takes room before it gives any back.
-        if self.space().for_rows == 0 {
+    /// A compaction takes room before it gives any back.
+    fn make_room_to_compact(&self) {
+        if self.generations.is_tight() {
             self.generations.release_room();
         }
-        let mut options = CompactOptions::default();
-        options.set_bottommost_level_compaction(bottom);
-        generation.db.compact_range_opt(start, end, &options);
     }
 }
 
@@ -130,8 +135,8 @@ fn memtable_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / 2 / MEMTABLES).clamp(MIB, 64 * MIB)
 }
 
-fn options(memory_bytes: u64) -> Options {
-    let memtable_bytes = memtable_bytes(memory_bytes);
+fn options(memory_bytes: u64, sizes: Sizes) -> Options {
+    let memtable_bytes = sizes.memtable_bytes;
     let cache_bytes = memory_bytes.saturating_sub(MEMTABLES * memtable_bytes).max(MIB);
 
     // Filters and indexes are partitioned and cached, or memory would grow with the data.
@@ -158,9 +163,14 @@ fn options(memory_bytes: u64) -> Options {
     options.set_memtable_whole_key_filtering(true);
     options.set_write_buffer_size(memtable_bytes as usize);
     options.set_max_write_buffer_number(MEMTABLES as i32);
-    options.set_max_bytes_for_level_base(BASE_LEVEL_BYTES);
-    options.set_target_file_size_base(BASE_FILE_BYTES);
-    options.set_target_file_size_multiplier(2);
+    options.set_max_bytes_for_level_base(sizes.base_level_bytes);
+    options.set_target_file_size_base(sizes.file_bytes);
+    // Files double up to four times, if the largest would still fit in a step.
+    options.set_target_file_size_multiplier(if 16 * sizes.file_bytes <= sizes.step_bytes {
+        2
+    } else {
+        1
+    });
     options.set_bottommost_file_compaction_delay(OBSOLETE_ROWS_DELAY.as_secs() as u32);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_compaction_readahead_size(256 << 10);
@@ -243,6 +253,7 @@ impl Engine for RocksEngine {
         Box::new(RocksParcel::new(
             self.generations.clone(),
             self.options.clone(),
+            self.sizes.step_bytes,
             self.large_value_bytes,
         ))
     }
@@ -313,8 +324,10 @@ impl Engine for RocksEngine {
             let end = end_of(&prefix);
             let sizes = db.get_approximate_sizes(&[Range::new(&prefix, &end)]);
             if sizes.is_ok_and(|sizes| sizes[0] >= WORTH_RECLAIMING) {
-                let span = (Some(prefix), Some(end));
-                self.compact(&generation, span, BottommostLevelCompaction::ForceOptimized);
+                let mut options = CompactOptions::default();
+                options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+                self.make_room_to_compact();
+                db.compact_range_opt(Some(prefix), Some(end), &options);
             }
         }
         if self.generations.is_tight() {

@@ -8,15 +8,11 @@ use std::sync::atomic::Ordering;
 
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
 
-use super::{Generation, Generations, LEVELS, MIB, end_of};
+use super::{Generation, Generations, LEVELS, end_of};
 use crate::engine::{Batch, EngineError, Parcel, Write};
 
 /// The folder for the files, inside the database's. It is emptied at every start.
 pub const PARCELS: &str = "parcels";
-
-/// A file's index and filter are in memory until it is finished. But all the files may land in
-/// level 0, where too many would slow writes.
-const FILE_BYTES: u64 = 256 * MIB;
 
 /// A key that is above all those that are used.
 const UNUSED_KEY: &[u8] = &[u8::MAX; 4];
@@ -37,6 +33,7 @@ pub struct RocksParcel {
     files: Vec<PathBuf>,
     /// The last of the files, until it is finished.
     open: Option<OpenFile>,
+    file_bytes: u64,
     large_value_bytes: usize,
     has_large_value: bool,
 }
@@ -45,6 +42,7 @@ impl RocksParcel {
     pub(super) fn new(
         generations: Arc<Generations>,
         options: Options,
+        file_bytes: u64,
         large_value_bytes: usize,
     ) -> Self {
         let generation = generations.current();
@@ -54,14 +52,20 @@ impl RocksParcel {
             options,
             files: Vec::new(),
             open: None,
+            file_bytes,
             large_value_bytes,
             has_large_value: false,
         }
     }
 
+    /// An empty parcel, for a few keys that go with this one.
+    fn sibling(&self) -> Self {
+        Self::new(self.generations.clone(), self.options.clone(), self.file_bytes, usize::MAX)
+    }
+
     /// A parcel of the writes of a small batch.
     fn enclosure(&self, batch: &Batch) -> Result<Self, EngineError> {
-        let mut parcel = Self::new(self.generations.clone(), self.options.clone(), usize::MAX);
+        let mut parcel = self.sibling();
         let mut keys = BTreeMap::new();
         for write in batch.iter() {
             match write {
@@ -92,7 +96,7 @@ impl RocksParcel {
             Err(damage @ EngineError::Corrupt(_)) => generation.note_damage(damage),
             outcome => return outcome,
         }
-        let mut ladder = Self::new(self.generations.clone(), self.options.clone(), usize::MAX);
+        let mut ladder = self.sibling();
         for _ in 0..=LEVELS {
             ladder.delete(UNUSED_KEY).and_then(|()| ladder.seal())?;
         }
@@ -155,11 +159,15 @@ impl RocksParcel {
 impl Parcel for RocksParcel {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError> {
         self.has_large_value |= value.len() > self.large_value_bytes;
-        if self.write(|file| file.put(key, value))? < FILE_BYTES { Ok(()) } else { self.seal() }
+        if self.write(|file| file.put(key, value))? < self.file_bytes {
+            Ok(())
+        } else {
+            self.seal()
+        }
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), EngineError> {
-        if self.write(|file| file.delete(key))? < FILE_BYTES { Ok(()) } else { self.seal() }
+        if self.write(|file| file.delete(key))? < self.file_bytes { Ok(()) } else { self.seal() }
     }
 
     fn seal(&mut self) -> Result<(), EngineError> {

@@ -1,0 +1,115 @@
+//! Applies deletions on a disk that has only its reserve left.
+//!
+//! A compaction writes all its output before it removes any input, so each must fit in the reserve. RocksDB's own
+//! need not: they take all of level 0 at once, and a few tombstones there may span a whole table. So here a file goes
+//! down alone, and is first cut into pieces if it overlaps too much. No file is large beside the reserve.
+//! These are ordinary compactions: one that fails, or is cut short by a crash, has changed nothing.
+
+use std::time::Duration;
+
+use rust_rocksdb::{CompactionOptions, LiveFile, properties};
+
+use super::{Generation, LEVELS, RocksEngine};
+
+const LAST_LEVEL: i32 = LEVELS as i32 - 1;
+/// RocksDB's own choice.
+const BLOCK_BYTES: u64 = 4 << 10;
+
+const ATTEMPTS: usize = 3;
+/// Long enough for a failure to have paused RocksDB's own compactions.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// How many times as long one of those that is still running is waited for.
+const MAX_WAITS: usize = 120;
+
+impl RocksEngine {
+    /// Takes the tombstones that are in files now to the last level, where they go with their rows.
+    /// A file that cannot be compacted is left for the next time.
+    pub(super) fn sink_tombstones(&self, generation: &Generation) {
+        let at = |level| files(generation).filter(move |file| file.level == level);
+        // Level 0 lists its newest file first, and only the oldest can leave it alone. Files cannot be
+        // cut there, so each stops at level 1, which is emptied for that.
+        at(0).try_for_each(|_| {
+            at(1).try_for_each(|file| self.sink(generation, &file, u64::MAX))?;
+            let oldest = at(0).last().filter(|_| at(0).any(may_have_tombstones))?;
+            self.compact_file(generation, &oldest, 1, self.sizes.step_bytes / 4)
+        });
+        for level in 1..=LAST_LEVEL {
+            for file in at(level) {
+                if at(level).any(|live| live.name == file.name && may_have_tombstones(live)) {
+                    self.sink(generation, &file, u64::MAX);
+                }
+            }
+        }
+    }
+
+    /// Merges a file into the next level that it overlaps, or else the last. If it is a piece, it was cut to `cut_bytes`.
+    fn sink(&self, generation: &Generation, file: &LiveFile, cut_bytes: u64) -> Option<()> {
+        let overlaps = |it: &LiveFile| it.start_key <= file.end_key && file.start_key <= it.end_key;
+        let others =
+            Vec::from_iter(files(generation).filter(|it| overlaps(it) && it.name != file.name));
+        let levels = others.iter().map(|it| it.level).filter(|&level| level > file.level);
+        let level = levels.min().unwrap_or(LAST_LEVEL);
+        let below =
+            Vec::from_iter(others.iter().filter(|it| it.level == level).map(|it| it.size as u64));
+        let is_wide = below.len() > 2 && below.iter().sum::<u64>() > self.sizes.step_bytes;
+        // RocksDB would take a neighbour that shares a key along, and cut that again too.
+        let is_alone = others.iter().all(|it| it.level != file.level);
+        let cut_bytes = cut_bytes.min(file.size as u64) / 4;
+        if !is_wide || !is_alone || cut_bytes == 0 {
+            return self.compact_file(generation, file, level, self.sizes.step_bytes / 4);
+        }
+        self.compact_file(generation, file, file.level, cut_bytes)?;
+        let mut pieces = files(generation).filter(|it| it.level == file.level && overlaps(it));
+        pieces.try_for_each(|piece| self.sink(generation, &piece, cut_bytes))
+    }
+
+    /// Compacts a file, and what it overlaps in `level`, into files of about `file_bytes` there. One of RocksDB's
+    /// own compactions may have those files for a while, or take the room, or do the work.
+    fn compact_file(
+        &self,
+        generation: &Generation,
+        file: &LiveFile,
+        level: i32,
+        file_bytes: u64,
+    ) -> Option<()> {
+        let mut options = CompactionOptions::default();
+        options.set_allow_trivial_move(level != file.level);
+        options.set_output_file_size_limit(file_bytes);
+        // Files end only where blocks do, and one block of tombstones may span too much. A flush that
+        // begins meanwhile gets the small blocks too, which only makes its file larger.
+        let set_blocks = |bytes: u64| {
+            if file_bytes < BLOCK_BYTES {
+                let blocks = format!("{{block_size={bytes}}}");
+                // It takes effect even if the disk refuses RocksDB's record of its options.
+                let _ = generation.db.set_options(&[("block_based_table_factory", &blocks)]);
+            }
+        };
+        let is_quiet = |_| {
+            std::thread::sleep(RETRY_AFTER);
+            generation.property(properties::NUM_RUNNING_COMPACTIONS) == 0
+        };
+        for _ in 0..ATTEMPTS {
+            if !files(generation).any(|it| it.name == file.name && it.level == file.level) {
+                return Some(());
+            }
+            self.make_room_to_compact();
+            set_blocks(file_bytes);
+            let outcome = generation.db.compact_files(&options, [&file.name], level);
+            set_blocks(BLOCK_BYTES);
+            if outcome.is_ok() {
+                return Some(());
+            }
+            (0..MAX_WAITS).position(is_quiet)?;
+        }
+        None
+    }
+}
+
+fn files(generation: &Generation) -> impl Iterator<Item = LiveFile> {
+    generation.db.live_files().unwrap_or_default().into_iter()
+}
+
+/// RocksDB counts the entries of only a few files at a time.
+fn may_have_tombstones(file: LiveFile) -> bool {
+    file.num_deletions > 0 || file.num_entries == 0
+}

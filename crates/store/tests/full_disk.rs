@@ -1,0 +1,159 @@
+//! RocksDB on a small disk that its rows have filled. Only root can mount one.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use weir_store::engine::{Batch, Write};
+use weir_store::{Engine, EngineError, RocksEngine};
+
+const MIB: u64 = 1 << 20;
+/// Every batch of a real store writes a record, which sorts after the rows.
+const RECORD: Write = Write::Put(&[9], b"");
+
+struct SmallDisk(TempDir);
+
+impl SmallDisk {
+    fn mount() -> Option<Self> {
+        if !rustix::process::geteuid().is_root() {
+            eprintln!("not run: only root can mount a small disk");
+            return None;
+        }
+        let (folder, mut mount) = (tempfile::tempdir().unwrap(), Command::new("mount"));
+        mount.args(["-t", "tmpfs", "-o", "size=128m", "tmpfs"]).arg(folder.path());
+        assert!(mount.status().unwrap().success());
+        Some(Self(folder))
+    }
+
+    /// Opens the store, and tends it meanwhile as a worker does.
+    fn with_engine<T: Send>(&self, work: impl FnOnce(&RocksEngine) -> T + Send) -> T {
+        let engine = RocksEngine::open(self.0.path().join("store"), 512 * MIB).unwrap();
+        std::thread::scope(|scope| {
+            let work = scope.spawn(|| work(&engine));
+            while !work.is_finished() {
+                engine.tend();
+                sleep(Duration::from_millis(200));
+            }
+            work.join().unwrap()
+        })
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
+    }
+}
+
+type Keys = BTreeSet<Vec<u8>>;
+
+/// The key of a row in one of three indexes, whose rows are far from those written just before.
+fn scattered(number: u32) -> Vec<u8> {
+    [&[1, (number % 3) as u8][..], &number.reverse_bits().to_be_bytes()].concat()
+}
+
+fn ascending(number: u32) -> Vec<u8> {
+    [&[1, 0][..], &number.to_be_bytes()].concat()
+}
+
+/// Applies sorted writes, each with a value of noise or else a deletion. Like a worker, it packs
+/// a parcel again if a compaction has borrowed the room.
+fn apply(engine: &RocksEngine, keys: &Keys, row_bytes: Option<usize>, by_parcel: bool) {
+    let attempt = || {
+        let (mut batch, mut parcel) = (Batch::from_iter([RECORD]), engine.parcel());
+        let mut row = vec![0; row_bytes.unwrap_or(0)];
+        for key in keys {
+            rand::fill(&mut row[..]);
+            match (row_bytes, by_parcel) {
+                (Some(_), true) => parcel.put(key, &row)?,
+                (None, true) => parcel.delete(key)?,
+                (Some(_), false) => batch.push(Write::Put(key, &row)),
+                (None, false) => batch.push(Write::Delete(key)),
+            }
+        }
+        if by_parcel { parcel.deliver(&batch) } else { engine.write(&batch) }
+    };
+    while let Err(error) = attempt() {
+        assert!(matches!(error, EngineError::Full(_)), "{error}");
+        engine.pause_after(error).unwrap();
+    }
+}
+
+/// Adds rows for as long as the leader would admit them. A parcel takes up to half of the room.
+fn fill(engine: &RocksEngine, key: fn(u32) -> Vec<u8>, row_bytes: usize, by_parcel: bool) -> Keys {
+    let mut all = Keys::new();
+    loop {
+        let room = engine.space().for_rows;
+        if room < MIB / 2 {
+            // A compaction may have borrowed the room.
+            sleep(Duration::from_millis(20));
+            if all.len() * row_bytes > 90 << 20 && engine.space().for_rows < MIB / 2 {
+                return all;
+            }
+            continue;
+        }
+        let bytes = if by_parcel { room / 2 } else { room.min(MIB) };
+        let numbers = (all.len() as u32..).take(bytes as usize / row_bytes);
+        let keys = numbers.map(key).collect();
+        apply(engine, &keys, Some(row_bytes), by_parcel);
+        all.extend(keys);
+    }
+}
+
+/// Checks that most of the room of a third of the rows comes back, and that the others are all there.
+fn assert_freed(engine: &RocksEngine, left: &Keys) {
+    engine.flush().unwrap();
+    engine.reclaim();
+    // RocksDB removes files in the background.
+    let is_freed = |_| {
+        sleep(Duration::from_millis(100));
+        engine.space().for_rows > 24 * MIB
+    };
+    assert!((0..100).any(is_freed), "{:?}", engine.space());
+    let mut found = Keys::new();
+    let mut note = |key: &[u8], _: &[u8]| {
+        found.insert(key.into());
+        ControlFlow::Continue(())
+    };
+    engine.snapshot().scan(&[1], &[1], &mut note).unwrap();
+    assert!(found == *left);
+}
+
+fn delete_a_third(key: fn(u32) -> Vec<u8>, row_bytes: usize, by_parcel: bool) {
+    let Some(disk) = SmallDisk::mount() else { return };
+    disk.with_engine(|engine| {
+        let all = fill(engine, key, row_bytes, by_parcel);
+        let doomed = all.iter().step_by(3).cloned().collect();
+        apply(engine, &doomed, None, by_parcel);
+        assert_freed(engine, &(&all - &doomed));
+    });
+}
+
+#[test]
+fn deleting_a_third_of_the_rows_frees_their_room() {
+    delete_a_third(scattered, 50_000, false);
+    delete_a_third(ascending, 50_000, false);
+    delete_a_third(scattered, 500, false);
+}
+
+#[test]
+fn so_it_does_if_rows_and_deletions_come_in_parcels() {
+    delete_a_third(scattered, 50_000, true);
+    delete_a_third(ascending, 500, true);
+}
+
+#[test]
+fn dropping_one_index_of_three_frees_its_room_even_after_a_restart() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let mut left = disk.with_engine(|engine| {
+        let all = fill(engine, scattered, 5_000, true);
+        engine.write(&Batch::from_iter([Write::DeletePrefix(&[1, 1]), RECORD])).unwrap();
+        engine.flush().unwrap();
+        all
+    });
+    left.retain(|key| key[1] != 1);
+    disk.with_engine(|engine| assert_freed(engine, &left));
+}
