@@ -68,7 +68,7 @@ class Checker:
                                         f"not {self.model.counts[writer][place]}")
 
     def check_errors(self):
-        troubled, roomless = self.troubled, self.episodes(["all-disks-full", "write-past-the-disks"], SETTLING)
+        troubled, roomless = self.troubled, self.episodes(["all-disks-full", "write-past-the-disks", "full-disks-again"], SETTLING)
         # A large load is a write to all of its table, and so every block's rival.
         loads = [(write["sent"], write["answered"]) for write in self.of["write"]
                  if write["form"] == "staged-copy" and write["writer"] < schema.OWNERS]
@@ -86,7 +86,7 @@ class Checker:
             if code == "0A000" and "cached plan" in event["message"] and (kind == "read" or event["form"] == "reading-batch"):
                 if overlaps(widenings, event["opened"], span[1]):  # As in PostgreSQL, a prepared read cannot change its types.
                     continue
-            if code == "53100" and kind != "read" and overlaps(roomless, *span):  # As in PostgreSQL, when no replica has room.
+            if code == "53100" and kind != "read" and overlaps(roomless, *span):  # As in PostgreSQL, when no majority of a shard has room.
                 continue
             text = f"{code} {event['message']!r} {event.get('sql', '')}"
             faulty = event.get("excused") or overlaps(troubled, event["opened"] if code in ("lost", "57P01") else span[0], span[1])

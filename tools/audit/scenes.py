@@ -39,7 +39,8 @@ def small_disk(cluster):
 class Scene(Operator):
     SHAPES = {"certificates": dict(prepare=certify), "wrong-folders": {}, "commands": dict(voters=3), "cut-log": {}, "newcomer": {},
               "restart-with-one-away": dict(voters=3), "outage-with-one-away": {}, "largest-row": dict(memory="256MiB"), "wear": {},
-              "freed-room": {}, "many-migrations": {}, "deleted-room": dict(workers=1, prepare=small_disk)}
+              "freed-room": {}, "many-migrations": {}, "deleted-room": dict(workers=1, prepare=small_disk),
+              "crowded-history": dict(workers=1, memory="128MiB")}
     FORMS, FIRST_PORT, ARE_FAULTS = list(SHAPES), 600, False
 
     def certificates(self, cluster):
@@ -223,6 +224,18 @@ class Scene(Operator):
             self.observe(6, "the rows that were not deleted", self.look(kept), before)
         finally:
             subprocess.run(["umount", "--lazy", cluster.workers[0].dir])
+
+    def crowded_history(self, cluster):
+        """Builds of stored tables fill the log's memory of recent keys. A brief writer of a new key still has no rival."""
+        self.migrate("CREATE TABLE u (id int PRIMARY KEY, n int)", "INSERT INTO u SELECT i, i FROM generate_series(1, 7000) i")
+        for n in range(60):
+            self.migrate(f"CREATE MATERIALIZED VIEW v{n} WITH (key = 'n') AS SELECT n, sum(id + {n}) FROM u WHERE id > {n} GROUP BY n")
+        connection = cluster.connect()
+        run(connection, "BEGIN", "INSERT INTO t VALUES (0)")
+        for first in range(1, 24_000, 4000):
+            self.must(f"INSERT INTO t SELECT generate_series({first}, {first + 3999})")
+        error = attempt(connection, "COMMIT")
+        self.observe(35, "the error of a writer of a new key, after 60 builds", error and f"{error.sqlstate} {error}", None)
 
     def many_migrations(self, cluster):
         """A writer is open while 300 migrations read the rows of other tables."""
