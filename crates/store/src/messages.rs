@@ -138,4 +138,6 @@ pub struct Stock {
     pub progress: Progress,
     /// The shards that a stale store has as of `progress.durable`, and that a restart could bring up to date.
     pub stale: Vec<ShardId>,
+    /// The worker's shards that are not among those.
+    pub missing: Vec<ShardId>,
 }

@@ -267,27 +267,37 @@ async fn at_stake(replica: &Replica) -> Option<(Position, Holders)> {
 /// One that the log has left behind can never be a copy again, so a peer's word is enough. Any other
 /// may have the only readable copy of some rows. It goes only if each of its shards lacks no replica but
 /// this one: the others are sound, and have just read it through. Stale stores would wait for each other
-/// in that way, so the oldest goes first: whatever could bring it up to date could do so for the others.
+/// in that way, so one of them [goes first](goes_before).
 async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     let Some((since, holders)) = at_stake(replica).await else { return false };
     let writer = replica.writer.lock().await;
-    let is_left_behind = writer.is_left_behind();
-    let quorum = if is_left_behind {
-        Quorum::One
-    } else if writer.condition() == Condition::Stale || writer.is_provisional() {
-        Quorum::AllButNewerThan(writer.progress().durable)
-    } else {
-        Quorum::All
-    };
+    let is_stale = writer.condition() == Condition::Stale || writer.is_provisional();
+    let (is_left_behind, own) = (writer.is_left_behind(), writer.stock());
     drop(writer);
-    let Some(holders) = vouching(replica, holders, since, quorum).await else { return false };
-    for (shard, peers) in holders.iter().filter(|_| !is_left_behind) {
+    if is_left_behind {
+        return vouching(replica, holders, since, Quorum::One).await.is_some();
+    }
+    let quorum = if is_stale { Quorum::AllButStale(&own) } else { Quorum::All };
+    let Some(sound) = vouching(replica, holders.clone(), since, quorum).await else { return false };
+    for (shard, peers) in &sound {
         let reads = peers.iter().map(|peer| reads_through(replica, peer, *shard, backfills));
         if join_all(reads).await.contains(&false) {
             return false;
         }
     }
-    is_left_behind || vouching(replica, holders, since, Quorum::All).await.is_some()
+    // That took long. Those that read must still be sound, and the stale ones must still be there.
+    vouching(replica, sound, since, Quorum::All).await.is_some()
+        && vouching(replica, holders, since, quorum).await.is_some()
+}
+
+/// Whether the first of two stale stores may be emptied on the strength of the second. That never holds both ways.
+///
+/// The older goes first: whatever could bring it up to date could do so for the other. But if only one of them
+/// lacks a shard that the other has, as when it failed during a copy, it goes first, since the other never could.
+fn goes_before(first: (&Stock, &Address), second: (&Stock, &Address)) -> bool {
+    let covers = |it: &Stock, other: &Stock| !it.missing.iter().any(|it| other.stale.contains(it));
+    (covers(first.0, second.0), first.0.progress.durable, first.1)
+        < (covers(second.0, first.0), second.0.progress.durable, second.1)
 }
 
 /// Whether this worker's shards lack no replica but this one, and the others have saved more than `position`.
@@ -302,14 +312,14 @@ pub async fn others_are_ahead(replica: &Replica, position: Position) -> bool {
 type Holders = Vec<(ShardId, Vec<Address>)>;
 
 /// How many of a shard's other replicas must be sound. It is never none.
-#[derive(Clone, Copy, PartialEq)]
-enum Quorum {
+#[derive(Clone, Copy)]
+enum Quorum<'a> {
     One,
     /// As many as it should have besides this one. A shard that is moving has more. To wait for them all could
     /// be to wait for ever, since one that is dead or unsound is removed only once this one is sound.
     All,
-    /// Likewise, less those whose stale stores are newer than this position. Addresses break ties.
-    AllButNewerThan(Position),
+    /// Likewise, less those with a stale store that is to stay longer than this one.
+    AllButStale(&'a Stock),
 }
 
 /// Those of the `holders` of each shard that say that they have it as of `since`, if they are enough.
@@ -317,7 +327,7 @@ async fn vouching(
     replica: &Replica,
     mut holders: Holders,
     since: Position,
-    quorum: Quorum,
+    quorum: Quorum<'_>,
 ) -> Option<Holders> {
     let all: BTreeSet<Address> = holders.iter().flat_map(|(_, peers)| peers).cloned().collect();
     let ask =
@@ -327,14 +337,14 @@ async fn vouching(
     let others = replica.stream.head().state.placement.replication() - 1;
     for (shard, peers) in &mut holders {
         let is_excused = |peer: &&Address| match (quorum, inventories.get(peer)) {
-            (Quorum::AllButNewerThan(own), Some(Stock { progress, stale })) => {
-                stale.contains(shard)
-                    && (progress.durable, *peer) > (own, replica.endpoint.address())
+            (Quorum::AllButStale(own), Some(stock)) => {
+                stock.stale.contains(shard)
+                    && goes_before((own, replica.endpoint.address()), (stock, peer))
             }
             _ => false,
         };
         let excused = peers.iter().filter(is_excused).count();
-        let one_will_do = quorum == Quorum::One;
+        let one_will_do = matches!(quorum, Quorum::One);
         let needed = if one_will_do { 1 } else { others.min(peers.len()).saturating_sub(excused) };
         // An unsound store says that it has saved nothing, so two of them cannot each rely on the
         // other. One that is far behind does not count, since the log may have left it behind too.

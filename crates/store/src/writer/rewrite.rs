@@ -39,7 +39,8 @@ impl Writer {
             (None, Condition::Stale) => self.holdings.saved().collect(),
             (None, _) => Vec::new(),
         };
-        Stock { progress: self.progress(), stale }
+        let missing = self.holdings.all().keys().copied().filter(|shard| !stale.contains(shard));
+        Stock { progress: self.progress(), missing: missing.collect(), stale }
     }
 
     /// Begins to copy every shard into an empty store beside the stale one, and tells whether it did.

@@ -198,6 +198,49 @@ fn two_stale_stores_whose_copies_run_out_of_room_are_emptied_one_by_one() {
     assert_emptied_one_by_one(&mut world);
 }
 
+/// Makes the stores of workers 1 and 2 stale, with no room for copies, and gives them with the older first.
+/// Worker 0 gives its rows slowly.
+fn two_stale_stores_with_no_room(world: &mut World) -> [usize; 2] {
+    world.run_for(15 * SECOND);
+    world.machines[0].disk.borrow().limit_pages(Some(1));
+    for worker in 1..3 {
+        world.machines[worker].disk.borrow().set_room(Room::Tight);
+        world.machines[worker].disk.borrow().fail_writes();
+    }
+    world.run_for(2 * SECOND);
+    let (workers, mut pair) = (world.status().unwrap().workers, [1, 2]);
+    pair.sort_by_key(|&at| workers.iter().find(|it| it.address == address(at)).unwrap().durable);
+    pair
+}
+
+#[test]
+fn a_stale_store_stays_if_the_newer_one_is_lost_while_the_sound_one_reads_through() {
+    let mut world = World::new(3, 34);
+    let [older, newer] = two_stale_stores_with_no_room(&mut world);
+    world.until("it reads", |world| world.on(older, async |node| node.has_used("store.copy")));
+    world.crash(newer);
+    world.machines[0].disk.borrow().limit_pages(None);
+    world.run_for(20 * SECOND);
+    assert_eq!(world.counter(older, "store_rebuilds"), 0, "it left a single copy");
+    world.restart_with(newer, MemoryEngine::default());
+    world.audit();
+}
+
+#[test]
+fn a_store_that_was_emptied_first_and_fails_again_goes_first_again() {
+    let mut world = World::new(3, 35);
+    let [older, newer] = two_stale_stores_with_no_room(&mut world);
+    let disk = world.machines[older].disk.borrow().clone();
+    world.until("it is emptied", |_| rows_on(&disk.copy_of_disk()) == 0);
+    // A shard is flushed as soon as it has arrived. Then this store is the newer, but lacks the others.
+    world.until("a shard is saved", |_| rows_on(&disk.copy_of_disk()) > rows_on(&disk) / 2);
+    world.run_for(SECOND);
+    disk.fail_writes();
+    world.machines[0].disk.borrow().limit_pages(None);
+    world.audit();
+    assert_eq!([older, newer].map(|worker| world.counter(worker, "store_rebuilds")), [2, 1]);
+}
+
 #[test]
 fn a_stale_store_is_copied_at_once_and_kept_until_the_copy_is_whole() {
     let mut world = World::new(3, 28);
