@@ -4,6 +4,9 @@ use weir_types::fuel;
 
 /// The rows in a batch of results.
 pub const BATCH_ROWS: usize = 1024;
+/// One that goes to a client ends once it has the first of these sizes, or the second if memory is plentiful.
+pub const LEAST_BATCH_BYTES: usize = 8 << 10;
+pub const MAX_BATCH_BYTES: usize = 256 << 10;
 /// What handling a row costs a cursor, apart from its expressions.
 pub const ROW_FUEL: u64 = 256;
 /// What asking the store for some rows costs.

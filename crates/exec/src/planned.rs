@@ -257,7 +257,7 @@ impl Planned {
         // The cursors borrow from the plan, so a future owns it and hands batches over.
         let (mut sender, mut receiver) = mpsc::channel(0);
         let produce = async move {
-            let (mut evaluation, width) = (self.evaluate(), self.width);
+            let (mut evaluation, width) = (self.evaluate().counting_batches(), self.width);
             let visible =
                 move |row: Row| if row.len() == width { row } else { row[..width].into() };
             while let Some(batch) = evaluation.next_batch().await.transpose() {

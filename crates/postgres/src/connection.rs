@@ -106,6 +106,7 @@ impl Connection {
             pipelines: false,
             last_ahead: 0,
         };
+        connection.wire.attach(&connection.session);
         if let Err(error) = connection.converse(&worker, key, sessions, pending).await {
             connection.wire.output.fatal(&error);
         }
@@ -477,14 +478,19 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<bool> {
         let columns = request.statement.columns().expect("it has returned rows");
-        let (mut count, mut delivery) = (0, Delivery::of(rows));
+        let (mut count, mut delivery) = (0, Delivery::of(rows, self.session.budget()));
+        // The description of very many columns must not pass for a row that has been admitted.
+        if self.wire.is_full() {
+            Box::pin(self.flush()).await?;
+        }
         while Some(count) != max_rows {
             let (output, formats, zone) =
                 (&mut self.wire.output, request.formats, self.session.zone());
             if rows.offer_packed(|row| output.short_packed_row(row, columns, formats, zone)) {
                 count += 1;
             } else if let Some(row) = rows.next_row() {
-                let fuel = delivery.admit(row, columns, self.session.budget())?;
+                let fuel = delivery.admit(row, columns, &mut self.session).await?;
+                let zone = self.session.zone();
                 aside::if_over(fuel, || output.row(row, columns, formats, zone)).await;
                 count += 1;
             } else if rows.is_finished() {

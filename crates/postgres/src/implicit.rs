@@ -284,7 +284,7 @@ impl Connection {
                         if reply.0.len() > REPLY_BYTES || *max_rows == Some(count as usize) {
                             return Err(self.transcript.give_up("whose results have grown"));
                         }
-                        delivery.admit(row, columns, self.session.budget())?;
+                        delivery.admit(row, columns, &mut self.session).await?;
                         reply.row(row, columns, formats, self.session.zone());
                         count += 1;
                     } else {

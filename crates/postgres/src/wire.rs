@@ -3,10 +3,14 @@
 //! Output is held back until the input runs out, so a pipelined batch costs one write. It goes
 //! sooner only if there is much of it, or if a finished reply would otherwise wait for a slow one.
 //! That of a batch which is still open waits for its Sync, or for a Flush.
+//!
+//! A client may take none of it. So all but a few KiB of what is held for one is counted before it is made. If that is
+//! room which others wait for, the client must keep up, or be charged for it as for a statement's rows, or be dropped.
 
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -17,7 +21,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 use weir_net::{Socket, Tls, Trust};
 use weir_plan::OutputColumn;
 use weir_types::{Budget, Error, Result, SqlState};
-use weir_worker::{Admission, AdmissionQueue, Interrupt, Lease, Rows, TransactionStatus};
+use weir_worker::{
+    Admission, AdmissionQueue, AnswerRoom, Interrupt, Lease, QUEUED_ROW_BYTES, Rows, Session,
+    TransactionStatus, UNCOUNTED_REPLY_BYTES,
+};
 
 use crate::backend::Output;
 use crate::frontend::{announced_length, frame_length, violation};
@@ -44,10 +51,14 @@ const MAX_STALL: Duration = Duration::from_secs(3);
 const STALL_CHECK: Duration = Duration::from_millis(250);
 /// How long a statement runs before its socket is watched, in case the client has left.
 pub(crate) const UNWATCHED: Duration = Duration::from_secs(1);
-/// How long a client may take over a result before what is held for it must be on a lease.
+/// How long a client may take over a result before it is charged for what is held for it.
 const SLOW_READER: Duration = Duration::from_secs(2);
-/// Less than this is never a reason to drop a client.
+/// If there is no room for that, less than this is no reason to drop a client until others want its room.
 const SLOW_READER_BYTES: usize = 1 << 20;
+/// Output other than rows is counted only once it is made. So much of it may wait for a client with no room.
+const UNCOUNTED_OUTPUT_BYTES: usize = 32 << 10;
+
+const _: () = assert!(SLOW_READER.as_millis() < MAX_STALL.as_millis(), "charging comes first");
 
 /// The sending of one result, which its client may be slow to take.
 #[derive(Default)]
@@ -57,25 +68,37 @@ pub(crate) struct Delivery {
     lease: Option<Lease>,
     /// For a large row, from before it is encoded until it has been sent.
     row: Option<Lease>,
+    /// Likewise, for one that has taken its turn for room instead.
+    room: Option<Arc<Admission>>,
     /// Whether the rows hold that themselves, as those of a write that has committed do.
     is_secured: bool,
 }
 
 impl Delivery {
-    pub(crate) fn of(rows: &Rows) -> Delivery {
-        Delivery { is_secured: rows.is_secured(), ..Delivery::default() }
+    pub(crate) fn of(rows: &Rows, budget: &Budget) -> Delivery {
+        // They had that room a moment ago. If it is gone, others cannot build such results either.
+        let bytes = rows.listed_bytes();
+        let lease = (bytes > UNCOUNTED_REPLY_BYTES).then(|| budget.charge(bytes).ok()).flatten();
+        Delivery { is_secured: rows.is_secured(), lease, ..Delivery::default() }
     }
 
     /// Makes room to encode a row. Gives about the fuel that encoding it will take.
-    pub(crate) fn admit(
+    pub(crate) async fn admit(
         &mut self,
         row: &[weir_types::Value],
         columns: &[OutputColumn],
-        budget: &Budget,
+        session: &mut Session,
     ) -> Result<u64> {
         let bytes = weir_worker::encoded_bytes(row, columns)?;
-        if bytes > weir_worker::UNLEASED_ROW_BYTES && !self.is_secured {
-            self.row.get_or_insert_with(|| budget.lease()).resize(bytes)?;
+        // The last row has been sent, or is counted with the buffer.
+        self.room = None;
+        if bytes > QUEUED_ROW_BYTES && !self.is_secured {
+            self.row.get_or_insert_with(|| session.lease()).resize(bytes)?;
+        } else if bytes > UNCOUNTED_REPLY_BYTES && !self.is_secured {
+            self.room = Some(Arc::new(match session.reply_queue().try_enter(bytes) {
+                Some(room) => room,
+                None => Box::pin(session.await_reply_room(bytes)).await?,
+            }));
         }
         Ok(row.iter().zip(columns).map(|(value, column)| value.printing_fuel(&column.ty)).sum())
     }
@@ -88,17 +111,19 @@ struct Room {
     frame: Option<Admission>,
     /// For the syntax trees of a long text, while its session keeps them.
     trees: Weak<Admission>,
+    /// For the cached answer that it is being sent, or is about to be.
+    answer: AnswerRoom,
+    /// For output that `Wire::lease` has no room for.
+    reply: Weak<Admission>,
     /// How far the client is behind the least rate.
     lag: Duration,
 }
 
 impl Room {
-    fn is_held(&self) -> bool {
-        self.frame.is_some() || self.trees.strong_count() > 0
-    }
-
-    fn is_wanted(&self) -> bool {
-        self.frame.iter().chain(self.trees.upgrade().as_deref()).any(Admission::is_wanted)
+    /// Whether any that it holds passes `test`.
+    fn any(&self, test: impl Fn(&Admission) -> bool) -> bool {
+        let shared = [self.trees.upgrade(), self.answer.get(), self.reply.upgrade()];
+        self.frame.iter().chain(shared.iter().flatten().map(Arc::as_ref)).any(test)
     }
 
     /// Awaits a `transfer` of some bytes, unless the client is too slow for what others are waiting for.
@@ -109,7 +134,7 @@ impl Room {
         let mut transfer = pin!(transfer);
         loop {
             let began = Instant::now();
-            let result = if self.lag < MAX_STALL || !self.is_wanted() {
+            let result = if self.lag < MAX_STALL || !self.any(Admission::is_wanted) {
                 timeout(STALL_CHECK, &mut transfer).await
             } else if let Poll::Ready(result) = futures::poll!(&mut transfer) {
                 // What takes no wait keeps nobody waiting. A client that was slow to send is still answered.
@@ -119,7 +144,11 @@ impl Room {
             };
             let bytes = if let Ok(Ok(bytes)) = result { bytes } else { 0 };
             let earned = Duration::from_secs_f64(bytes as f64 / LEAST_RATE);
-            let lag = self.lag + began.elapsed().min(STALL_CHECK);
+            // A client that holds no room may be as slow as it likes.
+            let lag = match self.any(|_| true) {
+                true => self.lag + began.elapsed().min(STALL_CHECK),
+                false => Duration::ZERO,
+            };
             self.lag = lag.saturating_sub(earned).min(MAX_STALL);
             if let Ok(result) = result {
                 return Some(result);
@@ -138,6 +167,10 @@ pub(crate) struct Wire {
     lease: Lease,
     /// Whether the lease was refused, so that the buffers must be kept small.
     cramped: bool,
+    /// The capacity of `output` when that was last asked for.
+    counted_output_bytes: usize,
+    /// Where output gets room that the lease has none for, once the client has a session.
+    replies: Option<AdmissionQueue>,
     room: Room,
     /// Whether it has room for the frame that is arriving.
     admitted: bool,
@@ -158,6 +191,8 @@ impl Wire {
             input_bytes: 0,
             lease,
             cramped: false,
+            counted_output_bytes: 0,
+            replies: None,
             room: Room::default(),
             admitted: false,
             output: Output::default(),
@@ -165,6 +200,12 @@ impl Wire {
             reply_bytes: 0,
             broken: false,
         }
+    }
+
+    /// From now on it sends the replies of `session`.
+    pub(crate) fn attach(&mut self, session: &Session) {
+        (self.room.answer, self.replies) =
+            (session.answer_room(), Some(session.reply_queue().clone()));
     }
 
     /// Agrees to TLS, and goes on under it.
@@ -302,7 +343,8 @@ impl Wire {
     }
 
     fn count_buffers(&mut self) {
-        let bytes = self.input_bytes.min(KEPT_BYTES) + self.output.0.capacity();
+        self.counted_output_bytes = self.output.0.capacity();
+        let bytes = self.input_bytes.min(KEPT_BYTES) + self.counted_output_bytes;
         // Small buffers always have room, which is no reason to let them grow again.
         let least = if self.cramped { 2 * FLUSH_BYTES } else { 0 };
         self.cramped = self.lease.resize(bytes.max(least)).is_err();
@@ -317,26 +359,33 @@ impl Wire {
         self.reply_bytes = self.output.0.len();
     }
 
-    pub(crate) fn is_full(&self) -> bool {
+    /// Whether the output must be sent before more is added. It grows only while its lease does.
+    pub(crate) fn is_full(&mut self) -> bool {
+        if self.output.0.capacity() > self.counted_output_bytes {
+            self.count_buffers();
+        }
         self.output.0.len() >= if self.cramped { READ_BYTES } else { FLUSH_BYTES }
     }
 
     pub(crate) async fn flush(&mut self) -> Result<()> {
-        self.send(self.output.0.len()).await
+        self.send(self.output.0.len(), false).await
     }
 
-    /// Sends the first `bytes` of the output, which include all its whole replies.
-    async fn send(&mut self, bytes: usize) -> Result<()> {
+    /// Sends the first `bytes` of the output, which include all its whole replies. If it `is_admitted`, a
+    /// [`Delivery`] has made room for whatever the lease has none for.
+    async fn send(&mut self, bytes: usize, is_admitted: bool) -> Result<()> {
         self.count_buffers();
-        let (socket, output) = (&mut self.socket, &self.output.0[..bytes]);
-        let result = match self.room.is_held() {
-            true => Box::pin(write_paced(socket, output, &mut self.room)).await,
-            false => {
-                async {
-                    socket.write_all(output).await?;
-                    socket.flush().await
-                }
-                .await
+        let mut output = &self.output.0[..bytes];
+        let at_once = async {
+            self.socket.write_all_buf(&mut output).await?;
+            self.socket.flush().await
+        };
+        let at_once = futures::poll!(pin!(at_once));
+        let result = match at_once {
+            Poll::Ready(result) => result,
+            Poll::Pending => {
+                let rest = bytes - output.len()..bytes;
+                Box::pin(self.send_slowly(rest, is_admitted)).await
             }
         };
         if result.is_err() {
@@ -353,6 +402,19 @@ impl Wire {
         result.map_err(|_| self.lose())
     }
 
+    /// Sends a `part` of the output that the socket had no room for.
+    async fn send_slowly(&mut self, part: Range<usize>, is_admitted: bool) -> io::Result<()> {
+        let uncounted = self.output.0.len().saturating_sub(self.lease.used());
+        let replies =
+            self.replies.as_ref().filter(|_| !is_admitted && uncounted > UNCOUNTED_OUTPUT_BYTES);
+        let room = replies.map(|queue| {
+            queue.try_enter(uncounted.min(queue.capacity())).ok_or(io::ErrorKind::OutOfMemory)
+        });
+        let room = room.transpose()?.map(Arc::new);
+        room.iter().for_each(|room| self.room.reply = Arc::downgrade(room));
+        write_paced(&mut self.socket, &self.output.0[part], &mut self.room).await
+    }
+
     /// Like [`flush`](Self::flush), for a part of `rows`. A client that is slow to take them is charged
     /// for what it keeps in memory, and loses its connection if there is no room for that.
     pub(crate) async fn flush_part(
@@ -362,20 +424,34 @@ impl Wire {
         budget: &Budget,
     ) -> Result<()> {
         let (buffered, mut row) = (self.output.0.len(), delivery.row.take());
+        let mut room = delivery.room.take();
+        // Short rows are counted with the buffer, and those of a write that has committed hold their own room.
+        let counted = if room.is_some() || row.is_some() { buffered } else { 0 };
+        self.room.reply = room.as_ref().map_or_else(Weak::new, Arc::downgrade);
         let refusal = {
-            let mut flush = pin!(self.flush());
+            let mut flush = pin!(self.send(buffered, true));
             loop {
                 let due = *delivery.due.get_or_insert_with(|| Instant::now() + SLOW_READER);
                 if let Ok(result) = timeout_at(due, &mut flush).await {
+                    // The next row may need the room that this one was charged for.
+                    if let Some(lease) = delivery.lease.as_mut().filter(|_| counted > 0) {
+                        let kept = lease.used().min(rows.uncounted_bytes());
+                        lease.resize(kept).expect("a lease can shrink");
+                    }
                     return result;
                 }
                 // From here on the row is counted with the rest of the buffer.
                 drop(row.take());
-                let bytes = (buffered + rows.uncounted_bytes()).saturating_sub(SLOW_READER_BYTES);
+                let bytes = counted + rows.uncounted_bytes();
                 match delivery.lease.get_or_insert_with(|| budget.lease()).resize(bytes) {
-                    Ok(()) => delivery.due = None,
-                    Err(refusal) => break refusal,
+                    Ok(()) => {
+                        drop(room.take());
+                        rows.leave_room();
+                    }
+                    Err(refusal) if bytes > SLOW_READER_BYTES => break refusal,
+                    Err(_) => {}
                 }
+                delivery.due = None;
             }
         };
         // Part of a message may have been sent, so nothing more can be.
@@ -437,7 +513,7 @@ impl Wire {
 
     /// Sends the output that the client could act on. What follows it belongs to a batch that may yet be run again.
     pub(crate) async fn flush_replies(&mut self) -> Result<()> {
-        if self.reply_bytes > 0 { self.send(self.reply_bytes).await } else { Ok(()) }
+        if self.reply_bytes > 0 { self.send(self.reply_bytes, false).await } else { Ok(()) }
     }
 
     /// Awaits `work`, first sending the finished replies if it turns out not to be instant.
@@ -463,7 +539,7 @@ impl Wire {
     }
 }
 
-/// Writes to a client that holds `room` until it has taken its reply.
+/// Writes to a client that may hold `room` until it has taken its reply.
 async fn write_paced(
     socket: &mut Box<dyn Socket>,
     mut output: &[u8],
@@ -509,4 +585,25 @@ async fn work_may_end_while_replies_to_a_lost_client_are_being_sent() {
     };
     assert_eq!(wire.watching(work, &Interrupt::default()).await, (Ok(7), false));
     assert!(wire.is_broken());
+}
+
+#[tokio::test]
+async fn buffers_stay_small_until_there_is_room_for_whole_ones() {
+    let (budget, (socket, _client)) = (Budget::new(4 * FLUSH_BYTES), tokio::io::duplex(1 << 20));
+    let mut wire = Wire::new(Box::new(socket), budget.lease());
+    let mut gathered = async || {
+        while !wire.is_full() {
+            wire.output.0.extend_from_slice(&[0; 64]);
+        }
+        let bytes = wire.output.0.len();
+        wire.flush().await.unwrap();
+        bytes
+    };
+    let others = budget.charge(budget.limit()).unwrap();
+    assert!(gathered().await < FLUSH_BYTES / 4);
+    assert_eq!([gathered().await, gathered().await], [READ_BYTES; 2]);
+    drop(others);
+    gathered().await;
+    assert_eq!(gathered().await, FLUSH_BYTES);
+    assert!(budget.leased() >= FLUSH_BYTES);
 }

@@ -19,7 +19,7 @@ use weir_plan::{Lookup, Prefix, Range, RowOrder, Selection, Target};
 use weir_types::{Error, Position, Result, ShardId};
 
 use crate::fetch::Fetch;
-use crate::large_pages::LargePages;
+use crate::large_pages::{Allowance, LargePages};
 use crate::messages::{Keep, Question};
 use crate::ordered::merge;
 use crate::routing::Routing;
@@ -77,10 +77,8 @@ impl Shards {
                 .metric("store_remote_requests", "Batches of lookups sent to other workers"),
             hedges: host
                 .metric("store_hedges", "Batches that were slow, and went to another replica too"),
-            pages_withheld: host.metric(
-                "store_pages_withheld",
-                "Pages with a large row that had to wait for room on this worker",
-            ),
+            pages_withheld: host
+                .metric("store_pages_withheld", "Replies that had to wait for room on this worker"),
             held_by_writes: host.metric(
                 "store_held_by_writes",
                 "Batches that had to wait for a replica that was applying a large entry",
@@ -215,7 +213,7 @@ impl Shared {
             Ok(version)
                 if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target)) =>
             {
-                self.local.answer_inline(&version, priority, &questions, usize::MAX)
+                self.local.answer_inline(&version, priority, &questions, Allowance::UNLIMITED)
             }
             _ => Vec::new(),
         };

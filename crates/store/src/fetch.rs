@@ -26,6 +26,7 @@ use weir_plan::{Lookup, Target};
 use weir_types::{Error, Lease, Position, Result, SqlState};
 
 use crate::client::Shared;
+use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, Declined, Question, RequestId, Run, Withdraw};
 use crate::{Page, Priority};
 
@@ -100,7 +101,9 @@ struct Batch {
 /// `None` means that the worker could not be reached.
 type Reply = BoxFuture<'static, Option<Answers>>;
 
-enum Event {
+enum Event<'a> {
+    /// `None` means that a read has waited too long for it.
+    Room(Option<SemaphorePermit<'a>>),
     Replied(Batch, Option<Answers>),
     Slow(Batch, Reply),
     Rested(Vec<Token>),
@@ -113,13 +116,15 @@ pub struct Fetch<'a> {
     items: Vec<Item>,
     ready: Vec<Token>,
     lanes: BTreeMap<WorkerId, Lane>,
-    events: FuturesUnordered<BoxFuture<'static, Event>>,
+    events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
     unfinished: usize,
     last_progress: Instant,
     gathered_bytes: usize,
     lease: Lease,
-    /// The size of the largest page that has been withheld for want of [room](crate::large_pages), and that room.
+    /// The size of the largest reply that has been withheld for want of [room](crate::large_pages), that of the
+    /// largest which it has room for, and that room.
     withheld_bytes: usize,
+    room_bytes: usize,
     room: Option<SemaphorePermit<'a>>,
 }
 
@@ -146,6 +151,7 @@ impl<'a> Fetch<'a> {
             last_progress: Instant::now(),
             gathered_bytes: 0,
             withheld_bytes: 0,
+            room_bytes: 0,
             room: None,
             lease: shared.local.memory.lease(),
         }
@@ -162,11 +168,16 @@ impl<'a> Fetch<'a> {
             if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
         let mut next_look = self.last_progress;
         while self.unfinished > 0 && self.may_gather_more()? {
-            self.make_room().await?;
-            self.route()?;
-            self.send();
+            self.ask_for_room();
             let deadline = self.last_progress + patience;
-            let Ok(event) = timeout_at(deadline.max(next_look), self.events.next()).await else {
+            let event = if self.awaits_room() {
+                Ok(self.events.next().await)
+            } else {
+                self.route()?;
+                self.send();
+                timeout_at(deadline.max(next_look), self.events.next()).await
+            };
+            let Ok(event) = event else {
                 let is_arriving =
                     |lane: &Lane| self.shared.endpoint.is_receiving_bulk(&lane.address);
                 if !self.lanes.values().any(is_arriving) || deadline.elapsed() > MAX_TRANSIT {
@@ -176,6 +187,10 @@ impl<'a> Fetch<'a> {
                 continue;
             };
             match event.expect("a live token leads to an event") {
+                Event::Room(room) => {
+                    self.room = Some(room.ok_or_else(crowded)?);
+                    self.last_progress = Instant::now();
+                }
                 Event::Rested(tokens) => self.ready.extend(tokens),
                 Event::Replied(batch, answers) => self.receive(batch, answers)?,
                 Event::Slow(batch, reply) => {
@@ -194,19 +209,27 @@ impl<'a> Fetch<'a> {
         Ok(self.items.into_iter().map(|item| item.answer).collect())
     }
 
-    /// Waits for room, if a page has been withheld for want of it. The call then keeps that for all its pages.
-    async fn make_room(&mut self) -> Result<()> {
-        if self.withheld_bytes > 0 && self.room.is_none() {
-            let room = self.shared.large_pages.room_for(self.withheld_bytes);
-            self.room = Some(match self.priority {
-                Priority::Write | Priority::Backfill => room.await,
-                Priority::Miss | Priority::Scan => {
-                    timeout(ROOM_PATIENCE, room).await.map_err(|_| crowded())?
-                }
-            });
-            self.last_progress = Instant::now();
+    /// Gets in line for room, if a reply has been withheld for want of it. The call then keeps that for all its pages.
+    ///
+    /// Its other requests must still be attended to meanwhile. One of them may be handed a thread of this worker's
+    /// store, which the calls that have the room are waiting for.
+    fn ask_for_room(&mut self) {
+        if self.withheld_bytes <= self.room_bytes || self.awaits_room() {
+            return;
         }
-        Ok(())
+        // Calls that kept their room while they waited for more could wait for each other.
+        (self.room, self.room_bytes) = (None, self.withheld_bytes);
+        let room = self.shared.large_pages.room_for(self.room_bytes);
+        self.events.push(match self.priority {
+            Priority::Write | Priority::Backfill => room.map(Some).map(Event::Room).boxed(),
+            Priority::Miss | Priority::Scan => {
+                timeout(ROOM_PATIENCE, room).map(Result::ok).map(Event::Room).boxed()
+            }
+        });
+    }
+
+    fn awaits_room(&self) -> bool {
+        self.room_bytes > 0 && self.room.is_none()
     }
 
     /// Whether to go on to the pages that have yet to come. Fails if it must, and has no room.
@@ -248,7 +271,7 @@ impl<'a> Fetch<'a> {
                 self.at,
                 self.priority,
                 questions,
-                false,
+                Allowance::NOTHING,
             ));
         }
     }
@@ -327,14 +350,16 @@ impl<'a> Fetch<'a> {
                 (item.lookup.clone(), item.answer.resume.clone())
             };
             let questions = tokens.iter().map(question).collect();
-            let mut reply = ask(
+            let (allowance, under_way) = self.shared.large_pages.allow(self.room_bytes);
+            let reply = ask(
                 self.shared,
                 (worker, &lane.address),
                 self.at,
                 self.priority,
                 questions,
-                has_room,
+                allowance,
             );
+            let mut reply: Reply = Box::pin(reply.inspect(move |_| drop(under_way)));
             let delay = self.shared.routing.lock().hedge_delay(self.priority, tokens.len());
             let delay = if has_room { delay.max(LARGE_HEDGE_DELAY) } else { delay };
             let batch = Batch { worker, tokens, sent: Instant::now(), hedged: false };
@@ -448,21 +473,15 @@ fn ask(
     at: Position,
     priority: Priority,
     questions: Vec<Question>,
-    has_room: bool,
+    allowance: Allowance,
 ) -> Reply {
-    let max_row_bytes = if has_room { usize::MAX } else { shared.large_pages.max_row_bytes };
     if address == shared.endpoint.address() {
-        return shared
-            .local
-            .clone()
-            .answer(at, priority, questions, max_row_bytes)
-            .map(Some)
-            .boxed();
+        return shared.local.clone().answer(at, priority, questions, allowance).map(Some).boxed();
     }
     shared.remote_requests.inc();
     let (endpoint, address) = (shared.endpoint.clone(), address.clone());
     let id = RequestId(shared.next_request.fetch_add(1, Relaxed));
-    let ask = Ask { id, at, priority, runs: Run::pack(questions), max_row_bytes };
+    let ask = Ask { id, at, priority, runs: Run::pack(questions), allowance };
     let stopwatch = shared.routing.lock().time(worker, priority);
     Box::pin(async move {
         let mut awaited = Awaited { endpoint, address, id: Some(id) };
@@ -501,7 +520,7 @@ fn too_large() -> Error {
 
 fn crowded() -> Error {
     Error::new(SqlState::CANNOT_CONNECT_NOW, "this worker has no room for the rows of a read")
-        .with_hint("Other reads are holding large rows. Try again.")
+        .with_hint("Other reads are holding large rows, or very many. Try again.")
 }
 
 fn unavailable() -> Error {

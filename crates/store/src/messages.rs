@@ -10,6 +10,7 @@ use weir_plan::{Lookup, Selection, Target};
 use weir_types::{IndexId, Position, ShardId};
 
 use crate::Priority;
+use crate::large_pages::Allowance;
 use crate::read::{Page, RawPage};
 
 /// A lookup, and where in it to resume.
@@ -23,8 +24,8 @@ pub struct Ask {
     pub at: Position,
     pub priority: Priority,
     pub runs: Vec<Run>,
-    /// The asker has no room yet for a page with a larger row.
-    pub max_row_bytes: usize,
+    /// The asker has no room yet for more.
+    pub allowance: Allowance,
 }
 
 /// Names an [`Ask`]. Each worker counts up from a random number.
@@ -90,7 +91,7 @@ pub enum Declined {
     TooLarge,
     /// It has not reached the position, but is at work on the entries before it, and on time.
     Applying,
-    /// The page takes this many bytes, and has a larger row than the asker has made room for.
+    /// The reply would take this many bytes, or have a row, beyond what the asker has made room for.
     NeedsRoom(usize),
 }
 

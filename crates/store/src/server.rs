@@ -23,6 +23,7 @@ use crate::admission::Admission;
 use crate::backfill::{Pull, Rows};
 use crate::engine::EngineError;
 use crate::history::{Absent, History, Version};
+use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
 use crate::read::{Budget, Page, RawPage, ReadError};
 
@@ -107,7 +108,7 @@ impl Server {
         version: &Version,
         priority: Priority,
         questions: &[Question],
-        max_row_bytes: usize,
+        allowance: Allowance,
     ) -> Vec<Result<Page, Declined>> {
         let is_small = |(lookup, resume): &Question| match &lookup.target {
             Target::Key(_) => resume.is_none(),
@@ -121,7 +122,7 @@ impl Server {
             return Vec::new();
         }
         // The budget ends a page between rows. This ends it within a costly one, with no answer.
-        let read = || self.read(version, questions, INLINE, max_row_bytes);
+        let read = || self.read(version, questions, INLINE, allowance);
         self.inline(|| fuel::attempt(2 * fuel::SLICE, read)).flatten().unwrap_or_default()
     }
 
@@ -147,23 +148,23 @@ impl Server {
         at: Position,
         priority: Priority,
         questions: Vec<Question>,
-        max_row_bytes: usize,
+        allowance: Allowance,
     ) -> Answers {
         let version = self.version(at).await?;
-        let answers = self.answer_inline(&version, priority, &questions, max_row_bytes);
+        let answers = self.answer_inline(&version, priority, &questions, allowance);
         if !answers.is_empty() {
             return Ok(answers);
         }
         let budget = if priority == Priority::Backfill { BACKGROUND } else { QUEUED };
         let read = move |server: &Self| {
-            server.on_lease(|| server.read(&version, &questions, budget, max_row_bytes))
+            server.on_lease(|| server.read(&version, &questions, budget, allowance))
         };
         self.in_turn(priority, read).await?
     }
 
     /// Answers a peer's request, unless that is [withdrawn](Self::withdraw) first.
     pub async fn answer_peer(self: Arc<Self>, ask: Ask) -> Answers {
-        let Ask { id, at, priority, runs, max_row_bytes } = ask;
+        let Ask { id, at, priority, runs, allowance } = ask;
         let questions = runs.into_iter().flat_map(Run::unpack).collect();
         let withdrawn = async {
             let (sender, receiver) = oneshot::channel();
@@ -174,7 +175,7 @@ impl Server {
         // Most requests are answered when first polled, and so are never listed.
         let answers = tokio::select! {
             biased;
-            answers = self.clone().answer(at, priority, questions, max_row_bytes) => answers,
+            answers = self.clone().answer(at, priority, questions, allowance) => answers,
             _ = async { has_waited = true; withdrawn.await } => Err(Declined::Overloaded),
         };
         if has_waited {
@@ -256,7 +257,7 @@ impl Server {
         version: &Version,
         questions: &[Question],
         mut budget: Budget,
-        max_row_bytes: usize,
+        allowance: Allowance,
     ) -> Vec<Result<Page, Declined>> {
         let mut answers = Vec::with_capacity(questions.len());
         for (lookup, resume) in questions {
@@ -264,13 +265,12 @@ impl Server {
                 break;
             }
             let page = version.page(lookup, resume.as_deref(), &mut budget);
-            let is_large = std::mem::take(&mut budget.largest_bytes) > max_row_bytes;
-            answers.push(match page {
-                Ok(page) if is_large && page.heap_size() > max_row_bytes => {
-                    Err(Declined::NeedsRoom(page.heap_size()))
-                }
-                page => page.map_err(|error| self.decline(error)),
-            });
+            answers.push(page.map_err(|error| self.decline(error)));
+        }
+        let bytes = answers.iter().flatten().map(Page::heap_size).sum::<usize>();
+        if bytes > allowance.bytes || bytes.min(budget.largest_bytes) > allowance.row_bytes {
+            // The other questions are asked again with the first.
+            answers = vec![Err(Declined::NeedsRoom(bytes))];
         }
         self.lookups.inc_by(answers.iter().flatten().count() as u64);
         self.rows_scanned.inc_by(budget.scanned);
@@ -305,7 +305,7 @@ async fn a_request_that_is_withdrawn_stops_waiting() {
         at: Position(9),
         priority: Priority::Scan,
         runs: Vec::new(),
-        max_row_bytes: 0,
+        allowance: Allowance::NOTHING,
     };
     let [mut first, mut second] =
         [1, 2].map(|id| server.clone().answer_peer(ask(RequestId(id))).boxed());

@@ -51,6 +51,7 @@ use crate::fill::Outcome;
 pub use crate::keeping::Keeping;
 pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
+pub use crate::limits::MAX_ANSWER_BYTES;
 use crate::limits::{
     ANSWERS_SHARE, ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_UNREAD_REFRESH, REGROWTH_DELAY,
     RESIZE_INTERVAL,

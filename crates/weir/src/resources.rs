@@ -14,7 +14,8 @@ use weir_types::Headroom;
 const LEAST_MEMORY: u64 = 128 * MIB;
 /// A node with less does without huge pages.
 const HUGE_PAGES_MEMORY: u64 = 512 * MIB;
-/// The program itself, its stacks, and what the allocator holds on to.
+/// The program itself, its stacks, and what the allocator holds on to. An idle node measures 38 to 43 MiB.
+/// Leases and caches go by the measured size, so they make up the difference.
 const FIXED_OVERHEAD: u64 = 32 * MIB;
 /// What the two engines take to flush and compact, whatever they are given. The store's caches pay.
 const ENGINE_BUFFERS: u64 = 8 * MIB;

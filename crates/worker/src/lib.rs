@@ -36,9 +36,11 @@ pub use formats::{Format, Formats};
 pub use interrupt::Interrupt;
 pub use memory::{Admission, AdmissionQueue};
 pub use migration::{Load, MigrationFacts};
-pub use outcome::{CopyOut, Outcome, Rows, Tag, UNLEASED_ROW_BYTES, encoded_bytes};
+pub use outcome::{
+    CopyOut, Outcome, QUEUED_ROW_BYTES, Rows, Tag, UNCOUNTED_REPLY_BYTES, encoded_bytes,
+};
 pub use session::{
-    Company, Copying, Gathered, Input, Params, Portal, Session, TransactionStatus, pace,
+    AnswerRoom, Company, Copying, Gathered, Input, Params, Portal, Session, TransactionStatus, pace,
 };
 pub use statement::{Prepared, Repetition, Script, Source};
 pub use survey::{Condition, Definition, Survey, ViewFacts, WorkerFacts};

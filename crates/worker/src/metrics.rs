@@ -7,6 +7,7 @@ use weir_types::{Error, SqlState};
 pub(crate) struct Metrics {
     pub reads: Counter,
     pub one_off_reads: Counter,
+    pub answers_withheld: Counter,
     pub writes: Counter,
     pub combined_writes: Counter,
     pub conflicts: Counter,
@@ -20,6 +21,8 @@ impl Metrics {
         Metrics {
             reads: host.metric("reads", "Queries of tables and views"),
             one_off_reads: host.metric("one_off_reads", "Queries computed from a snapshot"),
+            answers_withheld: host
+                .metric("answers_withheld", "Cached answers that had to wait for room to be sent"),
             writes: host.metric("writes", "Write statements committed"),
             combined_writes: host
                 .metric("combined_writes", "Writes that waited for a row and shared a commit"),

@@ -1,12 +1,18 @@
 //! What a statement gives back. A cached answer is lent in its packed form, never copied.
 
+use std::sync::Arc;
+
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use weir_plan::{CopyFormat, OutputColumn};
 use weir_types::{Budget, Error, Lease, PackedRow, PackedRows, Result, Row, SqlState, Value};
 
-/// A row that takes no more than this to send needs no lease.
-pub const UNLEASED_ROW_BYTES: usize = 1 << 20;
+use crate::memory::Admission;
+
+/// An answer that takes no more than this, or a row that takes no more to send, needs no room.
+pub const UNCOUNTED_REPLY_BYTES: usize = 8 << 10;
+/// A row of up to this size waits its turn for room. A larger one is charged to its statement.
+pub const QUEUED_ROW_BYTES: usize = 1 << 20;
 
 /// About what it takes to encode a row, which can be far more than it does to hold: its columns may share
 /// one value, or be padded. Fails if the row is too wide to send.
@@ -60,7 +66,7 @@ impl Secured {
             for row in listed {
                 widest = widest.max(encoded_bytes(row, columns)?);
             }
-            let lease = budget.charge(if widest > UNLEASED_ROW_BYTES { widest } else { 0 })?;
+            let lease = budget.charge(if widest > UNCOUNTED_REPLY_BYTES { widest } else { 0 })?;
             rows.holdings.get_or_insert_default().reply = Some(lease);
         }
         Ok(Secured(outcome))
@@ -120,6 +126,8 @@ struct Holdings {
     lease: Option<Lease>,
     /// For encoding its widest row, if it is [`Secured`].
     reply: Option<Lease>,
+    /// For a cached answer, unless it has `lease`.
+    room: Option<Arc<Admission>>,
 }
 
 fn weight(rows: &[Row]) -> usize {
@@ -132,8 +140,11 @@ impl Rows {
         Rows { at_hand: AtHand::Listed(rows.into(), 0), rest: None, tag: None, holdings: None }
     }
 
-    pub(crate) fn cached(rows: PackedRows) -> Rows {
-        Rows { at_hand: AtHand::Packed(rows, 0, Vec::new()), rest: None, tag: None, holdings: None }
+    /// A cached answer, with the `room` for it if it needs any.
+    pub(crate) fn cached(rows: PackedRows, room: Option<Arc<Admission>>) -> Rows {
+        let holdings =
+            room.map(|room| Box::new(Holdings { room: Some(room), ..Holdings::default() }));
+        Rows { at_hand: AtHand::Packed(rows, 0, Vec::new()), rest: None, tag: None, holdings }
     }
 
     pub(crate) fn streamed(batches: BoxStream<'static, Result<Vec<Row>>>) -> Rows {
@@ -157,7 +168,18 @@ impl Rows {
             };
             holdings.lease = Some(budget.charge(more + rows)?);
         }
+        self.leave_room();
         Ok(())
+    }
+
+    /// Gives up the room of a cached answer, which is now counted in some other way.
+    pub fn leave_room(&mut self) {
+        self.holdings.iter_mut().for_each(|holdings| holdings.room = None);
+    }
+
+    /// The bytes of a whole result that was built on a lease which has ended.
+    pub fn listed_bytes(&self) -> usize {
+        if matches!(self.at_hand, AtHand::Listed(..)) { self.uncounted_bytes() } else { 0 }
     }
 
     /// Whether it holds the memory to encode any of its rows already.

@@ -339,7 +339,7 @@ impl Prepared {
         charge(&self.kept, PREPARED_BYTES + name.len() + columns + plan)
     }
 
-    /// What someone must count who keeps it for long. One that has a name is counted already.
+    /// What someone must count who keeps it for long. One that has been [charged for](Self::charge) is counted already.
     pub fn uncounted_bytes(&self) -> usize {
         if self.kept.get().is_some() { 0 } else { self.bytes }
     }

@@ -15,7 +15,10 @@ use weir_types::{HashMap, Lease, Result, Row, SequenceId, TableId, Value, aside}
 
 use super::siblings::Siblings;
 use super::{BoxCursor, Next, open};
-use crate::limits::{BATCH_ROWS, REQUEST_FUEL, ROW_FUEL, TYPICAL_COLUMNS, UNCHARGED_BYTES};
+use crate::limits::{
+    BATCH_ROWS, LEAST_BATCH_BYTES, MAX_BATCH_BYTES, REQUEST_FUEL, ROW_FUEL, TYPICAL_COLUMNS,
+    UNCHARGED_BYTES,
+};
 use crate::scope::Scope;
 use crate::step::Step;
 use crate::{Page, effects};
@@ -208,6 +211,8 @@ pub(crate) struct Evaluation<'a> {
     run: Run<'a>,
     /// The values of the row that is being made.
     stack: Vec<Value>,
+    /// For the rows of the latest batch but its last, which the cursors cover, if its reader may keep it for long.
+    batch: Option<Lease>,
 }
 
 impl<'a> Evaluation<'a> {
@@ -229,7 +234,12 @@ impl<'a> Evaluation<'a> {
             projected,
         };
         let (cursor, stack) = (Some(open(step, params)), Vec::with_capacity(TYPICAL_COLUMNS));
-        Evaluation { cursor, run, stack }
+        Evaluation { cursor, run, stack, batch: None }
+    }
+
+    /// Has it count each batch until the next is asked for, and make them short if there is little room.
+    pub fn counting_batches(self) -> Self {
+        Evaluation { batch: Some(self.run.lease()), ..self }
     }
 
     /// Some more rows, unless there are none.
@@ -245,6 +255,7 @@ impl<'a> Evaluation<'a> {
         if self.cursor.is_none() {
             return Ok(false);
         }
+        self.batch.iter_mut().for_each(|lease| lease.resize(0).expect("a lease can shrink"));
         // What comes is counted while this waits for its turn. In the slice, the cursors take it over.
         let mut arrived = None;
         if self.run.has_requests() {
@@ -278,13 +289,31 @@ impl<'a> Evaluation<'a> {
         Ok(rows)
     }
 
+    /// Whether another row may follow the one on the stack.
+    fn may_add_to_batch(&mut self) -> bool {
+        let Some(lease) = &mut self.batch else { return true };
+        let values = self.stack.iter().map(|value| size_of::<Value>() + value.heap_size());
+        let (budget, bytes) =
+            (&self.run.scope.shared.budget, 2 * size_of::<Row>() + values.sum::<usize>());
+        // A long batch only saves time, so it leaves half the budget to what cannot be done without.
+        let is_plentiful =
+            || budget.leased() < budget.limit() / 2 && budget.available() > MAX_BATCH_BYTES;
+        let total = lease.used() + bytes;
+        (total <= LEAST_BATCH_BYTES || total <= MAX_BATCH_BYTES && is_plentiful())
+            && lease.resize(total).is_ok()
+    }
+
     fn slice(&mut self, mut take: impl FnMut(&mut Vec<Value>)) -> Result<()> {
         let (mut cursor, mut rows) = (self.cursor.take().expect("it has not ended"), 0);
         self.run.meter = Meter::start();
         // Rows that took much fuel may be large, so a batch ends with the slice.
-        while rows < BATCH_ROWS && (rows == 0 || !self.run.is_spent()) {
+        let mut has_room = true;
+        while has_room && rows < BATCH_ROWS && (rows == 0 || !self.run.is_spent()) {
             match cursor.next(&mut self.run, &mut self.stack)? {
-                Next::Row(()) => take(&mut self.stack),
+                Next::Row(()) => {
+                    has_room = self.may_add_to_batch();
+                    take(&mut self.stack);
+                }
                 Next::End => return Ok(()),
                 Next::Pending => {
                     assert!(self.run.is_spent() || self.run.has_requests(), "it waits for nothing");

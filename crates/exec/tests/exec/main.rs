@@ -9,6 +9,7 @@ mod differential;
 mod generate;
 mod isolation;
 mod learned;
+mod memory;
 mod oracle;
 mod random_keys;
 mod random_reads;

@@ -102,10 +102,11 @@ impl Connection {
         if format.header {
             self.wire.output.frame(b'd', |body| encoder.header(body));
         }
-        let (mut count, mut delivery) = (0, crate::wire::Delivery::default());
+        let (mut count, mut delivery) =
+            (0, crate::wire::Delivery::of(&rows, self.session.budget()));
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
-                let fuel = delivery.admit(row, &columns, self.session.budget())?;
+                let fuel = delivery.admit(row, &columns, &mut self.session).await?;
                 let values = (0..columns.len()).map(|index| &row[index]);
                 let encode = || self.wire.output.frame(b'd', |body| encoder.row(values, body));
                 aside::if_over(fuel, encode).await;

@@ -1,6 +1,7 @@
 //! The store on the real log, through faults, compared with a model at exact positions.
 
 mod damage;
+mod memory;
 mod model;
 mod world;
 

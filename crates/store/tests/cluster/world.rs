@@ -33,6 +33,8 @@ pub struct Node {
     pub endpoint: Endpoint,
     pub stream: Stream,
     pub shards: Shards,
+    /// What its reads may take.
+    pub memory: weir_types::Budget,
 }
 
 impl Node {
@@ -333,14 +335,9 @@ async fn live(
         memory_bytes: 64 << 20,
     };
     let stream = Stream::start(host.clone(), endpoint.clone(), config, store.recovered());
-    let shards = store.start(
-        host.clone(),
-        endpoint.clone(),
-        stream.clone(),
-        1,
-        weir_types::Budget::new(64 << 20),
-    );
-    let node = Node { host, endpoint, stream, shards };
+    let memory = weir_types::Budget::new(64 << 20);
+    let shards = store.start(host.clone(), endpoint.clone(), stream.clone(), 1, memory.clone());
+    let node = Node { host, endpoint, stream, shards, memory };
     spawn_local(read_for_ever(node.clone(), machine.clone(), model));
     loop {
         machine.jobs.take().into_iter().for_each(|job| drop(spawn_local(job(node.clone()))));

@@ -121,3 +121,59 @@ fn the_buffers_of_busy_connections_do_not_shut_out_new_ones() {
         client.must("SELECT repeat('x', 1000) FROM generate_series(1, 70)");
     }
 }
+
+#[test]
+fn answers_take_turns_at_their_room_and_clients_that_read_none_do_not_keep_it() {
+    let (cluster, mut client) = small_worker();
+    client.must("INSERT INTO t SELECT n, repeat('x', 3000) FROM generate_series(1, 300) n");
+    client.must("CREATE MATERIALIZED VIEW v AS SELECT body FROM t");
+    let answer = client.ask("SELECT * FROM v");
+    assert!(answer.ends_with("SELECT 300; ready I"));
+    let mut hoarder = hoard(&cluster);
+    // Each asks for more than its socket holds, and together for more than the room.
+    let mut deaf = Vec::from_iter((0..24).map(|_| Client::connect(cluster.workers[0].sql())));
+    deaf.iter_mut().for_each(|deaf| deaf.send(&vec![query("SELECT * FROM v"); 100]));
+    wait_for("an answer to be withheld", || {
+        let withheld = cluster.metrics()?.get("weir_answers_withheld_total");
+        anyhow::ensure!(withheld? > 0.0);
+        Ok(())
+    })
+    .unwrap();
+    hoarder.must("ROLLBACK");
+    assert!(client.ask("SELECT * FROM v") == answer);
+}
+
+#[test]
+fn the_unnamed_statements_of_idle_connections_are_forgotten_before_they_outgrow_the_worker() {
+    let (cluster, _) = small_worker();
+    let mut clients = Vec::from_iter((0..300).map(|number| {
+        let mut client = Client::connect(cluster.workers[0].sql());
+        let text = format!("SELECT {number}{}", ", 1".repeat(70));
+        assert_eq!(client.exchange(&[parse("", &text), sync()], 1), "1; ready I");
+        client
+    }));
+    let mut bound = |index: usize| clients[index].exchange(&[call("", &[]), sync()], 1);
+    assert!(bound(0).ends_with("SELECT 1; ready I"));
+    assert_eq!(bound(299), "ERROR 53200; ready I");
+    assert_eq!(clients[299].ask("SELECT 1"), "(1); SELECT 1; ready I");
+}
+
+#[test]
+fn a_short_text_with_a_large_tree_takes_its_turn_and_can_time_out() {
+    let (cluster, mut client) = small_worker();
+    // It is under 16 KiB, but its tree takes most of the room for trees.
+    let list = ["1"; 7000].join(",");
+    let mut holder = Client::connect(cluster.workers[0].sql());
+    holder.send(&[query(&format!("SELECT 1 IN ({list}); SELECT pg_sleep(600)"))]);
+    client.must("SET statement_timeout = '1s'");
+    let mut tries = 0..;
+    wait_for("the room to be taken", || {
+        let reply = client.ask(&format!("SELECT {} IN ({list})", tries.next().unwrap()));
+        anyhow::ensure!(reply == "ERROR 57014; ready I", "{reply}");
+        Ok(())
+    })
+    .unwrap();
+    drop(holder);
+    client.must("RESET statement_timeout");
+    assert_eq!(client.ask(&format!("SELECT -1 IN ({list})")), "(f); SELECT 1; ready I");
+}

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout, timeout_at};
-use weir_types::{Error, Position, Value};
+use weir_types::{Error, Lease, Position, Value};
 use weir_views::{Answer, ReadError, ViewQuery, Views};
 
 use super::{Company, Session};
@@ -25,6 +25,8 @@ const MAX_READS_AHEAD: usize = 256;
 const MAX_PARAMS_BYTES: usize = 4 << 10;
 /// A larger answer is fetched only when its turn comes, so a window's answers are bounded too.
 const MAX_ANSWER_BYTES: usize = 128 << 10;
+/// About what a read takes while it waits, apart from its parameters.
+const READ_BYTES: usize = 1 << 10;
 /// Reads are given up behind one that has waited this long. They may be as slow, and each holds one of its
 /// view's places for fills, all of which a single connection could otherwise keep for ever.
 const MAX_HOLDUP: Duration = Duration::from_secs(3);
@@ -39,12 +41,16 @@ pub(super) struct ReadsAhead {
     running: FuturesUnordered<BoxFuture<'static, (usize, State)>>,
     /// Whether the last to have its turn was shed.
     has_refused: bool,
+    /// For the reads and their answers, from when the first is started.
+    lease: Option<Lease>,
 }
 
 struct Started {
     query: Arc<ViewQuery>,
     params: SmallVec<[Value; 2]>,
     state: State,
+    /// What it has of the lease.
+    bytes: usize,
 }
 
 impl Started {
@@ -56,17 +62,15 @@ impl Started {
 enum State {
     Waiting(AbortHandle),
     Done(Result<Answer, ReadError>),
-    /// It was given up, or its answer was too large to keep. It is to be asked for again in its turn.
+    /// It was given up, or there was no room to keep its answer. It is to be asked for again in its turn.
     Dropped,
 }
 
 impl State {
-    fn done(result: Result<Answer, ReadError>) -> State {
-        match &result {
-            Ok(Answer { rows: Ok(rows), .. }) if rows.heap_size() > MAX_ANSWER_BYTES => {
-                State::Dropped
-            }
-            _ => State::Done(result),
+    fn answer_bytes(&self) -> usize {
+        match self {
+            State::Done(Ok(Answer { rows: Ok(rows), .. })) => rows.heap_size(),
+            _ => 0,
         }
     }
 
@@ -82,8 +86,11 @@ impl Session {
         let binding = statement.binding.lock();
         let Some((query, floor)) = self.wanted(binding.form(is_alone)) else { return false };
         let ahead = &mut self.ahead;
+        let params_bytes = params.iter().map(Value::heap_size).sum::<usize>();
+        let lease = ahead.lease.get_or_insert_with(|| self.worker.shares().reads_ahead.lease());
         if ahead.queue.len() == MAX_READS_AHEAD
-            || params.iter().map(Value::heap_size).sum::<usize>() > MAX_PARAMS_BYTES
+            || params_bytes > MAX_PARAMS_BYTES
+            || lease.grow(READ_BYTES + params_bytes).is_err()
         {
             return false;
         }
@@ -91,6 +98,7 @@ impl Session {
             query: query.clone(),
             params: params.into(),
             state: State::Dropped,
+            bytes: READ_BYTES + params_bytes,
         });
         ahead.start(ahead.queue.len() - 1, self.worker.views(), floor);
         true
@@ -163,6 +171,7 @@ impl ReadsAhead {
 
     pub(super) fn clear(&mut self) {
         self.queue.clear();
+        self.lease = None;
         if !self.running.is_empty() {
             self.running.clear();
         }
@@ -218,17 +227,27 @@ impl ReadsAhead {
 
     /// Starts the read at `index` of the queue, which is not running.
     fn start(&mut self, index: usize, views: &Views, floor: Position) {
-        let Started { query, params, state } = &mut self.queue[index];
+        let Started { query, params, state, .. } = &mut self.queue[index];
         if let Some(answer) = views.try_read(query, params, floor) {
-            *state = State::done(Ok(answer));
-            return;
+            return self.finish(index, State::Done(Ok(answer)));
         }
         let (views, query, params, number) =
             (views.clone(), query.clone(), params.clone(), self.served + index);
         let (read, handle) = abortable(async move { views.read(&query, &params, floor).await });
         *state = State::Waiting(handle);
         self.running
-            .push(read.map(move |read| (number, read.map_or(State::Dropped, State::done))).boxed());
+            .push(read.map(move |read| (number, read.map_or(State::Dropped, State::Done))).boxed());
+    }
+
+    /// Keeps what has come of the read at `index`, if there is room.
+    fn finish(&mut self, index: usize, state: State) {
+        let (started, bytes) = (&mut self.queue[index], state.answer_bytes());
+        let lease = self.lease.as_mut().expect("a read has been started");
+        if bytes <= MAX_ANSWER_BYTES && lease.grow(bytes).is_ok() {
+            (started.state, started.bytes) = (state, started.bytes + bytes);
+        } else {
+            started.state = State::Dropped;
+        }
     }
 
     fn give_up_all_but_next(&self) {
@@ -243,7 +262,7 @@ impl ReadsAhead {
     async fn wait_for_next(&mut self) {
         std::future::poll_fn(|context| {
             while let Poll::Ready(Some((number, state))) = self.running.poll_next_unpin(context) {
-                self.queue[number - self.served].state = state;
+                self.finish(number - self.served, state);
             }
             match self.queue[0].state {
                 State::Done(_) | State::Dropped => Poll::Ready(()),
@@ -255,7 +274,10 @@ impl ReadsAhead {
 
     /// Takes the next read, which is done.
     fn pop(&mut self) -> Option<Result<Answer, ReadError>> {
-        let Started { state, .. } = self.queue.pop_front()?;
+        let Started { state, bytes, .. } = self.queue.pop_front()?;
+        if let Some(lease) = &mut self.lease {
+            lease.resize(lease.used() - bytes).expect("a lease can shrink");
+        }
         self.served += 1;
         self.has_refused = matches!(state, State::Done(Err(ReadError::Shed)));
         if let State::Done(answer) = state { Some(answer) } else { None }
@@ -283,7 +305,12 @@ fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
     let query = Arc::new(ViewQuery::of(&query, &Arc::new(catalog)).unwrap());
     for error in [ReadError::Shed, ReadError::Shed, ReadError::Outdated] {
         let state = State::Done(Err(error));
-        ahead.queue.push_back(Started { query: query.clone(), params: SmallVec::new(), state });
+        ahead.queue.push_back(Started {
+            query: query.clone(),
+            params: SmallVec::new(),
+            state,
+            bytes: 0,
+        });
     }
     ahead.pop();
     ahead.after_error();

@@ -15,6 +15,7 @@ mod load;
 mod prepare;
 mod read;
 mod recall;
+mod sending;
 mod time;
 mod transaction;
 mod view_reads;
@@ -39,6 +40,7 @@ pub use self::cursor::{Params, Portal};
 pub use self::load::{Copying, Gathered};
 use self::read::Horizon;
 pub(crate) use self::recall::Recalled;
+pub use self::sending::AnswerRoom;
 use self::transaction::Transaction;
 use crate::grant::MemoryGrant;
 use crate::interrupt::{Guard, Interrupt};
@@ -141,6 +143,7 @@ pub struct Session {
     has_lost_block: bool,
     /// Room for the last long text that was parsed, until the session rests.
     parsing: Option<Arc<Admission>>,
+    answer_room: AnswerRoom,
     notices: Vec<Notice>,
 }
 
@@ -174,6 +177,7 @@ impl Session {
             last_values: LastValues::default(),
             guard: Guard::default(),
             parsing: None,
+            answer_room: AnswerRoom::default(),
             notices: Vec::new(),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Parsed, Statement};
-use weir_types::{Error, HashMap, Lease, Result, SqlState, Type, Value, aside, fuel};
+use weir_types::{Error, HashMap, Result, SqlState, Type, Value, aside, fuel};
 
 use super::Session;
 use super::configure::show_columns;
@@ -27,17 +27,19 @@ const MAX_PARAMS: usize = u16::MAX as usize;
 /// How long a long one waits for room to be kept, and how often it looks.
 const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 const ROOM_POLL: Duration = Duration::from_millis(5);
+/// A short text takes its turn like a long one if its trees may take more than this: about 750 words.
+const SMALL_TREE_BYTES: usize = 1 << 20;
 /// An unnamed statement of up to this size is not worth a lease.
-const FREE_UNNAMED_BYTES: usize = 128 << 10;
+const FREE_UNNAMED_BYTES: usize = 32 << 10;
+/// One of more than this is large.
+const LARGE_UNNAMED_BYTES: usize = 128 << 10;
 
 /// How the memory of a session's unnamed statement is accounted for.
 pub(super) enum Unnamed {
+    /// It is small, or has leases of its own.
     Free,
     /// It has these bytes, and the session has not rested since it was made.
     Uncounted(usize),
-    Counted {
-        _lease: Lease,
-    },
     Forgotten,
 }
 
@@ -47,9 +49,11 @@ impl Session {
         if let Some(script) = self.worker.scripts().get(text, declared) {
             return Ok(script);
         }
-        if text.len() > SHORT_TEXT_BYTES {
+        let tree_bytes = weir_sql::footprint(text);
+        if text.len() > SHORT_TEXT_BYTES || tree_bytes > SMALL_TREE_BYTES {
             self.parsing = None;
-            let room = self.worker.shares().trees.enter(weir_sql::footprint(text)).await?;
+            let (guard, trees) = (self.fresh_guard(), &self.worker.shares().trees);
+            let room = Box::pin(guard.run(trees.enter(tree_bytes))).await?;
             self.parsing = Some(Arc::new(room));
         }
         let parse = || {
@@ -175,15 +179,19 @@ impl Session {
         self.statements.insert(String::new(), statement);
     }
 
-    /// Leases a large unnamed statement that is kept while the session waits for its client. Without
+    /// Leases an unnamed statement that is kept while the session waits for its client. Without
     /// room it is forgotten, which matters only to a client that goes on to bind it.
     pub(super) fn count_unnamed(&mut self) {
         if let Unnamed::Uncounted(bytes) = self.unnamed {
-            let lease = self.worker.shares().unnamed_statements.charge(bytes);
-            if lease.is_err() {
+            let budget = match bytes > LARGE_UNNAMED_BYTES {
+                true => &self.worker.shares().unnamed_statements,
+                false => &self.worker.shares().small_unnamed_statements,
+            };
+            self.unnamed = Unnamed::Free;
+            if self.statements.get("").is_some_and(|kept| kept.charge(budget, "").is_err()) {
                 self.statements.remove("");
+                self.unnamed = Unnamed::Forgotten;
             }
-            self.unnamed = lease.map_or(Unnamed::Forgotten, |_lease| Unnamed::Counted { _lease });
         }
     }
 

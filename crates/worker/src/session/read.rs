@@ -21,6 +21,7 @@ use weir_types::{Position, Result, Value};
 use weir_views::{Answer, ReadError, ViewQuery};
 
 use super::{Company, Session};
+use crate::memory::Admission;
 use crate::outcome::Rows;
 use crate::settings::Consistency;
 use crate::statement::{Binding, Prepared, plan_of};
@@ -68,13 +69,13 @@ impl Session {
             true => self.worker.views().try_read(read, params, floor)?,
             false => self.ahead.ready(read, params, (floor, ceiling))?,
         };
-        let position = floor.max(answer.since);
+        let (position, room) = (floor.max(answer.since), self.room_for(&answer, None).ok()?);
         if position > ceiling || !self.accept(binding, position) {
             return None;
         }
         // Another read of the same input may have gone by a later time.
         let now = self.horizon.as_ref()?.now.max(self.time_seen);
-        let rows = Rows::cached(answer.rows.ok()?);
+        let rows = Rows::cached(answer.rows.ok()?, room);
         if company == Company::Pipeline {
             self.note_view_read((binding, params), (position, answer.upto), now).then_some(())?;
         }
@@ -213,7 +214,7 @@ impl Session {
                 _ => None,
             };
             if let Some((read, given, floor)) = asked {
-                let outcome = self.ask_views(read, &given, floor).await;
+                let (outcome, room) = self.ask_with_room(read, &given, floor).await;
                 // Were each reader to compute it alone, a migration would multiply the work of a costly key.
                 if outcome == Err(ReadError::Outdated)
                     && self.batch.is_none()
@@ -236,7 +237,7 @@ impl Session {
                         if company != Company::Pipeline
                             || self.note_view_read((&binding, params), range, self.worker.now())
                         {
-                            return answer.rows.map(Rows::cached);
+                            return answer.rows.map(|rows| Rows::cached(rows, room));
                         }
                     }
                     None => {}
@@ -296,14 +297,40 @@ impl Session {
         }
     }
 
-    /// The answer to a read, unless it must be computed from a snapshot instead.
+    /// The answer to a read, with the room to send it, unless it must be computed from a snapshot instead.
     pub(super) async fn read_view(
         &mut self,
         read: &Arc<ViewQuery>,
         params: &[Value],
         floor: Position,
-    ) -> Result<Option<Answer>> {
-        answer_of(self.ask_views(read, params, floor).await)
+    ) -> Result<Option<(Answer, Option<Arc<Admission>>)>> {
+        let (outcome, room) = self.ask_with_room(read, params, floor).await;
+        Ok(answer_of(outcome)?.map(|answer| (answer, room)))
+    }
+
+    /// Asks the views until there is room for their answer.
+    async fn ask_with_room(
+        &mut self,
+        read: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> (Result<Answer, ReadError>, Option<Arc<Admission>>) {
+        let (mut outcome, mut awaited) = (self.ask_views(read, params, floor).await, None);
+        // Each turn but the first follows a growth of the answer, which has a limit.
+        loop {
+            let Ok(answer) = &outcome else { return (outcome, None) };
+            match self.room_for(answer, awaited) {
+                Ok(room) => return (outcome, room),
+                Err(no_room) => {
+                    drop(outcome);
+                    awaited = self.await_room(no_room).await;
+                    if awaited.is_none() {
+                        return (Err(ReadError::TooLarge), None);
+                    }
+                    outcome = Box::pin(self.worker.views().read(read, params, floor)).await;
+                }
+            }
+        }
     }
 
     async fn ask_views(

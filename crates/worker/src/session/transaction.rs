@@ -598,11 +598,11 @@ impl Session {
             && !data.view_reads.is_full()
             && let Some(read) = &binding.view_read
             && !read.goes_by_log()
-            && let Some(answer) = self.read_view(read, params, snapshot).await?
+            && let Some((answer, room)) = self.read_view(read, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {
             self.data().view_reads.push(&binding, params);
-            return answer.rows.map(Rows::cached);
+            return answer.rows.map(|rows| Rows::cached(rows, room));
         }
         self.worker.metrics().one_off_reads.inc();
         self.data().workspace.query(&binding, &context).await.map(Rows::streamed)
