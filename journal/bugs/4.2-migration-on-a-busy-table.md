@@ -12,5 +12,5 @@ A batch that goes on losing is held to the `statement_timeout` of its first run.
 
 **Test.** The scene `migrations-beside-writes` in `tools/simulator/src/scene/precedence.rs`, run by `whatever_keeps_losing_comes_to_an_end`.
 
-**Cost.** The table's writers wait while such a migration runs, its backfills included. A block still needs a second try if it read the busy table before its first DDL, if it has a savepoint or has added a constraint by then,
-or if the first rival comes only after its write.
+**Cost.** The table's writers wait while such a migration runs, its backfills included. A block still needs a second try if it read the busy table before its first DDL, or if it has a savepoint by then.
+[A later fix](new-filling-block-fails-its-first-try.md) covers a rival that comes only after its write, and a block that has added a constraint.

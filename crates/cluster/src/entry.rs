@@ -74,8 +74,8 @@ pub struct Submission {
     pub derived: Derived,
     /// What it asks for if it conflicts.
     pub precedence: Option<Precedence>,
-    /// Whether it stands for a commit that is waiting for a migration. It then has its precedence at once, and is
-    /// rejected as soon as that has held anyone up.
+    /// Whether it stands for a commit that is yet to come, as one that is waiting for a migration. It then has its
+    /// precedence at once, and is rejected as soon as that has held anyone up.
     pub is_waiting: bool,
 }
 

@@ -79,6 +79,8 @@ pub(crate) struct Losses {
     at_work: Arc<()>,
     /// Whether it has [waited](Self::while_waiting) for a migration. Whoever it has held up would defeat it at once.
     has_waited: bool,
+    /// Whether it has its precedence [in advance](Self::ask_in_advance), and has not lost since.
+    is_in_advance: bool,
     /// See [`MAX_OUTRUN`].
     outrun: u32,
     /// See [`MAX_FUTILE`].
@@ -125,7 +127,7 @@ impl Losses {
                 return verdict;
             }
         }
-        self.count += 1;
+        (self.count, self.is_in_advance) = (self.count + 1, false);
         if let Some(precedence) = asked {
             self.hold(precedence, retry, stream);
             // The verdict does not say what it lost to. If its reads still hold, it was not to those.
@@ -152,6 +154,37 @@ impl Losses {
     /// Whether rivals may be waiting.
     pub fn has_asked(&self) -> bool {
         self.holder.is_some()
+    }
+
+    /// Whether they may be waiting for a run that repeats an earlier one.
+    pub fn has_asked_after_loss(&self) -> bool {
+        self.has_asked() && !self.is_in_advance
+    }
+
+    /// Takes precedence for the reads of a block that has `worked` so far, if those still hold. It is for one whose
+    /// client will not try again. Precedence that it has from a loss stays as it is.
+    pub async fn ask_in_advance(&mut self, reads: Submission, worked: Duration, stream: &Stream) {
+        if self.has_asked_after_loss() {
+            return;
+        }
+        let holder = self.holder.unwrap_or(reads.id);
+        let precedence = Some(Precedence { holder, duration: MAX_FOR_CLIENTS });
+        // It is rejected if it has held somebody up already, and is renewed all the same.
+        let verdict = stream.submit(Submission { precedence, is_waiting: true, ..reads }).await;
+        if matches!(verdict, Ok(_) | Err(Refusal::Rejected(_))) {
+            (self.holder, self.is_in_advance) = (Some(holder), true);
+            let whole = Precedence { holder, duration: MAX_FOR_CLIENTS + 2 * worked };
+            self.hold(whole, Retry::Clients, stream);
+            // Rivals that were on their way are not held back. Let them land, for the next check to find.
+            let _ = stream.latest().await;
+        }
+    }
+
+    /// Gives up that precedence, if it has it.
+    pub fn end_advance(&mut self, stream: &Stream) {
+        if self.is_in_advance {
+            self.release(stream);
+        }
     }
 
     /// The precedence by which a commit keeps its reads while it [waits](Submission::is_waiting). Its next

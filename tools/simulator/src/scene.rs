@@ -58,6 +58,8 @@ pub enum Scene {
     HopelessWrite,
     /// Everyday migrations commit on a table that keeps being written.
     MigrationsBesideWrites,
+    /// So do blocks that fill a column, at their first try, whenever the writes come.
+    MigrationsAtTheFirstTry,
     /// A slow migration and a slow write commit, though the catalog keeps changing.
     BesideChangesOfTheCatalog,
     /// A slow write commits, though a row that its stored tables go by keeps changing.
@@ -140,6 +142,7 @@ impl Scene {
             Scene::TimeoutWhileHeldBack => precedence::timeout_while_held_back(world),
             Scene::HopelessWrite => precedence::hopeless_write(world),
             Scene::MigrationsBesideWrites => precedence::migrations_beside_writes(world),
+            Scene::MigrationsAtTheFirstTry => precedence::migrations_at_the_first_try(world),
             Scene::BesideChangesOfTheCatalog => precedence::beside_changes_of_the_catalog(world),
             Scene::WriteBesideBusyPartner => precedence::write_beside_busy_partner(world),
             Scene::BrokenLink => broken_link(world),

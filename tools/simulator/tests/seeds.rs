@@ -106,6 +106,7 @@ fn whatever_keeps_losing_comes_to_an_end() {
     for scene in [
         "hopeless-write",
         "migrations-beside-writes",
+        "migrations-at-the-first-try",
         "beside-changes-of-the-catalog",
         "write-beside-busy-partner",
     ] {

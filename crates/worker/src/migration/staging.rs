@@ -41,6 +41,30 @@ impl Provisional {
         self.0.iter().flat_map(|claim| claim.tables.iter().copied())
     }
 
+    /// Whether its migration will check them all, so that their checks can be [repeated](Self::repeat).
+    pub fn are_all_kept(&self, draft: &Draft) -> bool {
+        let kept = if self.is_empty() { Vec::new() } else { draft.unsettled_constraints() };
+        self.0.iter().all(|claim| kept.iter().any(|it| it.is_same_rule(&claim.constraint)))
+    }
+
+    /// Checks them again, once `transaction` has moved on to a snapshot where their tables may have other rows.
+    pub async fn repeat(
+        &mut self,
+        draft: &Draft,
+        transaction: &Transaction,
+        now: i64,
+    ) -> Result<()> {
+        for constraint in draft.unsettled_constraints() {
+            for claim in self.0.iter_mut().filter(|it| it.constraint.is_same_rule(&constraint)) {
+                claim.checked = transaction.blank().verify(&constraint, now).await;
+                if claim.checked.as_ref().is_err_and(|it| it.code != SqlState::OUT_OF_MEMORY) {
+                    return Err(concurrent_change());
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Called at the commit. No migration will check a constraint that has since been dropped or rolled
     /// back. So its statement must have checked it on the snapshot, and its tables count as read.
     pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) -> Result<()> {

@@ -104,6 +104,8 @@ struct Data {
     may_be_stale: bool,
     /// While a write is about to be run again: what had been read before its first run.
     reads_before_rerun: Option<Vec<Read>>,
+    /// How often it has [asked for precedence](Session::hold_back_rivals) in advance.
+    advances: u64,
 }
 
 struct Savepoint {
@@ -152,6 +154,7 @@ impl Data {
             seen_later: Vec::new(),
             may_be_stale: false,
             reads_before_rerun: None,
+            advances: 0,
         }
     }
 
@@ -525,7 +528,7 @@ impl Session {
         };
         let Some(copy) = copy.and_then(|it| it.after(copied)) else { return Ok(binding) };
         // Those that its precedence holds back could not end, and came after it had waited for all the others.
-        if self.losses.has_asked() && copy.tables().is_subset(&self.losses.outlasted) {
+        if self.losses.has_asked_after_loss() && copy.tables().is_subset(&self.losses.outlasted) {
             return Ok(binding);
         }
         let writer = Some(&self.data().writer);
@@ -656,6 +659,9 @@ impl Session {
         };
         let result = guard.run(write).await;
         self.note_usage(Usage::of(&binding));
+        if result.is_ok() {
+            self.hold_back_rivals(began).await;
+        }
         if let Some(start) = start.filter(|_| result.is_ok())
             && Box::pin(self.undo_if_lost(start, began)).await?
         {
@@ -667,24 +673,39 @@ impl Session {
         self.confirm(result).await
     }
 
+    /// The tools that send migrations do not try again. So a block that has changed the schema and has read much
+    /// takes precedence before it has lost. Its latest statement `began` then.
+    async fn hold_back_rivals(&mut self, began: Instant) {
+        let (role, is_block, data) = (self.role, self.in_block(), self.data());
+        let is_migration = is_block && data.draft.is_some() && data.advances < MAX_CHECKED_WRITES;
+        // Any role may set its own password.
+        if !is_migration || !data.catalog().roles().get(role).is_some_and(|it| it.superuser) {
+            return;
+        }
+        let (reads, worked) = (data.workspace.validation(), data.worked + began.elapsed());
+        if are_wide(&reads.reads) {
+            data.advances += 1;
+            Box::pin(self.losses.ask_in_advance(reads, worked, self.worker.stream())).await;
+        }
+    }
+
     /// If the transaction is a block that has changed the schema, and could move on to a later snapshot: its writes
     /// so far, and what confirms its reads.
     fn start_of_migrating_write(&self) -> Option<(weir_exec::Savepoint, Submission)> {
         let open = self.transaction.as_ref()?;
         let Data { workspace, draft, provisional, writes, seen_later, .. } = open.data.as_ref()?;
         let can_move = open.explicit
-            && draft.is_some()
+            && draft.as_ref().is_some_and(|draft| provisional.are_all_kept(draft))
             && *writes <= MAX_CHECKED_WRITES
             && open.savepoints.is_empty()
-            && provisional.is_empty()
             && seen_later.is_empty()
             && !workspace.transaction.has_deferred()
             && !workspace.transaction.has_open_query();
         can_move.then(|| (workspace.transaction.savepoint(), workspace.validation()))
     }
 
-    /// The tools that send migrations do not try again. So if a write has read much, and that has changed already,
-    /// the block takes precedence now. The write, of which the client knows nothing yet, is undone, and the block
+    /// If such a block's write has read much, and that has changed already, the block takes the precedence of one
+    /// that has lost. The write, of which the client knows nothing yet, is undone, and the block
     /// moves on to a snapshot where it can be run again. Says whether it has.
     async fn undo_if_lost(
         &mut self,
@@ -707,7 +728,7 @@ impl Session {
         let run = (2 * worked + MAX_IDLE, Retry::Clients);
         let _ = worker.contend(validation, run, &mut self.losses, &guard).await;
         let step = guard.run(worker.latest()).await?;
-        let Data { workspace, draft, .. } = self.data();
+        let (now, Data { workspace, draft, provisional, is_torn, .. }) = (self.now(), self.data());
         let draft = draft.as_ref().expect("it has changed the schema");
         // The verdict is from after `step`, which is committed.
         if !draft.has_same_origin_at(&step)
@@ -717,7 +738,10 @@ impl Session {
             return Ok(false);
         }
         workspace.transaction.roll_back(&savepoint);
+        *is_torn = true;
         workspace.move_to(step.clone(), draft.catalog().clone(), Vec::new()).await?;
+        guard.run(provisional.repeat(draft, &workspace.transaction, now)).await?;
+        *is_torn = false;
         self.data().reads_before_rerun = Some(earlier_reads.reads);
         self.floor = self.floor.max(step.position);
         Ok(true)
@@ -782,7 +806,7 @@ impl Session {
         {
             Box::pin(self.move_to_latest()).await?;
         }
-        let (guard, now) = (self.guard.clone(), self.now());
+        let (guard, now, began) = (self.guard.clone(), self.now(), Instant::now());
         let (migrations, _at_work) = (self.worker.migrations().clone(), self.losses.at_work());
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
@@ -801,6 +825,7 @@ impl Session {
         let edited = self.data().draft.as_ref().filter(|_| is_superuser).map(Draft::edited);
         self.note_usage(Usage { edited, ..Usage::default() });
         self.notices.extend(notices);
+        self.hold_back_rivals(began).await;
         Ok(())
     }
 
@@ -847,6 +872,7 @@ impl Session {
             self.floor = self.floor.max(position);
         }
         self.transaction = None;
+        self.losses.end_advance(self.worker.stream());
         self.note_present();
         self.settings.end_transaction();
         self.horizon = None;
@@ -906,6 +932,7 @@ impl Session {
 
     pub(super) fn roll_back(&mut self) {
         self.end_reads();
+        self.losses.end_advance(self.worker.stream());
         if let Some(open) = self.transaction.take() {
             self.note_present();
             self.settings = open.settings;

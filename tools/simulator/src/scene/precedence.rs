@@ -196,6 +196,60 @@ pub fn migrations_beside_writes(world: &mut World) -> Result<String> {
     Ok(format!("they took {took:?}"))
 }
 
+pub fn migrations_at_the_first_try(world: &mut World) -> Result<String> {
+    execute(world, 0, "DELETE FROM busy WHERE id > 200; ALTER TABLE busy ADD x int")?;
+    let network = world.network.clone();
+    let late = world.outside.spawn(async move {
+        let rival = sql::connect(&network, Name::Worker(1)).await?;
+        // The first rival comes only when the block has read the table. Each is a tool's own connection.
+        for (block, end) in [
+            (
+                "ALTER TABLE busy ADD a int; UPDATE busy SET a = n",
+                "CREATE INDEX ON busy (a); COMMIT",
+            ),
+            (
+                "UPDATE busy SET x = 0 WHERE x IS NULL; ALTER TABLE busy ALTER x SET NOT NULL",
+                "COMMIT",
+            ),
+            ("ALTER TABLE busy ADD b int; UPDATE busy SET b = n", "ROLLBACK"),
+        ] {
+            let client = sql::connect(&network, Name::Worker(0)).await?;
+            client.batch_execute(&format!("BEGIN; {block}")).await?;
+            let finish = async {
+                sleep(Duration::from_millis(500)).await;
+                client.batch_execute(end).await.map(|()| Instant::now())
+            };
+            let (ended, ()) = tokio::try_join!(finish, rival.batch_execute(INCREMENTS.0))
+                .with_context(|| block)?;
+            ensure!(ended.elapsed() < Duration::from_secs(1), "its rival was held past {end}");
+        }
+        Ok(())
+    });
+    world.run_for(10_000);
+    world.join("the blocks end", late)??;
+    let took = against(world, ("weir", 10), INCREMENTS, async |client| {
+        // It moves on to a later snapshot with a constraint that it has checked on the first.
+        let fill = "BEGIN; ALTER TABLE busy ADD c int; CREATE UNIQUE INDEX ON busy (c);
+            UPDATE busy SET c = id; COMMIT";
+        client.batch_execute(fill).await.context("a block with a constraint")
+    })?;
+    // If that does not hold there, it must not go on and drop the constraint, which no order would allow.
+    let network = world.network.clone();
+    let broken = world.outside.spawn(async move {
+        let client = sql::connect(&network, Name::Worker(0)).await?;
+        client.batch_execute("BEGIN; ALTER TABLE busy ADD CONSTRAINT k CHECK (x = 0)").await?;
+        let rival = sql::connect(&network, Name::Worker(1)).await?;
+        rival.batch_execute("UPDATE busy SET x = 1 WHERE id = 1").await?;
+        let rest = "UPDATE busy SET x = 0; ALTER TABLE busy DROP CONSTRAINT k; COMMIT";
+        let error = client.batch_execute(rest).await.err().context("it went unchecked")?;
+        ensure!(error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error:?}");
+        Ok(())
+    });
+    world.run_for(5000);
+    world.join("the block fails", broken)??;
+    Ok(format!("the last took {took:?}"))
+}
+
 pub fn beside_changes_of_the_catalog(world: &mut World) -> Result<String> {
     execute(world, 0, "DELETE FROM busy WHERE id > 200; CREATE ROLE nobody")?;
     let view =
