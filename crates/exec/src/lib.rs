@@ -23,6 +23,7 @@ mod recheck;
 mod scope;
 mod slices;
 mod snapshot;
+mod sources;
 mod step;
 mod transaction;
 mod upkeep;

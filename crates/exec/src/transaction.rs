@@ -402,13 +402,12 @@ impl Transaction {
         self.scope.shared.reads.lock().table(table);
     }
 
-    /// Takes its reads of stored tables to be reads of all the tables beneath those, and says whether it
-    /// had any. They then still mean something if a stored table is no longer kept.
-    pub fn coarsen_stored_reads(&self) -> bool {
+    /// Takes its reads of stored tables to be reads of all the tables beneath those. They then still mean
+    /// something if a stored table is no longer kept.
+    pub fn coarsen_stored_reads(&self) {
         let (stored, beneath) = self.stored_tables_read();
         self.scope.shared.reads.lock().forget(&stored, &self.scope.shared.stored);
         beneath.into_iter().for_each(|table| self.assume_read(table));
-        !stored.is_empty()
     }
 
     /// What [`coarsen_stored_reads`](Self::coarsen_stored_reads) would make of its reads, if it would change them.
@@ -420,7 +419,7 @@ impl Transaction {
     }
 
     /// The stored tables that it has read, and the tables of SQL beneath those.
-    fn stored_tables_read(&self) -> (BTreeSet<TableId>, BTreeSet<TableId>) {
+    pub fn stored_tables_read(&self) -> (BTreeSet<TableId>, BTreeSet<TableId>) {
         let catalog = &self.scope.shared.stored;
         let is_stored =
             |id: &TableId| catalog.table(*id).is_some_and(|table| table.derivation.is_some());

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use tokio::time::timeout;
 use weir_cluster::Submission;
 use weir_exec::{Page, Recheck, RowStream, Savepoint, Snapshot, Transaction, Written};
 use weir_expr::Context;
@@ -29,6 +31,9 @@ use crate::prefetch::{Prefetched, Prefetcher};
 use crate::session::Input;
 use crate::statement::Binding;
 use crate::writes::{Job, verb};
+
+/// How long a transaction that has lost a conflict may spend on finding the rows beneath the stored keys that it read.
+const MAX_TRACING_TIME: Duration = Duration::from_secs(2);
 
 /// What a workspace is for, which decides how soon a busy shard gets to it.
 #[derive(Clone, Copy, PartialEq)]
@@ -318,9 +323,20 @@ impl Workspace {
 
     /// After a conflict, makes its reads independent of stored tables if the catalog has changed: it may have read one
     /// that is no longer kept, though nothing beneath that has changed. Says whether they are worth validating again.
-    pub(crate) fn outlive_stored_tables(&self) -> bool {
+    /// It may have read more afterwards, and so have fewer amendments.
+    pub(crate) async fn outlive_stored_tables(&self) -> bool {
         let latest = self.worker().stream().head().state.catalog.clone();
-        !Arc::ptr_eq(&latest, &self.step().state.catalog) && self.transaction.coarsen_stored_reads()
+        let (stored, _) = self.transaction.stored_tables_read();
+        if Arc::ptr_eq(&latest, &self.step().state.catalog) || stored.is_empty() {
+            return false;
+        }
+        if stored.iter().any(|&table| latest.table(table).is_none()) {
+            // What this does not get to counts as a read of whole tables.
+            let _ =
+                timeout(MAX_TRACING_TIME, Box::pin(self.transaction.trace_stored_reads())).await;
+        }
+        self.transaction.coarsen_stored_reads();
+        true
     }
 
     /// Asks the log to commit the writes.

@@ -498,6 +498,39 @@ fn a_dropped_view_does_not_make_rivals_of_the_writers_of_other_keys() -> Result<
 }
 
 #[test]
+fn a_dropped_join_makes_rivals_only_of_the_writers_beneath_the_key_that_was_read() -> Result<()> {
+    let (cluster, mut admin) = site()?;
+    let mut client = connect(&cluster, 2)?;
+    admin.batch_execute("CREATE TABLE other (id serial PRIMARY KEY)")?;
+    let vote = |post| format!("INSERT INTO votes VALUES (9000, 'x', {post}, 1)");
+    let (elsewhere, beneath) = (vote(2), vote(1));
+    let (plain, amendable) =
+        ("INSERT INTO other DEFAULT VALUES", "UPDATE authors SET karma = karma + 1 WHERE id = 2");
+    // Post 1 is by author 2 and of topic 1. Post 2 is by author 3 and of topic 2.
+    for (name, read, rival, write, outcome) in [
+        ("earned", "author = 2", &*elsewhere, plain, "ok"),
+        ("earned", "author = 2", "UPDATE posts SET author = 4 WHERE id = 2", plain, "ok"),
+        ("earned", "author = 2", &beneath, plain, "40001"),
+        ("earned", "author = 2", "UPDATE posts SET author = 2 WHERE id = 2", plain, "40001"),
+        ("earned", "author = 77", "UPDATE posts SET author = 77 WHERE id = 3", plain, "40001"),
+        ("most_voted", "topic = 1", &elsewhere, plain, "ok"),
+        ("most_voted", "topic = 1", &beneath, plain, "40001"),
+        ("standings", "topic = 1", "INSERT INTO authors VALUES (50, 1)", plain, "ok"),
+        ("standings", "topic = 1", "DELETE FROM authors WHERE id = 9", plain, "40001"),
+        ("standings", "topic = 1", amendable, amendable, "40001"),
+    ] {
+        admin.batch_execute("DELETE FROM votes WHERE id = 9000")?;
+        admin.batch_execute(&create_view(VIEWS.iter().find(|it| it.0 == name).unwrap()))?;
+        client.batch_execute(&format!("BEGIN; SELECT * FROM {name} WHERE {read}"))?;
+        admin.batch_execute(&format!("DROP MATERIALIZED VIEW {name}"))?;
+        admin.batch_execute(rival)?;
+        client.batch_execute(write)?;
+        assert_eq!(code(client.batch_execute("COMMIT")), outcome, "{name}, then {rival}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_build_whose_batch_goes_by_more_rows_than_fit_makes_it_smaller() -> Result<()> {
     let options = weir_harness::Options::new(env!("CARGO_BIN_EXE_weir"));
     let cluster = Cluster::start(weir_harness::Options { voters: 1, workers: 1, ..options })?;

@@ -290,20 +290,23 @@ impl Committing {
     pub async fn move_to(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
         self.forget_dropped_keys(&step.state.catalog);
         let worker = self.workspace.worker();
-        let amendments = match self.draft.is_some() {
+        let amendable = || match self.draft.is_some() {
             true => Vec::new(),
             false => self.transaction().amendments_valid_in(&catalog),
         };
         // The verdict is from after `step`, which is committed.
-        let validate = async || match self.workspace.validation_besides(&amendments) {
-            validation if validation.reads.is_empty() => None,
-            validation => worker.submit(validation).await.err(),
-        };
-        let mut refusal = validate().await;
+        let validate =
+            async |amendments: &[Amendment]| match self.workspace.validation_besides(amendments) {
+                validation if validation.reads.is_empty() => None,
+                validation => worker.submit(validation).await.err(),
+            };
+        let mut amendments = amendable();
+        let mut refusal = validate(&amendments).await;
         if let Some(Refusal::Conflict { at }) = refusal {
             worker.catch_up(at).await;
-            if self.workspace.outlive_stored_tables() {
-                refusal = validate().await;
+            if self.workspace.outlive_stored_tables().await {
+                amendments = amendable();
+                refusal = validate(&amendments).await;
             }
         }
         if let Some(Refusal::Conflict { at }) = refusal {

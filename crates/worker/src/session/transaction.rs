@@ -788,7 +788,7 @@ impl Session {
                 if is_block {
                     workspace.check_tables_remain(&workspace.step().state.catalog)?;
                 }
-                if workspace.outlive_stored_tables() {
+                if workspace.outlive_stored_tables().await {
                     return Box::pin(self.confirm(Err(error))).await;
                 }
                 Err(conflict)
