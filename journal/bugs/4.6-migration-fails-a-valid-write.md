@@ -21,17 +21,24 @@ That left the transactions which came to a table late, or had DDL. Now each eith
 Two suspicions were true. Writers that always overlap and last over 8 s kept a rename waiting, so the closed rounds now have no longest. A `REVOKE` in a block that also reads the table
 waits for the open writers of the role. That stays: it is their rival, so either it waits or they fail. A lone `REVOKE` waits for nobody.
 
-Still open: a transaction that has read a view with a stored join conflicts with more writes than it did, if the join is dropped before the transaction's first write, or by Weir itself for a better one. It gets `40001` and loses nothing.
-Waiting for it would have every block that only reads hold up the replacement of a view. Expected to fail: `tests/known-bugs/dropped_join_widens_a_read.py`.
-So does a block that has read `pg_catalog`, then reads a table that has been renamed meanwhile, and only then writes it: until that write it must keep to the schema that it was shown. The same script shows this.
+A transaction that had read a stored join which was then dropped conflicted with any write beneath it. Now, after such a conflict, it computes each key that it read from the tables of SQL, at its own snapshot,
+and is judged by what that reads (`exec/sources.rs`). That falls back to whole tables beyond 256 keys or 2 s, for a large load, and a minute after the drop, when the log has forgotten the keys of the view's indexes.
+
+A block that has read `pg_catalog` keeps to the schema that it was shown until it writes. So it could read a table that had been renamed meanwhile, and was then refused for writing it. A rename or a rival now waits up to 2 s for such a block,
+and for as long as it is open once it has come to the table.
+
+Still open: one that is silent for longer gets `40001`, and loses nothing. To let its read move on would show it the old catalog with the new table, which is a wrong answer. To wait without bound would hang every tool
+that inspects the schema on one connection while it migrates on another, as it may in PostgreSQL. Expected to fail: `tests/known-bugs/catalog_reader_outlasts_a_rename.py`.
 A `COMMIT` that is waiting for a migration, which would have to wait for it in turn, gets `40001` too. PostgreSQL also fails one side of a deadlock. That has no script.
 
 **Test.** `crates/weir/tests/migrations/moves.rs`, all but its last test. `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and
 `a_writer_relies_on_the_names_that_it_used`. `waits.rs`: `migrations_end_among_transactions_that_always_overlap_and_fail_none`, `a_write_outlives_the_other_table_of_a_foreign_key` and
 `a_long_default_does_not_make_an_open_write_too_large`. `crates/cluster/src/rivals.rs`: `a_rival_that_is_forgotten_still_forbids_what_it_did`.
+`crates/weir/tests/migrations/stored.rs`: `a_dropped_join_makes_rivals_only_of_the_writers_beneath_the_key_that_was_read`. `order.rs`: `a_rename_waits_a_while_for_a_block_that_has_read_the_catalog`.
 
 **Cost.** That of [1.5](1.5-write-lost-across-a-rename.md). A migration in a block that has read rows which the writer changes now gets the `40001`.
 If it renames, that is so even for a writer that only might have written what it renames, where both used to commit.
 Blocks that are new to a table are stopped while a migration takes its turn, even at a read. The cluster's state has a new field.
 A rename waits for a block that has only read its table, and for one that an earlier migration has left unable to move on. A rival waits for one that may yet write what it read. Newcomers may be stopped for twice as long as such blocks have been seen to last.
 A change with work to do asks every worker before it is declared. `Rival` has a new field, so the log is `weirlogA` and the store's format 15.
+A commit that has outlived a stored table may compute for 2 s. A rename, a rival, or a new query or default waits 2 s for an idle block that has read `pg_catalog` and may write, once for each such block.

@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Query, Update};
+use weir_plan::{
+    Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Query, Update, is_system_table,
+};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
@@ -166,6 +168,13 @@ impl Binding {
             && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
+    /// Whether it is a query of a system table.
+    pub(crate) fn reads_schema(&self) -> bool {
+        let is_system =
+            |plan: &Plan| matches!(plan, Plan::Table { id, .. } if is_system_table(*id));
+        self.view_read.is_none() && operators_of(&self.statement).any(is_system)
+    }
+
     /// The form of it to run. Only a statement that is a transaction of its own may leave ties.
     pub(crate) fn form(self: &Arc<Self>, is_alone: bool) -> &Arc<Binding> {
         self.without_ties.as_ref().filter(|_| !is_alone).unwrap_or(self)
@@ -236,14 +245,20 @@ impl Binding {
 }
 
 fn reads_data(statement: &Statement, needs: &Needs) -> bool {
-    let (Statement::Query { query, shared, .. } | Statement::CopyOut { query, shared, .. }) =
-        statement
-    else {
-        return false;
+    let is_relation = |plan: &Plan| matches!(plan, Plan::Table { .. } | Plan::View { .. });
+    matches!(statement, Statement::Query { .. } | Statement::CopyOut { .. })
+        && (needs.names_a_relation() || operators_of(statement).any(is_relation))
+}
+
+/// The operators of a query. Other statements have none.
+fn operators_of(statement: &Statement) -> impl Iterator<Item = &Plan> {
+    let queries = match statement {
+        Statement::Query { query, shared, .. } | Statement::CopyOut { query, shared, .. } => {
+            Some(shared.iter().chain([query]))
+        }
+        _ => None,
     };
-    let mut operators = shared.iter().chain([query]).flat_map(|query| query.plan.operators());
-    needs.names_a_relation()
-        || operators.any(|plan| matches!(plan, Plan::Table { .. } | Plan::View { .. }))
+    queries.into_iter().flatten().flat_map(|query| query.plan.operators())
 }
 
 /// The query of a statement that is no more than that, and so may have its answers cached.

@@ -3,12 +3,13 @@
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use weir_harness::wait_for;
 
 use crate::transactions::{codes, rows};
-use crate::waits::{Migrating, unheard};
+use crate::waits::{INSERT, Migrating, NEW_TABLE, ORDERS, TOTALS, unheard};
 use crate::{cluster, code, connect, number};
 
 const SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o CASCADE; DROP VIEW IF EXISTS one;
@@ -195,6 +196,20 @@ fn replacements_end_among_blocks_that_always_overlap_and_fail_none() -> Result<(
         is_over.store(true, Ordering::Relaxed);
         writers.into_iter().try_for_each(|it| it.join().unwrap()).and(replaced)
     })
+}
+
+#[test]
+fn a_rename_waits_a_while_for_a_block_that_has_read_the_catalog() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    writer.batch_execute("BEGIN; SELECT count(*) FROM pg_class")?;
+    let began = Instant::now();
+    NEW_TABLE.iter().try_for_each(|step| admin.batch_execute(step))?;
+    assert!(began.elapsed() >= Duration::from_secs(2));
+    assert_eq!(codes(&mut writer, &format!("{INSERT}; COMMIT")), "ok ok");
+    assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
+    Ok(())
 }
 
 #[test]

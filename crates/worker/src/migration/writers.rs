@@ -9,7 +9,8 @@
 //!
 //! A change of a view's query or of a default also waits for the writers that have relied on the old one, since a row
 //! that was made by it would fit no order if it appeared afterwards. A *latecomer* is a transaction that is not one of
-//! those yet, but could not move on and may become one. It is waited for only for a while.
+//! those yet, but could not move on and may become one. It is waited for only for a while. So is one that has read
+//! the system tables and nothing that the migration changes, if it may yet come to be in the way.
 //!
 //! No commit rests on any of this. One that slips through, as on a worker that was cut off, is refused
 //! when it is [carried over](super::carry).
@@ -66,12 +67,15 @@ pub(crate) struct Usage {
     pub written_by: Option<Arc<Catalog>>,
     /// That of their transaction's first snapshot.
     pub began_by: Option<Arc<Catalog>>,
+    /// Whether they have read a system table. Until their transaction writes, it then keeps to the schema that it was shown.
+    pub reads_schema: bool,
 }
 
 impl Usage {
     pub fn of(binding: &Binding) -> Usage {
         let mut usage = Usage { premises: binding.premises.clone(), ..Usage::default() };
         usage.write(&binding.statement, &binding.catalog);
+        usage.reads_schema = binding.reads_schema();
         usage.written_by = (!usage.written.is_empty()).then(|| binding.catalog.clone());
         usage
     }
@@ -126,6 +130,7 @@ impl Usage {
         self.premises.extend(&more.premises);
         self.written.extend(&more.written);
         self.reached.extend(&more.reached);
+        self.reads_schema |= more.reads_schema;
         if let Some(edited) = &more.edited {
             self.edited.get_or_insert_default().extend(edited);
         }
@@ -594,9 +599,13 @@ impl Register {
 fn standing(usage: &Usage, change: &Change, drifts: &BTreeMap<u64, Arc<Drift>>) -> Standing {
     let drift = usage.snapshot.as_ref().and_then(|(_, known)| drifts.get(&known.version()));
     let has_drifted = drift.is_some_and(|drift| drift.strands(usage));
+    // Its next read may strand it, since it would not move on for that.
+    let stays = usage.reads_schema && usage.written.is_empty();
     if change.could_fail(usage, has_drifted) {
         Standing::InTheWay
-    } else if change.has_latecomer(usage, has_drifted) {
+    } else if change.has_latecomer(usage, has_drifted || stays)
+        || (stays && change.could_fail(usage, true))
+    {
         Standing::Latecomer
     } else {
         Standing::Bystander
@@ -682,6 +691,20 @@ mod tests {
         assert_eq!(idle.admit(&write(1)).now_or_never(), None);
         drop(short);
         assert_eq!(writers.survey(GATE, replace, None), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_of_the_catalog_that_comes_to_a_renamed_table_in_time_is_waited_for() {
+        let snapshot = Some((RoleId::ROOT, Arc::default()));
+        let (writers, rename) = (Writers::default(), Change { is_patient: true, ..rename() });
+        let [idle, short] = [(); 2].map(|()| writers.enroll(OTHER));
+        let shown = Usage { reads_schema: true, snapshot, ..Usage::default() };
+        [&idle, &short].iter().for_each(|it| it.note(&shown));
+        assert_eq!(writers.survey(GATE, rename.clone(), Some(LEASE)), Some(1..=2));
+        let read = Usage { premises: name(1), ..Usage::default() };
+        assert_eq!(short.admit(&read).now_or_never(), Some(true));
+        tokio::time::sleep(LATECOMER_PATIENCE).await;
+        assert_eq!(writers.survey(GATE, rename, None), Some(2..=2));
     }
 
     #[tokio::test(start_paused = true)]
