@@ -16,7 +16,7 @@ and with an old default if the writer's worker had not answered the change.
 - A writer that it should have waited for and missed gets `40001`. Its own worker knows which those are: it had written, and had relied on the old one, before that worker saw the change (`Writer::hold`).
 - A submission names its views, and the leader refuses it if one has been replaced since its snapshot. So a lone statement, or a batch whose replies have not been sent, is run again.
 
-**What remains.** A latecomer that outlasts the wait and then writes commits, and its rows may be the old query's or the old default's. So may those of a batch whose read has been answered already.
+**What remains.** A latecomer that outlasts the wait and then writes commits, and its rows may be the old query's or the old default's. So may those of a batch whose read has been answered already, and of a block that comes later but whose own rows or DDL keep it from moving on.
 
 No fix is possible within promise 4. Take a block that has read the view and then says nothing. It has seen the old query, so it comes before the replacement.
 If the replacement waits for it without bound, a silent reader holds a migration for ever. And blocks that always overlap do too, unless new readers are stopped for as long as the old ones last, so that the view does not serve.
