@@ -145,6 +145,11 @@ impl Placement {
         self.by_address.get(address).copied()
     }
 
+    /// Whether any member has ever been removed.
+    pub fn has_former_members(&self) -> bool {
+        self.workers.len() < self.next_worker as usize
+    }
+
     /// The address of a member.
     pub fn address(&self, worker: WorkerId) -> &Address {
         &self.workers[&worker].address

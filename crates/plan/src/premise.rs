@@ -53,16 +53,18 @@ pub enum Novelty {
     Definition(usize),
     /// Another table. If that does not refer to it, this is new only along with its newest column, which is given.
     Table(TableId, Option<u16>),
+    /// Any of these, to a writer that could not be asked because its worker had been removed from the cluster.
+    Unasked,
 }
 
 impl Novelty {
-    /// Whether `catalog` lacks this novelty of `source`. It cannot tell that of a definition.
+    /// Whether `catalog` lacks this novelty of `source`. It can tell that only of a column or a table.
     pub fn is_missing_from(self, catalog: &Catalog, source: TableId) -> bool {
         let columns = catalog.table(source).map_or(&[][..], |table| &table.columns);
         let lacks = |number: usize| columns.get(number).is_none_or(|column| column.dropped);
         match self {
             Novelty::Column(number) => lacks(number),
-            Novelty::Definition(_) => false,
+            Novelty::Definition(_) | Novelty::Unasked => false,
             Novelty::Table(table, newest) => {
                 catalog.table(table).is_none() && newest.map(usize::from).is_none_or(lacks)
             }

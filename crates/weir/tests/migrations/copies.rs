@@ -5,7 +5,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use postgres::NoTls;
-use weir_harness::wait_for;
+use weir_harness::{Cluster, Options, wait_for};
 
 use crate::transactions::{codes, rows};
 use crate::waits::{INSERT, Migrating, ORDERS, unheard};
@@ -168,5 +168,55 @@ fn a_block_that_has_taken_precedence_for_one_copy_still_waits_for_the_next() -> 
     rival.batch_execute("UPDATE orders SET total = 11 WHERE id = 1")?;
     admin.batch_execute(&format!("{tax}; {ADD}; SET lock_timeout = 200"))?;
     assert_eq!(codes(&mut admin, COPY), "55P03");
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_is_undone_with_its_column_and_run_again_waits_again() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    admin.batch_execute(&format!("BEGIN; SAVEPOINT s; {ADD}; {COPY}; ROLLBACK TO s"))?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    assert_eq!(codes(&mut admin, &format!("SET lock_timeout = 200; {ADD}; {COPY}")), "ok ok 55P03");
+    Ok(())
+}
+
+#[test]
+fn a_writer_is_refused_if_its_worker_had_been_given_up_on_when_its_table_was_copied() -> Result<()>
+{
+    let cluster =
+        Cluster::start(Options { workers: 4, ..Options::new(env!("CARGO_BIN_EXE_weir")) })?;
+    let mut admin = connect(&cluster, 1)?;
+    admin.batch_execute("ALTER SYSTEM SET weir.give_up_after = '2s'")?;
+    let begin = |table: &str, worker| -> Result<postgres::Client> {
+        let mut client = connect(&cluster, worker)?;
+        client.batch_execute(&format!("CREATE TABLE {table} (id int PRIMARY KEY, total int)"))?;
+        client.batch_execute(&format!("BEGIN; INSERT INTO {table} VALUES (2, 20)"))?;
+        Ok(client)
+    };
+    let mut writers = [begin("alone", 0)?, begin("block", 0)?, begin("uncopied", 0)?];
+    let mut loader = connect(&cluster, 0)?;
+    let mut lines = loader.copy_in("COPY alone (id, total) FROM STDIN")?;
+    lines.write_all(b"3\t30\n")?;
+
+    cluster.workers[0].pause()?;
+    wait_for("the worker to be removed", || {
+        ensure!(cluster.status()?["cluster"]["workers"].as_array().is_some_and(|it| it.len() == 3));
+        Ok(())
+    })?;
+    admin.batch_execute("ALTER TABLE alone ADD sum int; ALTER TABLE uncopied ADD sum int")?;
+    let mut newer = connect(&cluster, 2)?;
+    newer.batch_execute("BEGIN; INSERT INTO alone VALUES (4, 40, 40)")?;
+    admin.batch_execute("UPDATE alone SET sum = total")?;
+    admin.batch_execute(
+        "BEGIN; ALTER TABLE block ADD sum int; UPDATE block SET sum = total; COMMIT",
+    )?;
+    assert_eq!(codes(&mut newer, "COMMIT"), "ok");
+
+    cluster.workers[0].resume()?;
+    wait_for("it to serve again", || Ok(connect(&cluster, 0)?.batch_execute("TABLE alone")?))?;
+    assert_eq!(writers.each_mut().map(|it| codes(it, "COMMIT")), ["40001", "40001", "ok"]);
+    assert_eq!(code(lines.finish()), "57P03");
     Ok(())
 }

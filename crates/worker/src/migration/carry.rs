@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission, abridged};
+use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission, WorkerId, abridged};
 use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{
@@ -34,6 +34,7 @@ use weir_plan::{
 use weir_types::{Position, Result, SqlState, TableId};
 
 use super::commit::MAX_ATTEMPTS;
+use super::copies::is_older;
 use super::size::{check_rows, fits};
 use super::writers::{Change, acts};
 use super::{Draft, Writer, concurrent_change};
@@ -57,6 +58,8 @@ pub(crate) struct Committing {
     known: Arc<Catalog>,
     /// The version of that of its first snapshot, if it has moved on since.
     pub first_version: u64,
+    /// The [member](Writer::member) at which it began, if it has been open.
+    pub member: Option<WorkerId>,
     /// For the tables that it had written when it moved on, the catalog of the first such write.
     pub written_by: BTreeMap<TableId, Arc<Catalog>>,
     /// Those of its earlier snapshots that lacked some constraint. It has met for sure only what all of them had.
@@ -99,6 +102,7 @@ impl Committing {
         Committing {
             known: workspace.step().state.catalog.clone(),
             first_version: workspace.step().state.catalog.version(),
+            member: None,
             laxer: Vec::new(),
             written_by: BTreeMap::new(),
             held: None,
@@ -496,8 +500,10 @@ impl Committing {
         used.retain(|premise| matches!(premise, Premise::Uncopied(..)));
         // What was copied to may have been dropped again, so the latest catalog is no guide.
         used.extend(state.rivals.altered_since(self.first_version).filter(|premise| {
-            matches!(*premise, Premise::Uncopied(table, novelty) if transaction.has_written(table)
-                && novelty.is_missing_from(self.written_by.get(&table).unwrap_or(&self.known), table))
+            let Premise::Uncopied(table, novelty) = *premise else { return false };
+            let known = self.written_by.get(&table).unwrap_or(&self.known);
+            transaction.has_written(table)
+                && is_older((table, novelty), (known, self.member), state)
         }));
         let premises = Premises { version: self.first_version, used };
         let is_missed = !premises.used.is_empty()

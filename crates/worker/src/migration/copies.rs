@@ -10,7 +10,8 @@
 //! Nobody is stopped meanwhile. A writer that comes later is like one that began after the copy, which no database
 //! would have waited for. An older one that is not waited for is refused by a [`Rival`]. If a worker has not answered, the
 //! copy logs that first. If the copy's own transaction makes the successor, or if the wait could have been a deadlock, the
-//! rival comes with its commit.
+//! rival comes with its commit. A worker that has been removed is not asked at all, and may yet come back with its
+//! transactions. So once any has been, each copy has a rival that refuses only those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Command, Rival, Rivals, SubmissionId, Waiting, WorkerId};
+use weir_cluster::{ClusterState, Command, Rival, SubmissionId, Waiting, WorkerId};
 use weir_net::Request;
 use weir_plan::{
     Catalog, Column, Delete, Insert, Novelty, ObjectId, Plan, Premise, RowsRead, Table, Update,
@@ -296,9 +297,20 @@ struct Findings {
     /// Those of the last round.
     older: BTreeMap<(WorkerId, Older), Standing>,
     have_all_answered: bool,
+    has_former_members: bool,
 }
 
 impl Findings {
+    /// What the writers rely on that are older than `successor`, and may be on a worker that has said nothing.
+    fn unheard(&self, successor: Successor) -> Option<Premise> {
+        match self.have_all_answered {
+            true => self
+                .has_former_members
+                .then(|| Premise::Uncopied(successor.source(), Novelty::Unasked)),
+            false => Some(successor.premise()),
+        }
+    }
+
     fn has(&self, standing: Standing) -> bool {
         self.older.values().any(|it| *it == standing)
     }
@@ -365,7 +377,8 @@ impl Migrations {
         let mut published = request.successors.clone();
         published.retain(|it, definition| it.is_known(definition.as_ref(), &head.state.catalog));
 
-        let mut found = Findings { older: BTreeMap::new(), have_all_answered: true };
+        let mut found =
+            Findings { older: BTreeMap::new(), have_all_answered: true, has_former_members: false };
         guard.run(self.find_older_writers(&request, &mut found).map(Ok)).await?;
         let since = Instant::now();
         let first = found.awaited(copy.is_bulk);
@@ -388,17 +401,14 @@ impl Migrations {
             wait.end(None).await;
             outcome?;
         }
-        if !found.have_all_answered {
-            guard.run(self.refuse_older_writers(&published)).await?;
-        }
-        let is_own = |it: &&Successor| !published.contains_key(it);
-        let tables = copy.successors.iter().filter(is_own).map(|it| it.source()).collect();
+        guard.run(self.refuse_unheard(&published, &found)).await?;
+        let unpublished = copy.successors.iter().filter(|it| !published.contains_key(it));
+        let tables = unpublished.clone().map(|it| it.source()).collect();
+        let mut missed = BTreeSet::from_iter(unpublished.filter_map(|&it| found.unheard(it)));
         // One that is passed need not fail unless this transaction commits.
-        let is_missed = |it: &&Successor| match found.have_all_answered {
-            true => found.has(Standing::Waiting),
-            false => is_own(it),
-        };
-        let missed = copy.successors.iter().filter(is_missed).map(|it| it.premise()).collect();
+        if found.has(Standing::Waiting) {
+            missed.extend(copy.successors.iter().map(|it| it.premise()));
+        }
 
         let mut copied = self.0.copied.lock();
         let exists = |table| head.state.catalog.table(table).is_some();
@@ -413,8 +423,8 @@ impl Migrations {
         Ok(Outlasted { has_waited: !first.is_empty(), tables, missed })
     }
 
-    async fn refuse_older_writers(&self, successors: &Successors) -> Result<()> {
-        let altered = successors.keys().map(|it| it.premise()).collect();
+    async fn refuse_unheard(&self, successors: &Successors, found: &Findings) -> Result<()> {
+        let altered = successors.keys().filter_map(|&it| found.unheard(it)).collect();
         let read = successors.keys().map(|it| RowsRead::all(it.source())).collect();
         let Some(rival) = Rival::new(altered, read, BTreeSet::new()) else { return Ok(()) };
         self.submit(Command::Rival(rival)).await.map_err(harmless)
@@ -459,6 +469,7 @@ impl Migrations {
     async fn find_older_writers(&self, request: &FindOlderWriters, found: &mut Findings) {
         let members = self.0.stream.head().state.placement.clone();
         let replies = BTreeMap::from_iter(self.ask_workers(request, SEVERE_PATIENCE).await);
+        found.has_former_members = members.has_former_members();
         found.have_all_answered &= members.workers.keys().all(|it| replies.contains_key(it));
         let place = |(at, older): (WorkerId, BTreeMap<Older, Standing>)| {
             older.into_iter().map(move |(who, standing)| ((at, who), standing))
@@ -467,10 +478,28 @@ impl Migrations {
     }
 }
 
-/// Whether a write to `table` that began by the catalog `known` has been missed by a copy since.
-pub(crate) fn is_missed_by_a_copy(table: TableId, known: &Catalog, rivals: &Rivals) -> bool {
-    rivals.altered_since(known.version()).any(|premise| {
+/// Whether a write that began by the catalog `known`, at the worker `member`, is among those that a copy's rival
+/// refuses for this `novelty` of its `table`.
+pub(super) fn is_older(
+    (table, novelty): (TableId, Novelty),
+    (known, member): (&Catalog, Option<WorkerId>),
+    state: &ClusterState,
+) -> bool {
+    match novelty {
+        Novelty::Unasked => member.is_some_and(|it| !state.placement.workers.contains_key(&it)),
+        _ => novelty.is_missing_from(known, table),
+    }
+}
+
+/// Whether `writer`'s `COPY` into `table`, which began by the catalog `known`, has been missed by a column's copy since.
+pub(crate) fn is_missed_by_a_copy(
+    table: TableId,
+    (known, writer): (&Catalog, Option<&Writer>),
+    state: &ClusterState,
+) -> bool {
+    let began = (known, writer.and_then(|it| it.member));
+    state.rivals.altered_since(known.version()).any(|premise| {
         matches!(premise, Premise::Uncopied(source, novelty)
-            if source == table && novelty.is_missing_from(known, table))
+            if source == table && is_older((table, novelty), began, state))
     })
 }

@@ -317,12 +317,12 @@ impl Load {
             self.observed.advance(&self.worker, at.position).await?;
             // The renewal is refused unless the catalog is still the one at the draft's origin.
             self.premises.used.extend(Premise::of_later_columns(&self.copy.bound, draft.base()));
-            let rivals = &draft.origin().state.rivals;
+            let state = &draft.origin().state;
             if !renamed_destinations(&self.copy.bound, draft.base())
                 .is_disjoint(&self.premises.used)
                 || held.iter().any(|it| it.is_superseded(known, draft.base()))
-                || rivals.forbid(&self.premises, |rows| rows.table == tables[0])
-                || is_missed_by_a_copy(tables[0], &self.began_by, rivals)
+                || state.rivals.forbid(&self.premises, |rows| rows.table == tables[0])
+                || is_missed_by_a_copy(tables[0], (&self.began_by, Some(writer)), state)
             {
                 return Err(concurrent_change());
             }

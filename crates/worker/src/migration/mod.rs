@@ -137,7 +137,9 @@ impl Migrations {
 
     /// A place for a transaction that may write, so that migrations can wait for it.
     pub fn enroll(&self, session: SubmissionId) -> Writer {
-        self.0.writers.enroll(session)
+        let mut writer = self.0.writers.enroll(session);
+        writer.member = self.0.stream.head().state.placement.worker_at(self.0.endpoint.address());
+        writer
     }
 
     /// What has changed since a transaction's snapshot, whose catalog is `known`.

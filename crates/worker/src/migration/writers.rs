@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
-use weir_cluster::{ClusterState, MigrationId, SubmissionId};
+use weir_cluster::{ClusterState, MigrationId, SubmissionId, WorkerId};
 use weir_plan::{
     Catalog, Derivation, ObjectId, Premise, Privilege, ReferentialAction, RoleId, changed_defaults,
     is_redefined, renamed_destinations,
@@ -390,6 +390,8 @@ pub(crate) struct Writer {
     writers: Writers,
     number: u64,
     session: SubmissionId,
+    /// Its worker's id when it began. Nobody asks for it while the cluster has given up on that.
+    pub member: Option<WorkerId>,
 }
 
 impl Writers {
@@ -397,7 +399,7 @@ impl Writers {
     pub fn enroll(&self, session: SubmissionId) -> Writer {
         let mut register = self.0.0.lock();
         register.next += 1;
-        Writer { writers: self.clone(), number: register.next, session }
+        Writer { writers: self.clone(), number: register.next, session, member: None }
     }
 
     /// What has changed between `known` and `head`.

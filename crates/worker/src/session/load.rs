@@ -128,9 +128,9 @@ impl Session {
     /// as if it had begun after the migrations in between.
     async fn carry_copy(&mut self, begun: &Copying, catalog: Arc<Catalog>) -> Result<Copying> {
         let (copy, premises) = (begun.plan(), begun.0.premises_under(&catalog));
-        let rivals = self.worker.stream().head().state.rivals.clone();
+        let state = self.worker.stream().head().state.clone();
         if catalog.version() > premises.version
-            && is_missed_by_a_copy(copy.table, &begun.0.catalog, &rivals)
+            && is_missed_by_a_copy(copy.table, (&begun.0.catalog, begun.writer()), &state)
         {
             let mut error = concurrent_change();
             // A batch would be run again, with the same outcome.
@@ -141,7 +141,7 @@ impl Session {
         }
         // One of them changed what it relied on and read its table, so it cannot come first.
         let is_second = catalog.version() > premises.version
-            && rivals.forbid(&premises, |rows| rows.table == copy.table);
+            && state.rivals.forbid(&premises, |rows| rows.table == copy.table);
         let is_second = is_second || begun.is_renamed_in(&catalog) || begun.is_stranded(&catalog);
         // If a column that it fills is gone, there may be another of that name.
         if is_second || begun.lost_column(&catalog).is_some() || begun.has_old_default_in(&catalog)

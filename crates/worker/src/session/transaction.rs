@@ -902,6 +902,7 @@ impl Session {
             // A latecomer commits by what has been superseded, unless it can simply be run again.
             let is_unseen = self.transaction.as_ref().is_some_and(|open| open.is_unseen);
             transaction.held = (!is_unseen).then(|| data.writer.held());
+            transaction.member = data.writer.member;
             (transaction.writer, transaction.laxer) = (Some(data.writer), data.laxer);
             (transaction.first_version, transaction.written_by) =
                 (data.first_version, data.written_by);
@@ -984,6 +985,8 @@ impl Session {
             // DDL that is undone leaves no edits to show what it relied on.
             if !Arc::ptr_eq(&catalog, data.catalog()) {
                 data.workspace.transaction.rely_on([Premise::Everything]);
+                // A column that it adds again has the same number, and other older writers.
+                data.copied = Copied::default();
             }
             data.load.take_if(|_| !savepoint.loaded);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
