@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use weir_cluster::{ClusterState, Placement, Room, Submission, WorkerId};
+use weir_cluster::{ClusterState, Placement, Replica, Room, Submission, WorkerId};
 use weir_plan::Catalog;
 use weir_types::{Change, Error, PackedRow, Position, SqlState};
 
@@ -73,7 +73,7 @@ impl Space {
             let mut all = Vec::from_iter(serving.map(|replica| limits[&replica.worker]));
             all.sort_unstable();
             let of_live = placement.live_replicas(shard).map(|worker| limits[&worker]).max();
-            let of_most = *all.get(dispensable(placement)).or(all.first())?;
+            let of_most = *all.get(dispensable(replicas, placement)).or(all.first())?;
             Some(of_most.min(of_live.unwrap_or(all[0])))
         });
         self.surely_fits = of_shards.min().unwrap_or(u64::MAX);
@@ -132,7 +132,7 @@ impl Space {
                 let serving = replicas.iter().filter(|it| it.serving).map(|it| it.worker);
                 let mut short = serving.filter(|worker| fits[worker] >= fit);
                 let is_served = placement.live_replicas(shard).any(|worker| fits[&worker] < fit);
-                short.nth(if is_served { dispensable(placement) } else { 0 })
+                short.nth(if is_served { dispensable(replicas, placement) } else { 0 })
             })
         };
         if let Some(worker) = culprit(Fit::Never) {
@@ -173,9 +173,11 @@ impl Space {
     }
 }
 
-/// How many replicas of a shard the log can be cut without.
-fn dispensable(placement: &Placement) -> usize {
-    (placement.replication() - 1) / 2
+/// How many of a shard's serving replicas the log can be cut without. One that does not serve is behind already.
+/// If a second then ran out of room, each might wait for the other to be sound before it emptied its store.
+fn dispensable(replicas: &[Replica], placement: &Placement) -> usize {
+    let serving = replicas.iter().filter(|replica| replica.serving).count();
+    serving.min(placement.replication()).saturating_sub(placement.replication() / 2 + 1)
 }
 
 /// About the most that a change takes on a worker which has all its shards. It decodes nothing.

@@ -71,6 +71,21 @@ fn a_write_must_fit_with_all_its_indexes_on_most_replicas() {
 }
 
 #[test]
+fn no_replica_may_run_out_of_room_while_another_is_being_replaced() {
+    let mut log = three_workers();
+    let replica = |id| Replica { worker: WorkerId(id), serving: id != 0, leaving: false, since: 0 };
+    let shards = log.state.placement.shards().map(|(shard, _)| shard);
+    let assign = |shard| Adjustment::Assign(shard, [0, 1, 2].map(replica).into());
+    log.adjust(shards.map(assign).collect());
+    for (rooms, outcome) in
+        [([0, 0, 999], "refused"), ([999, 3, 999], "refused"), ([0, 4, 999], "accepted")]
+    {
+        log.report(rooms);
+        assert_eq!(log.outcome(wide(20)), outcome, "{rooms:?}");
+    }
+}
+
+#[test]
 fn the_last_live_replica_must_have_room() {
     let mut log = three_workers();
     log.adjust(vec![Adjustment::Down(WorkerId(1)), Adjustment::Down(WorkerId(2))]);
