@@ -83,21 +83,28 @@ fn apply(engine: &RocksEngine, keys: &Keys, row_bytes: Option<usize>, by_parcel:
 }
 
 /// Adds rows for as long as the leader would admit them. A parcel takes up to half of the room.
-fn fill(engine: &RocksEngine, key: fn(u32) -> Vec<u8>, row_bytes: usize, by_parcel: bool) -> Keys {
-    let mut all = Keys::new();
+fn fill(
+    engine: &RocksEngine,
+    mut key: impl FnMut(u32) -> Vec<u8>,
+    row_bytes: usize,
+    by_parcel: bool,
+) -> Keys {
+    let (mut all, mut written) = (Keys::new(), 0);
     loop {
         let room = engine.space().for_rows;
         if room < MIB / 2 {
             // A compaction may have borrowed the room.
             sleep(Duration::from_millis(20));
-            if all.len() * row_bytes > 90 << 20 && engine.space().for_rows < MIB / 2 {
+            if written * row_bytes > 90 << 20 && engine.space().for_rows < MIB / 2 {
+                engine.flush().unwrap();
                 return all;
             }
             continue;
         }
         let bytes = if by_parcel { room / 2 } else { room.min(MIB) };
-        let numbers = (all.len() as u32..).take(bytes as usize / row_bytes);
-        let keys = numbers.map(key).collect();
+        let numbers = (written as u32..).take(bytes as usize / row_bytes);
+        let keys: Keys = numbers.map(&mut key).collect();
+        written += keys.len();
         apply(engine, &keys, Some(row_bytes), by_parcel);
         all.extend(keys);
     }
@@ -156,4 +163,21 @@ fn dropping_one_index_of_three_frees_its_room_even_after_a_restart() {
     });
     left.retain(|key| key[1] != 1);
     disk.with_engine(|engine| assert_freed(engine, &left));
+}
+
+#[test]
+fn a_disk_that_old_versions_of_rows_have_filled_is_freed_too() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let rows = disk.with_engine(|engine| {
+        // They keep each version from the compactions that the writes bring about.
+        let mut snapshots = Vec::new();
+        let key = |number| {
+            if number % 1_000 == 0 {
+                snapshots.push(engine.snapshot());
+            }
+            scattered(number % 1_000)
+        };
+        fill(engine, key, 50_000, false)
+    });
+    disk.with_engine(|engine| assert_freed(engine, &rows));
 }

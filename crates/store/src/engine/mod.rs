@@ -84,7 +84,7 @@ pub trait Engine: Send + Sync {
     /// Makes durable what was written before the call.
     fn flush(&self) -> Result<(), EngineError>;
     /// Gives back the room of deleted prefixes that no snapshot has any more, and on a disk that is
-    /// nearly full that of deleted keys too. It may take long.
+    /// nearly full that of deleted and overwritten rows too. It may take long.
     fn reclaim(&self) {}
     /// Reads about `bytes` of the disk, from the key `from` on, only to see that they are sound.
     /// Gives the key to go on from, unless that was all.

@@ -49,7 +49,7 @@ const OBSOLETE_ROWS_DELAY: Duration = Duration::from_secs(600);
 /// Smaller deletions, and any beyond this many, are left to the compactions that writes bring about.
 const WORTH_RECLAIMING: u64 = MIB;
 const MAX_DELETED: usize = 4096;
-/// How often a disk that is nearly full compacts tombstones that snapshots, or a failure, have kept.
+/// How often a disk that is nearly full compacts what updates, snapshots or a failure have left.
 const TOMBSTONE_INTERVAL: Duration = Duration::from_secs(60);
 /// How many levels RocksDB's tree has.
 const LEVELS: usize = 7;
@@ -108,8 +108,8 @@ impl RocksEngine {
         self.generations.current()
     }
 
-    /// Writes bring about the compactions that apply deletions, and a full disk gets no writes. This also
-    /// frees a dropped index that a restart has forgotten, or whose own compaction failed.
+    /// Writes bring about the compactions that apply deletions, and a full disk gets no writes. This also frees
+    /// old versions of rows, and a dropped index that a restart has forgotten, or whose own compaction failed.
     fn compact_tombstones(&self, generation: &Generation) {
         let latest = generation.last_tombstone.load(Ordering::Relaxed);
         {
@@ -120,7 +120,7 @@ impl RocksEngine {
             }
             (*covered, *at) = (if is_news { latest } else { *covered }, Instant::now());
         }
-        self.sink_tombstones(generation);
+        self.sink_all(generation);
     }
 
     /// A compaction takes room before it gives any back.

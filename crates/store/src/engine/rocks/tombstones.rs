@@ -1,4 +1,4 @@
-//! Applies deletions on a disk that has only its reserve left.
+//! Frees the room of deleted and overwritten rows on a disk that has only its reserve left.
 //!
 //! A compaction writes all its output before it removes any input, so each must fit in the reserve. RocksDB's own
 //! need not: they take all of level 0 at once, and a few tombstones there may span a whole table. So here a file goes
@@ -22,23 +22,21 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const MAX_WAITS: usize = 120;
 
 impl RocksEngine {
-    /// Takes the tombstones that are in files now to the last level, where they go with their rows.
+    /// Takes the files that there are now to the last level, where deleted and overwritten rows go.
     /// A file that cannot be compacted is left for the next time.
-    pub(super) fn sink_tombstones(&self, generation: &Generation) {
+    pub(super) fn sink_all(&self, generation: &Generation) {
         let at = |level| files(generation).filter(move |file| file.level == level);
+        let sink = |file| self.sink(generation, &file, u64::MAX);
+        // A compaction there sets a row's number to 0, unless a snapshot may need an older version of it.
+        let unsettled = at(LAST_LEVEL).filter(|file| file.largest_seqno > 0);
         // Level 0 lists its newest file first, and only the oldest can leave it alone. Files cannot be
         // cut there, so each stops at level 1, which is emptied for that.
-        at(0).try_for_each(|_| {
-            at(1).try_for_each(|file| self.sink(generation, &file, u64::MAX))?;
-            let oldest = at(0).last().filter(|_| at(0).any(may_have_tombstones))?;
+        at(0).rev().try_for_each(|oldest| {
+            at(1).try_for_each(sink)?;
             self.compact_file(generation, &oldest, 1, self.sizes.step_bytes / 4)
         });
-        for level in 1..=LAST_LEVEL {
-            for file in at(level) {
-                if at(level).any(|live| live.name == file.name && may_have_tombstones(live)) {
-                    self.sink(generation, &file, u64::MAX);
-                }
-            }
+        for file in (1..LAST_LEVEL).flat_map(at).chain(unsettled) {
+            sink(file);
         }
     }
 
@@ -73,7 +71,7 @@ impl RocksEngine {
         file_bytes: u64,
     ) -> Option<()> {
         let mut options = CompactionOptions::default();
-        options.set_allow_trivial_move(level != file.level);
+        options.set_allow_trivial_move(file.level == 0);
         options.set_output_file_size_limit(file_bytes);
         // Files end only where blocks do, and one block of tombstones may span too much. A flush that
         // begins meanwhile gets the small blocks too, which only makes its file larger.
@@ -89,6 +87,10 @@ impl RocksEngine {
             generation.property(properties::NUM_RUNNING_COMPACTIONS) == 0
         };
         for _ in 0..ATTEMPTS {
+            // A store that has been replaced keeps its room for as long as this goes on.
+            if !std::ptr::eq(generation, &*self.generation()) {
+                return None;
+            }
             if !files(generation).any(|it| it.name == file.name && it.level == file.level) {
                 return Some(());
             }
@@ -105,11 +107,6 @@ impl RocksEngine {
     }
 }
 
-fn files(generation: &Generation) -> impl Iterator<Item = LiveFile> {
+fn files(generation: &Generation) -> std::vec::IntoIter<LiveFile> {
     generation.db.live_files().unwrap_or_default().into_iter()
-}
-
-/// RocksDB counts the entries of only a few files at a time.
-fn may_have_tombstones(file: LiveFile) -> bool {
-    file.num_deletions > 0 || file.num_entries == 0
 }
