@@ -24,7 +24,7 @@ use weir_cluster::{
     SubmissionId,
 };
 use weir_net::{Address, Endpoint, Host};
-use weir_types::{Error, Position, Result};
+use weir_types::{Error, Position, Result, SqlState};
 
 use crate::clock::MAX_LEAD_MICROS;
 use crate::encoded::process;
@@ -401,7 +401,9 @@ impl Stream {
         // It is better refused now than left in doubt afterwards.
         if submission.commands.iter().any(is_news) {
             let introduced = timeout(PATIENCE, Box::pin(shared.await_introduction(born))).await;
-            introduced.map_err(|_| Refusal::Unavailable)?;
+            let has_log = || shared.proofs.any_within(IN_TOUCH) && self.head().position >= born;
+            introduced
+                .map_err(|_| if has_log() { not_introduced() } else { Refusal::Unavailable })?;
         }
         let bytes = submission.changes.len() * TYPICAL_ROW_BYTES;
         let size = SubmissionSize::counting(&submission);
@@ -480,6 +482,12 @@ impl Shared {
             }
         });
     }
+}
+
+fn not_introduced() -> Refusal {
+    let message = "this worker changes no schema, setting or sequence until another has heard that it is here";
+    let error = Error::new(SqlState::CANNOT_CONNECT_NOW, message);
+    Refusal::Rejected(error.with_hint("Retry on another worker, or see `weir status`."))
 }
 
 /// Whether `command` begins something that must be in force [everywhere](Stream::everywhere) when it ends.
