@@ -1,7 +1,7 @@
 //! What the committed entries wrote, in bounded memory.
 //!
 //! History fades in steps. Recent spans know each key and each verdict. When keys take too much
-//! room, the table that has most sheds its oldest. So a bulk write or a build pushes out neither
+//! room, the table whose keys are most and oldest sheds some. So a bulk write or a build pushes out neither
 //! verdicts nor the keys of other tables. After a minute only
 //! the last write to each table is known, which still lets a long transaction on quiet tables commit.
 
@@ -141,19 +141,36 @@ impl History {
         self.shed_tokens();
     }
 
+    /// Sheds the oldest tokens of the table for which their age, times the number that it has, is greatest.
+    /// By number alone, a busy table would lose keys of a second ago while idle ones kept theirs for a minute.
+    /// By age alone, a bulk write would push out the keys of all the others.
     fn shed_tokens(&mut self) {
-        let mut counts = BTreeMap::<TableId, usize>::new();
-        for (&table, tokens) in self.spans.iter().flat_map(|(_, span)| &span.tokens) {
-            *counts.entry(table).or_default() += tokens.len();
+        // For each table: how many it has, and in which spans, oldest first.
+        let mut tables = BTreeMap::<TableId, (usize, VecDeque<usize>)>::new();
+        for (at, (_, span)) in self.spans.iter().enumerate() {
+            for (&table, tokens) in &span.tokens {
+                let (count, spans) = tables.entry(table).or_default();
+                *count += tokens.len();
+                spans.push_back(at);
+            }
         }
-        let mut total: usize = counts.values().sum();
-        let mut largest = BinaryHeap::from_iter(counts.into_iter().map(|(table, n)| (n, table)));
+        let mut total: usize = tables.values().map(|(count, _)| count).sum();
+        // A span is closed when the next is opened. No age is zero, so that among new tokens the number decides.
+        let closings =
+            self.spans.iter().skip(1).map(|(opened, _)| *opened).chain([self.age_micros]);
+        let ages = Vec::from_iter(closings.map(|at| self.age_micros - at + MAX_STEP_MICROS));
+        let rank = |table, (count, spans): &(usize, VecDeque<usize>)| {
+            Some((*count as i64 * ages[*spans.front()?], table))
+        };
+        let mut ranks = BinaryHeap::from_iter(tables.iter().filter_map(|(&id, it)| rank(id, it)));
         while total > self.max_tokens {
-            let (count, table) = largest.pop().expect("some table has them");
-            let oldest = self.spans.iter_mut().find_map(|(_, span)| span.tokens.remove(&table));
-            let shed = oldest.expect("they were counted").len();
+            let (_, table) = ranks.pop().expect("some table has them");
+            let held = tables.get_mut(&table).expect("it was ranked");
+            let (_, oldest) = &mut self.spans[held.1.pop_front().expect("it was ranked")];
+            let shed = oldest.tokens.remove(&table).expect("they were counted").len();
             total -= shed;
-            largest.push((count - shed, table));
+            held.0 -= shed;
+            ranks.extend(rank(table, held));
         }
     }
 }

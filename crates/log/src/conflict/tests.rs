@@ -326,6 +326,23 @@ fn a_bulk_write_does_not_make_other_tables_conflict_as_a_whole() {
 }
 
 #[test]
+fn a_busy_table_keeps_its_new_keys_while_idle_ones_have_old_keys_to_lose() {
+    let mut log = Log::new(PLENTY);
+    let rows = log.history.max_tokens() as i64 / 16;
+    for number in 0..16 {
+        let (id, primary) = (TableId(30_000 + number), IndexId(31_000 + number));
+        log.declare(vec![table(id, primary).into(), index(primary, id, &[0], true)]);
+        log.write((0..rows).map(|n| insert(id, [n, 0, 0])).collect());
+    }
+    log.idle(10);
+    let writer = log.begin(vec![key(PRIMARY, &[-1, 0])], vec![insert(VOTES, [-1, 0, 0])]);
+    for batch in 0..4 {
+        log.write((batch * rows..(batch + 1) * rows).map(|n| insert(VOTES, [n, 0, 0])).collect());
+    }
+    assert!(log.submit(&writer).is_ok());
+}
+
+#[test]
 fn only_edits_that_change_a_writers_duties_refuse_it() {
     let (mut widened, mut child) = (table(VOTES, PRIMARY), table(OTHER, OTHER_PRIMARY));
     widened.columns.push(Column::new("note", Type::Text));
