@@ -5,14 +5,13 @@ from lab import Wire, main, run
 
 def attack(cluster):
     db, wire = cluster.connect(), Wire(cluster.address())
-    run(db, "CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 0), (2, 0)")
+    run(db, "CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 0), (2, 0)", "CREATE SEQUENCE s")
     wire.ask(wire.query("SET weir.consistency = 'strict'"))
-    for kind, messages, until in [
-            ("that flushed", [wire.execute("SELECT n FROM t WHERE id = 1"), wire.FLUSH], b"CE"),
-            ("whose reply was too long to hold back", [wire.execute("SELECT n, repeat('x', 100000) FROM t WHERE id = 1")], b"DE")]:
-        wire.ask(*messages, until=until)
+    for kind, first in [("that had fetched a row before its first write", "SELECT n FROM t WHERE id = 1"),
+                        ("with setval", "SELECT setval('s', (SELECT n FROM t WHERE id = 1))")]:
+        wire.ask(wire.execute(first), wire.FLUSH, until=b"CE")
         run(db, "UPDATE t SET n = n + 1 WHERE id = 1")
-        replies = wire.ask(wire.execute("UPDATE t SET n = 1 WHERE id = 2"), wire.SYNC)
+        replies = wire.ask(wire.execute("UPDATE t SET n = n + 1 WHERE id = 2"), wire.SYNC)
         for code in [b"57P03", b"40001"]:
             if any(tag == b"E" and b"C" + code in body for tag, body in replies):
                 yield f"a batch {kind} lost a conflict, and got {code.decode()}"

@@ -76,6 +76,8 @@ pub struct Submission {
     pub precedence: Option<Precedence>,
     /// Whether it stands for a commit that is yet to come, as one that is waiting for a migration. It then has its
     /// precedence at once, and is rejected as soon as that has held anyone up.
+    /// If it has `changes`, it stands for a batch that is waiting for its client. That is instead deferred for as long
+    /// as its commit would be, and its changes are not made.
     pub is_waiting: bool,
 }
 

@@ -5,16 +5,18 @@
 //!
 //! A row that proves too costly is evaluated again, aside. What it took the first time is put back, and it
 //! takes the same again. Otherwise a sequence would skip, and chance would favour the cheap outcomes.
+//! A batch whose client has seen some of its replies also takes the same again, from a [`Recording`].
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use weir_expr::{Context, Effects, Expr};
 use weir_plan::Sequence;
 use weir_types::{Error, Result, SequenceId, SqlState, fuel};
 
+use crate::limits::MAX_RECORDED_DRAWS;
 use crate::scope::{Scope, Shared};
 
 /// Draws that are reserved but not yet used.
@@ -55,9 +57,71 @@ pub struct SavedValues(Latest);
 struct Latest {
     values: BTreeMap<SequenceId, i64>,
     sequence: Option<SequenceId>,
+    tape: Weak<Mutex<Tape>>,
+}
+
+/// A session's values when a transaction began, and what it has drawn since. It must be dropped
+/// once that transaction may have committed, or a draw could be used twice.
+pub struct Recording {
+    start: SavedValues,
+    tape: Arc<Mutex<Tape>>,
+}
+
+/// The first draws from each sequence, and the first random numbers, which are under `None`.
+#[derive(Default)]
+struct Tape {
+    /// Each with how many of them the present run has had.
+    tracks: BTreeMap<Option<SequenceId>, (Vec<u64>, usize)>,
+    length: usize,
+}
+
+impl Tape {
+    /// Up to `count` of the draws that only an earlier run has had.
+    fn replay(&mut self, source: Option<SequenceId>, count: usize) -> &[u64] {
+        let Some((draws, had)) = self.tracks.get_mut(&source) else { return &[] };
+        let start = std::mem::replace(had, draws.len().min(*had + count));
+        &draws[start..*had]
+    }
+
+    fn record(&mut self, source: Option<SequenceId>, new: &[u64]) {
+        let new = &new[..new.len().min(MAX_RECORDED_DRAWS - self.length)];
+        let (draws, had) = self.tracks.entry(source).or_default();
+        draws.extend(new);
+        (*had, self.length) = (draws.len(), self.length + new.len());
+    }
+}
+
+impl Recording {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        2 * self.tape.lock().length * size_of::<u64>()
+    }
 }
 
 impl LastValues {
+    /// Notes all that is drawn from now on, for as long as the result is kept.
+    pub fn record(&self) -> Recording {
+        let tape = Arc::default();
+        self.0.lock().tape = Arc::downgrade(&tape);
+        Recording { start: self.save(), tape }
+    }
+
+    /// Goes back to the start of `recording`, for another run of a transaction that has had no effect.
+    /// That is given the same draws and random numbers if it `replays`.
+    pub fn rewind(&self, recording: &Recording, replays: bool) {
+        self.restore(&recording.start);
+        let tape = &mut *recording.tape.lock();
+        match replays {
+            true => tape.tracks.values_mut().for_each(|(_, had)| *had = 0),
+            false => *tape = Tape::default(),
+        }
+    }
+
+    fn with_tape<T>(&self, work: impl FnOnce(&mut Tape) -> T) -> Option<T> {
+        let tape = self.0.lock().tape.upgrade()?;
+        Some(work(&mut tape.lock()))
+    }
+
     /// Makes `value` the sequence's `currval`.
     pub fn set(&self, sequence: SequenceId, value: i64) {
         self.0.lock().values.insert(sequence, value);
@@ -162,12 +226,31 @@ impl Scope {
 
     /// Makes sure that `count` draws are in stock.
     pub async fn stock_up(&self, id: SequenceId, count: usize) -> Result<()> {
-        let held = self.in_stock(id);
-        if count > held {
-            let draws = self.shared.snapshot.draw(id, count - held).await?;
-            self.shared.stock.lock().draws.entry(id).or_default().extend(draws);
+        let wanted = count.saturating_sub(self.in_stock(id));
+        if wanted == 0 {
+            return Ok(());
         }
+        let replayed = self.last_values.with_tape(|tape| tape.replay(Some(id), wanted).to_vec());
+        let mut draws = replayed.unwrap_or_default();
+        if draws.len() < wanted {
+            let mut new = self.shared.snapshot.draw(id, wanted - draws.len()).await?;
+            self.last_values.with_tape(|tape| tape.record(Some(id), &new));
+            draws.append(&mut new);
+        }
+        self.shared.stock.lock().draws.entry(id).or_default().extend(draws);
         Ok(())
+    }
+
+    fn next_random(&self) -> u64 {
+        let new = self.shared.snapshot.random();
+        let taped = |tape: &mut Tape| {
+            let replayed = tape.replay(None, 1).first().copied();
+            if replayed.is_none() {
+                tape.record(None, &[new]);
+            }
+            replayed
+        };
+        self.last_values.with_tape(taped).flatten().unwrap_or(new)
     }
 }
 
@@ -186,7 +269,7 @@ pub(crate) fn draws_of(exprs: &[Expr], scope: &Scope) -> BTreeMap<SequenceId, us
 impl Effects for Scope {
     fn random(&self) -> u64 {
         let stock = &mut *self.shared.stock.lock();
-        let number = stock.randoms.pop().unwrap_or_else(|| self.shared.snapshot.random());
+        let number = stock.randoms.pop().unwrap_or_else(|| self.next_random());
         self.shared.note(stock, Taken::Random(number));
         number
     }

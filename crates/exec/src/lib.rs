@@ -33,7 +33,7 @@ mod write;
 
 pub use chain::Chain;
 pub use deferral::Due;
-pub use effects::{LastValues, SavedValues};
+pub use effects::{LastValues, Recording, SavedValues};
 pub use explain::{Explanation, Vertex, describe_index, describe_stored, diagram};
 pub use memory::MemorySnapshot;
 pub use pass::Pass;

@@ -127,6 +127,9 @@ pub const DERIVED_ROW_FUEL: u64 = 2048;
 pub const PLANNED_OPERATOR_FUEL: u64 = 8192;
 pub const PLANNED_NODE_FUEL: u64 = 512;
 
+/// How many draws from sequences, and random numbers, a batch that is run again can be given again.
+pub const MAX_RECORDED_DRAWS: usize = 1 << 15;
+
 const _: () = assert!(ROW_FUEL * SORTED_RUN_ROWS as u64 <= fuel::SLICE);
 const _: () = assert!(MAX_BLOCK_JOINS + 2 * MAX_VARIANTS + 1 < u128::BITS as usize);
 const _: () = assert!(FIRST_ROWS < MAX_HEAD_ROWS && MAX_HEAD_ROWS <= PAGE_ROWS);

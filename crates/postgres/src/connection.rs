@@ -22,6 +22,7 @@ use crate::copy::Copied;
 use crate::frontend::{Message, violation};
 use crate::hit::Hit;
 use crate::implicit::Transcript;
+use crate::reply::Reply;
 use crate::startup::{self, Purpose};
 use crate::tentative::Tentative;
 use crate::wire::{Delivery, Wire};
@@ -144,7 +145,8 @@ impl Connection {
                 self.session.close_portal("");
                 let sent = match rows {
                     Ok(mut rows) if is_last => {
-                        self.send_rows(request, &mut rows, None).await.map(drop)
+                        let reply = &mut Reply::new(&self.wire);
+                        self.send_rows(request, &mut rows, None, reply).await.map(drop)
                     }
                     Ok(rows) => self.reply(request, Outcome::Rows(rows), None).await.map(drop),
                     Err(refusal) => Err(refusal),
@@ -157,7 +159,7 @@ impl Connection {
                 if is_last {
                     self.ready();
                 }
-                if self.wire.is_full() {
+                if self.wire.is_full() && !self.holds_back() {
                     self.flush().await?;
                 }
                 continue;
@@ -193,7 +195,7 @@ impl Connection {
             };
             pace(0).await;
             match result {
-                Ok(()) if self.wire.is_full() => self.flush().await?,
+                Ok(()) if self.wire.is_full() && !self.holds_back() => self.flush().await?,
                 Ok(()) => {}
                 Err(error) if self.wire.is_broken() => return Err(error),
                 Err(error) => self.fail(frame[0], error),
@@ -249,6 +251,7 @@ impl Connection {
                 if self.session.in_batch() && self.is_sync_next() {
                     return Ok(());
                 }
+                self.reserve_rows().await?;
                 self.flush().await
             }
             Message::FunctionCall => Err(Error::unsupported("the function call protocol")),
@@ -369,6 +372,8 @@ impl Connection {
         request: Request<'_>,
         company: Option<Company>,
     ) -> Result<Ran> {
+        // The request for its rows takes all earlier replies along.
+        self.reserve_rows().await?;
         let mut lease = self.session.lease();
         let copying = self.wire.meanwhile(self.session.begin_copy(request.statement)).await?;
         let was_idle = self.session.status() == TransactionStatus::Idle;
@@ -402,7 +407,7 @@ impl Connection {
             let implicit =
                 self.session.in_batch() || (company != Company::Alone && !self.session.in_block());
             if implicit {
-                self.transcript.begin(&self.session);
+                self.transcript.begin(&mut self.session);
             }
             let result = if statement.is_abandonable() {
                 let interrupt = self.session.interrupt().clone();
@@ -414,7 +419,7 @@ impl Connection {
             };
             match result {
                 Err(error) if error == Prepared::outdated() => return Ok(Ran::Outdated),
-                Err(error) if implicit => self.start_over(error).await?,
+                Err(error) if implicit => self.start_over(error, false).await?,
                 result => break result?,
             }
         };
@@ -429,7 +434,25 @@ impl Connection {
         outcome: Outcome,
         max_rows: Option<usize>,
     ) -> Result<Option<Rows>> {
-        let start = self.wire.written();
+        let mut reply = Reply::new(&self.wire);
+        let rest = self.write_reply(request, outcome, max_rows, &mut reply).await?;
+        if self.session.in_batch() {
+            let reply = (reply.start, reply.digest(&self.wire));
+            self.transcript.record(request, &self.session, reply, (rest.is_some(), max_rows));
+        } else {
+            self.transcript.clear();
+        }
+        Ok(rest)
+    }
+
+    /// Likewise, but makes no record of it.
+    pub(crate) async fn write_reply(
+        &mut self,
+        request: Request<'_>,
+        outcome: Outcome,
+        max_rows: Option<usize>,
+        reply: &mut Reply,
+    ) -> Result<Option<Rows>> {
         if request.describes && matches!(outcome, Outcome::Rows(_)) {
             self.wire.output.describe_rows(request.statement.columns(), request.formats);
         }
@@ -438,20 +461,10 @@ impl Connection {
             Outcome::Empty => self.wire.output.signal(Signal::EmptyQuery),
             Outcome::Done(tag) => self.wire.output.complete(tag),
             Outcome::Rows(mut rows) => {
-                let is_finished = self.send_rows(request, &mut rows, max_rows).await?;
+                let is_finished = self.send_rows(request, &mut rows, max_rows, reply).await?;
                 rest = (!is_finished).then_some(rows);
             }
-            Outcome::CopyOut(copy) => Box::pin(self.copy_out(*copy)).await?,
-        }
-        if self.session.in_batch() {
-            self.transcript.record(
-                request,
-                &self.session,
-                (&self.wire, start),
-                (rest.is_none(), max_rows),
-            );
-        } else {
-            self.transcript.clear();
+            Outcome::CopyOut(copy) => Box::pin(self.copy_out(*copy, reply)).await?,
         }
         Ok(rest)
     }
@@ -476,11 +489,12 @@ impl Connection {
         request: Request<'_>,
         rows: &mut Rows,
         max_rows: Option<usize>,
+        reply: &mut Reply,
     ) -> Result<bool> {
         let columns = request.statement.columns().expect("it has returned rows");
         let (mut count, mut delivery) = (0, Delivery::of(rows, self.session.budget()));
         // The description of very many columns must not pass for a row that has been admitted.
-        if self.wire.is_full() {
+        if self.wire.is_full() && self.must_send(reply)? {
             Box::pin(self.flush()).await?;
         }
         while Some(count) != max_rows {
@@ -500,7 +514,7 @@ impl Connection {
                 Box::pin(self.fetch(rows)).await?;
                 continue;
             }
-            if self.wire.is_full() {
+            if self.wire.is_full() && self.must_send(reply)? {
                 let budget = self.session.budget().clone();
                 let part = self.wire.flush_part(rows, &mut delivery, &budget);
                 Box::pin(self.session.await_client(part)).await?;

@@ -3,6 +3,8 @@
 //! A read that hits in this worker's memory goes from Bind to CommandComplete without suspending or
 //! allocating.
 
+use std::sync::Arc;
+
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Type, Value, aside, fuel, utf8};
 use weir_worker::{Format, Formats, Outcome, Params, Portal, Prepared, Rows, Session};
@@ -17,6 +19,7 @@ impl Connection {
         let types = parameter_types(type_oids)?;
         self.wire.meanwhile(self.session.prepare(name, text, &types)).await?;
         self.wire.note_trees(self.session.parsing_room());
+        self.note_parsed(name);
         self.wire.output.signal(Signal::ParseComplete);
         self.tentative = Some(Box::new(Tentative::new(name)));
         Ok(())
@@ -59,16 +62,19 @@ impl Connection {
     pub(crate) fn describe(&mut self, target: Target) -> Result<()> {
         match target {
             Target::Statement(name) => {
-                let statement = self.session.statement(name)?;
-                self.wire.output.describe_parameters(statement.params());
-                self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
+                self.describe_statement(&self.session.statement(name)?.clone());
             }
             Target::Portal(name) => {
-                let portal = self.session.portal(name)?;
-                self.wire.output.describe_rows(portal.statement.columns(), &portal.formats);
+                let Portal { statement, formats, .. } = self.session.portal(name)?;
+                self.describe_rows(&statement.clone(), &formats.clone());
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn describe_statement(&mut self, statement: &Arc<Prepared>) {
+        self.wire.output.describe_parameters(statement.params());
+        self.describe_rows(statement, &Formats::TEXT);
     }
 
     pub(crate) fn close(&mut self, target: Target) {
@@ -96,16 +102,17 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<Option<Rows>> {
         let tentative = self.tentative.take();
-        let (outcome, describes) = match self.session.resume_portal(name, portal).await? {
+        let outcome = match self.session.resume_portal(name, portal).await? {
             Some(rows) => {
-                (Outcome::Rows(rows), tentative.is_some_and(|it| self.settle(&it, portal)))
+                tentative.iter().for_each(|tentative| self.settle(tentative, portal));
+                Outcome::Rows(rows)
             }
             None if let Some(tentative) = tentative => {
                 Box::pin(self.start_tentative(&tentative, portal)).await?
             }
-            None => (self.start_portal(portal).await?.or_outdated()?, false),
+            None => self.start_portal(portal).await?.or_outdated()?,
         };
-        self.reply(Request { describes, ..Request::of(portal) }, outcome, max_rows).await
+        self.reply(Request::of(portal), outcome, max_rows).await
     }
 
     pub(crate) async fn start_portal(&mut self, portal: &mut Portal) -> Result<Ran> {

@@ -100,20 +100,25 @@ impl Connection {
             None => Err(self.session.try_refuse(&statement, &params, company)?),
         };
 
-        let (output, formats) = (&mut self.wire.output, bind.result_formats);
-        if parse.is_some() {
-            self.session.keep_unnamed(statement.clone());
-            output.signal(Signal::ParseComplete);
-        }
-        output.signal(Signal::BindComplete);
-        if describes_statement {
-            output.describe_parameters(statement.params());
-            output.describe_rows(statement.columns(), &Formats::TEXT);
-        }
-        if describes_portal {
-            output.describe_rows(statement.columns(), &formats);
-        }
+        let (formats, is_parsed) = (bind.result_formats, parse.is_some());
         self.wire.consume(self.wire.input.len() - rest.len());
+        // One that ends its batch is never run again, and has no time to be noted.
+        if is_parsed {
+            self.session.keep_unnamed(statement.clone());
+            if !is_last {
+                self.note_parsed("");
+            }
+            self.wire.output.signal(Signal::ParseComplete);
+        }
+        self.wire.output.signal(Signal::BindComplete);
+        if describes_statement {
+            self.describe_statement(&statement);
+        }
+        match describes_portal {
+            true if is_last => self.wire.output.describe_rows(statement.columns(), &formats),
+            true => self.describe_rows(&statement, &formats),
+            false => {}
+        }
         Some(Hit { statement, params, formats, rows, is_last })
     }
 

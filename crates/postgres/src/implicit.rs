@@ -1,29 +1,25 @@
 //! Implicit transactions: several statements in one Query, or before one Sync.
 //!
-//! A client that never said BEGIN does not expect 40001, so a batch that conflicts is run again
-//! from its start. Replies still in the buffer are replaced by the new ones. Those that have been
-//! sent must come out the same, or the batch fails after all, with no effect and 57P03.
+//! A client that never said BEGIN does not expect 40001, so a batch that conflicts is [run again](crate::rerun)
+//! from its start. Replies still in the buffer are replaced by the new ones, so they are held back for as long as
+//! they can be. Those that have been sent must come out the same, or the batch fails after all, with no effect and
+//! 57P03. To spare it that, a batch that has written reserves its rows before it sends what its client asks for.
 //!
 //! A read cannot know that no write will follow, so even hits are recorded, and that must be cheap:
 //! a reply is remembered by its length and a hash.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use bytes::BytesMut;
+use tokio::time::Instant;
 use weir_types::{Error, Result, SqlState, Value};
-use weir_worker::{
-    Formats, Input, Lease, Outcome, Params, Prepared, Repetition, SavedValues, Session,
-};
-use xxhash_rust::xxh3::xxh3_128;
+use weir_worker::{Formats, Input, Lease, Params, Prepared, Recording, Repetition, Session};
 
-use crate::backend::{Output, Signal};
 use crate::connection::{Connection, Request};
-use crate::wire::{Delivery, Wire};
+use crate::reply::Digest;
+use crate::wire::Wire;
 
 /// A batch is not run again if remembering it takes over one part in this many of what statements have.
-const TRANSCRIPT_SHARE: usize = 4;
-/// The most that one reply may have grown to, when its statement is run again.
-const REPLY_BYTES: usize = 8 << 20;
+pub(crate) const TRANSCRIPT_SHARE: usize = 4;
 
 /// A transcript takes memory in pieces of this size, and the first is free, so most take none.
 const PIECE_BYTES: usize = 16 << 10;
@@ -31,61 +27,69 @@ const PIECE_BYTES: usize = 16 << 10;
 /// The statements of the open implicit transaction, and what was answered.
 #[derive(Default)]
 pub(crate) struct Transcript {
-    steps: Vec<Step>,
-    /// The memory that the steps take, and the lease for all but its first piece.
+    pub steps: Vec<Step>,
+    pub mentions: Vec<Mention>,
+    /// The memory that those take, and the lease for all but its first piece.
     bytes: usize,
     lease: Option<Lease>,
     /// The unnamed statements that `bytes` includes, since the steps keep them alive.
     counted: weir_types::HashSet<usize>,
-    /// The session's `currval`s, from before the first statement that could change them.
-    values: Option<SavedValues>,
+    /// The session's draws, from before the first statement that could make any.
+    recording: Option<Recording>,
     /// Whether a step is an `EXECUTE`, and so goes by the name of a prepared statement.
     uses_names: bool,
+    /// Whether a step has left a portal with more rows, which another run would not renew.
+    has_suspended: bool,
     /// The rows of the `COPY` that is running, and their memory.
     copied: Option<(Input, Lease)>,
+    /// Where the last reply to a statement starts.
+    last_start: Option<usize>,
+    /// Until when the batch may [reserve](Session::reserve_rows) its rows, once it has.
+    reserves_until: Option<Instant>,
     repeats: u32,
     /// Whether something has happened that cannot be repeated.
     incomplete: bool,
 }
 
-struct Step {
-    statement: Arc<Prepared>,
-    params: Params,
+pub(crate) struct Step {
+    pub statement: Arc<Prepared>,
+    pub params: Params,
     /// The lines of a `COPY`.
-    lines: Option<Input>,
-    formats: Formats,
+    pub lines: Option<Input>,
+    pub formats: Formats,
     /// Whether the reply has the description of its rows, so that its columns may change with it.
-    describes: bool,
-    /// The most rows that were asked for, which were more than there were.
-    max_rows: Option<usize>,
+    pub describes: bool,
+    /// The most rows that were asked for.
+    pub max_rows: Option<usize>,
     /// Where the reply starts, among all the bytes of the connection.
-    start: usize,
-    reply: Digest,
+    pub start: usize,
+    pub reply: Digest,
 }
 
-/// Tells whether two replies are the same.
-#[derive(Clone, Copy, PartialEq)]
-struct Digest {
-    length: usize,
-    hash: u128,
+/// An answer that is about a statement, and does not run it.
+pub(crate) struct Mention {
+    pub statement: Weak<Prepared>,
+    pub start: usize,
+    pub told: Told,
 }
 
-impl Digest {
-    fn of(reply: &[u8]) -> Digest {
-        Digest { length: reply.len(), hash: xxh3_128(reply) }
-    }
+pub(crate) enum Told {
+    /// That it is kept under this name.
+    Parsed(String),
+    /// Its columns, in so many bytes.
+    Described { formats: Formats, length: usize },
 }
 
 impl Transcript {
     pub(crate) fn clear(&mut self) {
-        if self.bytes > 0 || self.values.is_some() || self.copied.is_some() || self.repeats > 0 {
+        if self.bytes > 0 || self.recording.is_some() || self.copied.is_some() || self.repeats > 0 {
             *self = Transcript::default();
         }
     }
 
     /// To be called before running any statement of a batch that is not a hit.
-    pub(crate) fn begin(&mut self, session: &Session) {
-        self.values.get_or_insert_with(|| session.save_values());
+    pub(crate) fn begin(&mut self, session: &mut Session) {
+        self.recording.get_or_insert_with(|| session.record_batch());
     }
 
     /// How often the batch has been run again.
@@ -108,13 +112,13 @@ impl Transcript {
         self.copied = Some((rows, lease));
     }
 
-    /// Notes a request whose reply, `whole` or not, is the output since `start`.
+    /// Notes a request whose `reply` begins at `start`.
     pub(crate) fn record(
         &mut self,
         request: Request,
         session: &Session,
-        (wire, start): (&Wire, usize),
-        (whole, max_rows): (bool, Option<usize>),
+        (start, reply): (usize, Digest),
+        (is_suspended, max_rows): (bool, Option<usize>),
     ) {
         let Request { statement, params, formats, describes } = request;
         let repetition = if session.in_reads() {
@@ -139,18 +143,16 @@ impl Transcript {
         {
             self.bytes += statement.uncounted_bytes();
         }
-        self.incomplete = self.incomplete
-            || !whole
-            || repetition == Repetition::Impossible
-            || start < wire.sent()
+        if repetition == Repetition::Closes {
+            self.note_close();
+        }
+        self.last_start = Some(start);
+        self.has_suspended |= is_suspended;
+        self.incomplete |= repetition == Repetition::Impossible
             // Its rows were staged in the cluster, and are not here to be sent again.
-            || (lines.is_none() && statement.columns().is_none() && statement.is_copy_in())
-            || !self.has_room(session);
-        if self.incomplete {
-            (self.steps, self.lease) = (Vec::new(), None);
-        } else if repetition == Repetition::Due {
+            || (lines.is_none() && statement.columns().is_none() && statement.is_copy_in());
+        if self.is_kept(session) && repetition == Repetition::Due {
             let (statement, formats) = (statement.clone(), formats.clone());
-            let reply = Digest::of(&wire.output.0[start - wire.sent()..]);
             self.steps.push(Step {
                 statement,
                 params: params.into(),
@@ -164,14 +166,60 @@ impl Transcript {
         }
     }
 
+    fn mention(&mut self, statement: &Arc<Prepared>, start: usize, told: Told, session: &Session) {
+        let own = match &told {
+            Told::Parsed(name) => size_of::<Prepared>() + name.len(),
+            Told::Described { formats, .. } => formats.mixed.len(),
+        };
+        self.bytes += size_of::<Mention>() + own;
+        if self.is_kept(session) {
+            self.mentions.push(Mention { statement: Arc::downgrade(statement), start, told });
+        }
+    }
+
+    /// Whether a client that has been `sent` so many bytes knows nothing yet of the statement of `step`.
+    pub(crate) fn is_untold(&self, step: &Step, sent: usize) -> bool {
+        let earlier = &self.mentions[..self.mentions.partition_point(|it| it.start <= step.start)];
+        let mut unsent = earlier.iter().rev().take_while(|it| it.start >= sent);
+        let is_its_parse = |it: &Mention| {
+            matches!(it.told, Told::Parsed(_))
+                && it.statement.as_ptr() == Arc::as_ptr(&step.statement)
+        };
+        step.start >= sent && (step.describes || unsent.any(is_its_parse))
+    }
+
+    /// Follows a change of the output, which has `moved` its places and added `growth` to its length.
+    pub(crate) fn shift(
+        &mut self,
+        moved: impl Fn(usize) -> usize,
+        growth: usize,
+        session: &Session,
+    ) {
+        let steps = self.steps.iter_mut().map(|step| &mut step.start);
+        let mentions = self.mentions.iter_mut().map(|mention| &mut mention.start);
+        steps.chain(mentions).chain(&mut self.last_start).for_each(|start| *start = moved(*start));
+        self.bytes += growth;
+        self.incomplete |= !self.has_room(session);
+    }
+
     /// The error for a batch that would fare no better if it were run yet again.
-    fn give_up(&mut self, kind: &str) -> Error {
+    pub(crate) fn give_up(&mut self, kind: &str) -> Error {
         self.incomplete = true;
         Error::new(SqlState::SERIALIZATION_FAILURE, format!("could not repeat a batch {kind}"))
     }
 
+    /// Whether it is still of use and has room. If not, it lets go of its memory.
+    fn is_kept(&mut self, session: &Session) -> bool {
+        self.incomplete = self.incomplete || !self.has_room(session);
+        if self.incomplete {
+            (self.steps, self.mentions, self.lease) = Default::default();
+        }
+        !self.incomplete
+    }
+
     fn has_room(&mut self, session: &Session) -> bool {
-        let needed = self.bytes - self.bytes % PIECE_BYTES;
+        let bytes = self.bytes + self.recording.as_ref().map_or(0, Recording::bytes);
+        let needed = bytes - bytes % PIECE_BYTES;
         if needed == self.lease.as_ref().map_or(0, Lease::used) {
             return true;
         }
@@ -181,6 +229,50 @@ impl Transcript {
 }
 
 impl Connection {
+    /// Notes that the client is about to be told of the statement that is kept as `name`, and knows nothing of it yet.
+    pub(crate) fn note_parsed(&mut self, name: &str) {
+        if let Ok(statement) = self.session.statement(name)
+            && !self.session.in_block()
+            && (statement.columns().is_some() || !name.is_empty())
+        {
+            let told = Told::Parsed(name.to_owned());
+            self.transcript.mention(statement, self.wire.written(), told, &self.session);
+        }
+    }
+
+    /// Says what rows a statement returns. Until that is sent, another run of the batch may revise it.
+    pub(crate) fn describe_rows(&mut self, statement: &Arc<Prepared>, formats: &Formats) {
+        let start = self.wire.written();
+        self.wire.output.describe_rows(statement.columns(), formats);
+        if !self.session.in_block() && statement.columns().is_some() {
+            let (formats, length) = (formats.clone(), self.wire.written() - start);
+            let told = Told::Described { formats, length };
+            self.transcript.mention(statement, start, told, &self.session);
+        }
+    }
+
+    /// Makes room in an output that is full, if it has replies which may yet be replaced and memory allows.
+    pub(crate) fn holds_back(&mut self) -> bool {
+        let may_conflict = self.session.in_implicit_transaction()
+            || (self.session.in_reads() && !self.is_sync_next());
+        may_conflict && self.can_repeat(true) && self.wire.hold_more(self.session.budget())
+    }
+
+    /// To be called before the client is sent the replies so far, because it is waiting for them.
+    pub(crate) async fn reserve_rows(&mut self) -> Result<()> {
+        let has_news = self.transcript.last_start.is_some_and(|start| start >= self.wire.sent());
+        while has_news && self.session.in_implicit_transaction() {
+            let reserve = self.session.reserve_rows(&mut self.transcript.reserves_until);
+            let Err(conflict) = Box::pin(self.wire.meanwhile(reserve)).await else { break };
+            // Then it is for the commit to judge, which may find a way.
+            if !self.can_repeat(false) {
+                break;
+            }
+            Box::pin(self.start_over(conflict, false)).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn commit_implicit(&mut self) -> Result<()> {
         loop {
             if self.transcript.is_unsent(&self.wire) && self.session.has_run_in_order() {
@@ -188,115 +280,35 @@ impl Connection {
             }
             match self.wire.meanwhile(self.session.commit_implicit()).await {
                 Ok(()) => break,
-                Err(error) => self.start_over(error).await?,
+                Err(error) => self.start_over(error, true).await?,
             }
         }
         self.transcript.clear();
         Ok(())
     }
 
-    /// If `error` is the conflict of an implicit transaction, brings a new one to the same point.
-    /// An error from here ends the batch, of which only a part may have been run again.
-    pub(crate) async fn start_over(&mut self, mut error: Error) -> Result<()> {
-        while error.code == SqlState::SERIALIZATION_FAILURE
-            && !self.session.in_block()
+    fn can_repeat(&self, has_ended: bool) -> bool {
+        !self.session.in_block()
             && !self.transcript.incomplete
             && self.session.has_run_in_order()
-        {
+            && (has_ended || !self.transcript.has_suspended)
+    }
+
+    /// If `error` is the conflict of an implicit transaction, brings a new one to the same point. If the batch
+    /// `has_ended`, so have its portals. An error from here ends it, though only a part may have been run again.
+    pub(crate) async fn start_over(&mut self, mut error: Error, has_ended: bool) -> Result<()> {
+        while error.code == SqlState::SERIALIZATION_FAILURE && self.can_repeat(has_ended) {
             self.transcript.repeats += 1;
-            let Transcript { repeats, values, .. } = &mut self.transcript;
-            let values = values.get_or_insert_with(|| self.session.save_values());
-            self.wire.meanwhile(self.session.give_way(*repeats, values)).await?;
-            match self.repeat().await {
+            let Transcript { repeats, recording, steps, .. } = &mut self.transcript;
+            let recording = recording.get_or_insert_with(|| self.session.record_batch());
+            let has_seen = steps.first().is_some_and(|step| step.start < self.wire.sent());
+            self.wire.meanwhile(self.session.give_way(*repeats, recording, has_seen)).await?;
+            match Box::pin(self.repeat(has_ended)).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => break,
                 Err(next) => error = next,
             }
         }
         Err(error)
-    }
-
-    /// Runs the transcript again, and says whether the client's view of it could be kept true.
-    async fn repeat(&mut self) -> Result<bool> {
-        for index in 0..self.transcript.steps.len() {
-            let reply = self.rerun(index).await;
-            let step = &mut self.transcript.steps[index];
-            let unsent = step.start.checked_sub(self.wire.sent());
-            match (reply, unsent) {
-                (Ok(reply), _) if Digest::of(&reply) == step.reply => {}
-                (Ok(reply), Some(offset)) => {
-                    let output = &mut self.wire.output.0;
-                    let later = output.split_off(offset + step.reply.length);
-                    output.truncate(offset);
-                    output.extend_from_slice(&reply);
-                    output.extend_from_slice(&later);
-                    let growth = reply.len() as isize - step.reply.length as isize;
-                    step.reply = Digest::of(&reply);
-                    for step in &mut self.transcript.steps[index + 1..] {
-                        step.start = step.start.strict_add_signed(growth);
-                    }
-                }
-                (Err(error), _) if error.code == SqlState::SERIALIZATION_FAILURE => {
-                    return Err(error);
-                }
-                (Err(error), Some(offset)) => {
-                    self.wire.output.0.truncate(offset);
-                    return Err(error);
-                }
-                (_, None) => return Ok(false),
-            }
-        }
-        Ok(true)
-    }
-
-    async fn run_step(&mut self, index: usize) -> Result<Outcome> {
-        let Step { statement, params, lines, formats, describes, .. } =
-            &mut self.transcript.steps[index];
-        let input = &lines.clone().unwrap_or_else(|| Input::Params(params.as_slice().into()));
-        let is_outdated = |result: &Result<_>| result.as_ref().err() == Some(&Prepared::outdated());
-        let mut result = self.session.repeat(statement, input).await;
-        // The transaction has a snapshot by now, so the columns can change only once.
-        if is_outdated(&result) && *describes && formats.count.is_none() {
-            *statement = self.session.bind_again(statement).await?;
-            result = self.session.repeat(statement, input).await;
-        }
-        if is_outdated(&result) {
-            return Err(self.transcript.give_up("whose columns have changed"));
-        }
-        result
-    }
-
-    async fn rerun(&mut self, index: usize) -> Result<BytesMut> {
-        let outcome = self.run_step(index).await?;
-        let Step { statement, formats, describes, max_rows, .. } = &self.transcript.steps[index];
-        let mut reply = Output::default();
-        match outcome {
-            Outcome::Empty => reply.signal(Signal::EmptyQuery),
-            Outcome::Done(tag) => reply.complete(tag),
-            Outcome::Rows(mut rows) => {
-                let columns = statement.columns().expect("it has returned rows");
-                if *describes {
-                    reply.describe_rows(Some(columns), formats);
-                }
-                let (mut count, mut delivery) = (0, Delivery::default());
-                while !rows.is_finished() {
-                    if let Some(row) = rows.next_row() {
-                        if reply.0.len() > REPLY_BYTES || *max_rows == Some(count as usize) {
-                            return Err(self.transcript.give_up("whose results have grown"));
-                        }
-                        delivery.admit(row, columns, &mut self.session).await?;
-                        reply.row(row, columns, formats, self.session.zone());
-                        count += 1;
-                    } else {
-                        self.session.fetch(&mut rows).await?;
-                    }
-                }
-                reply.complete(rows.tag(count));
-            }
-            Outcome::CopyOut(_) => return Err(Error::unsupported("running COPY TO again")),
-        }
-        // They were given the first time.
-        self.session.take_notices();
-        Ok(reply.0)
     }
 }

@@ -13,6 +13,8 @@ mod hit;
 mod implicit;
 mod login;
 mod pipeline;
+mod reply;
+mod rerun;
 mod startup;
 mod task_pool;
 mod tentative;

@@ -6,7 +6,7 @@
 //! No client can tell, since none may wait for an answer before it has sent a Flush or a Sync.
 
 use weir_types::Result;
-use weir_worker::{Format, Formats, Outcome, Portal, Prepared};
+use weir_worker::{Format, Outcome, Portal, Prepared};
 
 use crate::backend::Signal;
 use crate::connection::{Connection, MAX_REBINDS, Ran};
@@ -102,23 +102,19 @@ impl Connection {
         Ok(())
     }
 
-    /// Runs the portal of a tentative statement. Also says whether the reply is to describe its rows.
+    /// Runs the portal of a tentative statement.
     pub(crate) async fn start_tentative(
         &mut self,
         tentative: &Tentative,
         portal: &mut Portal,
-    ) -> Result<(Outcome, bool)> {
+    ) -> Result<Outcome> {
         let repeats = self.transcript.repeats();
-        match self.run_until_current(tentative, portal).await {
-            Ok(outcome) => Ok((outcome, self.settle(tentative, portal))),
-            Err(error) => {
-                // After a batch has been run again, the error may be that of an earlier statement.
-                if self.transcript.repeats() == repeats && self.settle(tentative, portal) {
-                    self.wire.output.describe_rows(portal.statement.columns(), &portal.formats);
-                }
-                Err(error)
-            }
+        let result = self.run_until_current(tentative, portal).await;
+        // After a batch has been run again, an error may be that of an earlier statement.
+        if result.is_ok() || self.transcript.repeats() == repeats {
+            self.settle(tentative, portal);
         }
+        result
     }
 
     async fn run_until_current(
@@ -147,29 +143,22 @@ impl Connection {
                 portal.params = self.params_of(&Bind::of_frame(frame)?, &successor).await?;
             }
             self.session.keep_as(&tentative.name, successor.clone()).await?;
+            self.note_parsed(&tentative.name);
             portal.statement = successor;
         }
         Err(Prepared::outdated())
     }
 
-    /// Gives the description that is owed, unless it says that the reply is to. That one can be made
-    /// anew if the batch is run again, which suits only a statement that the client will not come back to.
-    pub(crate) fn settle(&mut self, tentative: &Tentative, portal: &Portal) -> bool {
-        let (output, statement) = (&mut self.wire.output, &portal.statement);
-        match tentative.owed {
-            Some(Description::OfPortal) if tentative.name.is_empty() => return true,
-            None | Some(Description::OfPortal) => {}
-            Some(Description::OfStatement | Description::Both) => {
-                output.describe_parameters(statement.params());
-                output.describe_rows(statement.columns(), &Formats::TEXT);
-            }
+    /// Gives the answers that are owed.
+    pub(crate) fn settle(&mut self, tentative: &Tentative, portal: &Portal) {
+        if let Some(Description::OfStatement | Description::Both) = tentative.owed {
+            self.describe_statement(&portal.statement);
         }
         if tentative.owes_bind {
-            output.signal(Signal::BindComplete);
+            self.wire.output.signal(Signal::BindComplete);
         }
         if let Some(Description::OfPortal | Description::Both) = tentative.owed {
-            output.describe_rows(statement.columns(), &portal.formats);
+            self.describe_rows(&portal.statement, &portal.formats);
         }
-        false
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Output is held back until the input runs out, so a pipelined batch costs one write. It goes
 //! sooner only if there is much of it, or if a finished reply would otherwise wait for a slow one.
-//! That of a batch which is still open waits for its Sync, or for a Flush.
+//! That of a batch which is still open waits for its Sync, or for a Flush, as far as memory allows.
 //!
 //! A client may take none of it. So all but a few KiB of what is held for one is counted before it is made. If that is
 //! room which others wait for, the client must keep up, or be charged for it as for a statement's rows, or be dropped.
@@ -35,6 +35,9 @@ const READ_BYTES: usize = 4 << 10;
 const EARLY_BYTES: usize = 16 << 10;
 /// How much output may gather before it is sent.
 const FLUSH_BYTES: usize = 64 << 10;
+/// The most that a batch may hold back so that it can be run again, and as one part in how many of what statements have.
+const MAX_HELD_BYTES: usize = 16 << 20;
+const HELD_SHARE: usize = 16;
 /// A buffer that has grown past this for one large message is not kept.
 const KEPT_BYTES: usize = 4 * FLUSH_BYTES;
 /// A longer frame waits in the socket until the worker has room for it.
@@ -175,6 +178,8 @@ pub(crate) struct Wire {
     /// Whether it has room for the frame that is arriving.
     admitted: bool,
     pub output: Output,
+    /// For as much output as may gather, if that is more than usual.
+    held: Option<Lease>,
     /// How many bytes came before `output`.
     sent: usize,
     /// How much of `output` is whole replies, which its client could act on.
@@ -196,6 +201,7 @@ impl Wire {
             room: Room::default(),
             admitted: false,
             output: Output::default(),
+            held: None,
             sent: 0,
             reply_bytes: 0,
             broken: false,
@@ -344,7 +350,8 @@ impl Wire {
 
     fn count_buffers(&mut self) {
         self.counted_output_bytes = self.output.0.capacity();
-        let bytes = self.input_bytes.min(KEPT_BYTES) + self.counted_output_bytes;
+        let output_bytes = self.counted_output_bytes.saturating_sub(self.held_bytes());
+        let bytes = self.input_bytes.min(KEPT_BYTES) + output_bytes;
         // Small buffers always have room, which is no reason to let them grow again.
         let least = if self.cramped { 2 * FLUSH_BYTES } else { 0 };
         self.cramped = self.lease.resize(bytes.max(least)).is_err();
@@ -364,7 +371,38 @@ impl Wire {
         if self.output.0.capacity() > self.counted_output_bytes {
             self.count_buffers();
         }
-        self.output.0.len() >= if self.cramped { READ_BYTES } else { FLUSH_BYTES }
+        let usual = if self.cramped { READ_BYTES } else { FLUSH_BYTES };
+        self.output.0.len() >= usual.max(self.held_bytes())
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.held.as_ref().map_or(0, Lease::used)
+    }
+
+    /// Lets more output gather, unless there is no memory to spare. Half of `budget` is left to other work.
+    pub(crate) fn hold_more(&mut self, budget: &Budget) -> bool {
+        let most = MAX_HELD_BYTES.min(budget.limit() / HELD_SHARE);
+        let wanted = most.min(2 * self.output.0.len());
+        let has_room = wanted > self.output.0.len()
+            && budget.available() + self.held_bytes() >= budget.limit() / 2 + wanted
+            && self.held.get_or_insert_with(|| budget.lease()).resize(wanted).is_ok();
+        if has_room {
+            // Left to itself, the buffer could grow to twice what is counted.
+            let mut output = BytesMut::with_capacity(wanted + FLUSH_BYTES);
+            output.extend_from_slice(&self.output.0);
+            self.output = Output(output);
+        }
+        has_room
+    }
+
+    /// The output from the place `start` on, or all of it if that has been sent.
+    pub(crate) fn output_since(&self, start: usize) -> &[u8] {
+        &self.output.0[start.saturating_sub(self.sent)..]
+    }
+
+    /// Takes back the output from the place `start` on, which has not been sent.
+    pub(crate) fn take_back(&mut self, start: usize) {
+        self.output.0.truncate(start - self.sent);
     }
 
     pub(crate) async fn flush(&mut self) -> Result<()> {
@@ -396,6 +434,7 @@ impl Wire {
         let rest = self.output.0.len() - bytes;
         self.output.0.copy_within(bytes.., 0);
         self.output.0.truncate(rest);
+        self.held.take_if(|_| rest < FLUSH_BYTES);
         if self.cramped || self.output.0.capacity() > KEPT_BYTES {
             self.output = Output(BytesMut::from(&self.output.0[..]));
         }
@@ -404,7 +443,7 @@ impl Wire {
 
     /// Sends a `part` of the output that the socket had no room for.
     async fn send_slowly(&mut self, part: Range<usize>, is_admitted: bool) -> io::Result<()> {
-        let uncounted = self.output.0.len().saturating_sub(self.lease.used());
+        let uncounted = self.output.0.len().saturating_sub(self.lease.used() + self.held_bytes());
         let replies =
             self.replies.as_ref().filter(|_| !is_admitted && uncounted > UNCOUNTED_OUTPUT_BYTES);
         let room = replies.map(|queue| {
@@ -426,7 +465,8 @@ impl Wire {
         let (buffered, mut row) = (self.output.0.len(), delivery.row.take());
         let mut room = delivery.room.take();
         // Short rows are counted with the buffer, and those of a write that has committed hold their own room.
-        let counted = if room.is_some() || row.is_some() { buffered } else { 0 };
+        let unheld = buffered.saturating_sub(self.held_bytes());
+        let counted = if room.is_some() || row.is_some() { unheld } else { 0 };
         self.room.reply = room.as_ref().map_or_else(Weak::new, Arc::downgrade);
         let refusal = {
             let mut flush = pin!(self.send(buffered, true));

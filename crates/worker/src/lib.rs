@@ -44,7 +44,7 @@ pub use session::{
 };
 pub use statement::{Prepared, Repetition, Script, Source};
 pub use survey::{Condition, Definition, Survey, ViewFacts, WorkerFacts};
-pub use weir_exec::{Budget, Lease, SavedValues};
+pub use weir_exec::{Budget, Lease, Recording};
 pub use weir_sql::STACK_BYTES;
 pub use weir_views::Keeping;
 pub use worker::{Config, Worker};

@@ -202,6 +202,12 @@ impl Losses {
         }
     }
 
+    /// The precedence by which a batch keeps its rows while its client reads its replies. Its commit ends that.
+    pub fn while_idle(&mut self, stream: &Stream) -> Precedence {
+        let holder = *self.holder.get_or_insert_with(|| stream.next_id());
+        Precedence { holder, duration: MAX_IDLE }
+    }
+
     /// Has a transaction that reads much ask for precedence at its first loss.
     pub fn hurry(&mut self) {
         self.count = self.count.max(WIDE_LOSSES);

@@ -448,9 +448,8 @@ impl Prepared {
     pub fn repetition(&self) -> Repetition {
         match &self.binding.lock().statement {
             Statement::Prepare { .. } | Statement::CancelMigration(_) => Repetition::Needless,
-            Statement::CopyOut { .. }
-            | Statement::Deallocate(_)
-            | Statement::Perform { effect: Effect::SetValue, .. } => Repetition::Impossible,
+            Statement::Deallocate(_) => Repetition::Closes,
+            Statement::Perform { effect: Effect::SetValue, .. } => Repetition::Impossible,
             _ => Repetition::Due,
         }
     }
@@ -463,7 +462,9 @@ pub enum Repetition {
     Due,
     /// The rollback left it alone, and it depends on no data.
     Needless,
-    /// It would not mean the same, or would change what others mean.
+    /// Likewise, but it frees names, by which other statements may have gone.
+    Closes,
+    /// It has had an effect that no rollback undoes.
     Impossible,
 }
 

@@ -175,11 +175,11 @@ impl Batch<'_> {
 
     /// Adds a submission to the entry, or leaves everything as it was.
     fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
+        if submission.is_waiting {
+            return self.keep_waiting(submission);
+        }
         let mut conflict =
             self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
-        if submission.is_waiting {
-            return self.keep_waiting(&submission, conflict);
-        }
         let mut is_amended = false;
         if conflict.is_some()
             && let Some(amended) =
@@ -250,15 +250,24 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// The verdict on a commit that is waiting for a migration, and whose reads may have had a `conflict`.
-    fn keep_waiting(
-        &mut self,
-        waiter: &Submission,
-        conflict: Option<Position>,
-    ) -> Result<(), Refusal> {
-        conflict.map_or(Ok(()), |at| Err(Refusal::Conflict { at }))?;
+    /// The verdict on a transaction that is [waiting](Submission::is_waiting). None of it takes effect.
+    fn keep_waiting(&mut self, mut waiter: Submission) -> Result<(), Refusal> {
+        // Only its reads are judged. What it would write matters to the reservations alone.
+        let changes = std::mem::take(&mut waiter.changes);
+        let conflict = self.conflict(&waiter).map_or(Ok(()), |at| Err(Refusal::Conflict { at }));
+        waiter.changes = changes;
         let Checker { reservations, state, position, .. } = &mut *self.checker;
-        if reservations.keep(waiter, &state.catalog, *position, self.wall_clock_micros) {
+        if !waiter.changes.is_empty() {
+            // A batch takes its place in line even if it has lost, since it is run again at once.
+            reservations.keep(&waiter, &state.catalog, *position, self.wall_clock_micros);
+            conflict?;
+            // Its commit will be younger than every reservation that is ahead of it now.
+            let max_tokens = self.history.max_tokens();
+            let is_behind = reservations.obstruct(&waiter, *position, &state.catalog, max_tokens);
+            return if is_behind { Err(Refusal::Deferred) } else { Ok(()) };
+        }
+        conflict?;
+        if reservations.keep(&waiter, &state.catalog, *position, self.wall_clock_micros) {
             return Ok(());
         }
         let message = "the rows that a waiting commit has read are wanted";

@@ -2,7 +2,8 @@
 //! those that its changes to stored tables were derived from, and the definitions of its tables. If it has lost
 //! the race for the catalog, so is the whole of that.
 //!
-//! So are the rows that a commit has read while it waits for a migration, until it has learned that someone wants them.
+//! So are the rows that a commit has read while it waits for a migration, until it has learned that someone wants them,
+//! and those of a batch that has written, while it waits for its client.
 //!
 //! A reservation only ever delays a writer. No verdict rests on one, so they are not in the log and
 //! a new leader starts with none. Each yields to those made before it, so no two wait for each other,
@@ -20,6 +21,8 @@ use super::span::{Span, Token};
 const MAX_RESERVATIONS: usize = 256;
 /// A commit that waits gets none once there are so many, since it may keep its own for hours.
 const MAX_FOR_WAITING: usize = MAX_RESERVATIONS / 2;
+/// Nor does a batch that waits for its client once there are so many, which leaves room for those commits.
+const MAX_FOR_BATCHES: usize = MAX_FOR_WAITING / 2;
 /// A transaction that has read more keys than this reserves their tables.
 const MAX_KEYS: usize = 1024;
 
@@ -186,7 +189,8 @@ impl Reservations {
             }
             return !old.has_deferred;
         }
-        let has_room = self.0.len() < MAX_FOR_WAITING;
+        let most = if waiter.changes.is_empty() { MAX_FOR_WAITING } else { MAX_FOR_BATCHES };
+        let has_room = self.0.len() < most;
         if has_room && !waiter.reads.is_empty() {
             let (since, rows, (facts, has_catalog, has_deferred)) =
                 (position, rows(), Default::default());

@@ -635,6 +635,38 @@ fn a_waiting_commit_keeps_its_reads_and_is_told_once_they_are_wanted() {
 }
 
 #[test]
+fn batches_that_wait_for_their_clients_take_turns_at_a_row() {
+    let mut log = Log::new(PLENTY);
+    let begin = |log: &mut Log, holder| Submission {
+        precedence: Some(Precedence { holder, duration: Duration::from_secs(1) }),
+        ..log.begin(vec![key(BY_STORY, &[7])], vec![insert(VOTES, [2, 7, 0])])
+    };
+    let wait = |log: &mut Log, commit: &Submission| {
+        let id = log.begin(vec![], vec![]).id;
+        log.submit(&Submission { id, is_waiting: true, ..commit.clone() })
+    };
+    let holders = [(); 2].map(|()| log.begin(vec![], vec![]).id);
+    let [first, second] = holders.map(|holder| begin(&mut log, holder));
+    assert!(wait(&mut log, &first).is_ok());
+    assert_eq!(wait(&mut log, &second), Err(Refusal::Deferred));
+    let rival = log.begin(vec![], vec![insert(VOTES, [3, 7, 0])]);
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+
+    // Neither has changed a row so far, or this would conflict.
+    assert!(wait(&mut log, &first).is_ok() && log.submit(&first).is_ok());
+    assert!(matches!(wait(&mut log, &second), Err(Refusal::Conflict { .. })));
+    let again = begin(&mut log, holders[1]);
+    assert!(wait(&mut log, &again).is_ok());
+
+    // Its client does not come back.
+    let rival = log.begin(vec![], vec![insert(VOTES, [4, 7, 0])]);
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+    log.time += 1_000_000;
+    assert!(log.submit(&rival).is_ok());
+    assert!(matches!(log.submit(&again), Err(Refusal::Conflict { .. })));
+}
+
+#[test]
 fn rows_that_abort_a_migration_commit_unless_it_has_been_published() {
     let mut log = Log::new(PLENTY);
     let abort = |id| Command::Abort(id, Error::new(SqlState::UNIQUE_VIOLATION, "a duplicate"));

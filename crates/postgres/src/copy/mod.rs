@@ -14,6 +14,7 @@ use self::encode::Encoder;
 use crate::backend::Signal;
 use crate::connection::Connection;
 use crate::frontend::{BYTE_FUEL, Message, violation};
+use crate::reply::Reply;
 
 /// What the binary format starts with.
 const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
@@ -94,7 +95,7 @@ impl Connection {
         }
     }
 
-    pub(crate) async fn copy_out(&mut self, copy: CopyOut) -> Result<()> {
+    pub(crate) async fn copy_out(&mut self, copy: CopyOut, reply: &mut Reply) -> Result<()> {
         let CopyOut { format, columns, mut rows } = copy;
         let (whole, count, formats) = formats(&format, columns.len());
         self.wire.output.message(CopyOutResponse::new(whole, count, formats));
@@ -114,7 +115,7 @@ impl Connection {
             } else {
                 self.fetch(&mut rows).await?;
             }
-            if self.wire.is_full() {
+            if self.wire.is_full() && self.must_send(reply)? {
                 self.wire.flush_part(&mut rows, &mut delivery, self.session.budget()).await?;
             }
         }

@@ -64,20 +64,18 @@ fn a_replay_repeats_no_portal_before_a_commit_and_keeps_to_a_limit_of_rows() {
     let (_cluster, mut rival, mut client) = start();
     let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();
     let limited = [parse("", "UPDATE t SET n = 0 RETURNING id"), bind("", "", &[], 0)].concat();
-    for (change, rest, rows) in [
-        (
-            "",
-            [open, execute("p", 0), execute("p", 0), run("COMMIT")].concat(),
-            "(1); (2); SELECT 2; SELECT 0",
-        ),
-        ("INSERT INTO t VALUES (3), (4)", [limited, execute("", 3)].concat(), "UPDATE 2"),
-    ] {
+    let mut conflict = |change: &str, rest: Frame| {
         client.step(run("UPDATE t SET n = n * 2 WHERE id = 1 RETURNING id"));
         rival.must(&format!("UPDATE t SET n = n + 1; {change}"));
-        let reply = client.exchange(&[rest, sync()], 1);
-        let is_whole = reply.contains(rows) || !reply.contains('(');
-        assert!(is_whole && reply.ends_with("ERROR 57P03; ready I"), "{reply}");
-    }
+        client.exchange(&[rest, sync()], 1)
+    };
+    let reply = conflict("", [open, execute("p", 0), execute("p", 0), run("COMMIT")].concat());
+    let is_whole = reply.contains("(1); (2); SELECT 2; SELECT 0") || !reply.contains('(');
+    assert!(is_whole && reply.ends_with("ERROR 57P03; ready I"), "{reply}");
+
+    let reply = conflict("INSERT INTO t VALUES (3), (4)", [limited, execute("", 3)].concat());
+    assert!(reply.matches('(').count() == 3 && reply.ends_with("); s; ready I"), "{reply}");
+    assert_eq!(client.ask("SELECT count(*) FROM t WHERE n = 0"), "(4); SELECT 1; ready I");
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod harm;
 mod malformed;
 mod pipelines;
 mod progress;
+mod reruns;
 mod serializability;
 mod sharing;
 mod transactions;

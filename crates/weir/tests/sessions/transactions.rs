@@ -323,7 +323,6 @@ fn an_execute_is_run_again_only_if_it_would_do_the_same() {
     let close = frame(b'C', &[b"Sp\0"]);
     let replace = [close.clone(), parse("p", "DELETE FROM counters WHERE id = 3")].concat();
     for (text, afterwards) in [
-        ("COPY (SELECT 1) TO STDOUT", Vec::new()),
         ("SELECT setval('s', 5)", Vec::new()),
         ("DEALLOCATE p", Vec::new()),
         ("DELETE FROM counters WHERE id = 2", replace),

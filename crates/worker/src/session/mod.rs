@@ -26,7 +26,7 @@ use std::sync::{Arc, Weak};
 
 use tokio::time::Instant;
 use weir_cluster::SubmissionId;
-use weir_exec::{LastValues, Lease, SavedValues};
+use weir_exec::{LastValues, Lease, Recording};
 use weir_expr::Context;
 use weir_plan::{Premise, RoleId};
 use weir_sql::{Arguments, Statement};
@@ -136,6 +136,8 @@ pub struct Session {
     id: SubmissionId,
     /// When the statement of a batch that was the first to lose would have timed out.
     first_deadline: Option<Instant>,
+    /// The `now()` of the batch that has just been rolled back.
+    lost_time: Option<i64>,
     last_values: LastValues,
     guard: Guard,
     grant: MemoryGrant,
@@ -174,6 +176,7 @@ impl Session {
             losses: Losses::default(),
             missed: BTreeSet::new(),
             first_deadline: None,
+            lost_time: None,
             last_values: LastValues::default(),
             guard: Guard::default(),
             parsing: None,
@@ -325,9 +328,10 @@ impl Session {
         }
     }
 
-    /// The session's `currval`s, for [`give_way`](Self::give_way) to go back to.
-    pub fn save_values(&self) -> SavedValues {
-        self.last_values.save()
+    /// The start of a batch, for [`give_way`](Self::give_way) to go back to.
+    pub fn record_batch(&mut self) -> Recording {
+        self.lost_time = None;
+        self.last_values.record()
     }
 
     /// Gets the next batch of a result that streams.

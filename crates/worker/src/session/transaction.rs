@@ -10,6 +10,7 @@
 //! A view with a window of time answers by the log's clock, so a transaction computes it by its own.
 
 mod moves;
+mod reservation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::Instant;
 use weir_cluster::{Submission, SubmissionId};
-use weir_exec::{Due, SavedValues};
+use weir_exec::{Due, Recording};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Premise, Read};
@@ -227,10 +228,15 @@ impl Session {
     }
 
     /// Starts a batch afresh after its `conflicts`-th conflict, once its rivals have had a turn.
-    /// `values` were [saved](Self::save_values) before it.
-    pub async fn give_way(&mut self, conflicts: u32, values: &SavedValues) -> Result<()> {
+    /// If its client `has_seen` any of its replies, it has the same time, draws and random numbers as before.
+    pub async fn give_way(
+        &mut self,
+        conflicts: u32,
+        recording: &Recording,
+        has_seen: bool,
+    ) -> Result<()> {
         self.roll_back();
-        self.last_values.restore(values);
+        self.last_values.rewind(recording, has_seen);
         self.losses.check_hope()?;
         // Each run starts the clock anew, so a batch that does not get on is held to the deadline of its first.
         if conflicts == 1 {
@@ -242,7 +248,9 @@ impl Session {
         if !self.losses.has_asked() {
             tokio::time::sleep(self.worker.jitter(PAUSE * conflicts.min(MAX_PAUSES))).await;
         }
-        self.open_implicit();
+        let time = self.lost_time.take().filter(|_| has_seen);
+        let open = self.open_implicit();
+        open.began = time.unwrap_or(open.began);
         self.guard.interrupt.check()
     }
 
@@ -936,6 +944,7 @@ impl Session {
         self.losses.end_advance(self.worker.stream());
         if let Some(open) = self.transaction.take() {
             self.note_present();
+            self.lost_time = Some(open.began);
             self.settings = open.settings;
             self.horizon = None;
         }

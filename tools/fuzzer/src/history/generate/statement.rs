@@ -8,7 +8,7 @@ use itertools::Itertools;
 use crate::dice::Dice;
 use crate::history::catalog::{Catalog, Column, Relation, is_of};
 use crate::history::reply::Reply;
-use crate::history::script::{BATCH, Kind};
+use crate::history::script::BATCH;
 
 /// How many relations and columns stay in focus.
 const FOCUS: usize = 2;
@@ -92,13 +92,7 @@ impl<'a> Statements<'a> {
             !["COPY", "CREATE INDEX IF"].iter().any(|start| sql.starts_with(start))
                 && (!sql.contains(" LIMIT ") || sql.contains("ORDER BY"))
         };
-        let mut batch = draws.filter(fits).collect_vec();
-        // A batch whose replies fill a buffer cannot be run again, and if it conflicts it gets `57P03`.
-        // That is a known issue, with a test of its own.
-        if self.is_large && batch.iter().any(|sql| Kind::of(sql) != Kind::Read) {
-            batch.retain(|sql| Kind::of(sql) != Kind::Read && !sql.ends_with(" RETURNING id"));
-        }
-        Some(batch.join(BATCH)).filter(|batch| !batch.is_empty())
+        Some(draws.filter(fits).join(BATCH)).filter(|batch| !batch.is_empty())
     }
 
     /// Whether this history uses a feature, as one in `odds` does.
