@@ -17,14 +17,15 @@ Others differed only by the new run's time or serial numbers. And nothing kept a
 
 **Still open,** with `57P03` and no effect:
 
-- a batch that is sent a row with no reservation, or outstays that, and then loses to a write which changes the row. Above all that is one which fetches a row before its first write;
+- a batch that is sent a row, and then loses to a write which changes it. Mostly it has fetched the row before its first write, or two batches have both fetched a row before either wrote it.
+  It may also have outstayed its reservation, or met a rival that had been waiting for longer;
 - a batch that conflicts and has `setval`, a staged `COPY`, a portal that is fetched in parts, or too much to remember.
 
-The first kind cannot be let commit: a reader may have seen the rival's write without the batch's, and then no order would explain all three. Nor can its rivals be held back, since
-any reader could then stop writers. `40001` was tried, and undone: only a block is promised that, and an application with no `BEGIN` that handles any error handles `57P03`.
+The first kind cannot be let commit: a reader may have seen the rival's write without the batch's, and then no order would explain all three. Nor can the rivals of one that has only read
+be held back, since any reader could then stop writers. `40001` was tried, and undone: only a block is promised that, and an application with no `BEGIN` that handles any error handles `57P03`.
 
 **Test.** `crates/weir/tests/sessions/reruns.rs`. In `transactions.rs` beside it: `a_batch_that_comes_in_pieces_is_run_again_unless_it_asked_for_its_replies` and
-`a_batch_is_run_again_whatever_is_sent_before_it_and_though_it_flushes_at_its_end`. `crates/log/src/conflict/tests.rs`: `batches_that_wait_for_their_clients_take_turns_at_a_row`.
+`a_batch_is_run_again_whatever_is_sent_before_it_and_though_it_flushes_at_its_end`. `crates/log/src/conflict/tests.rs`: `batches_that_wait_for_their_clients_take_turns_at_a_row` and the next.
 Expected to fail, for both open cases: `tests/known-bugs/unrepeatable_batch_called_unavailable.py`.
 
 **Cost.** A client that sends an Execute with neither Sync nor Flush waits for its reply, as with PostgreSQL, and the first rows of a long reply in a batch come later.

@@ -175,6 +175,8 @@ impl Batch<'_> {
 
     /// Adds a submission to the entry, or leaves everything as it was.
     fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
+        let Checker { reservations, state, position, .. } = &mut *self.checker;
+        reservations.requeue(&submission, *position, &state.catalog, self.history.max_tokens());
         if submission.is_waiting {
             return self.keep_waiting(submission);
         }

@@ -41,6 +41,8 @@ struct Reservation {
     has_catalog: bool,
     /// Whether it has held anyone up.
     has_deferred: bool,
+    /// Whether it is of a batch that is waiting for its client.
+    is_batch: bool,
 }
 
 /// The rows that the holder's changes to stored tables were derived from. It may have no right to those at all, so
@@ -129,6 +131,15 @@ fn redefined(commands: &[Command]) -> Vec<ObjectId> {
     relations
 }
 
+fn writes_of(submission: &Submission, at: Position, catalog: &Catalog, max_tokens: usize) -> Span {
+    let mut span = Span::new(at);
+    let mut known = [&submission.changes[..], &submission.derived.changes].concat();
+    // Commands may create the tables that come with them.
+    known.retain(|change| catalog.table(change.table).is_some());
+    span.write(&known, (catalog, &[]), max_tokens);
+    span
+}
+
 fn term(now: i64, duration: Duration) -> Range<i64> {
     now..now + duration.min(Precedence::MAX_TERM).as_micros() as i64
 }
@@ -152,8 +163,9 @@ impl Reservations {
             until: term(now, Precedence::MAX_TERM).end,
             rows: Rows::derived_from(asker, catalog),
         });
-        let (since, has_deferred) = (position, false);
-        let mut new = Reservation { holder, since, valid, rows, facts, has_catalog, has_deferred };
+        let (since, has_deferred, is_batch) = (position, false, false);
+        let mut new =
+            Reservation { holder, since, valid, rows, facts, has_catalog, has_deferred, is_batch };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
             new.since = old.since;
             if asker.is_interim() {
@@ -179,18 +191,17 @@ impl Reservations {
         let Some(precedence @ Precedence { holder, duration }) = waiter.precedence else {
             return false;
         };
-        let valid = term(now, duration);
+        let (valid, is_batch) = (term(now, duration), !waiter.changes.is_empty());
         // It is carried over a change of the definitions.
         let rows = || Rows { schemas: HashSet::default(), ..Rows::of(waiter, precedence, catalog) };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
-            old.valid = valid;
+            (old.valid, old.is_batch) = (valid, is_batch);
             if !waiter.reads.is_empty() {
                 (old.rows, old.facts, old.has_catalog) = (rows(), None, false);
             }
             return !old.has_deferred;
         }
-        let most = if waiter.changes.is_empty() { MAX_FOR_WAITING } else { MAX_FOR_BATCHES };
-        let has_room = self.0.len() < most;
+        let has_room = self.0.len() < if is_batch { MAX_FOR_BATCHES } else { MAX_FOR_WAITING };
         if has_room && !waiter.reads.is_empty() {
             let (since, rows, (facts, has_catalog, has_deferred)) =
                 (position, rows(), Default::default());
@@ -202,9 +213,29 @@ impl Reservations {
                 facts,
                 has_catalog,
                 has_deferred,
+                is_batch,
             });
         }
         has_room
+    }
+
+    /// Sends a batch to the back of the line if it has come to write what a later one keeps, whose client may have
+    /// been told of that. One that has held anyone up keeps its place, since it may be the later one that is waiting.
+    pub fn requeue(
+        &mut self,
+        submission: &Submission,
+        position: Position,
+        catalog: &Catalog,
+        max_tokens: usize,
+    ) {
+        let Some(Precedence { holder, .. }) = submission.precedence else { return };
+        let may_yield = |it: &Reservation| it.holder == holder && it.is_batch && !it.has_deferred;
+        let Some(at) = self.0.iter().position(may_yield) else { return };
+        let span = writes_of(submission, position, catalog, max_tokens);
+        if self.0[at + 1..].iter().any(|it| it.is_batch && it.rows.are_changed_by(&span, &[])) {
+            self.0[at].since = position;
+            self.0[at..].rotate_left(1);
+        }
     }
 
     /// Ends the reservation of a submission that has been accepted, unless its commit is yet to come.
@@ -237,11 +268,7 @@ impl Reservations {
             return false;
         }
         let (declares, redefined) = (submission.base().is_some(), redefined(&submission.commands));
-        let mut span = Span::new(born);
-        let mut known = [&submission.changes[..], &submission.derived.changes].concat();
-        // Commands may create the tables that come with them.
-        known.retain(|change| catalog.table(change.table).is_some());
-        span.write(&known, (catalog, &[]), max_tokens);
+        let span = writes_of(submission, born, catalog, max_tokens);
         let mut is_deferred = false;
         for Reservation { rows, facts, has_catalog, has_deferred, .. } in ahead {
             let facts = facts.iter().filter(|facts| facts.since <= born).map(|facts| &facts.rows);

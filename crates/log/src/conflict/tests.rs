@@ -667,6 +667,28 @@ fn batches_that_wait_for_their_clients_take_turns_at_a_row() {
 }
 
 #[test]
+fn a_batch_that_comes_to_the_row_of_a_later_one_waits_unless_that_waits_for_it() {
+    let mut log = Log::new(PLENTY);
+    let votes = |log: &mut Log, holder, user, stories: &[i64], is_waiting| {
+        let reads = stories.iter().map(|&story| key(BY_STORY, &[story])).collect();
+        let changes = stories.iter().map(|&story| insert(VOTES, [user, story, 0])).collect();
+        let precedence = Some(Precedence { holder, duration: Duration::from_secs(1) });
+        let submission = Submission { precedence, is_waiting, ..log.begin(reads, changes) };
+        log.submit(&submission).map(drop)
+    };
+    let [a, b, c, d] = [(); 4].map(|()| log.begin(vec![], vec![]).id);
+    assert_eq!(votes(&mut log, a, 1, &[7], true), Ok(()));
+    assert_eq!(votes(&mut log, b, 2, &[8], true), Ok(()));
+    assert_eq!(votes(&mut log, a, 1, &[7, 8], false), Err(Refusal::Deferred));
+    assert_eq!(votes(&mut log, b, 2, &[8], false), Ok(()));
+    assert_eq!(votes(&mut log, a, 1, &[7, 8], false), Ok(()));
+
+    assert_eq!(votes(&mut log, c, 3, &[7], true), Ok(()));
+    assert_eq!(votes(&mut log, d, 4, &[8, 7], true), Err(Refusal::Deferred));
+    assert_eq!(votes(&mut log, c, 3, &[7, 8], false), Ok(()));
+}
+
+#[test]
 fn rows_that_abort_a_migration_commit_unless_it_has_been_published() {
     let mut log = Log::new(PLENTY);
     let abort = |id| Command::Abort(id, Error::new(SqlState::UNIQUE_VIOLATION, "a duplicate"));
