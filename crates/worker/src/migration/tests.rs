@@ -150,7 +150,7 @@ fn changes_that_run_side_by_side_come_out_as_if_one_had_waited() {
             overlapped += 1;
         }
     }
-    assert!(overlapped >= 48, "only {overlapped} pairs ran side by side");
+    assert!(overlapped >= 50, "only {overlapped} pairs ran side by side");
 }
 
 #[test]
