@@ -46,7 +46,6 @@ fn the_pages_that_a_call_has_gathered_are_on_a_lease() {
     assert!(most_leased > 128 << 10, "{most_leased}");
 }
 
-/// The calls that wait for room also have requests in line for this worker's threads, which those with room need.
 #[test]
 fn a_crowd_of_calls_takes_turns_at_the_room_for_small_rows_and_all_are_answered() {
     let mut world = resting_world();
