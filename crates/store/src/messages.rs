@@ -141,4 +141,6 @@ pub struct Stock {
     pub stale: Vec<ShardId>,
     /// The worker's shards that are not among those.
     pub missing: Vec<ShardId>,
+    /// The shards that a damaged store has saved, and keeps up to date.
+    pub damaged: Vec<ShardId>,
 }

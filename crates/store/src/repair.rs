@@ -267,7 +267,8 @@ async fn at_stake(replica: &Replica) -> Option<(Position, Holders)> {
 /// One that the log has left behind can never be a copy again, so a peer's word is enough. Any other
 /// may have the only readable copy of some rows. It goes only if each of its shards lacks no replica but
 /// this one: the others are sound, and have just read it through. Stale stores would wait for each other
-/// in that way, so one of them [goes first](goes_before).
+/// in that way, so one of them [goes first](goes_before). A stale one also goes before a damaged one, which is
+/// up to date, and never goes on the strength of any that is unsound.
 async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     let Some((since, holders)) = at_stake(replica).await else { return false };
     let writer = replica.writer.lock().await;
@@ -277,7 +278,7 @@ async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     if is_left_behind {
         return vouching(replica, holders, since, Quorum::One).await.is_some();
     }
-    let quorum = if is_stale { Quorum::AllButStale(&own) } else { Quorum::All };
+    let quorum = if is_stale { Quorum::AllButUnsound(Some(&own)) } else { Quorum::All };
     let Some(sound) = vouching(replica, holders.clone(), since, quorum).await else { return false };
     for (shard, peers) in &sound {
         let reads = peers.iter().map(|peer| reads_through(replica, peer, *shard, backfills));
@@ -285,7 +286,7 @@ async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
             return false;
         }
     }
-    // That took long. Those that read must still be sound, and the stale ones must still be there.
+    // That took long. Those that read must still be sound, and the others must still be there.
     vouching(replica, sound, since, Quorum::All).await.is_some()
         && vouching(replica, holders, since, quorum).await.is_some()
 }
@@ -300,12 +301,13 @@ fn goes_before(first: (&Stock, &Address), second: (&Stock, &Address)) -> bool {
         < (covers(second.0, first.0), second.0.progress.durable, second.1)
 }
 
-/// Whether this worker's shards lack no replica but this one, and the others have saved more than `position`.
+/// Whether the other replicas of this worker's shards have saved more than `position`. Unsound ones need not, since
+/// they may be waiting for this one, but one must be sound. That is reason to stop following, which destroys nothing.
 /// It does not wait for the writer.
 pub async fn others_are_ahead(replica: &Replica, position: Position) -> bool {
     let shards = replica.history.latest().1.shards.clone();
     let holders = Vec::from_iter(shards.iter().map(|&shard| (shard, peers(replica, shard))));
-    vouching(replica, holders, position.next(), Quorum::All).await.is_some()
+    vouching(replica, holders, position.next(), Quorum::AllButUnsound(None)).await.is_some()
 }
 
 /// Shards, each with some of its other replicas.
@@ -318,8 +320,8 @@ enum Quorum<'a> {
     /// As many as it should have besides this one. A shard that is moving has more. To wait for them all could
     /// be to wait for ever, since one that is dead or unsound is removed only once this one is sound.
     All,
-    /// Likewise, less those with a stale store that is to stay longer than this one.
-    AllButStale(&'a Stock),
+    /// Likewise, less those that are damaged, and those with a stale store: any, or one that is to stay longer than this.
+    AllButUnsound(Option<&'a Stock>),
 }
 
 /// Those of the `holders` of each shard that say that they have it as of `since`, if they are enough.
@@ -337,9 +339,10 @@ async fn vouching(
     let others = replica.stream.head().state.placement.replication() - 1;
     for (shard, peers) in &mut holders {
         let is_excused = |peer: &&Address| match (quorum, inventories.get(peer)) {
-            (Quorum::AllButStale(own), Some(stock)) => {
-                stock.stale.contains(shard)
-                    && goes_before((own, replica.endpoint.address()), (stock, peer))
+            (Quorum::AllButUnsound(own), Some(stock)) => {
+                let stays = |own| goes_before((own, replica.endpoint.address()), (stock, peer));
+                stock.damaged.contains(shard)
+                    || stock.stale.contains(shard) && own.is_none_or(stays)
             }
             _ => false,
         };

@@ -355,6 +355,33 @@ fn one_small_disk_stops_no_write_and_is_freed_by_a_drop_that_it_could_not_reach(
 }
 
 #[test]
+fn a_full_store_and_a_damaged_one_do_not_wait_for_each_other() {
+    let Some((mut cluster, disks)) = cramped(3, 2) else { return };
+    fs::write(disks[1].0.join("more"), vec![1; 40 << 20]).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    for _ in 0..9 {
+        wait_for("room", || Ok(add_noise(&mut client, 4)?)).unwrap();
+    }
+    wait_for_log(&cluster.workers[2], "No space");
+
+    // The other small disk has no room for a second store.
+    cluster.workers[1].kill().unwrap();
+    for file in files(&disks[0].0.join("store")) {
+        let mut bytes = fs::read(&file).unwrap();
+        if bytes.len() > 500_000 {
+            bytes[200_000..200_064].iter_mut().for_each(|byte| *byte ^= 0x55);
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    cluster.workers[1].start().unwrap();
+    wait_for_log(&cluster.workers[1], "this store is to be replaced");
+    client.batch_execute("ALTER SYSTEM SET weir.give_up_after = '5s'").unwrap();
+    wait_for_log(&cluster.workers[2], "emptying the store");
+    client.batch_execute("DROP TABLE noise").unwrap();
+    assert_freed(&mut cluster);
+}
+
+#[test]
 fn an_index_that_is_too_large_for_the_disks_fails() {
     let Some((mut cluster, _disks)) = cramped(1, 1) else { return };
     let mut client = cluster.workers[0].connect().unwrap();

@@ -40,7 +40,9 @@ impl Writer {
             (None, _) => Vec::new(),
         };
         let missing = self.holdings.all().keys().copied().filter(|shard| !stale.contains(shard));
-        Stock { progress: self.progress(), missing: missing.collect(), stale }
+        let is_damaged = self.condition == Condition::Damaged && !self.is_provisional();
+        let damaged = self.holdings.saved().filter(|_| is_damaged).collect();
+        Stock { progress: self.progress(), missing: missing.collect(), stale, damaged }
     }
 
     /// Begins to copy every shard into an empty store beside the stale one, and tells whether it did.

@@ -242,6 +242,20 @@ fn a_store_that_was_emptied_first_and_fails_again_goes_first_again() {
 }
 
 #[test]
+fn a_stale_store_with_no_room_goes_before_a_damaged_one() {
+    let mut world = World::new(3, 36);
+    world.run_for(15 * SECOND);
+    let disks = [1, 2].map(|worker| world.machines[worker].disk.borrow().clone());
+    disks.iter().for_each(|disk| disk.set_room(Room::Tight));
+    damage(&mut world, &[1]);
+    disks[0].report_damage();
+    disks[1].fail_writes();
+    world.until("one is emptied", |world| rebuilds(world) != [0; 3]);
+    assert_eq!(rebuilds(&mut world), [0, 0, 1]);
+    assert_emptied_one_by_one(&mut world);
+}
+
+#[test]
 fn a_stale_store_is_copied_at_once_and_kept_until_the_copy_is_whole() {
     let mut world = World::new(3, 28);
     world.run_for(15 * SECOND);
