@@ -192,7 +192,7 @@ def main():
     options = parser.parse_args()
     if options.self_test:
         options.seconds, options.rows, options.without = 30, 8000, options.without + selftest.WITHOUT
-    options.without += [kind for group in options.without for kind in KINDS.get(group, [])] + [*Faults.NEED_ROOT, "newcomer", "deleted-room"] * (os.geteuid() != 0)
+    options.without += [kind for group in options.without for kind in KINDS.get(group, [])] + [*Faults.NEED_ROOT, "newcomer", "returner", "deleted-room"] * (os.geteuid() != 0)
     options.without += WITHOUT_TLS * options.certificates + ["older-releases"] * (not options.older)
     isolate()
     logging.getLogger("psycopg").setLevel(logging.ERROR)

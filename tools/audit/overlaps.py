@@ -206,7 +206,7 @@ class Straddler(Overlap):
     """A block begins before a migration and ends after it. It must fit wholly on one side, and on the later if the migration had
     returned, and a read had missed its rows."""
     FORMS = {"old-query": 4, "late-default": 1, "two-schemas": 2, "new-names": 2, "new-constraint": 2, "undone-duplicate": 0.5,
-             "change-with-rows": 1, "reused-name": 1, "reused-place": 2}
+             "change-with-rows": 1, "reused-name": 1, "reused-place": 2, "recreated-view": 0.5}
     TABLES = ("CREATE TABLE {p} (id int PRIMARY KEY, n int); CREATE TABLE {u} (id int PRIMARY KEY); "
               "CREATE TABLE {t} (id int PRIMARY KEY, n int DEFAULT 1 CONSTRAINT small CHECK (n < 100)); CREATE TABLE {c} (id int PRIMARY KEY, n int DEFAULT 1)")
     NEW_NAMES = {  # Each write leaves a 2 in what the query reads, or gets the error that it has by the schema of its snapshot.
@@ -259,6 +259,11 @@ class Straddler(Overlap):
         copy = f"INSERT INTO {{t}} {read}"
         before, after = self.rng.choice([([copy], []), ([read], [copy]), ([read], ["INSERT INTO {t} VALUES (1, 1)"]), ([], [copy])])
         self.straddle(self.opening() * (not before or self.rng.random() < 0.3) + before, view("{p}_v", 2), after)
+
+    def recreated_view(self):
+        view = "CREATE VIEW {p}_v AS SELECT id, n * %d AS n FROM {p}"
+        self.create(view % 1)
+        self.straddle(["INSERT INTO {t} TABLE {p}_v"], f"DROP VIEW {{p}}_v; {view % 2}", [])
 
     def late_default(self):
         self.create()

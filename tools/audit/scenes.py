@@ -40,7 +40,7 @@ class Scene(Operator):
     SHAPES = {"certificates": dict(prepare=certify), "wrong-folders": {}, "commands": dict(voters=3), "cut-log": {}, "newcomer": {},
               "restart-with-one-away": dict(voters=3), "outage-with-one-away": {}, "largest-row": dict(memory="256MiB"), "wear": {},
               "freed-room": {}, "many-migrations": {}, "deleted-room": dict(workers=1, prepare=small_disk),
-              "crowded-history": dict(workers=1, memory="128MiB")}
+              "crowded-history": dict(workers=1, memory="128MiB"), "returner": {}, "outage-with-one-more": {}}
     FORMS, FIRST_PORT, ARE_FAULTS = list(SHAPES), 600, False
 
     def certificates(self, cluster):
@@ -138,6 +138,25 @@ class Scene(Operator):
             with contextlib.suppress(psycopg.Error):
                 self.observe(33, "the edition of a view on a worker that is cut off", run(old, "SELECT edition FROM v"), [[2]])
 
+    def returner(self, cluster):
+        """A view is replaced through a worker that was down when the others were cut off, and that has come back."""
+        view = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT {} AS edition, id FROM t"
+        self.migrate(view.format(1), "INSERT INTO t VALUES (1)")
+        for edition in range(2, 5):
+            old, (*others, away) = cluster.connect(0, options="-c weir.max_staleness=1h -c weir.consistency=bounded"), cluster.workers
+            is_paused = self.rng.random() < 0.5
+            away.pause() if is_paused else away.kill()
+            time.sleep(self.rng.choice([1.5, 2, 4]))
+            cluster.cut(others, [*cluster.voters, away])
+            time.sleep(self.rng.choice([0, 2]))
+            attempt(old, "SELECT edition FROM v")
+            away.resume() if is_paused else away.start()
+            if eventually(lambda: answer(cluster, -1, view.format(edition) + "; SELECT 1"), 10):
+                with contextlib.suppress(psycopg.Error):
+                    self.observe(33, "the edition of a view on a worker that is cut off", run(old, "SELECT edition FROM v"), [[edition]])
+            cluster.heal()
+            self.observe(24, "whether the cluster became healthy", cluster.becomes_healthy(PATIENCE), True)
+
     def restart_with_one_away(self, cluster):
         cluster.voters[0].kill()
         time.sleep(3)
@@ -149,15 +168,18 @@ class Scene(Operator):
             if not written:
                 return
 
-    def outage_with_one_away(self, cluster):
+    def outage_with_one_more(self, cluster):
+        self.outage_with_one_away(cluster, earlier=0)
+
+    def outage_with_one_away(self, cluster, earlier=4):
         connection = cluster.connect(0, options="-c weir.max_staleness=1h")
         run(connection, "INSERT INTO t VALUES (1)")
         cluster.workers[2].kill()
-        time.sleep(4)
+        time.sleep(earlier)
         cluster.voters[0].kill()
         time.sleep(2)
         served = eventually(lambda: not attempt(connection, "SELECT * FROM t"), 10)
-        self.observe(22, "whether a raised bound serves with no voters, and one worker of three down", served, True)
+        self.observe(22, f"whether a raised bound serves with no voters, and one worker of three down since {earlier} s before", served, True)
 
     def largest_row(self, cluster):
         self.migrate("CREATE TABLE wide (id int PRIMARY KEY, a text, b text)")
