@@ -23,8 +23,8 @@ pub(crate) struct Version {
 }
 
 impl Version {
-    /// [Fits](fit) its rows, which are of `table`, to the catalog `new`.
-    pub fn adapt(&mut self, table: TableId, (old, new): (&Catalog, &Catalog)) {
+    /// Fits its rows, which are of `table`, to the catalog `new`.
+    pub fn adapt(&mut self, table: TableId, (old, new): (&Catalog, &Catalog), fit: Fit) {
         let Some(new) = new.table(table) else { return };
         // A rollback brings back a table that the transaction has dropped.
         let old = old.table(table).unwrap_or(new);
@@ -120,9 +120,9 @@ impl Overlay {
     }
 
     /// Follows a change to the tables' columns and indexes.
-    pub fn adapt(&mut self, old: &Catalog, new: &Catalog) {
+    pub fn adapt(&mut self, old: &Catalog, new: &Catalog, fit: Fit) {
         for (id, mut version) in std::mem::take(self).versions {
-            version.adapt(id.0, (old, new));
+            version.adapt(id.0, (old, new), fit);
             self.set(new, id, Some(version));
         }
     }
@@ -139,11 +139,25 @@ impl Overlay {
     }
 }
 
-/// Makes a row of the table as it is in `old` one of it as it is in `new`, as packing and unpacking would.
-/// What it has in an unpublished place does not pass to the column that takes that.
+/// Makes a row of the first definition of a table into one of the second.
+pub(crate) type Fit = fn(&mut Row, &Table, &Table);
+
+/// The [`Fit`] for a row that passes from one catalog to another. What it has in an unpublished place does not pass
+/// to the column that takes that, nor the other way.
 pub(crate) fn fit(row: &mut Row, old: &Table, new: &Table) {
-    let kept = row.len().min(old.published_width()).min(new.published_width());
-    let added = new.columns[kept..].iter().map(|column| &column.missing);
+    keep(row, old.published_width().min(new.published_width()), new);
+}
+
+/// The [`Fit`] for a row that is being committed along with its `own` table. Each new column keeps its value in
+/// the place that has been `declared` for it, where the migration's indexes and stored tables read it.
+pub(crate) fn fit_to_places(row: &mut Row, own: &Table, declared: &Table) {
+    keep(row, own.published_width().min(declared.columns.len()), declared);
+}
+
+/// Keeps the first `count` values of `row`. Its other columns of `table` read as those of an older row do.
+fn keep(row: &mut Row, count: usize, table: &Table) {
+    let kept = row.len().min(count);
+    let added = table.columns[kept..].iter().map(|column| &column.missing);
     if !row[kept..].iter().eq(added.clone()) {
         *row = row[..kept].iter().chain(added).cloned().collect();
     }

@@ -13,7 +13,7 @@ use weir_plan::{Amendment, Catalog, Premise, Query, Read, RowsRead};
 use weir_types::{Change, Key, Lease, Result, Row, SequenceId, TableId, Value};
 
 use crate::deferral::{Modes, Suspects};
-use crate::overlay::{RowId, Version};
+use crate::overlay::{RowId, Version, fit};
 use crate::reads::Reads;
 use crate::scope::{Scope, Shared};
 use crate::{Budget, LastValues, Planned, Program, Snapshot};
@@ -153,9 +153,11 @@ impl Transaction {
     /// Makes later statements see `catalog`: the snapshot's, with the transaction's own changes.
     pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
         if !Arc::ptr_eq(&catalog, &self.scope.catalog) {
-            Arc::make_mut(&mut self.scope.overlay).adapt(&self.scope.catalog, &catalog);
+            Arc::make_mut(&mut self.scope.overlay).adapt(&self.scope.catalog, &catalog, fit);
             for ((table, _), version) in &mut self.undo {
-                version.iter_mut().for_each(|it| it.adapt(*table, (&self.scope.catalog, &catalog)));
+                version
+                    .iter_mut()
+                    .for_each(|it| it.adapt(*table, (&self.scope.catalog, &catalog), fit));
             }
             self.scope.catalog = catalog;
         }

@@ -17,7 +17,7 @@ use crate::Transaction;
 use crate::limits::{
     DERIVED_ROW_FUEL, FIRST_LOOKAHEAD, FIRST_ROWS, ITEM_BYTES, ROUND_BYTES, UNCHARGED_UPKEEP_BYTES,
 };
-use crate::overlay::{Overlay, Version};
+use crate::overlay::{Overlay, Version, fit_to_places};
 use crate::scope::{Scope, Shared};
 
 /// What some changes mean for the stored tables.
@@ -260,7 +260,7 @@ impl Transaction {
         // The overlay is indexed by the transaction's own catalog.
         let is_searched = questions.iter().any(|question| !matches!(question, Question::Row(..)));
         if is_searched && !Arc::ptr_eq(catalog, &self.scope.catalog) {
-            Arc::make_mut(&mut overlay).adapt(&self.scope.catalog, catalog);
+            Arc::make_mut(&mut overlay).adapt(&self.scope.catalog, catalog, fit_to_places);
         }
         let sources = BTreeSet::from_iter(questions.iter().filter_map(|question| {
             let Question::Extreme(id, ..) = question else { return None };

@@ -131,3 +131,25 @@ fn a_failed_column_fails_no_open_change_of_its_table() -> Result<()> {
     assert_eq!(rows(&mut client, "SELECT * FROM v ORDER BY d")?, "7,10 8,1");
     Ok(())
 }
+
+#[test]
+fn stored_tables_find_what_their_own_block_wrote_to_a_new_column() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    for (query, write, expected) in [
+        ("a, max(d), min(d) FROM t GROUP BY a", "d = id", "0,6,2 1,5,1"),
+        ("d, max(id), min(id) FROM t GROUP BY d", "d = 1 WHERE id IN (1, 6)", "1,6,1 7,5,2"),
+        ("a, max(id) FROM t WHERE d > 6 GROUP BY a", "d = 1 WHERE id > 4", "0,4 1,3"),
+    ] {
+        client.batch_execute(
+            "DROP TABLE IF EXISTS t CASCADE; CREATE TABLE t (id int PRIMARY KEY, a int);
+             INSERT INTO t SELECT n, n % 2 FROM generate_series(1, 6) n",
+        )?;
+        client.batch_execute(&format!(
+            "BEGIN; ALTER TABLE t ADD d int DEFAULT 7; UPDATE t SET {write};
+             CREATE MATERIALIZED VIEW v AS SELECT {query}; COMMIT"
+        ))?;
+        assert_eq!(rows(&mut client, "SELECT * FROM v ORDER BY 1")?, expected, "{query}");
+    }
+    Ok(())
+}
