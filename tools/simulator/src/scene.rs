@@ -74,6 +74,8 @@ pub enum Scene {
     ChangeWhileCutOff,
     /// Nor do workers that are cut off from one that has just joined, and makes the change.
     ChangeThroughNewWorker,
+    /// A change waits for a writer whose worker is marked down, and answers all the same.
+    WriterOnDownWorker,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
     OutageWithOneAway,
     /// That worker changes no schema on its return, while the others may be serving without it.
@@ -150,6 +152,7 @@ impl Scene {
             Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::ChangeWhileCutOff => change_while_cut_off(world),
             Scene::ChangeThroughNewWorker => change_through_new_worker(world),
+            Scene::WriterOnDownWorker => writer_on_down_worker(world),
             Scene::OutageWithOneAway => outages::with_one_away(world),
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),
@@ -300,6 +303,23 @@ fn change_while_down(world: &mut World) -> Result<String> {
     ensure!(world.now() - began < 10_000, "the worker could not tell that it had caught up");
     execute(world, 3, "SELECT * FROM another")?;
     Ok(format!("it took {took} ms"))
+}
+
+fn writer_on_down_worker(world: &mut World) -> Result<String> {
+    let network = world.network.clone();
+    let writer = world.perform("a block is open", async move {
+        let writer = sql::connect(&network, Name::Worker(3)).await?;
+        writer.batch_execute("BEGIN; INSERT INTO quiet (id) VALUES (-1)").await?;
+        anyhow::Ok(writer)
+    })??;
+    world.node(Name::Worker(3)).hand_over();
+    world.run_for(1000);
+    let change = "ALTER TABLE quiet ALTER n SET DEFAULT 1".to_owned();
+    let change = world.outside.spawn(sql::execute(world.network.clone(), Name::Worker(0), change));
+    world.run_for(2000);
+    world.perform("the block ends", async move { writer.batch_execute("COMMIT").await })??;
+    world.join("the change ends", change)??;
+    Ok("the block committed first".to_owned())
 }
 
 fn change_while_returning(world: &mut World) -> Result<String> {

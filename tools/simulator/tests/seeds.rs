@@ -56,6 +56,7 @@ fn every_scene_passes() {
         "change-while-down",
         "change-while-cut-off",
         "change-through-new-worker",
+        "writer-on-down-worker",
         "raised-bound",
         "every-way-to-answer",
         "rolled-back-log",

@@ -468,7 +468,7 @@ impl Migrations {
 
     async fn find_older_writers(&self, request: &FindOlderWriters, found: &mut Findings) {
         let members = self.0.stream.head().state.placement.clone();
-        let replies = BTreeMap::from_iter(self.ask_workers(request, SEVERE_PATIENCE).await);
+        let replies = BTreeMap::from_iter(self.ask_workers(request, SEVERE_PATIENCE, None).await);
         found.has_former_members = members.has_former_members();
         found.have_all_answered &= members.workers.keys().all(|it| replies.contains_key(it));
         let place = |(at, older): (WorkerId, BTreeMap<Older, Standing>)| {

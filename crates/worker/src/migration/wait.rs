@@ -8,7 +8,7 @@
 //!
 //! Latecomers are waited for only in the first [`LATECOMER_PATIENCE`], and after that at the start of each closed round.
 //!
-//! A worker that is down, or does not answer, is not waited for. Its transactions are refused at their commit.
+//! A worker that does not answer in time is not waited for. Its transactions are refused at their commit.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -42,6 +42,8 @@ const GATE_LEASE: Duration = Duration::from_secs(3);
 /// How long a worker that is up may take to answer, about a [severe](Change::is_severe) change and about any other.
 pub(super) const SEVERE_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_millis(800);
+/// And one that is marked down. It may be stopping or catching up, and have open transactions all the same.
+const PATIENCE_IF_DOWN: Duration = Duration::from_millis(100);
 
 /// Asks a worker which of its transactions are in the way of a change.
 #[derive(Clone, Serialize, Deserialize)]
@@ -359,21 +361,23 @@ impl Migrations {
 
     async fn find_writers(&self, request: FindWriters) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
         let patience = if request.change.is_severe() { SEVERE_PATIENCE } else { PATIENCE };
-        let found = self.ask_workers(&request, patience).await;
+        let found = self.ask_workers(&request, patience, Some(PATIENCE_IF_DOWN)).await;
         found.filter_map(|(worker, found)| Some((worker, found?))).collect()
     }
 
-    /// The replies of the workers that are up, and answer within `patience`.
+    /// The replies of the workers that are up and answer within `patience`, and of the others if they have `if_down`.
     pub(super) async fn ask_workers<R: Request + Clone>(
         &self,
         request: &R,
         patience: Duration,
+        if_down: Option<Duration>,
     ) -> impl Iterator<Item = (WorkerId, R::Reply)> + use<R> {
         let placement = self.0.stream.head().state.placement.clone();
         let ask = async |worker: WorkerId| {
+            let patience = if placement.is_up(worker) { patience } else { if_down? };
             let call = self.0.endpoint.call(placement.address(worker), request.clone(), patience);
             Some((worker, call.await.ok()?))
         };
-        join_all(placement.up_workers().iter().copied().map(ask)).await.into_iter().flatten()
+        join_all(placement.workers.keys().copied().map(ask)).await.into_iter().flatten()
     }
 }

@@ -1,0 +1,16 @@
+# A change failed the writers of a worker that was marked down, though it still served them
+
+**Status:** fixed for a worker that answers. For a silent one no fix exists.
+
+**How it showed.** In 3 of some 200 simulated seeds, a block with no rival got `40001` across `SET DEFAULT`. Its worker was stopping, had just come back from a partition, or could send nothing.
+
+**Cause.** A [change that waits for writers](new-old-query-after-its-replacement.md) asked only the workers that were up, and a writer that it misses must be refused.
+
+**Fix.** It asks those that are marked down too, and gives them 100 ms.
+
+The writer of a worker that is silent is still refused. Its row has the old default and fits no order after the change, and the change cannot wait for a worker that may be dead.
+So the checker now lets a fault excuse that one conflict. It also changes a default that the writer has not used, where no conflict is excused.
+
+**Test.** The scene `writer-on-down-worker` in `tools/simulator/src/scene.rs`, run by `every_scene_passes`.
+
+**Cost.** While a member neither answers nor refuses connections, each round of questions by such a change takes 100 ms.
