@@ -37,5 +37,5 @@ The other premises were settled so:
 **Test.** `crates/weir/tests/migrations/order.rs`: the five tests of a replacement, and `a_writer_that_a_new_query_or_default_has_missed_is_refused`. `crates/worker/src/migration/writers.rs`:
 `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`. Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py`.
 
-**Cost.** A replacement waits for as long as a writer that has read the view stays open, and 2 s for an idle reader or a silent worker. Blocks that may write are stopped for up to 250 ms at their first read of the view,
+**Cost.** A replacement waits for as long as a writer that has read the view stays open, 2 s for an idle reader and, as before, 0.8 s for a silent worker. Blocks that may write are stopped for up to 250 ms at their first read of the view,
 and at their first write as for a rename. A writer on a worker that did not answer gets `40001`. `Submission` and the request for writers have new fields, so all nodes must be of one version. Nothing stored has changed.

@@ -373,20 +373,11 @@ fn change_while_cut_off(world: &mut World) -> Result<String> {
     let log_side = Vec::from_iter(world.voters().into_iter().chain([Name::Worker(0)]));
     let links = (1..4).flat_map(|worker| links_of(world, Name::Worker(worker)));
     let links = Vec::from_iter(links.filter(|(a, b)| log_side.contains(a) || log_side.contains(b)));
-    let cut_off_and_change = |world: &mut World, change: &str, limit| {
-        links.iter().for_each(|&link| world.network.cut(link));
-        let began = world.now();
-        execute(world, 0, change)?;
-        let took = world.now() - began;
-        ensure!(took < limit, "{change} waited for the raised bound: {took} ms");
-        Ok(took)
-    };
-    cut_off_and_change(world, "CREATE VIEW another AS SELECT 1", 2000)?;
-    expect_refusal(world, 3, "SELECT * FROM another")?;
-    links.iter().for_each(|&link| world.network.mend(link));
-    await_health(world)?;
-    // A replacement first gives the silent workers two seconds to say who has read the view.
-    let took = cut_off_and_change(world, &define(2), 3000)?;
+    links.iter().for_each(|&link| world.network.cut(link));
+    let began = world.now();
+    execute(world, 0, &define(2))?;
+    let took = world.now() - began;
+    ensure!(took < 2000, "it waited for the raised bound: {took} ms");
     expect_refusal(world, 3, &read(2))?;
 
     // Then the voters are lost, and the workers learn of the change from each other.

@@ -39,7 +39,8 @@ const CLOSED_POLL: Duration = Duration::from_millis(10);
 pub(super) const OPEN_POLL: Duration = Duration::from_millis(50);
 /// How long a gate stays closed after each request. That is the time in which a change must be published.
 const GATE_LEASE: Duration = Duration::from_secs(3);
-/// How long a worker that is up may take to answer, about a [severe](Change::is_severe) change and about any other.
+/// How long a worker that is up may take to answer, about a [severe](Change::is_severe) change of a table, and about
+/// any other change. A view must be replaced promptly even if workers are cut off.
 pub(super) const SEVERE_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_millis(800);
 /// And one that is marked down. It may be stopping or catching up, and have open transactions all the same.
@@ -89,6 +90,8 @@ pub(super) struct Wait {
     since: Option<Instant>,
     /// The change, if it has had to wait for writers.
     awaited: Option<Change>,
+    /// Whether some worker that is up did not answer when it was last asked.
+    has_silent_worker: bool,
 }
 
 impl Wait {
@@ -105,6 +108,7 @@ impl Wait {
             publication: None,
             since: None,
             awaited: None,
+            has_silent_worker: false,
         }
     }
 
@@ -132,6 +136,7 @@ impl Wait {
             Round::None => self.begin_round(change),
             Round::Closed { until } => *until,
             Round::Open(outlasted) => {
+                let outlasted = outlasted.clone();
                 let found = self.ask(change, None).await;
                 let remains = |(worker, found): (&WorkerId, &RangeInclusive<u64>)| {
                     outlasted.get(worker).is_some_and(|last| found.start() <= last)
@@ -269,7 +274,12 @@ impl Wait {
         if let Round::Closed { .. } = self.round {
             let (change, after) = (Change::default(), position.unwrap_or_default());
             let request = FindWriters { gate: self.gate, change, closed_for: None, after };
-            self.migrations.find_writers(request).await;
+            // A silent worker has delayed the change once, which is enough.
+            if self.has_silent_worker {
+                self.migrations.open_gates_later(request);
+            } else {
+                self.migrations.find_writers(request).await;
+            }
             self.round = Round::None;
         }
         self.withdraw_notice().await;
@@ -298,27 +308,28 @@ impl Wait {
     }
 
     async fn ask(
-        &self,
+        &mut self,
         change: &Change,
         closed_for: Option<Duration>,
     ) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
         let (mut change, after) = (change.clone(), Position::default());
         change.migration = self.publication;
         change.is_patient = self.patient_until.is_some_and(|until| Instant::now() < until);
-        self.migrations
-            .find_writers(FindWriters { gate: self.gate, change, closed_for, after })
-            .await
+        let placement = self.migrations.0.stream.head().state.placement.clone();
+        let request = FindWriters { gate: self.gate, change, closed_for, after };
+        let replies = self.migrations.find_writers(request).await;
+        self.has_silent_worker = placement.up_workers().iter().any(|it| !replies.contains_key(it));
+        replies.into_iter().filter_map(|(worker, found)| Some((worker, found?))).collect()
     }
 }
 
 /// A job is dropped as soon as its worker sees that it is done.
 impl Drop for Wait {
     fn drop(&mut self) {
-        if let (Round::Closed { .. }, Ok(runtime)) = (&self.round, Handle::try_current()) {
-            let (migrations, change) = (self.migrations.clone(), Change::default());
-            let after = migrations.0.stream.head().position;
+        if let Round::Closed { .. } = self.round {
+            let (change, after) = (Change::default(), self.migrations.0.stream.head().position);
             let request = FindWriters { gate: self.gate, change, closed_for: None, after };
-            runtime.spawn(async move { migrations.find_writers(request).await });
+            self.migrations.open_gates_later(request);
         }
     }
 }
@@ -359,10 +370,19 @@ impl Migrations {
         });
     }
 
-    async fn find_writers(&self, request: FindWriters) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
-        let patience = if request.change.is_severe() { SEVERE_PATIENCE } else { PATIENCE };
-        let found = self.ask_workers(&request, patience, Some(PATIENCE_IF_DOWN)).await;
-        found.filter_map(|(worker, found)| Some((worker, found?))).collect()
+    fn open_gates_later(&self, request: FindWriters) {
+        if let Ok(runtime) = Handle::try_current() {
+            let this = self.clone();
+            runtime.spawn(async move { this.find_writers(request).await });
+        }
+    }
+
+    async fn find_writers(
+        &self,
+        request: FindWriters,
+    ) -> BTreeMap<WorkerId, Option<RangeInclusive<u64>>> {
+        let patience = if request.change.is_only_of_views() { PATIENCE } else { SEVERE_PATIENCE };
+        self.ask_workers(&request, patience, Some(PATIENCE_IF_DOWN)).await.collect()
     }
 
     /// The replies of the workers that are up and answer within `patience`, and of the others if they have `if_down`.

@@ -286,6 +286,15 @@ impl Change {
             && self.untraced.is_empty())
     }
 
+    /// Whether, if it is severe, that is only because of views.
+    pub fn is_only_of_views(&self) -> bool {
+        let is_of_view = |premise: &Premise| !matches!(premise, Premise::Default(..));
+        self.earlier.is_empty()
+            && self.read.is_empty()
+            && self.untraced.is_empty()
+            && self.superseded.iter().all(is_of_view)
+    }
+
     /// Whether statements with this `usage` would have meant something else after it, so that their transaction
     /// cannot move on past it.
     pub fn strands(&self, usage: &Usage) -> bool {
