@@ -14,3 +14,4 @@ One that overlaps more than a quarter of the reserve is first cut into pieces, d
 
 **Cost.** The reserve is still a fiftieth of the disk, but now up to 1 GiB, where it was 256 MiB. So from 50 GiB up the files are as large as before. Under 25 GiB, memtables and files are smaller, so rows are compacted more often: that was not measured.
 A disk with less than twice its reserve free may rewrite much of its store each minute. A single row that is larger than the reserve still cannot be moved, so rows that share its file keep their room until it is deleted too.
+A replica that has run through its reserve, as one of three may, can lack room even for these steps. It then stays full until writes leave it behind, and it is emptied and copied anew.

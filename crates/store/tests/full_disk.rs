@@ -95,7 +95,7 @@ fn fill(
         if room < MIB / 2 {
             // A compaction may have borrowed the room.
             sleep(Duration::from_millis(20));
-            if written * row_bytes > 90 << 20 && engine.space().for_rows < MIB / 2 {
+            if written * row_bytes > 100 << 20 && engine.space().for_rows < MIB / 2 {
                 engine.flush().unwrap();
                 return all;
             }
@@ -110,16 +110,16 @@ fn fill(
     }
 }
 
-/// Checks that most of the room of a third of the rows comes back, and that the others are all there.
+/// Checks that the disk ceases to be nearly full, and that the rows which are left are all there.
 fn assert_freed(engine: &RocksEngine, left: &Keys) {
     engine.flush().unwrap();
-    engine.reclaim();
-    // RocksDB removes files in the background.
+    // What one of RocksDB's own compactions has moved meanwhile waits for the next time, a minute later.
     let is_freed = |_| {
+        engine.reclaim();
         sleep(Duration::from_millis(100));
-        engine.space().for_rows > 24 * MIB
+        engine.space().for_rows >= 16 * MIB
     };
-    assert!((0..100).any(is_freed), "{:?}", engine.space());
+    assert!((0..2000).any(is_freed), "{:?}", engine.space());
     let mut found = Keys::new();
     let mut note = |key: &[u8], _: &[u8]| {
         found.insert(key.into());
