@@ -7,7 +7,8 @@
 //!
 //! A reservation only ever delays a writer. No verdict rests on one, so they are not in the log and
 //! a new leader starts with none. Each yields to those made before it, so no two wait for each other,
-//! and none holds up a submission older than itself, so none is put off for ever.
+//! and none holds up a submission older than itself, so none is put off for ever. A waiting commit's does,
+//! since that ends as soon as it has.
 
 use std::{ops::Range, time::Duration};
 
@@ -43,6 +44,9 @@ struct Reservation {
     has_deferred: bool,
     /// Whether it is of a batch that is waiting for its client.
     is_batch: bool,
+    /// Whether it is of a commit that is waiting for a migration. That also holds up submissions which seem older,
+    /// as those of a worker that lags do.
+    is_commit: bool,
 }
 
 /// The rows that the holder's changes to stored tables were derived from. It may have no right to those at all, so
@@ -163,9 +167,18 @@ impl Reservations {
             until: term(now, Precedence::MAX_TERM).end,
             rows: Rows::derived_from(asker, catalog),
         });
-        let (since, has_deferred, is_batch) = (position, false, false);
-        let mut new =
-            Reservation { holder, since, valid, rows, facts, has_catalog, has_deferred, is_batch };
+        let (since, (has_deferred, is_batch, is_commit)) = (position, Default::default());
+        let mut new = Reservation {
+            holder,
+            since,
+            valid,
+            rows,
+            facts,
+            has_catalog,
+            has_deferred,
+            is_batch,
+            is_commit,
+        };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
             new.since = old.since;
             if asker.is_interim() {
@@ -192,10 +205,12 @@ impl Reservations {
             return false;
         };
         let (valid, is_batch) = (term(now, duration), !waiter.changes.is_empty());
+        // Only such a commit asks for a whole term.
+        let is_commit = duration >= Precedence::MAX_TERM;
         // It is carried over a change of the definitions.
         let rows = || Rows { schemas: HashSet::default(), ..Rows::of(waiter, precedence, catalog) };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
-            (old.valid, old.is_batch) = (valid, is_batch);
+            (old.valid, old.is_batch, old.is_commit) = (valid, is_batch, is_commit);
             if !waiter.reads.is_empty() {
                 (old.rows, old.facts, old.has_catalog) = (rows(), None, false);
             }
@@ -214,6 +229,7 @@ impl Reservations {
                 has_catalog,
                 has_deferred,
                 is_batch,
+                is_commit,
             });
         }
         has_room
@@ -260,9 +276,8 @@ impl Reservations {
         max_tokens: usize,
     ) -> bool {
         let holder = submission.precedence.map(|precedence| precedence.holder);
-        let is_ahead =
-            |other: &&mut Reservation| other.since <= born && Some(other.holder) != holder;
-        let mut ahead = self.0.iter_mut().take_while(is_ahead).peekable();
+        let earlier = self.0.iter_mut().take_while(|other| Some(other.holder) != holder);
+        let mut ahead = earlier.filter(|other| other.since <= born || other.is_commit).peekable();
         // All windows share the time, so nothing may hold up a move of it.
         if ahead.peek().is_none() || submission.derived.time.is_move() {
             return false;

@@ -635,6 +635,16 @@ fn a_waiting_commit_keeps_its_reads_and_is_told_once_they_are_wanted() {
 }
 
 #[test]
+fn a_waiting_commit_also_keeps_its_reads_from_a_worker_that_lags() {
+    let mut log = Log::new(PLENTY);
+    let rival = log.begin(vec![], vec![insert(VOTES, [3, 7, 0])]);
+    let waiter = log.begin(vec![key(BY_STORY, &[7])], vec![]);
+    let precedence = Some(Precedence { holder: waiter.id, duration: Precedence::MAX_TERM });
+    assert!(log.submit(&Submission { precedence, is_waiting: true, ..waiter }).is_ok());
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+}
+
+#[test]
 fn batches_that_wait_for_their_clients_take_turns_at_a_row() {
     let mut log = Log::new(PLENTY);
     let begin = |log: &mut Log, holder| Submission {
