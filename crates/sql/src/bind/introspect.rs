@@ -288,8 +288,9 @@ impl Binder<'_> {
         {
             return self.resolver.cast(value, to, context);
         }
-        if value.1 != Type::Unknown {
-            // PostgreSQL looks such a name up each time, even a constant one. A definition would keep the object.
+        // PostgreSQL looks such a name up each time, even a constant one. A definition would keep the object.
+        // One that has come from an older backup has done so already, and must still be typed again.
+        if value.1 != Type::Unknown && self.vocabulary.is_none() {
             self.may_introspect(&format!("a cast from text to {to}"))?;
         }
         let text = self.resolver.cast(value, &Type::Text, CastContext::Implicit)?;

@@ -40,6 +40,10 @@ impl Database {
         self.snapshot.catalog()
     }
 
+    pub fn set_catalog(&mut self, catalog: Catalog) {
+        self.snapshot.set_catalog(Arc::new(catalog));
+    }
+
     pub fn bind(&self, sql: &str) -> Result<Bound> {
         weir_sql::bind(&weir_sql::parse(sql)?.remove(0), self.catalog(), &[], self)
     }

@@ -1,5 +1,8 @@
 //! What is kept of a definition means the same later, and to every session, or the change is refused.
 
+use std::sync::Arc;
+
+use weir_plan::{Edit, Object, Table};
 use weir_sql::Environment;
 use weir_types::datetime::Zone;
 
@@ -156,4 +159,18 @@ fn a_default_cannot_ask_for_a_sequence_to_be_looked_up_each_time() {
         let sql = format!("ALTER TABLE t ALTER id SET DEFAULT nextval({name})");
         assert_eq!(code(db, &sql), expected, "{name}");
     }
+}
+
+#[test]
+fn such_a_default_from_an_older_backup_does_not_keep_its_column_from_changing() {
+    let db = &mut database(&[
+        "CREATE SEQUENCE s",
+        "CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT nextval('s'))",
+    ]);
+    let mut catalog = db.catalog().clone();
+    let mut table = Table::clone(catalog.table_named("t").unwrap());
+    table.columns[1].default_definition.as_mut().unwrap().sql = "SELECT nextval('s'::text)".into();
+    catalog.apply(&[Edit::Put(Object::Table(Arc::new(table)))]);
+    db.set_catalog(catalog);
+    assert_eq!(code(db, "ALTER TABLE t ALTER n TYPE bigint"), "ok");
 }
