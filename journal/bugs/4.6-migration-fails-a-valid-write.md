@@ -22,7 +22,11 @@ Two suspicions were true. Writers that always overlap and last over 8 s kept a r
 waits for the open writers of the role. That stays: it is their rival, so either it waits or they fail. A lone `REVOKE` waits for nobody.
 
 A transaction that had read a stored join which was then dropped conflicted with any write beneath it. Now, after such a conflict, it computes each key that it read from the tables of SQL, at its own snapshot,
-and is judged by what that reads (`exec/sources.rs`). That falls back to whole tables beyond 256 keys or 2 s, for a large load, and a minute after the drop, when the log has forgotten the keys of the view's indexes.
+and is judged by what that reads (`exec/sources.rs`). An independent audit compared that with the view's answers, for 25 shapes of view and 12 types of key: none of 553 writes that changed an answer let its reader commit.
+
+Still open: that falls back to whole tables beyond 256 keys or 2 s, for a view that goes by a window of time, for a large load, and a minute after the drop, when the log has forgotten the keys of the view's indexes.
+The transaction then gets a `40001` that it need not, and loses nothing. These bound the work of a commit and the memory of the log. They could be raised, and would go only if a `DROP` waited for every reader.
+Expected to fail: `tests/known-bugs/dropped_join_read_by_many_keys.py`.
 
 A block that has read `pg_catalog` keeps to the schema that it was shown until it writes. So it could read a table that had been renamed meanwhile, and was then refused for writing it. A rename or a rival now waits up to 2 s for such a block,
 and for as long as it is open once it has come to the table.

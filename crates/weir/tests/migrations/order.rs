@@ -61,6 +61,7 @@ fn a_replacement_waits_for_the_writers_that_have_read_the_view() -> Result<()> {
         ("INSERT INTO t SELECT 1, n FROM m", REPLACE, "waits"),
         ("TABLE m; INSERT INTO t VALUES (1, 1)", built, "waits"),
         (FROM_VIEW, swap, "waits"),
+        (FROM_VIEW, "DROP VIEW v CASCADE; CREATE VIEW v AS TABLE next", "waits"),
         (FROM_VIEW, "ALTER VIEW v RENAME TO old", "passes"),
         (FROM_VIEW, "DROP VIEW v CASCADE", "passes"),
         (FROM_VIEW, built, "passes"),
@@ -167,6 +168,23 @@ fn a_statement_or_a_batch_that_a_replacement_overtakes_is_run_again() -> Result<
         assert_eq!(written.join().unwrap(), "ok");
         assert_eq!(rows(&mut admin, "TABLE t")?, expected, "{write}");
     }
+    Ok(())
+}
+
+#[test]
+fn replacements_that_follow_each_other_do_not_starve_a_batch() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!("{SCHEMA}; CREATE SEQUENCE runs"))?;
+    let batch = "TABLE v; SELECT pg_sleep(0.3); INSERT INTO t SELECT nextval('runs'), n FROM v";
+    let written = thread::spawn(move || code(writer.batch_execute(batch)));
+    for n in (2..).take_while(|_| !written.is_finished()) {
+        admin.batch_execute(&format!("{REPLACE} WHERE n < {n}"))?;
+    }
+    assert_eq!(written.join().unwrap(), "ok");
+    // Precedence comes after eight losses, and is of no use to one that is stopped at a gate.
+    let runs = number(&mut admin, "SELECT id::int8 FROM t")?;
+    assert!(runs <= 8, "it ran {runs} times");
     Ok(())
 }
 

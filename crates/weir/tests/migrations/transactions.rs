@@ -347,7 +347,7 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
         (&insert, "ALTER TABLE t DROP CONSTRAINT one", "waits"),
         (&insert, "ALTER TABLE t ADD z int", "waits"),
         (&with("SELECT FROM u"), rename, "waits"),
-        (&with("SELECT FROM v"), "DROP VIEW v; CREATE VIEW v AS SELECT w AS id FROM u", "40001"),
+        (&with("SELECT FROM v"), "DROP VIEW v", "40001"),
         (&with("SELECT * FROM u"), "ALTER TABLE u ADD z int", "40001"),
         (&with("SELECT FROM u"), "ALTER TABLE u ADD z int", "ok"),
         ("CREATE INDEX ON u (w)", rename, "40001"),
@@ -396,6 +396,13 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
         assert_eq!(migration.conduct == "waits", expected == "waits", "{work}, then {change}");
         let outcomes = [codes(&mut first, "COMMIT"), migration.end()];
         assert_eq!(outcomes, [&expected.replace("waits", "ok"), "ok"], "{work}, then {change}");
+    }
+    // These wait for it only for a while.
+    for change in ["CREATE OR REPLACE", "DROP VIEW v; CREATE"] {
+        second.batch_execute(PREMISES_SCHEMA)?;
+        first.batch_execute(&format!("BEGIN; {}", with("SELECT FROM v")))?;
+        second.batch_execute(&format!("{change} VIEW v AS SELECT w AS id FROM u"))?;
+        assert_eq!(codes(&mut first, "COMMIT"), "40001", "{change}");
     }
     Ok(())
 }

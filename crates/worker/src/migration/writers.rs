@@ -227,7 +227,7 @@ impl Change {
                 change.altered.insert(later_columns(table.id));
             }
         }
-        for view in old.views().filter(|view| new.view(view.id).is_some()) {
+        for view in old.views() {
             let (query, id) = (Premise::View(view.id), ObjectId::View(view.id));
             change.superseded.extend(query.is_superseded(old, new).then_some(query));
             let is_captured = new.named(&view.name).is_some_and(|other| other.id() != id);

@@ -58,6 +58,8 @@ pub(super) struct Transaction {
     pub has_queried: bool,
     /// Whether it is a batch that can be run again without its client's noticing.
     is_unseen: bool,
+    /// Whether it is a batch that has lost a conflict, and is being run again.
+    is_rerun: bool,
     /// The value of `now()`.
     pub began: i64,
     /// What a rollback restores.
@@ -251,6 +253,7 @@ impl Session {
         let time = self.lost_time.take().filter(|_| has_seen);
         let open = self.open_implicit();
         open.began = time.unwrap_or(open.began);
+        open.is_rerun = true;
         self.guard.interrupt.check()
     }
 
@@ -264,6 +267,7 @@ impl Session {
                 read_only: self.settings.current.default_read_only(),
                 has_queried: false,
                 is_unseen: false,
+                is_rerun: false,
                 began: self.worker.now(),
                 settings: self.settings.clone(),
                 savepoints: Vec::new(),
@@ -457,9 +461,12 @@ impl Session {
         loop {
             let binding = self.current_binding(statement).await?;
             let mut usage = self.with_grants(Usage::of(&binding));
-            // A batch that has only read can be run again.
-            let may_write =
-                self.in_block() || self.data().has_written() || !usage.written.is_empty();
+            // A batch that has only read can be run again. But then it is waited for, or it could lose each time.
+            let is_rerun = self.transaction.as_ref().is_some_and(|open| open.is_rerun);
+            let may_write = self.in_block()
+                || is_rerun
+                || self.data().has_written()
+                || !usage.written.is_empty();
             if !may_write || (self.is_read_only() && !self.data().has_written()) {
                 return Ok(binding);
             }
