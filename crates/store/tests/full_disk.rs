@@ -94,8 +94,11 @@ fn fill(
         let room = engine.space().for_rows;
         if room < MIB / 2 {
             // A compaction may have borrowed the room.
-            sleep(Duration::from_millis(20));
-            if written * row_bytes > 100 << 20 && engine.space().for_rows < MIB / 2 {
+            let is_back = |_| {
+                sleep(Duration::from_millis(20));
+                engine.space().for_rows >= MIB / 2
+            };
+            if !(0..if written * row_bytes > 100 << 20 { 1 } else { 250 }).any(is_back) {
                 engine.flush().unwrap();
                 return all;
             }

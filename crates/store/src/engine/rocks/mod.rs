@@ -331,6 +331,9 @@ impl Engine for RocksEngine {
             }
         }
         if self.generations.is_tight() {
+            // The output of a compaction that failed while an older job ran is left until RocksDB next
+            // searches its folder, which may be in hours. This has it search now.
+            let _ = db.disable_file_deletions().and_then(|()| db.enable_file_deletions());
             self.compact_tombstones(&generation);
         }
     }
