@@ -143,6 +143,21 @@ impl Batch<'_> {
         proposed.chain(self.history.newest_first()).take_while(move |span| span.last > position)
     }
 
+    /// The tables that `submission` has read by key, and of which some later write is known only by the table.
+    fn tables_with_keys_forgotten(&self, submission: &Submission) -> Vec<TableId> {
+        let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
+        let tables = submission.reads.iter().filter_map(|read| match read {
+            Read::Key(index, _) | Read::Presence(index, _) => Some(catalog.index(*index)?.table),
+            Read::Schema(_) | Read::Table(_) => None,
+        });
+        let is_forgotten = |table: &TableId| {
+            self.after(snapshot).any(|span| {
+                span.tables.get(table) > Some(&snapshot) && !span.tokens.contains_key(table)
+            })
+        };
+        BTreeSet::from_iter(tables).into_iter().filter(is_forgotten).collect()
+    }
+
     fn judge(&mut self, envelope: &Envelope) -> Option<Verdict> {
         let id = envelope.id;
         // It has seen entries that the log has lost, so neither its reads nor its fate can be checked.
@@ -193,6 +208,11 @@ impl Batch<'_> {
         }
         if conflict.is_none() {
             conflict = self.rederive(&mut submission, is_amended).err();
+        }
+        if conflict.is_some() && submission.precedence.is_some() {
+            // To reserve only its keys would let it lose to the same writes each time.
+            let forgotten = self.tables_with_keys_forgotten(&submission);
+            submission.reads.extend(forgotten.into_iter().map(Read::Table));
         }
         let Checker { reservations, state, position, space, .. } = &mut *self.checker;
         if conflict.is_some()

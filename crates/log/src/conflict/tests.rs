@@ -479,6 +479,21 @@ fn only_those_who_would_defeat_a_transaction_with_precedence_wait_for_it() {
 }
 
 #[test]
+fn a_transaction_that_has_lost_to_forgotten_keys_keeps_their_whole_table() {
+    let mut log = Log::new(64 << 10);
+    let mut loser = log.begin(vec![key(BY_STORY, &[-1])], vec![]);
+    loser.precedence = Some(Precedence { holder: loser.id, duration: Duration::from_secs(1) });
+    log.write((0..2000).map(|n| insert(VOTES, [n, n, 0])).collect());
+    assert!(matches!(log.submit(&loser), Err(Refusal::Conflict { .. })));
+    let rival = log.begin(vec![], (2000..4000).map(|n| insert(VOTES, [n, n, 0])).collect());
+    let small = log.begin(vec![], vec![insert(VOTES, [-2, 8, 0])]);
+    // Many small writes would make the history forget their keys, as one large one does.
+    assert_eq!(log.submit(&small), Err(Refusal::Deferred));
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+    log.write(vec![insert(OTHER, [1, 0, 0])]);
+}
+
+#[test]
 fn a_change_that_has_lost_the_race_for_the_catalog_goes_next() {
     let mut log = Log::new(1 << 20);
     let change = |log: &mut Log, precedence| {
