@@ -23,7 +23,7 @@ Two faults in the waits themselves were found by reading, and mended too. A call
 And a stalled client kept its room if the next in line was waiting for the process to shrink, and not for its turn (`worker/src/memory.rs`).
 
 **Test.** `store/tests/cluster/memory.rs` and `exec/tests/exec/memory.rs`; the last three of `weir/tests/sessions/crowding.rs`; `worker/src/memory.rs`, `room_is_wanted_by_one_who_has_its_turn_but_finds_the_pool_full`.
-No test shows the unattended request, or counts the room of long rows and of early reads.
+No test shows the unattended request. The fix had [faults of its own](new-counting-held-up-ordinary-clients.md).
 
 **Cost.** A request for pages has a new field (`weir/015`). In a crowd a page may be read twice. A hit of over 8 KiB takes a permit and a lease, and each new text is scanned once more. While hundreds of clients read nothing, another's large answer
-can wait 3 s and is then computed anew, and its long row can wait 30 s and get `57P03`. A client that has stalled for 3 s can be disconnected for less than 1 MiB. With 400 or more different unnamed statements on a worker of 128 MiB, one more can get `53200` when it is bound.
+can wait 3 s and is then computed anew, and its long row can wait 30 s and get `57P03` if theirs are of a like size. A client that has stalled for 3 s can be disconnected for less than 1 MiB.

@@ -229,6 +229,10 @@ impl Connection {
     }
 
     async fn handle(&mut self, message: Message<'_>, frame: &[u8]) -> Result<()> {
+        if self.session.is_unnamed_shelved() && self.needs_unnamed(&message) {
+            Box::pin(self.wire.meanwhile(self.session.restore_unnamed())).await?;
+            self.wire.note_trees(self.session.parsing_room());
+        }
         if self.puts_off(&message)? {
             return Ok(());
         }
@@ -511,6 +515,7 @@ impl Connection {
                 output.complete(rows.tag(count as u64));
                 return Ok(true);
             } else {
+                delivery.leave_room();
                 Box::pin(self.fetch(rows)).await?;
                 continue;
             }

@@ -56,6 +56,19 @@ impl Tentative {
 }
 
 impl Connection {
+    /// Whether handling `message` takes the unnamed statement, be it only to give an answer that has been put off.
+    pub(crate) fn needs_unnamed(&self, message: &Message) -> bool {
+        let tentative = self.tentative.as_ref().filter(|it| it.name.is_empty());
+        match message {
+            Message::Bind(Bind { statement: "", .. })
+            | Message::Describe(Target::Statement("")) => true,
+            Message::Execute { portal, .. } => tentative
+                .is_some_and(|it| it.owed.is_some() && it.portal.as_deref() != Some(portal)),
+            Message::Describe(_) => tentative.is_some(),
+            _ => tentative.is_some_and(|it| it.owed.is_some()),
+        }
+    }
+
     /// Must see every message before it is handled. Says whether it is a Describe that has been put off.
     pub(crate) fn puts_off(&mut self, message: &Message) -> Result<bool> {
         let Some(tentative) = &mut self.tentative else { return Ok(false) };

@@ -93,17 +93,26 @@ impl Delivery {
         session: &mut Session,
     ) -> Result<u64> {
         let bytes = weir_worker::encoded_bytes(row, columns)?;
-        // The last row has been sent, or is counted with the buffer.
-        self.room = None;
+        self.leave_room();
         if bytes > QUEUED_ROW_BYTES && !self.is_secured {
-            self.row.get_or_insert_with(|| session.lease()).resize(bytes)?;
+            self.row = Some(session.budget().charge(bytes)?);
         } else if bytes > UNCOUNTED_REPLY_BYTES && !self.is_secured {
-            self.room = Some(Arc::new(match session.reply_queue().try_enter(bytes) {
-                Some(room) => room,
-                None => Box::pin(session.await_reply_room(bytes)).await?,
-            }));
+            self.room = session.reply_queue(bytes).try_enter(bytes).map(Arc::new);
+            // A turn for each row would hold its client to the pace of the slowest. So that is the last resort.
+            let budget = session.budget();
+            if self.room.is_none() && budget.available() >= budget.limit() / 2 + bytes {
+                self.row = budget.charge(bytes).ok();
+            }
+            if self.room.is_none() && self.row.is_none() {
+                self.room = Some(Arc::new(Box::pin(session.await_reply_room(bytes)).await?));
+            }
         }
         Ok(row.iter().zip(columns).map(|(value, column)| value.printing_fuel(&column.ty)).sum())
+    }
+
+    /// To be called before any wait for more rows. The last has been sent, or is counted with the buffer.
+    pub(crate) fn leave_room(&mut self) {
+        (self.room, self.row) = (None, None);
     }
 }
 
@@ -211,7 +220,7 @@ impl Wire {
     /// From now on it sends the replies of `session`.
     pub(crate) fn attach(&mut self, session: &Session) {
         (self.room.answer, self.replies) =
-            (session.answer_room(), Some(session.reply_queue().clone()));
+            (session.answer_room(), Some(session.reply_queue(QUEUED_ROW_BYTES).clone()));
     }
 
     /// Agrees to TLS, and goes on under it.
@@ -446,12 +455,13 @@ impl Wire {
         let uncounted = self.output.0.len().saturating_sub(self.lease.used() + self.held_bytes());
         let replies =
             self.replies.as_ref().filter(|_| !is_admitted && uncounted > UNCOUNTED_OUTPUT_BYTES);
-        let room = replies.map(|queue| {
-            queue.try_enter(uncounted.min(queue.capacity())).ok_or(io::ErrorKind::OutOfMemory)
-        });
-        let room = room.transpose()?.map(Arc::new);
-        room.iter().for_each(|room| self.room.reply = Arc::downgrade(room));
-        write_paced(&mut self.socket, &self.output.0[part], &mut self.room).await
+        let room =
+            replies.map(|queue| queue.try_enter(uncounted.min(queue.capacity())).map(Arc::new));
+        room.iter().flatten().for_each(|room| self.room.reply = Arc::downgrade(room));
+        // With no room to be had, its client must keep up as if it held some that others wanted.
+        let patience = MAX_STALL + Duration::from_secs_f64(part.len() as f64 / LEAST_RATE);
+        let write = write_paced(&mut self.socket, &self.output.0[part], &mut self.room);
+        if let Some(None) = room { timeout(patience, write).await? } else { write.await }
     }
 
     /// Like [`flush`](Self::flush), for a part of `rows`. A client that is slow to take them is charged
@@ -462,11 +472,11 @@ impl Wire {
         delivery: &mut Delivery,
         budget: &Budget,
     ) -> Result<()> {
-        let (buffered, mut row) = (self.output.0.len(), delivery.row.take());
+        let (buffered, _row) = (self.output.0.len(), delivery.row.take());
         let mut room = delivery.room.take();
-        // Short rows are counted with the buffer, and those of a write that has committed hold their own room.
+        // A row that has not had a turn is counted with the buffer, or has a lease already.
         let unheld = buffered.saturating_sub(self.held_bytes());
-        let counted = if room.is_some() || row.is_some() { unheld } else { 0 };
+        let counted = if room.is_some() { unheld } else { 0 };
         self.room.reply = room.as_ref().map_or_else(Weak::new, Arc::downgrade);
         let refusal = {
             let mut flush = pin!(self.send(buffered, true));
@@ -480,8 +490,6 @@ impl Wire {
                     }
                     return result;
                 }
-                // From here on the row is counted with the rest of the buffer.
-                drop(row.take());
                 let bytes = counted + rows.uncounted_bytes();
                 match delivery.lease.get_or_insert_with(|| budget.lease()).resize(bytes) {
                     Ok(()) => {
@@ -646,4 +654,29 @@ async fn buffers_stay_small_until_there_is_room_for_whole_ones() {
     gathered().await;
     assert_eq!(gathered().await, FLUSH_BYTES);
     assert!(budget.leased() >= FLUSH_BYTES);
+}
+
+/// It may be the reply to a batch that has committed.
+#[tokio::test(start_paused = true)]
+async fn output_that_finds_no_room_is_sent_to_a_client_that_keeps_up() {
+    const BYTES: usize = 256 << 10;
+    let queue = AdmissionQueue::new(&weir_types::Memory::new(16 * BYTES), BYTES, BYTES);
+    let is_sent_after = async |pause: Duration| {
+        let (socket, mut client) = tokio::io::duplex(READ_BYTES);
+        let mut wire = Wire::new(Box::new(socket), Budget::new(0).lease());
+        wire.replies = Some(queue.clone());
+        wire.output.0.resize(BYTES, 0);
+        let read = async {
+            tokio::time::sleep(pause).await;
+            client.read_exact(&mut vec![0; BYTES]).await
+        };
+        let (sent, read) = futures::join!(wire.flush(), read);
+        sent.is_ok() && read.is_ok()
+    };
+    let others = queue.try_enter(BYTES).unwrap();
+    assert!(is_sent_after(SLOW_READER).await);
+    assert!(!is_sent_after(2 * MAX_STALL).await);
+    drop(others);
+    assert!(is_sent_after(SLOW_READER).await);
+    assert!(queue.try_enter(BYTES).is_some(), "the room has been given back");
 }

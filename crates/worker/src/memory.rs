@@ -26,6 +26,8 @@ const LARGEST_ANSWER_BYTES: usize = weir_views::MAX_ANSWER_BYTES;
 
 /// An answer of up to this size is short.
 const SHORT_ANSWER_BYTES: usize = 128 << 10;
+/// Likewise for a row.
+const SHORT_ROW_BYTES: usize = 64 << 10;
 
 pub(crate) struct Shares {
     pub window_bytes: usize,
@@ -58,6 +60,8 @@ pub(crate) struct Shares {
     pub short_answers: AdmissionQueue,
     /// For long rows, from when they are encoded until they have been sent. It is entered after those two.
     pub replies: AdmissionQueue,
+    /// Likewise for shorter ones, which must not wait behind a few slow readers of the longest.
+    pub short_replies: AdmissionQueue,
     /// For reads that a pipeline has started before their turn, and their answers.
     pub reads_ahead: Budget,
 }
@@ -84,6 +88,7 @@ impl Shares {
             answers: AdmissionQueue::new(&pool, pool_bytes / 4, LARGEST_ANSWER_BYTES),
             short_answers: AdmissionQueue::new(&pool, pool_bytes / 8, SHORT_ANSWER_BYTES),
             replies: AdmissionQueue::new(&pool, pool_bytes / 8, QUEUED_ROW_BYTES),
+            short_replies: AdmissionQueue::new(&pool, pool_bytes / 16, SHORT_ROW_BYTES),
             reads_ahead: pool.assured_budget(pool_bytes / 8, pool_bytes / 64),
             pool,
         }
@@ -92,6 +97,11 @@ impl Shares {
     /// Where a cached answer of `bytes` gets its room.
     pub fn queue_for_answer(&self, bytes: usize) -> &AdmissionQueue {
         if bytes <= SHORT_ANSWER_BYTES { &self.short_answers } else { &self.answers }
+    }
+
+    /// Likewise for a row.
+    pub fn queue_for_row(&self, bytes: usize) -> &AdmissionQueue {
+        if bytes <= SHORT_ROW_BYTES { &self.short_replies } else { &self.replies }
     }
 }
 
@@ -128,7 +138,7 @@ impl Admission {
 
 impl AdmissionQueue {
     /// A queue for `bytes` of `pool`, in which something of `assured` bytes waits only for those before it.
-    fn new(pool: &Memory, bytes: usize, assured: usize) -> AdmissionQueue {
+    pub fn new(pool: &Memory, bytes: usize, assured: usize) -> AdmissionQueue {
         let bytes = bytes.max(assured);
         AdmissionQueue {
             budget: pool.assured_budget(bytes, assured.max(bytes / 8)),

@@ -8,6 +8,8 @@ pub(crate) struct Metrics {
     pub reads: Counter,
     pub one_off_reads: Counter,
     pub answers_withheld: Counter,
+    pub rows_withheld: Counter,
+    pub statements_shelved: Counter,
     pub writes: Counter,
     pub combined_writes: Counter,
     pub conflicts: Counter,
@@ -23,6 +25,10 @@ impl Metrics {
             one_off_reads: host.metric("one_off_reads", "Queries computed from a snapshot"),
             answers_withheld: host
                 .metric("answers_withheld", "Cached answers that had to wait for room to be sent"),
+            rows_withheld: host
+                .metric("rows_withheld", "Long rows that had to wait for room to be sent"),
+            statements_shelved: host
+                .metric("statements_shelved", "Unnamed statements of which only the text was kept"),
             writes: host.metric("writes", "Write statements committed"),
             combined_writes: host
                 .metric("combined_writes", "Writes that waited for a row and shared a commit"),

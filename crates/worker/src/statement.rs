@@ -310,6 +310,11 @@ impl Prepared {
         Arc::new(Prepared { source, binding, params, zone, are_params_open, columns, bytes, kept })
     }
 
+    /// The zone that its literals were read in, if they depend on one.
+    pub(crate) fn zone(&self) -> Option<&Zone> {
+        self.zone.as_ref()
+    }
+
     /// The zone that its literals were read in, unless they would mean the same in `zone`.
     pub(crate) fn zone_other_than(&self, zone: &Zone) -> Option<&Zone> {
         self.zone.as_ref().filter(|own| *own != zone)

@@ -113,6 +113,7 @@ impl Connection {
                 aside::if_over(fuel, encode).await;
                 count += 1;
             } else {
+                delivery.leave_room();
                 self.fetch(&mut rows).await?;
             }
             if self.wire.is_full() && self.must_send(reply)? {

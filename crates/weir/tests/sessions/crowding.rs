@@ -144,18 +144,41 @@ fn answers_take_turns_at_their_room_and_clients_that_read_none_do_not_keep_it() 
 }
 
 #[test]
-fn the_unnamed_statements_of_idle_connections_are_forgotten_before_they_outgrow_the_worker() {
-    let (cluster, _) = small_worker();
-    let mut clients = Vec::from_iter((0..300).map(|number| {
+fn the_unnamed_statements_of_idle_connections_outgrow_neither_the_worker_nor_their_use() {
+    let (cluster, mut client) = small_worker();
+    client.must("INSERT INTO t VALUES (7, 'seven')");
+    let prepared = |text: String| {
         let mut client = Client::connect(cluster.workers[0].sql());
-        let text = format!("SELECT {number}{}", ", 1".repeat(70));
         assert_eq!(client.exchange(&[parse("", &text), sync()], 1), "1; ready I");
         client
-    }));
-    let mut bound = |index: usize| clients[index].exchange(&[call("", &[]), sync()], 1);
-    assert!(bound(0).ends_with("SELECT 1; ready I"));
-    assert_eq!(bound(299), "ERROR 53200; ready I");
-    assert_eq!(clients[299].ask("SELECT 1"), "(1); SELECT 1; ready I");
+    };
+    let text = |number| format!("SELECT * FROM t WHERE id IN ($1, -{number}{});", ", 0".repeat(70));
+    let mut clients = Vec::from_iter((0..300).map(text).map(prepared));
+    let bound = |client: &mut Client| client.exchange(&[call("", &["7"]), sync()], 1);
+    let answer = bound(&mut clients[0]);
+    assert!(answer.ends_with("seven); SELECT 1; ready I"), "{answer}");
+    for index in [298, 299, 299] {
+        assert_eq!(bound(&mut clients[index]), answer);
+    }
+
+    // Its Describe is answered only at the Sync, which comes after it has been shelved.
+    let shelved = || cluster.metrics().unwrap().get("weir_statements_shelved_total").unwrap();
+    let (before, last) = (shelved(), &mut clients[296]);
+    last.send(&[parse("", &text(999)), describe(b'S', "")]);
+    assert_eq!(last.receive_until(b"1", 1), "1");
+    assert!(!last.exchange(&[sync()], 1).contains("ERROR"));
+    assert_eq!(bound(last), answer);
+    assert!(before > 100.0 && shelved() > before);
+
+    // These are too long for even their texts to be kept.
+    let text = |number| format!("SELECT {number}, $1::int, length('{}')", "x".repeat(40_000));
+    let mut long = Vec::from_iter((0..150).map(text).map(prepared));
+    assert!(bound(&mut long[0]).ends_with("SELECT 1; ready I"));
+    assert_eq!(bound(&mut long[149]), "ERROR 53200; ready I");
+    assert_eq!(long[149].ask("SELECT 1"), "(1); SELECT 1; ready I");
+
+    client.must("ALTER TABLE t ADD more int");
+    assert_eq!(bound(&mut clients[297]), "ERROR 0A000; ready I");
 }
 
 #[test]
@@ -176,4 +199,23 @@ fn a_short_text_with_a_large_tree_takes_its_turn_and_can_time_out() {
     drop(holder);
     client.must("RESET statement_timeout");
     assert_eq!(client.ask(&format!("SELECT -1 IN ({list})")), "(f); SELECT 1; ready I");
+}
+
+#[test]
+fn long_rows_take_turns_at_their_room_and_shorter_ones_do_not_wait_behind_them() {
+    let (cluster, mut client) = small_worker();
+    let padded = |width, rows| format!("SELECT n::char({width}) FROM generate_series(1, {rows}) n");
+    let mut deaf = Vec::from_iter((0..200).map(|_| Client::connect(cluster.workers[0].sql())));
+    deaf.iter_mut().for_each(|deaf| deaf.send(&[query(&padded(900_000, 100))]));
+    wait_for("rows to be withheld", || {
+        anyhow::ensure!(cluster.metrics()?.get("weir_rows_withheld_total")? >= 150.0);
+        Ok(())
+    })
+    .unwrap();
+    // The line for the longest takes a minute to clear.
+    client.must("SET statement_timeout = '5s'");
+    client.must(&padded(10_000, 10));
+    client.must("RESET statement_timeout");
+    drop(deaf);
+    client.must(&padded(900_000, 20));
 }

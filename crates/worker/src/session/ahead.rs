@@ -284,11 +284,10 @@ impl ReadsAhead {
     }
 }
 
-#[test]
-fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
+#[cfg(test)]
+fn any_query() -> Arc<ViewQuery> {
     use crate::migration::tests::NoSettings;
 
-    let mut ahead = ReadsAhead::default();
     let mut catalog = weir_plan::Catalog::default();
     let bound = |sql: &str, catalog: &weir_plan::Catalog| {
         weir_sql::bind(&weir_sql::parse(sql).unwrap()[0], catalog, &[], &NoSettings)
@@ -302,7 +301,12 @@ fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
     let weir_sql::Statement::Query { query, .. } = bound("TABLE v", &catalog) else {
         unreachable!()
     };
-    let query = Arc::new(ViewQuery::of(&query, &Arc::new(catalog)).unwrap());
+    Arc::new(ViewQuery::of(&query, &Arc::new(catalog)).unwrap())
+}
+
+#[test]
+fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
+    let (mut ahead, query) = (ReadsAhead::default(), any_query());
     for error in [ReadError::Shed, ReadError::Shed, ReadError::Outdated] {
         let state = State::Done(Err(error));
         ahead.queue.push_back(Started {
@@ -317,4 +321,22 @@ fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
     assert_eq!(ahead.queue.len(), 2);
     ahead.after_error();
     assert!(ahead.is_empty());
+}
+
+#[test]
+fn answers_are_kept_only_while_there_is_room_which_each_gives_back_in_its_turn() {
+    const ANSWERS: usize = 16;
+    let budget = weir_types::Budget::new(4 * MAX_ANSWER_BYTES);
+    let mut ahead = ReadsAhead { lease: Some(budget.lease()), ..ReadsAhead::default() };
+    for index in 0..ANSWERS {
+        let (query, params) = (any_query(), SmallVec::new());
+        ahead.queue.push_back(Started { query, params, state: State::Dropped, bytes: 0 });
+        let mut rows = weir_types::Packer::with_capacity(0);
+        rows.push(&[0; MAX_ANSWER_BYTES / 2]);
+        let answer = Answer { rows: Ok(rows.finish()), since: Position(1), upto: Position(1) };
+        ahead.finish(index, State::Done(Ok(answer)));
+    }
+    let kept = (0..ANSWERS).filter_map(|_| ahead.pop()).count();
+    assert!((1..=9).contains(&kept), "{kept}");
+    assert_eq!(ahead.lease.as_ref().map(Lease::used), Some(0));
 }

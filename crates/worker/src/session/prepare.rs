@@ -9,10 +9,12 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Parsed, Statement};
+use weir_types::datetime::Zone;
 use weir_types::{Error, HashMap, Result, SqlState, Type, Value, aside, fuel};
 
 use super::Session;
 use super::configure::show_columns;
+use crate::footprint::COLUMN_BYTES;
 use crate::statement::{Binding, Prepared, Script, Source, too_many_prepared};
 use crate::{explain, literals};
 
@@ -40,7 +42,32 @@ pub(super) enum Unnamed {
     Free,
     /// It has these bytes, and the session has not rested since it was made.
     Uncounted(usize),
+    /// There was no room for it, but it can be [made again](Session::restore_unnamed).
+    Shelved(Arc<Shelved>),
     Forgotten,
+}
+
+/// All that a client can know of a statement, which takes far less than its tree and its plan.
+pub(super) struct Shelved {
+    text: String,
+    params: Vec<Type>,
+    columns: Option<Vec<OutputColumn>>,
+    zone: Option<Zone>,
+}
+
+impl Shelved {
+    /// Unless even that would need a lease.
+    fn of(statement: &Prepared) -> Option<Shelved> {
+        let (text, params, columns) =
+            (statement.source.parsed.text(), statement.params(), statement.columns());
+        let bytes = text.len() + size_of_val(params) + COLUMN_BYTES * columns.map_or(0, <[_]>::len);
+        (bytes <= FREE_UNNAMED_BYTES).then(|| Shelved {
+            text: text.to_owned(),
+            params: params.to_vec(),
+            columns: columns.map(<[_]>::to_vec),
+            zone: statement.zone().cloned(),
+        })
+    }
 }
 
 impl Session {
@@ -180,7 +207,7 @@ impl Session {
     }
 
     /// Leases an unnamed statement that is kept while the session waits for its client. Without
-    /// room it is forgotten, which matters only to a client that goes on to bind it.
+    /// room it is shelved or forgotten, which matters only to a client that goes on to use it.
     pub(super) fn count_unnamed(&mut self) {
         if let Unnamed::Uncounted(bytes) = self.unnamed {
             let budget = match bytes > LARGE_UNNAMED_BYTES {
@@ -189,10 +216,32 @@ impl Session {
             };
             self.unnamed = Unnamed::Free;
             if self.statements.get("").is_some_and(|kept| kept.charge(budget, "").is_err()) {
-                self.statements.remove("");
-                self.unnamed = Unnamed::Forgotten;
+                let shelved = self.statements.remove("").and_then(|kept| Shelved::of(&kept));
+                self.worker.metrics().statements_shelved.inc_by(shelved.is_some().into());
+                self.unnamed = shelved.map(Arc::new).map_or(Unnamed::Forgotten, Unnamed::Shelved);
             }
         }
+    }
+
+    /// Whether the unnamed statement must be [restored](Self::restore_unnamed) before it is used.
+    pub fn is_unnamed_shelved(&self) -> bool {
+        matches!(self.unnamed, Unnamed::Shelved(_))
+    }
+
+    /// Prepares the unnamed statement again from its text, if there was no room to keep more than that.
+    pub async fn restore_unnamed(&mut self) -> Result<()> {
+        let Unnamed::Shelved(shelved) = &self.unnamed else { return Ok(()) };
+        let Shelved { text, params, columns, zone } = &*shelved.clone();
+        let mut source = self.parse(text, params).await?[0].clone();
+        if zone.as_ref().is_some_and(|own| own != self.zone()) {
+            source = Source::in_zone(source.parsed.clone(), params.clone(), zone.clone());
+        }
+        let statement = self.bind(&source).await?;
+        if statement.columns() != columns.as_deref() || statement.params() != params {
+            return Err(Prepared::outdated());
+        }
+        self.keep_unnamed(statement);
+        Ok(())
     }
 
     /// A long text is mostly data, which a driver prepares, runs once and closes. So it waits for others.
@@ -220,7 +269,7 @@ impl Session {
     /// The statement kept under `name`.
     pub fn statement(&self, name: &str) -> Result<&Arc<Prepared>> {
         self.statements.get(name).ok_or_else(|| {
-            if name.is_empty() && matches!(self.unnamed, Unnamed::Forgotten) {
+            if name.is_empty() && matches!(self.unnamed, Unnamed::Shelved(_) | Unnamed::Forgotten) {
                 return too_many_prepared();
             }
             let message = format!("prepared statement \"{name}\" does not exist");

@@ -40,9 +40,9 @@ impl Session {
         self.answer_room.clone()
     }
 
-    /// What a long row must pass before it is encoded.
-    pub fn reply_queue(&self) -> &AdmissionQueue {
-        &self.worker.shares().replies
+    /// What a row of `bytes` must pass before it is encoded.
+    pub fn reply_queue(&self, bytes: usize) -> &AdmissionQueue {
+        self.worker.shares().queue_for_row(bytes)
     }
 
     /// Waits for room to encode a row of `bytes`, unless the statement is stopped first.
@@ -50,7 +50,8 @@ impl Session {
         &self,
         bytes: usize,
     ) -> impl Future<Output = Result<Admission>> + use<> {
-        let (guard, queue) = (self.fresh_guard(), self.reply_queue().clone());
+        self.worker.metrics().rows_withheld.inc();
+        let (guard, queue) = (self.fresh_guard(), self.reply_queue(bytes).clone());
         async move { guard.run(queue.enter(bytes)).await }
     }
 
