@@ -69,6 +69,8 @@ pub(crate) struct Losses {
     pub worked: Duration,
     /// The tables of which it has waited for all open writers, before it copied their rows.
     pub outlasted: BTreeSet<TableId>,
+    /// Those of earlier blocks. Whoever has written them since is older than what its client sends next.
+    pub outlasted_earlier: BTreeSet<TableId>,
     /// Its first submission that asked for precedence, by which the log knows it.
     holder: Option<SubmissionId>,
     /// When it last lost with a request for precedence, and for how long that was.

@@ -220,3 +220,38 @@ fn a_writer_is_refused_if_its_worker_had_been_given_up_on_when_its_table_was_cop
     assert_eq!(code(lines.finish()), "57P03");
     Ok(())
 }
+
+#[test]
+fn a_block_that_is_tried_again_leaves_behind_no_writer_that_began_between_its_tries() -> Result<()>
+{
+    let cluster = cluster()?;
+    let (mut writer, mut rival) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let block = format!("BEGIN; SELECT count(*) FROM orders; {ADD}");
+    for second_try in [format!("{block}; {COPY}; COMMIT"), format!("{ADD}; {COPY}")] {
+        let mut admin = connect(&cluster, 1)?;
+        admin.batch_execute(ORDERS)?;
+        admin.batch_execute("BEGIN; SELECT count(*) FROM orders")?;
+        rival.batch_execute("UPDATE orders SET total = 11 WHERE id = 1")?;
+        assert_eq!(codes(&mut admin, &format!("{ADD}; {COPY}; COMMIT")), "ok ok 40001");
+        // It has precedence now, so the writer could not end if it waited for that.
+        writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+        admin.batch_execute(&second_try)?;
+        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{second_try}");
+        assert_eq!(rows(&mut admin, SUMS)?, "1,11");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_block_waits_before_it_first_goes_through_a_table_that_it_has_given_a_column() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for first in ["UPDATE orders SET sum = 0", "DELETE FROM orders WHERE total < 0"] {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+        let migration = Migrating::start(&cluster, &["BEGIN", ADD, first, COPY, "COMMIT"])?;
+        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"], "{first}");
+        assert_eq!(rows(&mut admin, SUMS)?, "1,10 2,20");
+    }
+    Ok(())
+}

@@ -185,6 +185,15 @@ fn looks_up(step: &Statement) -> bool {
     })
 }
 
+/// The table that a write goes through, to update or delete its rows.
+fn swept_by(step: &Statement) -> Option<TableId> {
+    let (Statement::Update(Update { table, .. }) | Statement::Delete(Delete { table, .. })) = step
+    else {
+        return None;
+    };
+    (!looks_up(step)).then_some(*table)
+}
+
 /// What a statement copies to, or by. Its client may be sending back the rows of the tables that it has `scanned`.
 fn successors_of(binding: &Binding, scanned: &[TableId]) -> Vec<Successor> {
     let steps = steps_of(binding);
@@ -266,6 +275,11 @@ impl ColumnCopy<'_> {
         self.successors.iter().map(|it| it.source()).collect()
     }
 
+    /// What the writers rely on that it would leave behind.
+    pub fn premises(&self) -> impl Iterator<Item = Premise> {
+        self.successors.iter().map(|it| it.premise())
+    }
+
     /// What remains to be waited for after `copied`.
     pub fn after(mut self, copied: &Copied) -> Option<Self> {
         let copied = if self.is_bulk { &copied.in_bulk } else { &copied.by_lookup };
@@ -336,14 +350,18 @@ impl Migrations {
     ) -> Option<ColumnCopy<'a>> {
         let (base, scanned) = migration.unzip();
         let (catalog, scanned) = (&*binding.catalog, scanned.unwrap_or_default());
-        let mut successors = Some(successors_of(binding, scanned)).filter(|it| !it.is_empty())?;
+        let (mut successors, steps) = (successors_of(binding, scanned), steps_of(binding));
+        if successors.is_empty() && base.is_none() {
+            return None;
+        }
         let is_bulk = successors.iter().any(|it| scanned.contains(&it.source()))
-            || !steps_of(binding).iter().any(looks_up);
-        // It may take precedence for this copy, after which it cannot wait for one to a column that it has added.
+            || !steps.iter().any(looks_up);
+        // Once it has gone through a table, it would lose to whomever it waited for before a copy to a column that it has added.
         if let Some(base) = base.filter(|_| is_bulk) {
-            let sources = successors.iter().filter_map(|it| catalog.table(it.source()));
-            let newest =
-                sources.filter_map(|it| Some(Successor::Column(it.id, newest_column(it)?)));
+            let swept = steps.iter().filter_map(swept_by).filter(|&id| base.table(id).is_some());
+            let sources = successors.iter().map(|it| it.source()).chain(swept);
+            let newest = sources
+                .filter_map(|id| Some(Successor::Column(id, newest_column(catalog.table(id)?)?)));
             successors.extend(Vec::from_iter(newest.filter(|it| !it.is_known(None, base))));
         }
         ColumnCopy { successors, catalog, is_bulk }.after(&self.0.copied.lock())
@@ -407,7 +425,7 @@ impl Migrations {
         let mut missed = BTreeSet::from_iter(unpublished.filter_map(|&it| found.unheard(it)));
         // One that is passed need not fail unless this transaction commits.
         if found.has(Standing::Waiting) {
-            missed.extend(copy.successors.iter().map(|it| it.premise()));
+            missed.extend(copy.premises());
         }
 
         let mut copied = self.0.copied.lock();

@@ -339,6 +339,7 @@ impl Session {
         // What an earlier transaction has waited for counts only if this is a rerun with its precedence.
         if !self.losses.has_asked() {
             self.losses.outlasted.clear();
+            self.losses.outlasted_earlier.clear();
             self.missed.clear();
         }
         Data::new(workspace, self.id)
@@ -543,7 +544,14 @@ impl Session {
         };
         let Some(copy) = copy.and_then(|it| it.after(copied)) else { return Ok(binding) };
         // Those that its precedence holds back could not end, and came after it had waited for all the others.
-        if self.losses.has_asked_after_loss() && copy.tables().is_subset(&self.losses.outlasted) {
+        // But if that wait was an earlier block's, they may be older than this transaction, and must be refused.
+        let (losses, tables) = (&self.losses, copy.tables());
+        if losses.has_asked_after_loss()
+            && tables.is_subset(&(&losses.outlasted | &losses.outlasted_earlier))
+        {
+            if !tables.is_subset(&losses.outlasted) {
+                self.missed.extend(copy.premises());
+            }
             return Ok(binding);
         }
         let writer = Some(&self.data().writer);
@@ -950,6 +958,9 @@ impl Session {
         self.end_reads();
         self.losses.end_advance(self.worker.stream());
         if let Some(open) = self.transaction.take() {
+            if open.explicit {
+                self.losses.outlasted_earlier.append(&mut self.losses.outlasted);
+            }
             self.note_present();
             self.lost_time = Some(open.began);
             self.settings = open.settings;
