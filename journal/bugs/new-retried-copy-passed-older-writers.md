@@ -11,9 +11,10 @@ That is true when Weir runs a batch again. When a client does, its new transacti
 The first try failed because it waited only at the copy. By then it had read the whole table, and so lost to the writers that it waited for.
 
 **Fix.** A copy that is spared its wait by that of an earlier block commits as the rival of the writers that it passes (`Session::admit_write`).
+Precedence that has lapsed spares it nothing, and no longer keeps a block from taking precedence in advance.
 A block waits before its first `UPDATE` or `DELETE` in bulk of a table that it has given a column, whether that copies or not (`Migrations::copy_by`).
 
-**Test.** `a_block_that_is_tried_again_leaves_behind_no_writer_that_began_between_its_tries` and `a_block_waits_before_it_first_goes_through_a_table_that_it_has_given_a_column`
+**Test.** `a_block_that_is_tried_again_leaves_behind_no_writer_that_began_between_its_tries` and the two tests after it,
 in `crates/weir/tests/migrations/copies.rs`.
 
 **Cost.** Transactions that have written the table and are open when such a second try commits get `40001`. A block that adds a column and fills it with a constant now waits for the table's open writers, as in PostgreSQL,

@@ -160,11 +160,13 @@ impl Losses {
 
     /// Whether they may be waiting for a run that repeats an earlier one.
     pub fn has_asked_after_loss(&self) -> bool {
-        self.has_asked() && !self.is_in_advance
+        // A client may try again long afterwards, or go on to something else.
+        let has_lapsed = self.held.is_some_and(|(since, whole)| since.elapsed() > whole);
+        self.has_asked() && !self.is_in_advance && !has_lapsed
     }
 
     /// Takes precedence for the reads of a block that has `worked` so far, if those still hold. It is for one whose
-    /// client will not try again. Precedence that it has from a loss stays as it is.
+    /// client will not try again. Precedence that it still has from a loss stays as it is.
     pub async fn ask_in_advance(&mut self, reads: Submission, worked: Duration, stream: &Stream) {
         if self.has_asked_after_loss() {
             return;

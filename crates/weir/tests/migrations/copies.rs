@@ -235,11 +235,29 @@ fn a_block_that_is_tried_again_leaves_behind_no_writer_that_began_between_its_tr
         assert_eq!(codes(&mut admin, &format!("{ADD}; {COPY}; COMMIT")), "ok ok 40001");
         // It has precedence now, so the writer could not end if it waited for that.
         writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
-        admin.batch_execute(&second_try)?;
-        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{second_try}");
-        assert_eq!(rows(&mut admin, SUMS)?, "1,11");
+        admin.batch_execute("SET lock_timeout = 200")?;
+        let outcomes = [code(admin.batch_execute(&second_try)), codes(&mut writer, "COMMIT")];
+        // On a slow machine that may have lapsed, and it waits after all.
+        assert!(outcomes == ["ok", "40001"] || outcomes == ["55P03", "ok"], "{outcomes:?}");
     }
     Ok(())
+}
+
+#[test]
+fn a_block_that_is_tried_again_after_its_precedence_has_lapsed_waits_like_the_first() -> Result<()>
+{
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    admin.batch_execute("BEGIN; SELECT count(*) FROM orders")?;
+    writer.batch_execute("UPDATE orders SET total = 11 WHERE id = 1")?;
+    assert_eq!(codes(&mut admin, &format!("{ADD}; {COPY}; COMMIT")), "ok ok 40001");
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    let again = format!("BEGIN; SET lock_timeout = 200; {ADD}; {COPY}; ROLLBACK");
+    wait_for("a try to wait", || {
+        ensure!(codes(&mut admin, &again) == "ok ok ok 55P03 ok", "it has passed");
+        Ok(())
+    })
 }
 
 #[test]
