@@ -427,7 +427,6 @@ impl Connection {
                 result => break result?,
             }
         };
-        self.send_notices();
         Ok(Ran::Done(outcome))
     }
 
@@ -457,6 +456,8 @@ impl Connection {
         max_rows: Option<usize>,
         reply: &mut Reply,
     ) -> Result<Option<Rows>> {
+        // They are part of the reply, since another run may have others.
+        self.send_notices();
         if request.describes && matches!(outcome, Outcome::Rows(_)) {
             self.wire.output.describe_rows(request.statement.columns(), request.formats);
         }

@@ -29,6 +29,8 @@ const PIECE_BYTES: usize = 16 << 10;
 pub(crate) struct Transcript {
     pub steps: Vec<Step>,
     pub mentions: Vec<Mention>,
+    /// How many steps came before the last statement that no rollback undoes. Its reply cannot be taken back.
+    pub lasting_after: usize,
     /// The memory that those take, and the lease for all but its first piece.
     bytes: usize,
     lease: Option<Lease>,
@@ -145,6 +147,9 @@ impl Transcript {
         }
         if repetition == Repetition::Closes {
             self.note_close();
+        }
+        if repetition != Repetition::Due {
+            self.lasting_after = self.steps.len();
         }
         self.last_start = Some(start);
         self.has_suspended |= is_suspended;

@@ -42,16 +42,18 @@ impl Connection {
     /// Only if the batch `has_ended` may a portal be left with rows that were not asked for.
     pub(crate) async fn repeat(&mut self, has_ended: bool) -> Result<bool> {
         let mut revision = Revision::default();
+        // Those of the statement that has conflicted.
+        self.session.take_notices();
         for index in 0..self.transcript.steps.len() {
             let is_sent = self.transcript.steps[index].start < self.wire.sent();
             let result = self.rerun(index, (is_sent, has_ended), &mut revision).await;
-            // They were given the first time.
+            // Any that are left are those of a step that has failed.
             self.session.take_notices();
             match result {
                 Ok(true) => {}
                 Ok(false) => return Ok(false),
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => return Err(error),
-                Err(error) if !is_sent => {
+                Err(error) if !is_sent && index >= self.transcript.lasting_after => {
                     self.revise(revision).await;
                     self.fail_at(self.transcript.steps[index].start);
                     return Err(error);

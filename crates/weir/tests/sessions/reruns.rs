@@ -195,3 +195,35 @@ fn what_rival_batches_are_told_at_a_flush_is_what_commits() {
     let total = a.ask("SELECT n FROM counters WHERE id = 1 FOR UPDATE");
     assert_eq!(total, format!("({}); SELECT 1; ready I", told.len()));
 }
+
+#[test]
+fn a_batch_has_the_notices_of_the_run_that_commits() {
+    let (_cluster, mut a, mut b) = counters();
+    let drop = || run("DROP TABLE IF EXISTS late");
+    open_batch(&mut a);
+    b.must("CREATE TABLE late (id int PRIMARY KEY)");
+    b.must(INCREMENT);
+    let reply = a.exchange(&[copy_counter(), drop(), sync()], 1);
+    assert_eq!(reply, "1; 2; (1); UPDATE 1; 1; 2; DROP TABLE; ready I");
+
+    // It must not drop a table that its client has been told it skipped.
+    open_batch(&mut a);
+    assert_eq!(a.step(drop()), "1; 2; NOTICE 00000; DROP TABLE");
+    b.must("CREATE TABLE late (id int PRIMARY KEY)");
+    b.must(INCREMENT);
+    a.exchange(&[copy_counter(), sync()], 1);
+    b.must("SET weir.consistency = strict");
+    b.must("INSERT INTO late VALUES (1)");
+}
+
+#[test]
+fn a_client_is_told_of_a_prepare_that_has_taken_effect_though_another_run_fails_before_it() {
+    let (_cluster, mut a, mut b) = counters();
+    open_batch(&mut a);
+    b.must(INCREMENT);
+    let divide =
+        run("UPDATE counters SET n = (SELECT 1 / (1 - n) FROM counters WHERE id = 1) WHERE id = 2");
+    let reply = a.exchange(&[divide, run("PREPARE kept AS SELECT 1"), sync()], 1);
+    assert_eq!(reply, "1; 2; UPDATE 1; 1; 2; PREPARE; ERROR 57P03; ready I");
+    a.must("EXECUTE kept");
+}
