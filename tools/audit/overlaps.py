@@ -242,7 +242,7 @@ class Straddler(Overlap):
             for sql in ["BEGIN", *before]:
                 self.execute(self.spell(sql))
             changed = self.meanwhile(lambda: (admin.migrate(self.spell(change)), seen.append(reader.look(read))))
-            time.sleep(self.rng.choice([1.5, 1.5, 1.5, 4]))
+            time.sleep(self.rng.choice([1.5, 1.5, 4, 9]))
             for sql in [*after, "COMMIT"]:
                 self.execute(self.spell(sql))
         self.disconnect()
