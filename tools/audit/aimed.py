@@ -146,6 +146,21 @@ class Exile(Aimed):
         admin.migrate(*statements)
         admin.disconnect()
 
+    def outwait(self, go, work):
+        """Starts `work`, and returns when its worker is back and that is done, or has had 20 s: it may be waiting for this writer."""
+        over = threading.Event()
+
+        def run():
+            try:
+                work()
+            finally:
+                over.set()
+        ended = self.meanwhile(run)
+        go.wait()
+        over.wait(20)
+        eventually(lambda: self.audit.cluster.status()["healthy"], 60)
+        return ended
+
     def exiled_grant(self, go, elsewhere):
         self.migrate(f"CREATE ROLE {self.name} LOGIN{self.audit.cluster.password_clause}; GRANT SELECT ON secrets TO {self.name}")
         self.disconnect()
@@ -173,28 +188,32 @@ class Exile(Aimed):
         """A column that it has written is replaced while it cannot be waited for. It commits when its worker is back."""
         table, column = self.name, self.rng.choice(["int", "int DEFAULT 20", "serial"])
         self.migrate(f"CREATE TABLE {table} (id int PRIMARY KEY, c {column})", f"INSERT INTO {table} VALUES (1, 10)")
-        with self.trying(f"INSERT of a value for c {column}, cut off during add, copy and drop", block=True, blame=35) as written:
+        due, replaced = [], None
+
+        def replace():
+            self.change(go, elsewhere, f"ALTER TABLE {table} ADD d int", f"UPDATE {table} SET d = c")
+            due.append("42703")
+            self.change(go, elsewhere, f"ALTER TABLE {table} DROP c")
+        with self.trying(f"INSERT of a value for c {column}, cut off during add, copy and drop", block=True, expected=due, blame=35) as written:
             self.execute(f"BEGIN; INSERT INTO {table} VALUES (2, 20)")
-            self.change(go, elsewhere, f"ALTER TABLE {table} ADD d int", f"UPDATE {table} SET d = c", f"ALTER TABLE {table} DROP c")
-            written["expected"] = ["42703"]
-            eventually(lambda: self.audit.cluster.status()["healthy"], 60)
+            replaced = self.outwait(go, replace)
             self.execute("COMMIT")
         self.only_worker = None
         self.disconnect()
-        self.account(35, [written], self.look(f"SELECT d FROM {table} WHERE id = 2"), [], [[20]])
+        if replaced and replaced():
+            self.account(35, [written], self.look(f"SELECT d FROM {table} WHERE id = 2"), [], [[20]])
 
     def outdated(self, go, elsewhere, schema, write, change):
         """What the write rests on is changed while it cannot be waited for. Once its row is found absent, that may not come."""
         self.migrate(f"CREATE TABLE {self.name} (n int PRIMARY KEY DEFAULT 1)", *schema)
-        reader, read, seen = self.peer(), f"TABLE {self.name}", None
-        reader.only_worker = elsewhere
+        reader, read, seen = self.peer(), f"TABLE {self.name}", []
+        reader.only_worker, changed = elsewhere, None
         with self.trying(f"{write}, cut off during {change}", block=True, blame=35):
             self.execute(f"BEGIN; {write}")
-            self.change(go, elsewhere, change)
-            seen = reader.look(read)
-            eventually(lambda: self.audit.cluster.status()["healthy"], 60)
+            changed = self.outwait(go, lambda: (self.change(go, elsewhere, change), seen.append(reader.look(read))))
             self.execute("COMMIT")
-        if seen == []:
+        self.disconnect()
+        if changed and changed() and seen == [[]]:
             self.observe(10, f"the row of a writer that was cut off during {change}", reader.look(read), [], [[2]])
         reader.disconnect()
 
