@@ -9,12 +9,13 @@ use pg_query::protobuf::{
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{
-    Column, ConflictAction, Identity, Insert, ObjectId, OnConflict, Plan, Premise, Privilege, Table,
+    Column, ConflictAction, Identity, Insert, ObjectId, OnConflict, Plan, Premise, Privilege,
+    Returning, Table,
 };
 use weir_types::{Error, IndexId, Result, SqlState};
 
 use super::scope::{Relation, Scope};
-use super::update::read_draws_with;
+use super::update::{check_draws, read_draws_with};
 use super::{Binder, Text};
 use crate::algebra::columns;
 use crate::ast::{bail, cast, refuse};
@@ -103,13 +104,8 @@ impl Binder<'_> {
         let on_conflict = on_conflict.transpose()?;
         let mut returning =
             self.within(scope, |binder| binder.returning(&insert.returning_clause))?;
-        let is_one_row = matches!(&source, Plan::Constant { rows, .. } if rows.len() == 1);
-        if let Some(returning) = returning.as_mut().filter(|_| !is_one_row)
-            && source.operators().flat_map(Plan::exprs).any(Expr::draws)
-        {
-            let mut row = columns(0..table.columns.len());
-            read_draws_with(&mut row, returning);
-            source = if row.len() > source.width() { source.project(row) } else { source };
+        if !matches!(&source, Plan::Constant { rows, .. } if rows.len() == 1) {
+            source = keep_draws_with_rows(source, on_conflict.as_ref(), returning.as_mut())?;
         }
         Ok(Insert { table: table.id, source, on_conflict, returning })
     }
@@ -316,6 +312,36 @@ impl Binder<'_> {
     pub(super) fn defaults(&mut self, table: &Table) -> Result<Vec<Expr>> {
         table.columns.iter().map(|column| self.default_of(column)).collect()
     }
+}
+
+/// The `source` of an `INSERT` of several rows, with what `returning` reads of each one's draws. All rows are
+/// computed before any conflict is settled, and all are written before any is returned.
+fn keep_draws_with_rows(
+    mut source: Plan,
+    on_conflict: Option<&OnConflict>,
+    returning: Option<&mut Returning>,
+) -> Result<Plan> {
+    let updating = match on_conflict.map(|clause| &clause.action) {
+        Some(ConflictAction::Update { row, filter }) => Vec::from_iter(row.iter().chain(filter)),
+        _ => Vec::new(),
+    };
+    let computed = Vec::from_iter(source.operators().flat_map(Plan::exprs));
+    check_draws(computed.iter().copied(), updating.iter().copied())?;
+    let Some(returning) = returning else { return Ok(source) };
+    check_draws(updating, &returning.exprs)?;
+    if !computed.into_iter().any(Expr::draws) {
+        return Ok(source);
+    }
+    let width = source.width();
+    let mut row = columns(0..width);
+    read_draws_with(&mut row, returning)?;
+    match &mut source {
+        _ if row.len() == width => {}
+        // A projection that draws gathers its input, unless it also reads what was drawn.
+        Plan::Project { exprs, .. } => exprs.extend(row.drain(width..)),
+        _ => source = source.project(row),
+    }
+    Ok(source)
 }
 
 pub(super) fn is_default(node: &Node) -> bool {

@@ -36,7 +36,7 @@ impl Binder<'_> {
             let copied = if choice.is_lookup { Vec::new() } else { copied_columns(&new) };
             let row = [columns(0..new.len()), new].concat();
             let source =
-                binder.optimize(source_plan(stage.plan, row, table, returning.as_mut()))?;
+                binder.optimize(source_plan(stage.plan, row, table, returning.as_mut())?)?;
             Ok(Update { table: table.id, source, returning, filled, copied })
         })
     }
@@ -50,7 +50,7 @@ impl Binder<'_> {
             let mut returning = binder.returning(&delete.returning_clause)?;
             let row = columns(0..table.columns.len());
             let source =
-                binder.optimize(source_plan(stage.plan, row, table, returning.as_mut()))?;
+                binder.optimize(source_plan(stage.plan, row, table, returning.as_mut())?)?;
             Ok(Delete { table: table.id, source, returning })
         })
     }
@@ -187,7 +187,7 @@ fn source_plan(
     mut row: Vec<Expr>,
     table: &Table,
     mut returning: Option<&mut Returning>,
-) -> Plan {
+) -> Result<Plan> {
     let width = table.columns.len();
     let latest = row.len() - width;
     for expr in returning.iter_mut().flat_map(|returning| &mut returning.exprs) {
@@ -200,17 +200,15 @@ fn source_plan(
         });
     }
     if let Some(returning) = returning.filter(|_| row.iter().any(Expr::draws)) {
-        read_draws_with(&mut row, returning);
+        read_draws_with(&mut row, returning)?;
     }
-    plan.project(row)
+    Ok(plan.project(row))
 }
 
 /// Moves each `currval` and `lastval` of `returning` to the end of `row`. `RETURNING` is computed once all rows
 /// have been written, and would see only the last one's draws.
-pub(super) fn read_draws_with(row: &mut Vec<Expr>, returning: &mut Returning) {
-    if returning.exprs.iter().any(Expr::draws) {
-        return;
-    }
+pub(super) fn read_draws_with(row: &mut Vec<Expr>, returning: &mut Returning) -> Result<()> {
+    check_draws(&returning.exprs, &returning.exprs)?;
     for expr in &mut returning.exprs {
         expr.visit_mut(&mut |node| {
             if node.reads_last_draw() && node.children().all(Expr::is_constant) {
@@ -218,6 +216,17 @@ pub(super) fn read_draws_with(row: &mut Vec<Expr>, returning: &mut Returning) {
             }
         });
     }
+    Ok(())
+}
+
+/// Refuses a `currval` or a `lastval` among `later` that would see what `earlier` drew for another row.
+pub(super) fn check_draws<'a>(
+    earlier: impl IntoIterator<Item = &'a Expr>,
+    later: impl IntoIterator<Item = &'a Expr>,
+) -> Result<()> {
+    let is_mixed =
+        earlier.into_iter().any(Expr::draws) && later.into_iter().any(Expr::reads_last_draw);
+    refuse(is_mixed, "currval or lastval in this part of a write that calls nextval")
 }
 
 /// How an `UPDATE` chooses its rows.
