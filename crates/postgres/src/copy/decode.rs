@@ -223,7 +223,7 @@ impl<'a> Decoder<'a> {
                 CopyEncoding::Csv { quote, escape } => {
                     csv_field(data, self.format.delimiter, quote, escape, &mut field)
                 }
-                _ => text_field(data, self.format.delimiter, &mut field),
+                _ => text_field(data, self.format.delimiter, &mut field)?,
             };
             // The marker counts only as written, so quoting or escaping it gives the string.
             values.push(match &data[..length] == self.format.null.as_bytes() {
@@ -296,12 +296,15 @@ fn binary_header(data: &[u8]) -> Result<Option<usize>> {
 }
 
 /// Unescapes the text field that `data` starts with into `field`, and returns its length in `data`.
-fn text_field(data: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
+fn text_field(data: &[u8], delimiter: u8, field: &mut Vec<u8>) -> Result<usize> {
     let mut rest = data;
     loop {
         let (byte, length) = match *rest {
-            [] | [b'\\'] => return data.len(),
-            [byte, ..] if byte == delimiter => return data.len() - rest.len(),
+            [] | [b'\\'] => return Ok(data.len()),
+            [byte, ..] if byte == delimiter => return Ok(data.len() - rest.len()),
+            [b'\\', b'.', ..] => {
+                return Err(malformed("end-of-copy marker is not alone on its line"));
+            }
             [b'\\', b'0'..=b'7', ..] => numeric_escape(rest, 1, 8),
             [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => numeric_escape(rest, 2, 16),
             [b'\\', letter, ..] => {
@@ -440,8 +443,9 @@ mod tests {
     #[test]
     fn bad_data_gets_its_code() {
         let long = [b'1'; 1 << 17];
-        let cases: [(CopyEncoding, &[u8], &str); 8] = [
+        let cases: [(CopyEncoding, &[u8], &str); 9] = [
             (CopyEncoding::Text, b"1\n", "22P04"),
+            (CopyEncoding::Text, b"1\ta\\.b\n", "22P04"),
             (CopyEncoding::Text, b"1\ta\tb\n", "22P04"),
             (CopyEncoding::Text, b"x\ta\n", "22P02"),
             (CopyEncoding::Text, b"1\t\\0\n", "22021"),
