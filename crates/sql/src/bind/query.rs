@@ -1,6 +1,8 @@
 //! Whole queries: `WITH`, set operations, `VALUES`, and the `ORDER BY` and `LIMIT` that end them.
 
-use pg_query::protobuf::{LimitOption, LockWaitPolicy, SelectStmt, SetOperation, WithClause};
+use pg_query::protobuf::{
+    CteMaterialize, LimitOption, LockWaitPolicy, SelectStmt, SetOperation, WithClause,
+};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, SortKey, Typed};
 use weir_plan::{JoinKind, Numbering, OutputColumn, Plan, Query, Top};
@@ -236,6 +238,9 @@ impl Binder<'_> {
             for (column, alias) in rows.columns.iter_mut().zip(ast::names(&cte.aliascolnames)?) {
                 column.name = alias.to_owned();
             }
+            if cte.ctematerialized() == CteMaterialize::Always {
+                rows.plan = rows.plan.behind_barrier();
+            }
             self.ctes.push(Cte { name, rows: Some(rows), used: false, reads, fixed_from });
         }
         let result = bind(self);
@@ -295,15 +300,20 @@ impl Binder<'_> {
         let is_as_it_is = is_as_it_is && left.plan.width() == width;
         let a = if is_as_it_is { left.plan } else { left.plan.project(of_left) };
         let b = right.plan.project(of_right);
+        // PostgreSQL tries no outer test on the rows that `EXCEPT` takes away.
+        let shielded = |plan: Plan| match kind {
+            Some(JoinKind::Anti) => plan.behind_barrier(),
+            _ => plan,
+        };
         let plan = match kind {
             None => distinct(union(with_duplicates(a), b)),
             // With its copies numbered, a bag is a set.
             Some(kind) if select.all => {
                 let (a, b) = (number_copies(a), number_copies(b));
-                let plan = a.join(kind, b, same_prefix(width + 1), None);
+                let plan = shielded(a.join(kind, b, same_prefix(width + 1), None));
                 return Ok(Rows { order: Order::arbitrary(0..=width), ..Rows::new(plan, outputs) });
             }
-            Some(kind) => distinct(a).join(kind, b, same_prefix(width), None),
+            Some(kind) => shielded(distinct(a).join(kind, b, same_prefix(width), None)),
         };
         Ok(Rows::new(plan, outputs))
     }
@@ -370,7 +380,10 @@ impl Binder<'_> {
         let offset = self.row_count(select.limit_offset.as_deref(), "OFFSET")?;
         let limit = self.row_count(select.limit_count.as_deref(), "LIMIT")?;
         if offset.is_none() && limit.is_none() {
-            return Ok(rows);
+            // `OFFSET 0` is written to keep the tests of an outer query from the rows that this one drops.
+            let is_barrier = select.limit_offset.is_some() && ties == Ties::Broken;
+            let plan = if is_barrier { rows.plan.behind_barrier() } else { rows.plan };
+            return Ok(Rows { plan, ..rows });
         }
         let order = match ties {
             // A probe such as `SELECT 1` can stop at the first row of any index.

@@ -57,17 +57,21 @@ pub(super) fn push(plan: Plan, predicates: Vec<Expr>, movable: Movable) -> Plan 
         Plan::Join { .. } => (join::push(plan, predicates, movable), Vec::new()),
         Plan::Aggregate { input, group, aggregates } => {
             let (below, above) =
-                split(predicates, |p| !group.is_empty() && reads_only(p, |c| c < group.len()));
+                split(predicates, |p| !group.is_empty() && keeps_whole(p, |c| c < group.len()));
             let below = below.iter().map(|predicate| predicate.map_columns(|c| group[c])).collect();
             (push(*input, below).aggregate(group, aggregates), above)
         }
         Plan::TopK { input, mut top } => {
-            // Only a test that passes or drops a partition whole leaves the same rows first.
-            let (below, mut above) = split(predicates, |p| {
-                reads_only(p, |c| top.partition.contains(&c)) && !p.tells_equals_apart()
-            });
+            let (below, mut above) =
+                split(predicates, |p| keeps_whole(p, |c| top.partition.contains(&c)));
             above.retain(|predicate| !limit_by_number(&mut top, input.width(), predicate));
             (push(*input, below).top_k(top), above)
+        }
+        // A barrier of the binder's, as for `MATERIALIZED`. Later passes move only what cannot
+        // fail, so it is needed no further.
+        Plan::Union(mut inputs) if inputs.len() == 1 && movable == Movable::All => {
+            let input = push(inputs.remove(0), Vec::new());
+            (self::push(input, predicates, Movable::Leakproof), Vec::new())
         }
         Plan::Union(inputs) => {
             let (mut below, mut above) = split(predicates, |p| size(p) <= SMALL_EXPR_NODES);
@@ -107,6 +111,12 @@ pub(super) fn split(exprs: Vec<Expr>, test: impl Fn(&Expr) -> bool) -> (Vec<Expr
 
 pub(super) fn reads_only(expr: &Expr, allowed: impl Fn(usize) -> bool) -> bool {
     !expr.contains(&|node| node.as_column().is_some_and(|column| !allowed(column)))
+}
+
+/// Whether `test` passes or drops together all rows that have equal keys. Only such a test leaves
+/// the rest of the groups or partitions as they were.
+fn keeps_whole(test: &Expr, is_key: impl Fn(usize) -> bool) -> bool {
+    reads_only(test, is_key) && !test.tells_equals_apart()
 }
 
 /// The union of `inputs`, with the unions among those flattened. Barriers stay as they are.
