@@ -19,5 +19,5 @@ Expected to fail: `tests/known-bugs/outage_takes_a_worker_too.py`.
 **Cost.** The same two runs, with C returning from an absence, show that one of the two sides must give way there too. It is now C. If it has been excused, and all that were not (over half of the workers) are silent when it returns,
 it refuses changes of the schema, of settings and of sequences with `57P03` until one of them is back, or for an hour. Roll calls that leave a member out count for that hour only.
 `weir status` is healthy only once a worker that has returned may change the schema, which takes a few hundred milliseconds.
-If the log loses the entry that excused a worker, and goes on with that worker alone, the others miss its changes for as long as they hear from no voter, within that hour.
+A log that goes back [may forget whom it excused](new-log-forgets-an-excuse.md), which has a cost of its own.
 A gateway that has not received its own change 11 s after the commit, or is in that position, answers `40003`. A worker's absence takes two more entries. The log is `weirlogB`, the store 16 and the protocol `weir/015`.

@@ -229,6 +229,8 @@ impl Controller {
         let is_away = |report: &Report| report.stopping || (few_are_cut_off && is_cut_off(report));
         // The last members that are introduced must stay, since only they can introduce others.
         let has_introduced = heard_by_introduced(placement, &self.reports, now).next().is_some();
+        // Nor may any leave while it is counted how many have heard of a new epoch.
+        let is_in_doubt = placement.is_in_doubt();
 
         let mut adjustments = Vec::new();
         let mut known = BTreeSet::new();
@@ -244,6 +246,7 @@ impl Controller {
             } else if silent
                 && (member.draining || lost.contains(&worker))
                 && (has_introduced || !member.is_introduced())
+                && !is_in_doubt
                 && placement.shards_of(worker).next().is_none()
             {
                 adjustments.push(Adjustment::Remove(worker));

@@ -16,10 +16,14 @@
 //! - A placement that excuses anyone also closes by itself, [`EXCUSE_LIFETIME`] after the next was committed. So a member
 //!   that returns is introduced by then in any case.
 //!
-//! All that is about one history. A log that has [gone back](crate::Lineage) may have forgotten whom it excused.
-//!
 //! The price is that a member which returns makes no news while all that are introduced are silent. They may be
 //! alive, and doing without it. To make that rare, none is excused unless most members are introduced and running.
+//!
+//! All that is about one history. A log that begins an [epoch](crate::Lineage) may have forgotten whom it excused, so
+//! its introduced members are then *in doubt*. But each roll that it has forgotten has over half of the members, and a
+//! worker in the new epoch answers no call from an older one. So the doubt ends once no more than half have yet to
+//! hear of the epoch, or else after [`EXCUSE_LIFETIME`]. That does not cover a log which has also forgotten that members
+//! joined or were removed: it cannot know whom to wait for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,12 +47,14 @@ pub enum Attendance {
     Excused,
     /// It was excused, and is on the roll again since this version.
     Returned(u64),
+    /// It was introduced until this version, with which an epoch began.
+    InDoubt(u64),
 }
 
 /// The leader's part in that.
 #[derive(Debug, Default)]
 pub(crate) struct Roll {
-    /// When it first saw each version since which some member has [returned](Attendance::Returned).
+    /// When it first saw each version since which some member has [returned](Attendance::Returned), or is [in doubt](Attendance::InDoubt).
     returns: BTreeMap<u64, Duration>,
 }
 
@@ -82,11 +88,26 @@ impl Roll {
             Attendance::Returned(since) if is_known(since) || has_waited(since) => {
                 Some(Attendance::Introduced)
             }
+            Attendance::InDoubt(since)
+                if half_have_heard(placement, reports, since) || has_waited(since) =>
+            {
+                Some(Attendance::Introduced)
+            }
             _ => None,
         };
         let members = placement.workers.iter();
         members.filter_map(|(&id, member)| Some(Adjustment::Attend(id, next(member)?))).collect()
     }
+}
+
+/// Whether those that have not heard of `version` are too few to be a roll by themselves. One that has only
+/// joined may be of a later time than that roll, so it does not add to what the roll must be half of.
+fn half_have_heard(placement: &Placement, reports: &Reports, version: u64) -> bool {
+    let members = || placement.workers.values();
+    let has_heard =
+        |it: &&Member| reports.last(&it.address).is_some_and(|it| it.placement >= version);
+    let settled = members().filter(|it| !matches!(it.attendance, Attendance::Joined(_)));
+    members().filter(|it| !has_heard(it)).count() * 2 <= settled.count()
 }
 
 /// The version of the placement that each introduced member has heard of. Those that are about to count as silent
@@ -109,6 +130,20 @@ impl Member {
 }
 
 impl Placement {
+    /// Whether the members wait for half of them to hear of a new epoch.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.workers.values().any(|it| matches!(it.attendance, Attendance::InDoubt(_)))
+    }
+
+    pub(crate) fn begin_epoch(&mut self) {
+        self.version += 1;
+        for Member { attendance, .. } in self.workers.values_mut() {
+            if matches!(attendance, Attendance::Introduced | Attendance::InDoubt(_)) {
+                *attendance = Attendance::InDoubt(self.version);
+            }
+        }
+    }
+
     /// The members that a roll call must ask.
     pub fn roll(&self) -> impl Iterator<Item = &Member> {
         self.workers.values().filter(|member| member.attendance != Attendance::Excused)

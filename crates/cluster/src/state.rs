@@ -270,7 +270,12 @@ impl ClusterState {
             }
             Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
             Command::Shrink(address) => Arc::make_mut(&mut self.placement).shrink(address),
-            Command::Lead(start) => Arc::make_mut(&mut self.lineage).begin(*start),
+            Command::Lead(start) => {
+                if start.term.epoch() != self.lineage.term().epoch() && self.placement.is_placed() {
+                    Arc::make_mut(&mut self.placement).begin_epoch();
+                }
+                Arc::make_mut(&mut self.lineage).begin(*start);
+            }
             Command::Vacate { old, heir } => Arc::make_mut(&mut self.voters).vacate(old, heir),
             Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
             Command::Declare { base, edits, migration } => {

@@ -122,9 +122,13 @@ impl Status {
         status.healthy = status.problems.is_empty();
         status.check_workers(placement, reports, expected, now);
         status.check_shards(placement, reports, cut, now);
+        let is_awaited = |it: &&Member| {
+            it.is_introduced()
+                || (placement.is_in_doubt() && reports.recent(&it.address, now).is_none())
+        };
         if heard_by_introduced(placement, reports, now).next().is_none()
             && placement.up_workers().iter().any(|up| !placement.workers[up].is_introduced())
-            && let Some(member) = placement.workers.values().find(|it| it.is_introduced())
+            && let Some(member) = placement.workers.values().find(is_awaited)
         {
             status.add_problem(format!(
                 "changes of the schema wait for a worker that may be serving without the log, \

@@ -25,11 +25,11 @@ fn has_only(batches: &[usize]) -> String {
     format!("SET weir.consistency = 'strict'; {check}")
 }
 
-fn back_up(world: &World, names: Vec<Name>) -> Vec<(Name, Disk)> {
+pub fn back_up(world: &World, names: Vec<Name>) -> Vec<(Name, Disk)> {
     names.into_iter().map(|name| (name, world.nodes[&name].disk.backup())).collect()
 }
 
-fn restore(world: &mut World, disks: Vec<(Name, Disk)>) {
+pub fn restore(world: &mut World, disks: Vec<(Name, Disk)>) {
     disks.iter().for_each(|(name, _)| world.node(*name).kill());
     for (name, disk) in disks {
         world.node(name).disk = disk;

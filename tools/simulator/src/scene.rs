@@ -82,6 +82,8 @@ pub enum Scene {
     ChangeThroughReturningWorker,
     /// Nor is a client told that a migration is complete, by a worker that has been done without since it began.
     CompletionAtReturningWorker,
+    /// Nor is the schema changed through a worker that was done without, by a log that has forgotten so.
+    ChangeAfterLostExcuse,
     /// The schema can be changed through the last worker of all, or through the first that starts again.
     ChangeThroughLastWorker,
     /// Whatever sides the nodes are parted into, one after another, no worker serves a view that has been replaced.
@@ -120,7 +122,8 @@ impl Scene {
             } else {
                 shape.voters
             },
-            workers: 4,
+            // One of three has every shard, so the log can go on with it alone.
+            workers: if matches!(self, Scene::ChangeAfterLostExcuse) { 3 } else { 4 },
             worker_memory_bytes: 64 << 20,
             rows_per_page: Some(1),
             max_latency: 2,
@@ -156,6 +159,7 @@ impl Scene {
             Scene::OutageWithOneAway => outages::with_one_away(world),
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),
+            Scene::ChangeAfterLostExcuse => outages::after_lost_excuse(world),
             Scene::ChangeThroughLastWorker => outages::through_last_worker(world),
             Scene::ChangesAcrossPartitions => outages::across_partitions(world),
             Scene::TimeFloor => time::time_floor(world),

@@ -75,6 +75,7 @@ fn a_raised_bound_serves_with_a_worker_away_and_misses_no_migration() {
         "outage-with-one-away",
         "change-through-returning-worker",
         "completion-at-returning-worker",
+        "change-after-lost-excuse",
         "change-through-last-worker",
         "changes-across-partitions",
     ] {

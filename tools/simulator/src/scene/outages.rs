@@ -7,6 +7,8 @@ use tokio_postgres::error::SqlState;
 use super::{execute, expect_refusal};
 use crate::convergence::await_health;
 use crate::network::Name;
+use crate::node::Disk;
+use crate::rollback::{back_up, restore};
 use crate::sql;
 use crate::world::World;
 
@@ -109,6 +111,34 @@ pub fn completion_at_returning_worker(world: &mut World) -> Result<String> {
     }
     ensure!(unknown > 0, "no change was under way when its gateway was cut off");
     Ok(format!("{unknown} changes were left in doubt"))
+}
+
+pub fn after_lost_excuse(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    keep_with_the_log(world, &[0, 1]);
+    world.run_for(200);
+    let old = back_up(world, world.voters());
+    world.run_for(3000);
+    // The voters forget that they excused the third, and hear from no other.
+    keep_with_the_log(world, &[2]);
+    restore(world, old);
+    world.run_for(10_000);
+    execute(world, 2, "INSERT INTO quiet VALUES (0, 0)")?;
+    let is_changed = succeeds(execute(world, 2, &define(2)), &[SqlState::CANNOT_CONNECT_NOW])?;
+    execute(world, 0, &read(if is_changed { 2 } else { 1 }))?;
+    let problems = world.status_since(0).map(|it| it.problems.clone()).unwrap_or_default();
+    ensure!(problems.iter().any(|it| it.contains("with an empty folder")), "{problems:?}");
+
+    // An operator does as told, with one of the two. The other then gets no answer to its roll calls.
+    keep_with_the_log(world, &[1, 2]);
+    restore(world, vec![(Name::Worker(1), Disk::empty(Name::Worker(1), 0))]);
+    world.run_for(5000);
+    execute(world, 2, &define(2))?;
+    [(0, 1), (1, 0)]
+        .iter()
+        .for_each(|&(a, b)| world.network.mend((Name::Worker(a), Name::Worker(b))));
+    expect_refusal(world, 0, &read(2))?;
+    Ok("it was refused until most workers were with the log".to_owned())
 }
 
 pub fn through_last_worker(world: &mut World) -> Result<String> {
