@@ -113,6 +113,8 @@ pub struct CopyFormat {
     pub null: String,
     /// Whether the first line holds the columns' names.
     pub header: bool,
+    /// Whether a value may be in its [compact form](weir_types::compact_row), as in a backup. Only for text.
+    pub compact: bool,
 }
 
 /// The `FORMAT` of a `COPY`.

@@ -58,6 +58,7 @@ impl Needs {
             // A condition, or a new value, can give away the row that it is computed from.
             Update(update) => on(update.table, &[Privilege::Update, Privilege::Select]),
             Delete(delete) => on(delete.table, &[Privilege::Delete, Privilege::Select]),
+            CopyIn(copy) if copy.format.compact => self.superuser = true,
             CopyIn(copy) => on(copy.table, &[Privilege::Insert]),
             Truncate(tables) => tables.iter().for_each(|&id| on(id, &[Privilege::Truncate])),
             Chain { steps, .. } => steps.iter().for_each(|step| self.add(step)),

@@ -24,7 +24,9 @@ mod value;
 pub use datetime::Interval;
 pub use decode::decode;
 pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
-pub use format::{MAX_MISSING_BYTES, check_stored_row, is_space, printed_row_size, utf8};
+pub use format::{
+    MAX_MISSING_BYTES, check_stored_row, compact_row, is_space, printed_row_size, utf8,
+};
 pub use ids::{IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
 pub use json::{Json, JsonText};
 pub use key::{Digest, Key};

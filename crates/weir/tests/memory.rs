@@ -574,6 +574,50 @@ fn the_largest_row_key_and_transaction_survive_a_restart_a_lost_disk_and_a_resto
     }
 }
 
+#[test]
+fn rows_whose_text_is_many_times_their_size_are_backed_up_and_restored() {
+    const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+    let start = || {
+        let memory = format!("{MEMORY_MIB}MiB");
+        let options = Options { memory, voters: 1, workers: 1, threads: 2, ..Options::new(WEIR) };
+        let cluster = Cluster::start(options).unwrap();
+        Site { client: cluster.workers[0].connect().unwrap(), cluster }
+    };
+    let length = LARGEST_VALUE_BYTES - 64;
+    let many = |value| format!("(SELECT array_agg({value}) FROM generate_series(1, 5000))");
+    let values = [
+        ("text", format!("repeat(chr(10), {length})")),
+        ("bytea", format!("repeat(chr(1), {length})::bytea")),
+        ("bytea[]", format!("ARRAY[repeat(chr(1), {length})::bytea]")),
+        ("text[]", format!("ARRAY[repeat('\\', {length}), NULL]")),
+        ("jsonb", format!("jsonb_build_array(jsonb_build_array(repeat(chr(1), {length})))")),
+        ("jsonb[]", format!("ARRAY[to_jsonb(repeat('\\', {length} / 2))]")),
+        ("numeric[]", many("1e-16000")),
+        ("char(20000)[]", many("'x'::text")),
+    ];
+    let mut site = start();
+    for (number, (ty, value)) in values.iter().enumerate() {
+        site.run(&format!("CREATE TABLE t{number} (id int PRIMARY KEY, body {ty}, n int UNIQUE)"));
+        site.run(&format!("INSERT INTO t{number} VALUES (1, {value}, 1), (2, NULL, 2)"));
+    }
+    let (folder, mut fresh) = (tempfile::tempdir().unwrap(), start());
+    for (verb, site) in [("backup", &mut site), ("restore", &mut fresh)] {
+        let url = format!("--url=postgresql://weir@{}/weir", site.cluster.workers[0].sql());
+        let output = Command::new(WEIR).arg(verb).arg(folder.path()).arg(url).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        site.assert_within_memory(verb);
+    }
+    for (number, (ty, value)) in values.iter().enumerate() {
+        let same = format!("SELECT n FROM t{number} WHERE body = ({value})::{ty}");
+        assert_eq!(text_rows(&mut fresh.client, &same), ["1"], "{ty}");
+    }
+    fresh.run("CREATE ROLE loader LOGIN; GRANT ALL ON t0 TO loader");
+    let url = format!("postgresql://loader@{}/weir", fresh.cluster.workers[0].sql());
+    let mut loader = Client::connect(&url, postgres::NoTls).unwrap();
+    let copy = "COPY t0 FROM STDIN (weir_compact)";
+    assert_eq!(code_of(&mut loader, copy), Some(SqlState::INSUFFICIENT_PRIVILEGE));
+}
+
 fn is_over_limit(code: &SqlState) -> bool {
     *code == SqlState::PROGRAM_LIMIT_EXCEEDED
 }

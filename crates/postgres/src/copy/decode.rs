@@ -6,7 +6,7 @@ use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Row, SqlState, Value, utf8};
 use weir_worker::{Gathered, Lease};
 
-use super::SIGNATURE;
+use super::{COMPACT_MARKER, SIGNATURE};
 
 /// A line that ends the data.
 const END_MARKER: &[u8] = b"\\.";
@@ -228,6 +228,10 @@ impl<'a> Decoder<'a> {
             // The marker counts only as written, so quoting or escaping it gives the string.
             values.push(match &data[..length] == self.format.null.as_bytes() {
                 true => Value::Null,
+                // The marker has been unescaped to one byte.
+                false if self.format.compact && data.starts_with(COMPACT_MARKER) => {
+                    Value::parse_compact(&column.ty, &field[1..])?
+                }
                 false => Value::parse_text_in(&column.ty, utf8(&field)?, &self.zone)?,
             });
             rest = data.get(length + 1..);
@@ -357,7 +361,7 @@ mod tests {
     fn format(encoding: CopyEncoding) -> CopyFormat {
         let text = encoding == CopyEncoding::Text;
         let (delimiter, null) = if text { (b'\t', "\\N") } else { (b',', "") };
-        CopyFormat { encoding, delimiter, null: null.to_owned(), header: false }
+        CopyFormat { encoding, delimiter, null: null.to_owned(), header: false, compact: false }
     }
 
     fn columns() -> Vec<OutputColumn> {

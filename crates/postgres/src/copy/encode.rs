@@ -2,10 +2,10 @@
 
 use bytes::{BufMut, BytesMut};
 use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
-use weir_types::Value;
 use weir_types::datetime::Zone;
+use weir_types::{Type, Value};
 
-use super::SIGNATURE;
+use super::{COMPACT_MARKER, SIGNATURE};
 use crate::backend::put_field;
 
 pub(super) struct Encoder<'a> {
@@ -50,6 +50,12 @@ impl<'a> Encoder<'a> {
             }
             if value.is_null() {
                 out.put_slice(self.format.null.as_bytes());
+            } else if let Value::Bytes(form) = value
+                && self.format.compact
+                && column.ty != Type::Bytea
+            {
+                out.put_slice(COMPACT_MARKER);
+                self.escape(form, out);
             } else {
                 self.scratch.clear();
                 value.write_text_in(&column.ty, &self.zone, &mut self.scratch);

@@ -6,7 +6,7 @@ mod encode;
 
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat};
-use weir_types::{Error, Result, Row, SqlState, aside};
+use weir_types::{Error, Result, Row, SqlState, aside, compact_row};
 use weir_worker::{CopyOut, Copying, Lease, Load, Tag, pace};
 
 use self::decode::Decoder;
@@ -18,6 +18,9 @@ use crate::reply::Reply;
 
 /// What the binary format starts with.
 const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
+
+/// What a field in the [compact form](weir_types::compact_row) starts with. No text is written so.
+const COMPACT_MARKER: &[u8] = b"\\W";
 
 /// The arguments of a message that starts a COPY: the format of the whole, then of each column.
 fn formats(format: &CopyFormat, columns: usize) -> (i8, i16, Vec<i16>) {
@@ -107,6 +110,9 @@ impl Connection {
             (0, crate::wire::Delivery::of(&rows, self.session.budget()));
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
+                let typed = row.iter().zip(columns.iter().map(|column| &column.ty));
+                let compacted = format.compact.then(|| compact_row(typed)).flatten();
+                let row = compacted.as_deref().unwrap_or(row);
                 let fuel = delivery.admit(row, &columns, &mut self.session).await?;
                 let values = (0..columns.len()).map(|index| &row[index]);
                 let encode = || self.wire.output.frame(b'd', |body| encoder.row(values, body));

@@ -124,12 +124,14 @@ fn format(nodes: &[Node]) -> Result<CopyFormat> {
     }
     refuse(text("header").is_ok_and(|h| h.as_deref() == Some("match")), "HEADER MATCH")?;
     let header = given("header").map(ast::option_flag).transpose()?.unwrap_or(false);
-    Ok(CopyFormat { encoding, delimiter, null, header })
+    let compact = given("weir_compact").map(ast::option_flag).transpose()?.unwrap_or(false);
+    refuse(compact && options.len() > 1, "weir_compact with another COPY option")?;
+    Ok(CopyFormat { encoding, delimiter, null, header, compact })
 }
 
 fn check_option(option: &DefElem) -> Result<()> {
     match option.defname.as_str() {
-        "format" | "delimiter" | "null" | "header" | "quote" | "escape" => Ok(()),
+        "format" | "delimiter" | "null" | "header" | "quote" | "escape" | "weir_compact" => Ok(()),
         // Weir's rows never need vacuuming, which is all that freezing asks for.
         "freeze" => ast::option_flag(option).map(drop),
         "encoding" => {

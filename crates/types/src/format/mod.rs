@@ -5,8 +5,10 @@
 
 mod array;
 mod binary;
+mod compact;
 mod text;
 
+pub use self::compact::compact_row;
 use crate::{Error, Result, SqlState, Type, Value};
 
 /// The longest `name`.

@@ -170,7 +170,7 @@ struct Reader<'a> {
 impl Reader<'_> {
     /// Adds all of `table` to `parts`, and says how many rows it has.
     async fn copy(&mut self, table: &str, parts: &mut Vec<Part>) -> Result<u64> {
-        let copy = format!("COPY {table} TO STDOUT");
+        let copy = format!("COPY {table} TO STDOUT (weir_compact)");
         // The protocol gives each row a message of its own.
         let mut rows = pin!(self.client.copy_out(&copy).await.map_err(explain_scan)?);
         let (first, mut writer) = (parts.len(), self.archive.write(parts.len(), table)?);

@@ -200,7 +200,8 @@ async fn send_once(
     bar: &ProgressBar,
 ) -> Result<()> {
     client.batch_execute(&format!("BEGIN; {}", read_fence(run))).await?;
-    let mut sink = pin!(client.copy_in(&format!("COPY {} FROM STDIN", part.table)).await?);
+    let copy = format!("COPY {} FROM STDIN (weir_compact)", part.table);
+    let mut sink = pin!(client.copy_in(&copy).await?);
     let pass_on = async |chunk: bytes::Bytes| {
         bar.inc(chunk.len() as u64);
         Ok(sink.send(chunk).await?)
