@@ -180,7 +180,7 @@ impl Reservations {
             is_commit,
         };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
-            new.since = old.since;
+            (new.since, new.is_commit) = (old.since, old.is_commit);
             if asker.is_interim() {
                 (new.rows, new.facts) = (std::mem::take(&mut old.rows), old.facts.take());
             } else if let (Some(new), Some(old)) = (&mut new.facts, &old.facts) {

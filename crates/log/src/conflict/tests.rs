@@ -657,6 +657,13 @@ fn a_waiting_commit_also_keeps_its_reads_from_a_worker_that_lags() {
     let precedence = Some(Precedence { holder: waiter.id, duration: Precedence::MAX_TERM });
     assert!(log.submit(&Submission { precedence, is_waiting: true, ..waiter }).is_ok());
     assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+
+    // It stops waiting, and its first try is refused for something else.
+    let reads = vec![key(BY_STORY, &[7]), key(BY_STORY, &[8])];
+    let commit = Submission { precedence, ..log.begin(reads, vec![]) };
+    log.write(vec![insert(VOTES, [4, 8, 0])]);
+    assert!(matches!(log.submit(&commit), Err(Refusal::Conflict { .. })));
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
 }
 
 #[test]

@@ -415,7 +415,9 @@ fn a_commit_that_waits_for_a_constraint_loses_to_no_later_write() -> Result<()> 
             Ok(())
         })?;
         admin.batch_execute("UPDATE p SET x = 8 WHERE id = 1")?;
-        assert_eq!([commit, migration].map(|it| it.join().unwrap()), ["ok", "23505"], "{ddl}");
+        // Nothing but that commit ends the migration.
+        assert_eq!(commit.join().unwrap(), "ok", "{ddl}");
+        assert_eq!(migration.join().unwrap(), "23505", "{ddl}");
         assert_eq!(number(&mut admin, "SELECT count(*) FROM t WHERE b = -1")?, 2);
     }
     Ok(())

@@ -50,6 +50,8 @@ const PATIENCE_IF_DOWN: Duration = Duration::from_millis(100);
 #[derive(Clone, Serialize, Deserialize)]
 struct FindWriters {
     gate: SubmissionId,
+    /// Counts up among the requests for a gate, which need not be served in order.
+    turn: u64,
     change: Change,
     closed_for: Option<Duration>,
     /// What the worker must have seen first. Whoever it lets through a gate then knows what became of the change.
@@ -272,8 +274,7 @@ impl Wait {
     /// Lets everyone go on. The change has been declared or published at `position`, if at all.
     pub async fn end(&mut self, position: Option<Position>) {
         if let Round::Closed { .. } = self.round {
-            let (change, after) = (Change::default(), position.unwrap_or_default());
-            let request = FindWriters { gate: self.gate, change, closed_for: None, after };
+            let request = self.request(Change::default(), None, position.unwrap_or_default());
             // A silent worker has delayed the change once, which is enough.
             if self.has_silent_worker {
                 self.migrations.open_gates_later(request);
@@ -312,14 +313,24 @@ impl Wait {
         change: &Change,
         closed_for: Option<Duration>,
     ) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
-        let (mut change, after) = (change.clone(), Position::default());
+        let mut change = change.clone();
         change.migration = self.publication;
         change.is_patient = self.patient_until.is_some_and(|until| Instant::now() < until);
         let placement = self.migrations.0.stream.head().state.placement.clone();
-        let request = FindWriters { gate: self.gate, change, closed_for, after };
+        let request = self.request(change, closed_for, Position::default());
         let replies = self.migrations.find_writers(request).await;
         self.has_silent_worker = placement.up_workers().iter().any(|it| !replies.contains_key(it));
         replies.into_iter().filter_map(|(worker, found)| Some((worker, found?))).collect()
+    }
+
+    fn request(
+        &self,
+        change: Change,
+        closed_for: Option<Duration>,
+        after: Position,
+    ) -> FindWriters {
+        let turn = self.migrations.0.stream.next_id().sequence;
+        FindWriters { gate: self.gate, turn, change, closed_for, after }
     }
 }
 
@@ -327,9 +338,8 @@ impl Wait {
 impl Drop for Wait {
     fn drop(&mut self) {
         if let Round::Closed { .. } = self.round {
-            let (change, after) = (Change::default(), self.migrations.0.stream.head().position);
-            let request = FindWriters { gate: self.gate, change, closed_for: None, after };
-            self.migrations.open_gates_later(request);
+            let after = self.migrations.0.stream.head().position;
+            self.migrations.open_gates_later(self.request(Change::default(), None, after));
         }
     }
 }
@@ -358,14 +368,14 @@ fn edits_of(draft: &Draft) -> Vec<Edit> {
 impl Migrations {
     pub(super) fn serve_writers(&self) {
         let this = self.clone();
-        self.0.endpoint.serve(move |FindWriters { gate, change, closed_for, after }| {
+        self.0.endpoint.serve(move |FindWriters { gate, turn, change, closed_for, after }| {
             let this = this.clone();
             async move {
                 let _ = this.reach(after).await;
                 if change.is_severe() {
                     this.0.writers.catch_up(&this.0.stream.head().state);
                 }
-                this.0.writers.survey(gate, change, closed_for)
+                this.0.writers.survey((gate, turn), change, closed_for)
             }
         });
     }

@@ -365,6 +365,8 @@ struct Register {
 }
 
 struct Gate {
+    /// That of the request which closed it.
+    turn: u64,
     change: Change,
     until: Instant,
     /// The transactions that its last survey found. The change will ask again before it goes ahead.
@@ -445,9 +447,10 @@ impl Writers {
 
     /// The first and the last number of the transactions that `change` must wait for. While its gate
     /// is closed, no others come to be among them. That opens by itself, in case the worker that closed it dies.
+    /// A session's changes share a gate, so a request of an earlier `turn` than closed it leaves it alone.
     pub(super) fn survey(
         &self,
-        gate: SubmissionId,
+        (gate, turn): (SubmissionId, u64),
         change: Change,
         closed_for: Option<Duration>,
     ) -> Option<RangeInclusive<u64>> {
@@ -478,8 +481,11 @@ impl Writers {
         let awaited = BTreeSet::from_iter(awaited);
         let found = awaited.first().zip(awaited.last()).map(|(&first, &last)| first..=last);
         register.gates.retain(|_, gate| gate.until > now);
+        if register.gates.get(&gate).is_some_and(|gate| gate.turn > turn) {
+            return found;
+        }
         if let Some(lease) = closed_for {
-            register.gates.insert(gate, Gate { change, until: now + lease, awaited });
+            register.gates.insert(gate, Gate { turn, change, until: now + lease, awaited });
         } else if register.gates.remove(&gate).is_some() {
             self.0.1.notify_waiters();
         }
@@ -591,7 +597,7 @@ impl Register {
         let mut after = before.clone();
         after.add(more);
         let mut brief = None;
-        for Gate { change, until, awaited } in closed {
+        for Gate { change, until, awaited, .. } in closed {
             match [&before, &after].map(|usage| standing(usage, change, &self.drifts)) {
                 [Standing::InTheWay, _] => {}
                 [Standing::Latecomer, _] if awaited.contains(&writer.number) => {}
@@ -657,7 +663,7 @@ mod tests {
         let writers = Writers::default();
         let [old, new, elsewhere] = [(); 3].map(|()| writers.enroll(OTHER));
         assert!(old.admit(&write(1)).await);
-        assert_eq!(writers.survey(GATE, rename(), Some(LEASE)), Some(1..=1));
+        assert_eq!(writers.survey((GATE, 0), rename(), Some(LEASE)), Some(1..=1));
         assert_eq!(old.admit(&write(1)).now_or_never(), Some(true));
         assert_eq!(elsewhere.admit(&write(2)).now_or_never(), Some(true));
         assert_eq!(writers.enroll(GATE).admit(&write(1)).now_or_never(), Some(true));
@@ -667,7 +673,20 @@ mod tests {
         drop(old);
         let own = writers.enroll(GATE);
         own.note(&write(1));
-        assert_eq!(writers.survey(GATE, rename(), None), None);
+        assert_eq!(writers.survey((GATE, 0), rename(), None), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_request_leaves_alone_the_gate_that_a_later_one_has_closed() {
+        let writers = Writers::default();
+        let new = writers.enroll(OTHER);
+        writers.survey((GATE, 2), rename(), Some(LEASE));
+        for closed_for in [None, Some(LEASE)] {
+            writers.survey((GATE, 1), Change::default(), closed_for);
+            assert_eq!(new.admit(&write(1)).now_or_never(), None);
+        }
+        writers.survey((GATE, 3), Change::default(), None);
+        assert_eq!(new.admit(&write(1)).now_or_never(), Some(true));
     }
 
     #[tokio::test(start_paused = true)]
@@ -684,7 +703,7 @@ mod tests {
         let [guest, idle, short, new] = [(); 4].map(|()| writers.enroll(OTHER));
         guest.note(&read(RoleId::PUBLIC));
         [&idle, &short].iter().for_each(|it| it.note(&read(RoleId::ROOT)));
-        assert_eq!(writers.survey(GATE, replace.clone(), Some(LEASE)), Some(2..=3));
+        assert_eq!(writers.survey((GATE, 0), replace.clone(), Some(LEASE)), Some(2..=3));
         assert_eq!(short.admit(&write(1)).now_or_never(), Some(true));
         let began = Instant::now();
         assert!(!new.admit(&read(RoleId::ROOT)).await);
@@ -694,14 +713,14 @@ mod tests {
         assert_eq!(new.admit(&write(1)).now_or_never(), None);
         // That another change knows of it is no help.
         let another = SubmissionId { origin: 2, sequence: 1 };
-        assert_eq!(writers.survey(another, replace.clone(), None), Some(2..=4));
+        assert_eq!(writers.survey((another, 0), replace.clone(), None), Some(2..=4));
         assert_eq!(new.admit(&write(1)).now_or_never(), None);
         drop(new);
         tokio::time::sleep(LATECOMER_PATIENCE).await;
-        assert_eq!(writers.survey(GATE, replace.clone(), Some(LEASE)), Some(3..=3));
+        assert_eq!(writers.survey((GATE, 0), replace.clone(), Some(LEASE)), Some(3..=3));
         assert_eq!(idle.admit(&write(1)).now_or_never(), None);
         drop(short);
-        assert_eq!(writers.survey(GATE, replace, None), None);
+        assert_eq!(writers.survey((GATE, 0), replace, None), None);
     }
 
     #[tokio::test(start_paused = true)]
@@ -711,11 +730,11 @@ mod tests {
         let [idle, short] = [(); 2].map(|()| writers.enroll(OTHER));
         let shown = Usage { reads_schema: true, snapshot, ..Usage::default() };
         [&idle, &short].iter().for_each(|it| it.note(&shown));
-        assert_eq!(writers.survey(GATE, rename.clone(), Some(LEASE)), Some(1..=2));
+        assert_eq!(writers.survey((GATE, 0), rename.clone(), Some(LEASE)), Some(1..=2));
         let read = Usage { premises: name(1), ..Usage::default() };
         assert_eq!(short.admit(&read).now_or_never(), Some(true));
         tokio::time::sleep(LATECOMER_PATIENCE).await;
-        assert_eq!(writers.survey(GATE, rename, None), Some(2..=2));
+        assert_eq!(writers.survey((GATE, 0), rename, None), Some(2..=2));
     }
 
     #[tokio::test(start_paused = true)]
@@ -730,10 +749,10 @@ mod tests {
         reader.note(&read(RoleId::ROOT));
         writer.note(&write(1));
         tokio::time::sleep(Duration::from_secs(3600)).await;
-        assert_eq!(writers.survey(GATE, rename(), None), Some(2..=3));
+        assert_eq!(writers.survey((GATE, 0), rename(), None), Some(2..=3));
         drop(reader);
         writer.may_wait();
-        assert_eq!(writers.survey(GATE, rename(), None), Some(3..=3));
-        assert_eq!(writers.survey(GATE, rename().in_transaction([].into_iter()), None), None);
+        assert_eq!(writers.survey((GATE, 0), rename(), None), Some(3..=3));
+        assert_eq!(writers.survey((GATE, 0), rename().in_transaction([].into_iter()), None), None);
     }
 }
