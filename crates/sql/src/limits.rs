@@ -32,6 +32,11 @@ pub(crate) const RESCANNED_BYTE_FUEL: u64 = 8;
 /// So much of each run is not counted.
 pub(crate) const SHORT_OPERATOR_BYTES: usize = 8;
 
+/// What the parser's [copies](crate::footprint) of the right side of `SET (a, b) = ...` may take: enough for 400 columns.
+pub(crate) const MAX_COPIED_TREE_BYTES: usize = 256 << 20;
+/// More `SET` lists within each other than a tree can be deep.
+pub(crate) const MAX_NESTED_SET_LISTS: usize = 10_000;
+
 /// PostgreSQL's limit on the columns of a join.
 const MAX_WIDTH: usize = 32767;
 

@@ -8,7 +8,7 @@ use pg_query::protobuf::{RawStmt, SelectStmt, TransactionStmtKind};
 use pg_query::{NodeEnum, ParserOptions};
 use weir_types::{Error, Result, SqlState};
 
-use crate::{ast, bulk, depth, rescan};
+use crate::{ast, bulk, depth, footprint, rescan};
 
 /// One statement, parsed but not bound. Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +43,7 @@ impl Parsed {
 /// Parses any number of statements. `Parsed::default()` stands for none, and binds to `Empty`.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     rescan::check(text)?;
+    footprint::check_copies(text)?;
     let (shown, hidden) = bulk::hide_rows(text)?;
     let mut hidden = hidden.into_iter().peekable();
     let statements = trees(&crate::ddl::respell(&shown))?.into_iter().filter_map(|raw| {

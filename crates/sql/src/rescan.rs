@@ -19,15 +19,33 @@ pub(crate) fn check(text: &str) -> Result<()> {
 }
 
 fn rescanned_bytes(text: &[u8]) -> u64 {
-    let (mut at, mut run_end, mut comments, mut bytes) = (0, 0, 0_usize, 0);
-    while let rest @ [first, ..] = &text[at..] {
-        if is_operator(*first) && (comments == 0 || rest.starts_with(b"/*")) {
+    let (mut run_end, mut bytes) = (0, 0);
+    for (at, piece, is_comment) in pieces(text) {
+        if is_operator(piece[0]) && (!is_comment || piece == b"/*" || piece.starts_with(b"--")) {
             if run_end <= at {
-                run_end = at + span(rest, is_operator);
+                run_end = at + span(&text[at..], is_operator);
             }
             bytes += (run_end - at).saturating_sub(SHORT_OPERATOR_BYTES) as u64;
         }
-        at += match rest {
+    }
+    bytes
+}
+
+/// The names, numbers and strings of `text` as the scanner will find them, and each byte of its punctuation.
+pub(crate) fn tokens(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let is_space = |piece: &[u8]| matches!(piece, [b' ' | b'\t'..=b'\r']);
+    pieces(text)
+        .filter(move |(_, piece, is_comment)| !is_comment && !is_space(piece))
+        .map(|it| it.1)
+}
+
+/// All of `text`, as those and what is between them. Each comes with its offset, and whether it is in a comment.
+fn pieces(text: &[u8]) -> impl Iterator<Item = (usize, &[u8], bool)> {
+    let (mut at, mut comments) = (0, 0_usize);
+    std::iter::from_fn(move || {
+        let rest @ [first, ..] = &text[at..] else { return None };
+        let is_comment = comments > 0 || matches!(rest, [b'/', b'*', ..] | [b'-', b'-', ..]);
+        let length = match rest {
             [b'/', b'*', ..] => {
                 comments += 1;
                 2
@@ -42,11 +60,13 @@ fn rescanned_bytes(text: &[u8]) -> u64 {
             [b'\'', ..] => string(rest, false),
             [b'e' | b'E', b'\'', ..] => 1 + string(&rest[1..], true),
             [b'$', ..] => dollar_quoted(rest),
+            [b'0'..=b'9', ..] => span(rest, |byte| byte.is_ascii_digit() || byte == b'.'),
             _ if starts_name(*first) => span(rest, |byte| is_in_tag(byte) || byte == b'$'),
             _ => 1,
         };
-    }
-    bytes
+        at += length;
+        Some((at - length, &rest[..length], is_comment))
+    })
 }
 
 /// The length of the quoted string at the start of `text`. It goes on after a doubled quote, or on a later line.

@@ -215,3 +215,30 @@ fn a_short_query_that_asks_for_gigabytes_is_refused_or_streamed() {
     }
     assert_serving(&mut cluster);
 }
+
+#[test]
+fn what_the_parser_would_make_of_a_text_is_counted_before_it_is_parsed() {
+    let (mut cluster, mut client) = start();
+    let columns = |count| list(count, ", ", |_| "b".into());
+    let doubled = nest(20, "UPDATE t SET (a, b) = (WITH w AS (", "SELECT", ") SELECT 1, 2)");
+    for query in [
+        format!("UPDATE t SET ({0}) = ({0})", columns(800)),
+        format!("UPDATE t SET ({}) = (SELECT '{}')", columns(500), "x".repeat(1 << 20)),
+        doubled,
+        format!("SELECT /* ' */ ARRAY[{}]", columns(99_000)),
+    ] {
+        assert_eq!(ask(&mut client, &query), Err("53200".into()), "{query:.60}");
+        let peak_mib = cluster.workers[0].peak_resident_bytes().unwrap() >> 20;
+        assert!(peak_mib < 256, "{peak_mib} MiB after {query:.60}");
+    }
+    assert_serving(&mut cluster);
+}
+
+#[test]
+fn a_long_statement_that_waits_for_room_to_be_kept_can_time_out() {
+    let (_cluster, mut client) = start();
+    let text = format!("SELECT ARRAY[{}]", list(10_000, ", ", |_| "0".into()));
+    client.batch_execute("SET statement_timeout = '3s'").unwrap();
+    let prepare = |i| ask(&mut client, &format!("PREPARE p{i} AS {text}")).err();
+    assert_eq!((0..100).find_map(prepare).as_deref(), Some("57014"));
+}

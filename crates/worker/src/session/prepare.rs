@@ -248,12 +248,17 @@ impl Session {
     async fn charge_for(&mut self, statement: &Prepared, name: &str) -> Result<()> {
         let is_long = statement.source.parsed.text().len() > SHORT_TEXT_BYTES;
         let deadline = Instant::now() + if is_long { ROOM_PATIENCE } else { Duration::ZERO };
+        let mut guard = None;
         loop {
             match statement.charge(self.worker.session_budget(), name) {
-                Err(_) if Instant::now() < deadline => self.guard.interrupt.check()?,
+                Err(_) if Instant::now() < deadline => {}
                 charged => return charged,
             }
-            sleep(ROOM_POLL).await;
+            let pause = async {
+                sleep(ROOM_POLL).await;
+                Ok(())
+            };
+            Box::pin(guard.get_or_insert_with(|| self.fresh_guard()).run(pause)).await?;
         }
     }
 
