@@ -39,21 +39,28 @@ pub(crate) async fn authenticate(
         true => worker.stream().head().state.catalog.clone(),
         false => worker.fresh_catalog().await?,
     };
-    let role = catalog.roles().named(user);
-    let password = role.and_then(|role| role.password.clone());
+    let mut role = catalog.roles().named(user).cloned();
+    let password = role.as_ref().and_then(|role| role.password.clone());
     if !is_operator && (is_secured || password.is_some()) {
         let root = catalog.roles().get(RoleId::ROOT).and_then(|root| root.password.as_ref());
         let real = root.or_else(|| catalog.roles().iter().find_map(|role| role.password.as_ref()));
-        let verifier = password.unwrap_or_else(|| Verifier::decoy(user, real));
-        if !proves(wire, worker, verifier).await? {
+        let verifier = password.clone().unwrap_or_else(|| Verifier::decoy(user, real));
+        let mut is_proved = proves(wire, worker, verifier).await?;
+        if is_proved {
+            // The client may have taken its time, and the role have been changed meanwhile.
+            role = worker.fresh_catalog().await?.roles().named(user).cloned();
+            is_proved = role.as_ref().is_some_and(|role| role.password == password);
+        }
+        if !is_proved {
             // What was sent as a name may be a password, typed in the wrong place.
-            tracing::warn!(role = role.map(|role| role.name.as_str()), "a password was refused");
+            let role = role.as_ref().map(|role| role.name.as_str());
+            tracing::warn!(role, "a password was refused");
             let message = format!("password authentication failed for user \"{user}\"");
             return Err(Error::new(SqlState::INVALID_PASSWORD, message));
         }
     }
     match role {
-        Some(role) if role.login => Ok(role.clone()),
+        Some(role) if role.login => Ok(role),
         Some(_) => {
             Err(Error::new(UNAUTHORIZED, format!("role \"{user}\" is not permitted to log in")))
         }

@@ -612,3 +612,47 @@ fn a_voter_that_has_no_descriptor_left_waits_for_one() {
     prlimit(pid, Resource::Nofile, usual).unwrap();
     wait_for("a write", || Ok(client.batch_execute("CREATE SEQUENCE IF NOT EXISTS s")?)).unwrap();
 }
+
+#[test]
+fn a_login_that_is_under_way_goes_by_what_its_role_has_become() {
+    use std::io::{Read, Write};
+
+    use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+    use postgres_protocol::message::frontend;
+
+    let cluster = Cluster::start(small()).unwrap();
+    let mut admin = cluster.workers[0].connect().unwrap();
+    for (change, expected) in [
+        ("SELECT", "v="),
+        ("ALTER ROLE web PASSWORD 'new'", "C28P01"),
+        ("ALTER ROLE web NOLOGIN", "C28000"),
+        ("DROP ROLE web", "C28P01"),
+    ] {
+        admin.batch_execute("DROP ROLE IF EXISTS web; CREATE USER web PASSWORD 'old'").unwrap();
+        let mut socket = std::net::TcpStream::connect(cluster.workers[0].sql()).unwrap();
+        let mut ask = |message: &[u8]| {
+            socket.write_all(message).unwrap();
+            let mut head = [0; 5];
+            socket.read_exact(&mut head).unwrap();
+            let mut body = vec![0; u32::from_be_bytes(head[1..].try_into().unwrap()) as usize - 4];
+            socket.read_exact(&mut body).unwrap();
+            body
+        };
+        let mut scram = ScramSha256::new(b"old", ChannelBinding::unsupported());
+        let [mut startup, mut opening, mut proof] = Default::default();
+        frontend::startup_message([("user", "web"), ("database", "weir")], &mut startup).unwrap();
+        ask(&startup);
+        frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut opening).unwrap();
+        scram.update(&ask(&opening)[4..]).unwrap();
+        admin.batch_execute(change).unwrap();
+        frontend::sasl_response(scram.message(), &mut proof).unwrap();
+        socket.write_all(&proof).unwrap();
+        let (mut replies, mut byte) = (Vec::new(), [0]);
+        while !replies.ends_with(b"Z\0\0\0\x05I") && socket.read(&mut byte).unwrap() == 1 {
+            replies.extend(byte);
+        }
+        let replies = String::from_utf8_lossy(&replies);
+        assert!(replies.contains(expected), "{change}: {replies}");
+        assert_eq!(replies.contains("server_version"), change == "SELECT", "{change}");
+    }
+}
