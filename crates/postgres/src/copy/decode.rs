@@ -3,6 +3,7 @@
 use bytes::{Buf, BytesMut};
 use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
 use weir_types::datetime::Zone;
+use weir_types::fuel::{self, Meter};
 use weir_types::{Error, Result, Row, SqlState, Value, utf8};
 use weir_worker::{Gathered, Lease};
 
@@ -10,6 +11,8 @@ use super::{COMPACT_MARKER, SIGNATURE};
 
 /// A line that ends the data.
 const END_MARKER: &[u8] = b"\\.";
+/// A value of up to this size is counted only with its row.
+const SMALL_VALUE_BYTES: usize = 4 << 10;
 
 fn malformed(message: impl Into<String>) -> Error {
     Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
@@ -26,6 +29,7 @@ pub(super) struct Decoder<'a> {
     records: u64,
     /// Whether the end-of-data marker has been seen.
     ended: bool,
+    is_paused: bool,
     rows: Vec<Row>,
     /// Covers the rows, and `pending` at its longest.
     lease: &'a mut Lease,
@@ -92,11 +96,17 @@ impl<'a> Decoder<'a> {
             search: LineSearch::default(),
             records: 0,
             ended: false,
+            is_paused: false,
             rows: Vec::new(),
             lease,
             pending_leased: 0,
             wire_bytes: 0,
         }
+    }
+
+    /// Whether the last push left whole records for the next, since those that it took were much work.
+    pub(super) fn is_paused(&self) -> bool {
+        self.is_paused
     }
 
     pub(super) fn push(&mut self, data: &[u8]) -> Result<()> {
@@ -113,8 +123,14 @@ impl<'a> Decoder<'a> {
     }
 
     fn take_records(&mut self, is_all: bool) -> Result<()> {
+        let meter = Meter::start();
+        self.is_paused = false;
         while !self.ended && self.take_record(is_all).map_err(|error| self.locate(error))? {
             self.records += 1;
+            if !is_all && !self.ended && meter.spent() > fuel::LONG {
+                self.is_paused = true;
+                break;
+            }
         }
         if self.ended { self.check_after_end(&self.pending) } else { Ok(()) }
     }
@@ -213,7 +229,7 @@ impl<'a> Decoder<'a> {
             return Ok(());
         }
         let mut values = Vec::with_capacity(self.columns.len());
-        let mut field = Vec::new();
+        let (mut field, before) = (Vec::new(), self.lease.used());
         let mut rest = Some(line);
         for column in self.columns {
             let missing = || malformed(format!("missing data for column \"{}\"", column.name));
@@ -226,20 +242,21 @@ impl<'a> Decoder<'a> {
                 _ => text_field(data, self.format.delimiter, &mut field)?,
             };
             // The marker counts only as written, so quoting or escaping it gives the string.
-            values.push(match &data[..length] == self.format.null.as_bytes() {
+            let value = match &data[..length] == self.format.null.as_bytes() {
                 true => Value::Null,
                 // The marker has been unescaped to one byte.
                 false if self.format.compact && data.starts_with(COMPACT_MARKER) => {
                     Value::parse_compact(&column.ty, &field[1..])?
                 }
                 false => Value::parse_text_in(&column.ty, utf8(&field)?, &self.zone)?,
-            });
+            };
+            values.push(leased(value, self.lease)?);
             rest = data.get(length + 1..);
         }
         if rest.is_some() {
             return Err(malformed("extra data after last expected column"));
         }
-        self.keep(values)
+        self.keep(values, before)
     }
 
     /// Decodes a binary tuple, if all of it is there, and returns its length.
@@ -263,19 +280,31 @@ impl<'a> Decoder<'a> {
                 Ok(_) | Err(_) => return Ok(None),
             });
         }
-        let length = self.pending.len() - data.len();
+        let (length, before) = (self.pending.len() - data.len(), self.lease.used());
         let values = fields.into_iter().zip(self.columns).map(|(field, column)| {
-            field.map_or(Ok(Value::Null), |bytes| Value::parse_binary(&column.ty, bytes))
+            let value = field.map(|bytes| Value::parse_binary(&column.ty, bytes));
+            leased(value.unwrap_or(Ok(Value::Null))?, self.lease)
         });
-        self.keep(values.collect::<Result<_>>()?)?;
+        let values = values.collect::<Result<_>>()?;
+        self.keep(values, before)?;
         Ok(Some(length))
     }
 
-    fn keep(&mut self, values: Vec<Value>) -> Result<()> {
+    /// Keeps a row, whose values have been leased since the lease covered `before`.
+    fn keep(&mut self, values: Vec<Value>, before: usize) -> Result<()> {
         let row: Row = values.into_iter().collect();
+        self.lease.resize(before)?;
         self.lease.hold(std::slice::from_ref(&row))?;
         self.rows.push(row);
         Ok(())
+    }
+}
+
+/// Counts a large value at once. It can be far larger than its field, and a row may have a thousand.
+fn leased(value: Value, lease: &mut Lease) -> Result<Value> {
+    match value.heap_size() {
+        ..=SMALL_VALUE_BYTES => Ok(value),
+        bytes => lease.grow(bytes).map(|()| value),
     }
 }
 

@@ -62,10 +62,14 @@ impl Connection {
                 self.receive().await?;
                 continue;
             };
-            self.session.interrupt().check()?;
+            self.session.check_guard()?;
             match Message::decode(&frame)? {
                 Message::CopyData(data) => {
                     aside::if_over(data.len() as u64 * BYTE_FUEL, || decoder.push(data)).await?;
+                    while decoder.is_paused() {
+                        self.session.check_guard()?;
+                        aside::run(|| decoder.push(&[])).await?;
+                    }
                     pace(0).await;
                     let gathered = decoder.gathered();
                     if load.is_none() && self.session.should_load(copy, gathered) {

@@ -53,6 +53,7 @@ impl Json {
         members.reverse();
         members.sort_by(|a, b| name_order(&a.0, &b.0));
         members.dedup_by(|a, b| a.0 == b.0);
+        members.shrink_to_fit();
         Self::Object(members)
     }
 

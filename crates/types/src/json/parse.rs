@@ -75,6 +75,8 @@ impl Parser<'_> {
             check_size(self.items * size_of::<Json>())?;
             items.push(item(self)?);
         }
+        // Its memory is counted by its length.
+        items.shrink_to_fit();
         Ok(items)
     }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use weir_harness::{Cluster, Options, wait_for};
 
-use crate::client::{Client, Frame, bind, call, execute, parse, query, run, sync};
+use crate::client::{Client, Frame, bind, call, execute, frame, parse, query, run, sync};
 
 const MEMORY_MIB: u64 = 256;
 
@@ -397,4 +397,43 @@ fn a_refresh_in_the_background_ends_when_its_answer_is_no_longer_read() {
         Ok(())
     })
     .unwrap();
+}
+
+#[test]
+fn the_types_of_a_parse_are_not_kept_for_each_of_its_statements() {
+    let (cluster, mut client) = start(1);
+    let (text, types) = ("END;".repeat(1000), [0, 0, 0, 23].repeat(65_535));
+    let parse = frame(b'P', &[b"\0", text.as_bytes(), b"\0\xff\xff", &types]);
+    assert_eq!(client.exchange(&[parse, sync()], 1), "ERROR 42601; ready I");
+    assert_within_memory(&cluster, "a Parse");
+}
+
+#[test]
+fn a_copy_times_out_while_its_rows_arrive() {
+    let (_cluster, mut client) = start(1);
+    client.must("CREATE TABLE t (id int PRIMARY KEY)");
+    client.must("SET statement_timeout = '3s'");
+    client.begin_copy("COPY t FROM STDIN");
+    sleep(Duration::from_secs(3));
+    assert_eq!(client.end_copy("1\n"), "ERROR 57014; ready I");
+}
+
+#[test]
+fn a_line_of_a_copy_is_counted_as_its_values_are_made() {
+    let (cluster, mut client) = start(1);
+    let columns = String::from_iter((0..40).map(|n| format!(", c{n} numeric[]")));
+    client.must(&format!("CREATE TABLE t (id int PRIMARY KEY{columns})"));
+    client.begin_copy("COPY t FROM STDIN");
+    let field = format!("\t{{{}0}}", "0,".repeat(300_000));
+    assert_eq!(client.end_copy(&format!("1{}\n", field.repeat(40))), "ERROR 53200; ready I");
+    assert_within_memory(&cluster, "a COPY");
+}
+
+#[test]
+fn a_copy_of_rows_that_are_slow_to_decode_loses_none() {
+    let (_cluster, mut client) = start(1);
+    client.must("CREATE TABLE t (id int PRIMARY KEY, n numeric)");
+    client.begin_copy("COPY t FROM STDIN");
+    let lines = String::from_iter((0..40).map(|id| format!("{id}\t1e131000\n")));
+    assert_eq!(client.end_copy(&lines), "COPY 40; ready I");
 }

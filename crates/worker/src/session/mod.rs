@@ -190,6 +190,11 @@ impl Session {
         &self.guard.interrupt
     }
 
+    /// Fails if the running statement has been cancelled, or has timed out.
+    pub fn check_guard(&self) -> Result<()> {
+        self.guard.check()
+    }
+
     /// Must be called whenever more arrives from the client, before any of it is run. One proof of
     /// freshness serves every read that had been sent when it was taken, and no other.
     pub fn input_arrived(&mut self) {

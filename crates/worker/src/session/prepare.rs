@@ -71,7 +71,7 @@ impl Shelved {
 }
 
 impl Session {
-    /// Parses any number of statements. `declared` gives types for their first parameters.
+    /// Parses any number of statements. If there is one, `declared` gives types for its first parameters.
     pub async fn parse(&mut self, text: &str, declared: &[Type]) -> Result<Script> {
         if let Some(script) = self.worker.scripts().get(text, declared) {
             return Ok(script);
@@ -91,6 +91,8 @@ impl Session {
         if parsed.is_empty() {
             parsed.push(Parsed::default());
         }
+        // Several statements cannot be prepared, and each would have a copy of the types.
+        let declared = if parsed.len() > 1 { &[] } else { declared };
         let script = parsed.into_iter().map(|one| Source::new(one, declared.to_vec())).collect();
         self.worker.scripts().insert(text, &script);
         Ok(script)
