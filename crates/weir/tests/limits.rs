@@ -242,3 +242,18 @@ fn a_long_statement_that_waits_for_room_to_be_kept_can_time_out() {
     let prepare = |i| ask(&mut client, &format!("PREPARE p{i} AS {text}")).err();
     assert_eq!((0..100).find_map(prepare).as_deref(), Some("57014"));
 }
+
+#[test]
+fn a_named_window_is_paid_for_wherever_it_is_used() {
+    let (mut cluster, mut client) = start();
+    let window = format!("WINDOW w AS (ORDER BY b || '{}')", "x".repeat(200_000));
+    for query in [
+        format!("SELECT a FROM t {window}, {}", list(2000, ", ", |i| format!("w{i} AS (w)"))),
+        format!("SELECT {} FROM t {window}", list(1500, ", ", |i| format!("lag(a, {i}) OVER w"))),
+    ] {
+        assert_eq!(ask(&mut client, &query), Err("54001".into()), "{query:.30}");
+        let peak_mib = cluster.workers[0].peak_resident_bytes().unwrap() >> 20;
+        assert!(peak_mib < 256, "{peak_mib} MiB after {query:.30}");
+    }
+    assert_serving(&mut cluster);
+}

@@ -82,7 +82,8 @@ impl Binder<'_> {
     pub(super) fn select(&mut self, select: &SelectStmt) -> Result<Rows> {
         let source = self.product_of(None, &select.from_clause)?;
         super::from::check_locked(&select.locking_clause, &source.scope)?;
-        let outer = std::mem::replace(&mut self.windows, named_windows(&select.window_clause)?);
+        let windows = named_windows(&select.window_clause, &self.budget)?;
+        let outer = std::mem::replace(&mut self.windows, windows);
         let stage = Stage::ordered(source.plan, source.order);
         let rows = self.within(source.scope, |binder| binder.clauses(select, stage));
         self.windows = outer;

@@ -5,6 +5,7 @@
 
 use pg_query::Node;
 use pg_query::protobuf::{FuncCall, WindowDef};
+use prost::Message;
 use weir_expr::{Aggregate, CastContext, Expr, SortKey, Typed};
 use weir_plan::{JoinKey, JoinKind, Numbering, Plan, Top};
 use weir_types::{Error, Result, Type, Value};
@@ -15,6 +16,7 @@ use super::deferred::{Deferred, Kind, Stage};
 use super::order::{Order, Origin};
 use crate::algebra::columns;
 use crate::ast::{bail, cast, refuse};
+use crate::limits::{Budget, COMPARED_NAMES_PER_NODE};
 
 /// The bit of a window's frame options that says that a frame was written.
 const FRAME_GIVEN: i32 = 1;
@@ -64,20 +66,26 @@ fn numbering(name: &str) -> Option<Numbering> {
 }
 
 /// The windows of a `WINDOW` clause, each with what it takes from an earlier one filled in.
-pub(super) fn named_windows(clause: &[Node]) -> Result<Vec<WindowDef>> {
+pub(super) fn named_windows(clause: &[Node], budget: &Budget) -> Result<Vec<WindowDef>> {
     let mut windows: Vec<WindowDef> = Vec::new();
     for node in clause {
         let window: &WindowDef = cast!(node, WindowDef);
         if windows.iter().any(|earlier| earlier.name == window.name) {
             bail!(WINDOWING_ERROR, "window \"{}\" is already defined", window.name);
         }
-        windows.push(inherit(window, &window.refname, &windows)?);
+        windows.push(inherit(window, &window.refname, &windows, budget)?);
     }
     Ok(windows)
 }
 
 /// `window`, with the clauses of the one called `name`, unless that is empty.
-fn inherit(window: &WindowDef, name: &str, known: &[WindowDef]) -> Result<WindowDef> {
+fn inherit(
+    window: &WindowDef,
+    name: &str,
+    known: &[WindowDef],
+    budget: &Budget,
+) -> Result<WindowDef> {
+    budget.charge(known.len() / COMPARED_NAMES_PER_NODE)?;
     refuse(window.frame_options & FRAME_GIVEN != 0, "a window frame")?;
     if name.is_empty() {
         return Ok(window.clone());
@@ -91,6 +99,8 @@ fn inherit(window: &WindowDef, name: &str, known: &[WindowDef]) -> Result<Window
     if !window.order_clause.is_empty() && !base.order_clause.is_empty() {
         bail!(WINDOWING_ERROR, "cannot override ORDER BY clause of window \"{name}\"");
     }
+    // Its tree is copied, and bound again. Each byte of that as it is encoded takes about what a node does.
+    budget.charge(base.encoded_len())?;
     Ok(WindowDef {
         partition_clause: base.partition_clause.clone(),
         order_clause: [&base.order_clause[..], &window.order_clause].concat(),
@@ -157,7 +167,8 @@ impl Binder<'_> {
     }
 
     fn window_named_by(&self, over: &WindowDef) -> Result<WindowDef> {
-        inherit(over, if over.name.is_empty() { &over.refname } else { &over.name }, &self.windows)
+        let name = if over.name.is_empty() { &over.refname } else { &over.name };
+        inherit(over, name, &self.windows, &self.budget)
     }
 
     fn distance(&mut self, offset: Typed) -> Result<i64> {

@@ -424,7 +424,7 @@ fn a_line_of_a_copy_is_counted_as_its_values_are_made() {
     let columns = String::from_iter((0..40).map(|n| format!(", c{n} numeric[]")));
     client.must(&format!("CREATE TABLE t (id int PRIMARY KEY{columns})"));
     client.begin_copy("COPY t FROM STDIN");
-    let field = format!("\t{{{}0}}", "0,".repeat(300_000));
+    let field = format!("\t{{{}0}}", "1e2000,".repeat(10_000));
     assert_eq!(client.end_copy(&format!("1{}\n", field.repeat(40))), "ERROR 53200; ready I");
     assert_within_memory(&cluster, "a COPY");
 }
