@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use weir_store::engine::{Batch, Write};
@@ -89,21 +89,26 @@ fn fill(
     row_bytes: usize,
     by_parcel: bool,
 ) -> Keys {
-    let (mut all, mut written) = (Keys::new(), 0);
+    let (mut all, mut written, mut had_room_at) = (Keys::new(), 0, Instant::now());
     loop {
         let room = engine.space().for_rows;
         if room < MIB / 2 {
             // A compaction may have borrowed the room.
-            let is_back = |_| {
-                sleep(Duration::from_millis(20));
-                engine.space().for_rows >= MIB / 2
-            };
-            if !(0..if written * row_bytes > 100 << 20 { 1 } else { 250 }).any(is_back) {
+            sleep(Duration::from_millis(20));
+            // From 100 to 108 MiB of files fit, by how the ballast is rounded. With 92 the disk is not nearly full.
+            let is_late = had_room_at.elapsed() > Duration::from_secs(5);
+            let enough = if is_late { 95 << 20 } else { 100 << 20 };
+            if written * row_bytes > enough && engine.space().for_rows < MIB / 2 {
                 engine.flush().unwrap();
                 return all;
             }
+            if is_late {
+                // It removes what a failed compaction has left.
+                engine.reclaim();
+            }
             continue;
         }
+        had_room_at = Instant::now();
         let bytes = if by_parcel { room / 2 } else { room.min(MIB) };
         let numbers = (written as u32..).take(bytes as usize / row_bytes);
         let keys: Keys = numbers.map(&mut key).collect();
@@ -113,16 +118,16 @@ fn fill(
     }
 }
 
-/// Checks that the disk ceases to be nearly full, and that the rows which are left are all there.
+/// Checks that most of the room of a third of the rows comes back, and that the others are all there.
 fn assert_freed(engine: &RocksEngine, left: &Keys) {
     engine.flush().unwrap();
-    // What one of RocksDB's own compactions has moved meanwhile waits for the next time, a minute later.
+    engine.reclaim();
+    // RocksDB removes files in the background.
     let is_freed = |_| {
-        engine.reclaim();
         sleep(Duration::from_millis(100));
-        engine.space().for_rows >= 16 * MIB
+        engine.space().for_rows > 24 * MIB
     };
-    assert!((0..2000).any(is_freed), "{:?}", engine.space());
+    assert!((0..100).any(is_freed), "{:?}", engine.space());
     let mut found = Keys::new();
     let mut note = |key: &[u8], _: &[u8]| {
         found.insert(key.into());

@@ -31,9 +31,10 @@ impl RocksEngine {
         let unsettled = at(LAST_LEVEL).filter(|file| file.largest_seqno > 0);
         // Level 0 lists its newest file first, and only the oldest can leave it alone. Files cannot be
         // cut there, so each stops at level 1, which is emptied for that.
-        at(0).rev().try_for_each(|oldest| {
+        // Meanwhile RocksDB may merge the others into a new file, so the oldest is looked up each time.
+        at(0).try_for_each(|_| {
             at(1).try_for_each(sink)?;
-            self.compact_file(generation, &oldest, 1, self.sizes.step_bytes / 4)
+            self.compact_file(generation, &at(0).next_back()?, 1, self.sizes.step_bytes / 4)
         });
         for file in (1..LAST_LEVEL).flat_map(at).chain(unsettled) {
             sink(file);
