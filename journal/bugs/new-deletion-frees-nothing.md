@@ -10,8 +10,8 @@ Dropping one table among others could fail in the same way, and a disk could sta
 **Fix.** Memtables, files and parcels' files are sized by the reserve, so that none is large beside it. On a disk that is nearly full, the files go down to the last level one at a time, from the oldest of level 0 on.
 One that overlaps more than a quarter of the reserve is first cut into pieces, down to single keys if need be (`crates/store/src/engine/rocks/tombstones.rs`).
 
-**Test.** `crates/store/tests/full_disk.rs`.
+**Test.** `crates/store/tests/full_disk.rs`. It once failed now and then, when it had stopped filling at 90 MiB because a compaction had borrowed the room. The disk was then not nearly full, so rightly nothing was compacted.
 
 **Cost.** The reserve is still a fiftieth of the disk, but now up to 1 GiB, where it was 256 MiB. So from 50 GiB up the files are as large as before. Under 25 GiB, memtables and files are smaller, so rows are compacted more often: that was not measured.
 A disk with less than twice its reserve free may rewrite much of its store each minute. A single row that is larger than the reserve still cannot be moved, so rows that share its file keep their room until it is deleted too.
-A replica that has run through its reserve, as one of three may, can lack room even for these steps. It then stays full until writes leave it behind, and it is emptied and copied anew.
+A replica that has run through its reserve, as one of three may, can [lack room even for these steps](new-used-up-reserve-stays-full.md).

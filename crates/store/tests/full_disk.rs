@@ -189,3 +189,22 @@ fn a_disk_that_old_versions_of_rows_have_filled_is_freed_too() {
     });
     disk.with_engine(|engine| assert_freed(engine, &rows));
 }
+
+/// A known issue: see `journal/bugs/new-used-up-reserve-stays-full.md`. If it cannot be run, it fails as expected.
+#[test]
+#[should_panic(expected = "it stays full")]
+fn deleting_frees_a_store_that_has_used_up_its_reserve() {
+    let is_freed = |engine: &RocksEngine| {
+        let rows = Vec::from_iter((0..2_540).map(ascending));
+        // The second parcel finds no room until the store gives up what it holds.
+        let (most, rest) = rows.split_at(2_436);
+        for keys in [most, rest] {
+            apply(engine, &keys.iter().cloned().collect(), Some(50_000), true);
+        }
+        apply(engine, &most.iter().step_by(3).cloned().collect(), None, false);
+        engine.flush().unwrap();
+        engine.reclaim();
+        engine.space().for_rows > 0
+    };
+    assert!(SmallDisk::mount().is_some_and(|disk| disk.with_engine(is_freed)), "it stays full");
+}

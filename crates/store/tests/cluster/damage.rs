@@ -255,6 +255,36 @@ fn a_stale_store_with_no_room_goes_before_a_damaged_one() {
     assert_emptied_one_by_one(&mut world);
 }
 
+/// A known issue: see `journal/bugs/new-unsound-stores-need-an-operator.md`.
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn two_damaged_stores_with_no_room_are_mended_from_the_third() {
+    let mut world = World::new(3, 37);
+    (1..3).for_each(|worker| world.machines[worker].disk.borrow().set_room(Room::Tight));
+    damage(&mut world, &[1, 2]);
+    scan(&mut world);
+    world.run_for(60 * SECOND);
+    assert!(world.status().unwrap().problems.is_empty(), "they wait for each other");
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "they wait for a restart")]
+fn three_stale_stores_go_back_to_the_log() {
+    let mut world = World::new(3, 38);
+    world.run_for(15 * SECOND);
+    (0..3).for_each(|worker| world.machines[worker].disk.borrow().fail_writes());
+    world.run_for(60 * SECOND);
+    let went_on = world.status().unwrap().problems.is_empty();
+    for worker in 0..3 {
+        // The copy has the stale store, without its fault.
+        let disk = world.machines[worker].disk.borrow().copy_of_disk();
+        world.restart_with(worker, disk);
+    }
+    world.until_healthy();
+    assert!(went_on, "they wait for a restart");
+}
+
 #[test]
 fn a_stale_store_is_copied_at_once_and_kept_until_the_copy_is_whole() {
     let mut world = World::new(3, 28);
