@@ -5,7 +5,7 @@
 //! row, the error would tell of the hidden one. The view is then put behind a *barrier*, and planned on its own.
 //!
 //! A barrier is a union of one input. Tests that cannot fail pass through it, as does the wanted order.
-//! The binder also puts one around a subquery that is `MATERIALIZED`, has `OFFSET 0` or is an `EXCEPT`.
+//! The binder also puts one around an uncorrelated subquery that is `MATERIALIZED`, has `OFFSET 0` or is an `EXCEPT`.
 
 use weir_expr::{Aggregate, Expr};
 use weir_types::{Value, ViewId};

@@ -17,6 +17,7 @@ use crate::algebra::{columns, distinct, same_prefix};
 use crate::ast::{self, bail, cast, refuse};
 use crate::limits;
 use crate::optimize::{inline, optimize};
+use crate::symbol::innermost_level;
 
 const MAX_CTES: usize = 1024;
 
@@ -239,7 +240,7 @@ impl Binder<'_> {
                 column.name = alias.to_owned();
             }
             if cte.ctematerialized() == CteMaterialize::Always {
-                rows.plan = rows.plan.behind_barrier();
+                rows.plan = shield(rows.plan);
             }
             self.ctes.push(Cte { name, rows: Some(rows), used: false, reads, fixed_from });
         }
@@ -302,7 +303,7 @@ impl Binder<'_> {
         let b = right.plan.project(of_right);
         // PostgreSQL tries no outer test on the rows that `EXCEPT` takes away.
         let shielded = |plan: Plan| match kind {
-            Some(JoinKind::Anti) => plan.behind_barrier(),
+            Some(JoinKind::Anti) => shield(plan),
             _ => plan,
         };
         let plan = match kind {
@@ -382,7 +383,7 @@ impl Binder<'_> {
         if offset.is_none() && limit.is_none() {
             // `OFFSET 0` is written to keep the tests of an outer query from the rows that this one drops.
             let is_barrier = select.limit_offset.is_some() && ties == Ties::Broken;
-            let plan = if is_barrier { rows.plan.behind_barrier() } else { rows.plan };
+            let plan = if is_barrier { shield(rows.plan) } else { rows.plan };
             return Ok(Rows { plan, ..rows });
         }
         let order = match ties {
@@ -428,6 +429,12 @@ impl Binder<'_> {
         let idle = count == Expr::NULL || clause == "OFFSET" && count == Expr::literal(0);
         Ok((!idle).then_some(count))
     }
+}
+
+/// `plan` behind a barrier, unless it takes values from an outer query. Those could pass the barrier only by a copy
+/// of that query, which may be volatile, and would double with each such subquery.
+fn shield(plan: Plan) -> Plan {
+    if innermost_level(&plan).is_some() { plan } else { plan.behind_barrier() }
 }
 
 /// Whether nothing was done to the rows of `select` after they were put together by `UNION ALL`.
