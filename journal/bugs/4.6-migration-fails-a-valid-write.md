@@ -35,6 +35,10 @@ Still open: one that is silent for longer gets `40001`, and loses nothing. To le
 that inspects the schema on one connection while it migrates on another, as it may in PostgreSQL. Expected to fail: `tests/known-bugs/catalog_reader_outlasts_a_rename.py`.
 A `COMMIT` that is waiting for a migration, which would have to wait for it in turn, gets `40001` too. PostgreSQL also fails one side of a deadlock. That has no script.
 
+Still open: a block that reads a table, adds a column and fills it may lose a conflict. If its client tries again at once, it has precedence and cannot wait for the table's open writers, so they get `40001`, and lose nothing.
+They [used to commit without the copy](new-retried-copy-passed-older-writers.md), which was worse. If it waited for them, it would lose to them again. A block that adds the column and fills it before it reads the table waits, and fails nobody.
+Expected to fail: `tests/known-bugs/retried_copy_fails_a_writer.py`.
+
 **Test.** `crates/weir/tests/migrations/moves.rs`, all but its last test. `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and
 `a_writer_relies_on_the_names_that_it_used`. `waits.rs`: `migrations_end_among_transactions_that_always_overlap_and_fail_none`, `a_write_outlives_the_other_table_of_a_foreign_key` and
 `a_long_default_does_not_make_an_open_write_too_large`. `crates/cluster/src/rivals.rs`: `a_rival_that_is_forgotten_still_forbids_what_it_did`.
