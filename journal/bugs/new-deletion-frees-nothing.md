@@ -11,6 +11,7 @@ Dropping one table among others could fail in the same way, and a disk could sta
 One that overlaps more than a quarter of the reserve is first cut into pieces, down to single keys if need be (`crates/store/src/engine/rocks/tombstones.rs`).
 
 **Test.** `crates/store/tests/full_disk.rs`. It once failed now and then, when it had stopped filling at 90 MiB because a compaction had borrowed the room. The disk was then not nearly full, so rightly nothing was compacted.
+In one more run of about 40 under load, a pass freed nothing. The likely cause, not confirmed, is that RocksDB merged more of level 0 into one file than the reserve holds, or took the room at each attempt. Such a merge is now at most half the reserve, and a step is tried eight times.
 
 **Cost.** The reserve is still a fiftieth of the disk, but now up to 1 GiB, where it was 256 MiB. So from 50 GiB up the files are as large as before. Under 25 GiB, memtables and files are smaller, so rows are compacted more often: that was not measured.
 A disk with less than twice its reserve free may rewrite much of its store each minute. A single row that is larger than the reserve still cannot be moved, so rows that share its file keep their room until it is deleted too.

@@ -165,6 +165,8 @@ fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     options.set_max_write_buffer_number(MEMTABLES as i32);
     options.set_max_bytes_for_level_base(sizes.base_level_bytes);
     options.set_target_file_size_base(sizes.file_bytes);
+    // The first is RocksDB's own choice. It merges this much of level 0 into one file, which has to fit in the reserve.
+    options.set_max_compaction_bytes((25 * sizes.file_bytes).min(2 * sizes.step_bytes));
     // Files double up to four times, if the largest would still fit in a step.
     options.set_target_file_size_multiplier(if 16 * sizes.file_bytes <= sizes.step_bytes {
         2

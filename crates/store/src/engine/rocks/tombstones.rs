@@ -15,7 +15,8 @@ const LAST_LEVEL: i32 = LEVELS as i32 - 1;
 /// RocksDB's own choice.
 const BLOCK_BYTES: u64 = 4 << 10;
 
-const ATTEMPTS: usize = 3;
+/// RocksDB's own compactions may take the files or the room several times in a row.
+const ATTEMPTS: usize = 8;
 /// Long enough for a failure to have paused RocksDB's own compactions.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// How many times as long one of those that is still running is waited for.
