@@ -16,8 +16,13 @@ use self::account::Tab;
 pub use self::account::{Account, Shortfall};
 use crate::{Error, Result, Row, SqlState};
 
-/// Caches keep one part in this many whatever happens, so that a burst spares their hottest keys.
+/// Caches keep one part in this many though the process is too large, so that a burst spares their hottest keys.
+/// They slowly give that up while leases are refused: a few scattered keys keep many of the allocator's pages.
 const CACHE_FLOOR_SHARE: usize = 8;
+/// They keep one part in this many whatever happens.
+const LEAST_CACHE_SHARE: usize = 64;
+/// Each measurement moves their floor by one part in this many. At a hundred a second, it is gone in about 20 s.
+const CACHE_FLOOR_STEP_SHARE: usize = 1 << 14;
 /// Leases can have one part in this many though the process is too large, unless that would take it to its limit.
 const LEASE_FLOOR_SHARE: usize = 4;
 
@@ -29,7 +34,7 @@ pub struct Headroom {
     pub for_growth: isize,
     /// Before caches must make room.
     pub for_caches: isize,
-    /// Before leases must be refused, because that was not enough or not quick enough.
+    /// Before leases must be refused and the caches' floor sinks, because that was not enough or not quick enough.
     pub for_leases: isize,
     /// Before leases lose their floor too, and only what is [assured](Memory::assured_budget) is granted.
     pub for_floor: isize,
@@ -50,6 +55,8 @@ struct Pool {
     unaccounted: AtomicUsize,
     /// What caches and leases could have had when there was last room for growth.
     most_cached: AtomicUsize,
+    /// What caches may have, whatever else is wanted.
+    cache_floor: AtomicUsize,
     caches: RwLock<Vec<Box<dyn Fn() + Send + Sync>>>,
 }
 
@@ -57,7 +64,9 @@ impl Memory {
     /// A pool of `bytes`.
     pub fn new(bytes: usize) -> Memory {
         let [ceiling, most_cached] = [bytes; 2].map(AtomicUsize::new);
-        Memory(Arc::new(Pool { capacity: bytes, ceiling, most_cached, ..Pool::default() }))
+        let cache_floor = AtomicUsize::new(bytes / CACHE_FLOOR_SHARE);
+        let pool = Pool { capacity: bytes, ceiling, most_cached, cache_floor, ..Pool::default() };
+        Memory(Arc::new(pool))
     }
 
     /// Lets leases of some kind take up to `bytes` between them.
@@ -85,6 +94,10 @@ impl Memory {
         let leases_with = |room| leased.load(Relaxed).saturating_add_signed(room);
         let floor = leases_with(headroom.for_floor).min(capacity / LEASE_FLOOR_SHARE);
         ceiling.store(leases_with(headroom.for_leases).clamp(floor, *capacity), Relaxed);
+        let step = headroom.for_leases.signum() * (capacity / CACHE_FLOOR_STEP_SHARE) as isize;
+        let spared = self.0.cache_floor.load(Relaxed).saturating_add_signed(step);
+        let spared = spared.clamp(capacity / LEAST_CACHE_SHARE, capacity / CACHE_FLOOR_SHARE);
+        self.0.cache_floor.store(spared, Relaxed);
         let used = leased.load(Relaxed) + cached.load(Relaxed);
         if let Ok(growth) = usize::try_from(headroom.for_growth) {
             most_cached.store(used + growth, Relaxed);
@@ -102,7 +115,7 @@ impl Memory {
     fn room_for_caches(&self) -> usize {
         let taken = self.leased() + self.0.unaccounted.load(Relaxed);
         let room = self.0.capacity.saturating_sub(taken).min(self.0.most_cached.load(Relaxed));
-        room.max(self.0.capacity / CACHE_FLOOR_SHARE)
+        room.max(self.0.cache_floor.load(Relaxed))
     }
 
     fn wake_caches_if_crowded(&self) {
@@ -342,6 +355,19 @@ mod tests {
         assert_eq!(cache.room(), 54 * MIB);
         memory.observe(headroom([-110, -100, 0]));
         assert_eq!(cache.room(), 8 * MIB);
+    }
+
+    /// The process stays too large though the cache shrinks, as when the allocator's pages are half empty.
+    #[test]
+    fn a_cache_loses_its_floor_to_a_lasting_excess_but_not_to_a_burst() {
+        let memory = Memory::new(64 * MIB);
+        let cache = memory.cache(|| {});
+        for (left, looks, kept_kib) in
+            [(1, 100, 8192), (-9, 50, 7992), (-1, 2000, 1024), (1, 256, 2048), (1, 2000, 8192)]
+        {
+            (0..looks).for_each(|_| memory.observe(headroom([left - 28, left - 12, left])));
+            assert_eq!(cache.room(), kept_kib << 10);
+        }
     }
 
     #[test]
