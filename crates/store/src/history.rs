@@ -21,6 +21,10 @@ use crate::keys::Schema;
 
 /// How long a position can be read after a later one has replaced it, or after it was last kept.
 const RETENTION: Duration = Duration::from_secs(30);
+/// The same, while the history has too many schemas. Whoever reads for longer has asked by then to keep its position.
+const SHORT_RETENTION: Duration = Duration::from_secs(10);
+/// About what a schema does not share with the one before.
+const SCHEMA_BYTES: usize = 8 << 10;
 
 /// A follower is taken to be stuck if entries take longer than this, and their work at this rate a second.
 /// That is a small part of what a busy machine does.
@@ -70,6 +74,8 @@ pub enum Absent {
 struct Span {
     from: Position,
     made: Instant,
+    /// How often the schema had changed by then.
+    schema_changes: usize,
     version: Arc<Version>,
 }
 
@@ -153,9 +159,12 @@ impl History {
 
     /// Makes `version` the store from `position` on.
     pub fn publish(&self, position: Position, version: Version) {
-        let span = Span { from: position, made: Instant::now(), version: Arc::new(version) };
+        let (made, version) = (Instant::now(), Arc::new(version));
         let mut versions = self.versions.write();
-        versions.recent.push_back(span);
+        let schema_changes = versions.recent.back().map_or(0, |last| {
+            last.schema_changes + usize::from(!Arc::ptr_eq(&last.version.schema, &version.schema))
+        });
+        versions.recent.push_back(Span { from: position, made, schema_changes, version });
         versions.applied = position;
         let oldest = (versions.recent.len() > MAX_VERSIONS).then(|| versions.recent.pop_front());
         drop(versions);
@@ -178,11 +187,15 @@ impl History {
         }
     }
 
-    /// Lets go of the versions whose time is up.
-    pub fn expire(&self) {
+    /// Lets go of the versions whose time is up. That is sooner for those whose schemas do not fit in `schema_bytes`.
+    pub fn expire(&self, schema_bytes: usize) {
         let now = Instant::now();
         let mut versions = self.versions.write();
-        let old = versions.recent.partition_point(|span| span.made + RETENTION <= now);
+        let latest = versions.recent.back().map_or(0, |last| last.schema_changes);
+        let old = versions.recent.partition_point(|span| {
+            let fits = latest - span.schema_changes <= schema_bytes / SCHEMA_BYTES;
+            span.made + if fits { RETENTION } else { SHORT_RETENTION } <= now
+        });
         let expired: Vec<Span> = versions.recent.drain(..old.saturating_sub(1)).collect();
         versions.kept.retain(|_, (_, kept)| *kept + RETENTION > now);
         // Releasing a snapshot takes the engine's lock, which readers should not wait behind.
@@ -202,5 +215,44 @@ impl History {
 
     pub fn len(&self) -> usize {
         self.versions.read().recent.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::{Engine, MemoryEngine};
+
+    /// A history of 100 versions a second for a minute, in which position 1 is kept. The schema changes at `every` so many.
+    async fn history_after(every: u64, schema_bytes: usize) -> History {
+        let (history, engine, mut schema) =
+            (History::default(), MemoryEngine::default(), Arc::<Schema>::default());
+        for position in 1..=6000 {
+            if position % every == 0 {
+                schema = Arc::default();
+            }
+            let version = Version {
+                rows: engine.snapshot(),
+                schema: schema.clone(),
+                shard_count: 1,
+                shards: Arc::default(),
+                debts: Arc::default(),
+                backfilling: Vec::new(),
+            };
+            history.publish(Position(position), version);
+            history.keep(Position(1));
+            history.expire(schema_bytes);
+            tokio::time::advance(Duration::from_millis(10)).await;
+        }
+        history
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn versions_go_sooner_only_if_their_schemas_do_not_fit() {
+        for (every, room, seconds) in [(100, 50, 30), (1, 5000, 30), (1, 2000, 20), (1, 50, 10)] {
+            let history = history_after(every, room * SCHEMA_BYTES).await;
+            assert_eq!(history.len() / 100, seconds, "with room for {room} schemas");
+            assert!(history.at(Position(1)).is_ok());
+        }
     }
 }

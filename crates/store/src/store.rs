@@ -23,6 +23,10 @@ use crate::staging::Depot;
 use crate::writer::{Condition, Writer};
 use crate::{Backfills, Shards, repair};
 
+/// The history's old schemas may take one part in this many of what reads may lease: about a sixteenth of a worker.
+const SCHEMAS_SHARE: usize = 4;
+const MIN_SCHEMA_BYTES: usize = 4 << 20;
+
 /// A restart replays about this much of the log. Flushing more often would make many small files.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -74,6 +78,7 @@ impl Store {
     ) -> Shards {
         let follower = stream.follower();
         let history = Arc::new(History::default());
+        let schema_bytes = (memory.limit() / SCHEMAS_SHARE).max(MIN_SCHEMA_BYTES);
         let server = Arc::new(Server::new(host.clone(), history.clone(), threads, memory));
         let writer = Writer::new(
             self.engine.clone(),
@@ -102,7 +107,7 @@ impl Store {
         serve(&endpoint, &server, &replica);
         tokio::spawn(replica.clone().follow(follower));
         tokio::spawn(replica.clone().keep_durable());
-        tokio::spawn(replica.clone().expire_history());
+        tokio::spawn(replica.clone().expire_history(schema_bytes));
         tokio::spawn(replica.clone().reclaim_disk());
         tokio::spawn(replica.clone().watch_space());
         tokio::spawn(replica.clone().escape_full_disk());
@@ -296,12 +301,12 @@ impl Replica {
         Instant::now() + FLUSH_INTERVAL * (50 + self.host.random() % 100) as u32 / 100
     }
 
-    async fn expire_history(self: Arc<Self>) {
+    async fn expire_history(self: Arc<Self>, schema_bytes: usize) {
         let retained: Gauge = self.host.metric("store_snapshots", "Snapshots retained for reads");
         loop {
             sleep(Duration::from_secs(1)).await;
             let expiring = self.history.clone();
-            self.host.blocking(move || expiring.expire()).await;
+            self.host.blocking(move || expiring.expire(schema_bytes)).await;
             retained.set(self.history.len() as i64);
         }
     }
