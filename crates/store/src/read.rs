@@ -122,6 +122,10 @@ impl Version {
         resume: Option<&[u8]>,
         budget: &mut Budget,
     ) -> Result<Page, ReadError> {
+        // A worker that has joined no cluster answers the nodes of any, so it must not trust the key to be whole.
+        if self.shards.is_empty() {
+            return Err(ReadError::NotHeld);
+        }
         let shard = lookup.target.shard(self.shard_count);
         if !self.holds(shard) {
             return Err(ReadError::NotHeld);
