@@ -103,7 +103,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [4.15](4.15-migration-deadlocks-with-writes.md): A migration deadlocked with the writes that waited for it
 - [4.16](4.16-valid-view-cannot-be-read.md): Valid views could not be read, since Weir computed what PostgreSQL never reaches
 - [4.17](4.17-view-breaks-in-another-zone.md): A plain view worked in its maker's time zone, and failed in others
-- [4.18](4.18-failed-migrations-use-up-columns.md) (**partly fixed**): Failed migrations used up a table's 1,600 columns
+- [4.18](4.18-failed-migrations-use-up-columns.md): Failed migrations used up a table's 1,600 columns
 - [4.19](4.19-lock-timeout-ignored.md): `lock_timeout` was accepted and ignored
 
 ## Clusters that stop, or do not recover
@@ -142,19 +142,27 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md): Without the voters, a raised staleness bound served lone reads but not blocks
 - [broken-link-stops-migrations](new-broken-link-stops-migrations.md): One broken link between two workers stopped builds and checks, in a healthy cluster
 - [bystander-refused-for-a-copy](new-bystander-refused-for-a-copy.md): With any worker down, an everyday statement could fail open writers on the others
+- [change-passes-a-worker-that-is-down](new-change-passes-a-worker-that-is-down.md) (**partly fixed**): A change failed the writers of a worker that was marked down, though it still served them
 - [commands-refused-verify-full](new-commands-refused-verify-full.md): `weir migrate`, `backup` and `restore` refused `sslmode=verify-full`
 - [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**partly fixed**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
+- [constraint-added-again-never-commits](new-constraint-added-again-never-commits.md): A block that dropped a constraint and added it again lost to any write of its table
 - [constraint-fails-for-a-refused-row](new-constraint-fails-for-a-refused-row.md): A pending constraint fails for a row whose transaction is then refused
 - [constraint-missed-after-a-move](new-constraint-missed-after-a-move.md): A transaction that had moved its snapshot on committed rows which broke a published constraint
 - [copies-that-did-not-wait](new-copies-that-did-not-wait.md): Other ways to copy a column still left an open writer's value behind
+- [copy-decodes-without-bounds](new-copy-decodes-without-bounds.md): A `COPY` ignored `statement_timeout` while it decoded, and counted a row only when it was whole
+- [copy-forgot-a-removed-worker](new-copy-forgot-a-removed-worker.md): A writer on a worker that had been given up on missed the copy of its column, and committed
 - [copy-forgotten-with-its-scaffolding](new-copy-forgotten-with-its-scaffolding.md): A silent writer's default was lost if what marked a copy was dropped before it committed
+- [copy-takes-a-stray-end-marker](new-copy-takes-a-stray-end-marker.md): `COPY` took a stray end marker for a full stop
+- [counting-held-up-ordinary-clients](new-counting-held-up-ordinary-clients.md): Counting what waits for a client refused or held up ordinary ones
+- [crowd-of-statements-passes-memory](new-crowd-of-statements-passes-memory.md) (**open**): A thousand statements at once take a small worker past `--memory`
+- [currval-in-returning-of-another-row](new-currval-in-returning-of-another-row.md): `currval` in `RETURNING` or `ON CONFLICT` could still be another row's
 - [cursor-left-behind-by-a-move](new-cursor-left-behind-by-a-move.md): A transaction saw two states of a table, one through a cursor on a view that it had made
 - [damaged-store-waits-for-the-dead](new-damaged-store-waits-for-the-dead.md): A damaged store with no room waited for a worker that had been replaced
 - [dashboard-read-by-another-site](new-dashboard-read-by-another-site.md): A web page could read the dashboard of a node on loopback
 - [default-lost-with-its-column](new-default-lost-with-its-column.md): What an open transaction put in a column missed that column's copy, and was dropped with it
 - [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
 - [deleted-rows-hold-the-serving-thread](new-deleted-rows-hold-the-serving-thread.md): A read of a list with many deleted rows held up every other client of its worker
-- [deletion-frees-nothing](new-deletion-frees-nothing.md) (**open**): On a full disk, deleting a part of a table's rows may free no room
+- [deletion-frees-nothing](new-deletion-frees-nothing.md): On a full disk, deleting a part of a table's rows could free no room
 - [described-before-bound](new-described-before-bound.md): A statement that was described before it was bound got `0A000` from a concurrent migration
 - [described-twice-called-outdated](new-described-twice-called-outdated.md): A statement that was described along with its portal did not follow a migration
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
@@ -162,58 +170,90 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
 - [example-ordered-by-serial](new-example-ordered-by-serial.md): The example site could show a reply before the comment that it answered
 - [farewell-outlives-a-forced-life](new-farewell-outlives-a-forced-life.md): A voter's farewell outlived a forced recovery on another folder
+- [filling-block-fails-its-first-try](new-filling-block-fails-its-first-try.md): A migration that fills a column failed its first try, and tools make no second
 - [filter-shields-too-little](new-filter-shields-too-little.md): `FILTER` did not shield all that its aggregate computes
 - [finished-portal-fails](new-finished-portal-fails.md): A portal that had given all its rows failed its transaction if it was asked for more
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
+- [full-and-damaged-stores-wait](new-full-and-damaged-stores-wait.md): A full store and a damaged one waited for each other
+- [gaps-in-the-heap-pass-memory](new-gaps-in-the-heap-pass-memory.md) (**open**): Minutes of mixed work take a small worker past `--memory`
+- [garbled-key-stops-a-blank-worker](new-garbled-key-stops-a-blank-worker.md): A lookup with a garbled key stopped a worker that had joined no cluster
 - [groups-of-a-match](new-groups-of-a-match.md): The groups of a regular expression took their first alternative
 - [identity-loses-its-sequence](new-identity-loses-its-sequence.md): `DROP SEQUENCE ... CASCADE` took an identity column's sequence
+- [idle-tables-keep-the-history](new-idle-tables-keep-the-history.md): A short transaction on a busy table got `40001` with no rival
 - [index-of-whole-rows](new-index-of-whole-rows.md): An index whose predicate takes the whole row missed a column that was added while it was made
 - [init-shuts-the-workers-out](new-init-shuts-the-workers-out.md): `weir init`, run again, created a second cluster over the workers' own
+- [key-deferred-by-its-old-name](new-key-deferred-by-its-old-name.md): `SET CONSTRAINTS` forgot a key that was then renamed
+- [lagging-writer-passes-a-waiting-commit](new-lagging-writer-passes-a-waiting-commit.md): A write from a worker that lags defeated a commit that was waiting for a migration
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-row-passes-small-worker](new-large-row-passes-small-worker.md): Rows within the limit on a transaction took a small worker past `--memory`
+- [large-rows-still-pass-memory](new-large-rows-still-pass-memory.md) (**open**): Rows of megabytes can still take a worker past `--memory`
 - [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md): A write within the limit on a transaction took voters past `--memory`
 - [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
 - [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
 - [late-action-fits-no-order](new-late-action-fits-no-order.md): A new foreign key deleted rows for an open transaction, where neither order of the two would have
-- [long-fractions-hold-up-writes](new-long-fractions-hold-up-writes.md) (**open**): Indexed numbers with long fractions hold up other writes for seconds
+- [late-opening-of-a-gate](new-late-opening-of-a-gate.md): A late request opened the gate of a later migration
+- [log-forgets-an-excuse](new-log-forgets-an-excuse.md) (**partly fixed**): Workers missed a migration under a raised bound, after the log had forgotten whom it excused
+- [login-outlives-its-password](new-login-outlives-its-password.md): A login that had begun was let in after its role had been shut out
+- [long-fractions-hold-up-writes](new-long-fractions-hold-up-writes.md): Indexed numbers with long fractions held up other writes for seconds
 - [long-names-cut-otherwise](new-long-names-cut-otherwise.md): A long name of a constraint was not the one that PostgreSQL gives
 - [long-numbers-in-later-indexes](new-long-numbers-in-later-indexes.md): The limit on long numbers did not bind the build of an index
+- [materialized-and-offset-0-ignored](new-materialized-and-offset-0-ignored.md): `MATERIALIZED` and `OFFSET 0` were accepted and ignored
 - [name-leads-to-another-node](new-name-leads-to-another-node.md): A name that had once led to another node did so for good
+- [named-window-copied-for-free](new-named-window-copied-for-free.md): A named window was copied for each use, at no charge
 - [newer-settings-unknown](new-newer-settings-unknown.md): `SET transaction_timeout = 0` got `42704`
 - [old-default-after-set-default](new-old-default-after-set-default.md): After `SET DEFAULT` had returned, a row could still appear with the old default
-- [old-query-after-its-replacement](new-old-query-after-its-replacement.md) (**open**): A transaction can commit what it made of a view's old query after the replacement has returned
+- [old-query-after-its-replacement](new-old-query-after-its-replacement.md) (**partly fixed**): A transaction could commit what it made of a view's old query after the replacement had returned
 - [order-through-outer-joins](new-order-through-outer-joins.md): Several outer joins lost the order of an array, a series or `VALUES`
 - [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
-- [outage-with-one-worker-away](new-outage-with-one-worker-away.md) (**open**): With the voters down, one worker that is down makes all others refuse, whatever their bound
+- [outage-with-one-worker-away](new-outage-with-one-worker-away.md) (**partly fixed**): With the voters down, one worker that is down makes all others refuse, whatever their bound
 - [padding-after-widening](new-padding-after-widening.md): Making `text` of a `varchar` weakened a constraint that compares it with a `char`
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
+- [parse-copies-its-types](new-parse-copies-its-types.md): A Parse of several statements took gigabytes
+- [parser-takes-gigabytes](new-parser-takes-gigabytes.md): A short `UPDATE` took gigabytes while it was parsed
 - [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each
 - [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
-- [provisional-store-fails-again](new-provisional-store-fails-again.md) (**open**): Two stores of three that fail again while they are being replaced wait for each other
+- [prepare-outlasts-its-timeout](new-prepare-outlasts-its-timeout.md): A long statement waited for room beyond `statement_timeout`
+- [provisional-store-fails-again](new-provisional-store-fails-again.md): Two stores of three that failed again while they were being replaced waited for each other
 - [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work
 - [read-only-made-writable](new-read-only-made-writable.md): A transaction that had read as `READ ONLY` could be made to write
+- [read-write-after-a-constant](new-read-write-after-a-constant.md): A read-only block could be made writable after `SELECT 1`
 - [remote-apply-called-invalid](new-remote-apply-called-invalid.md): `synchronous_commit = remote_apply` was called an invalid value
 - [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
+- [replies-were-not-counted](new-replies-were-not-counted.md): Pages, answers and statements that waited for a client were not counted
+- [rerun-kept-parts-of-the-first-run](new-rerun-kept-parts-of-the-first-run.md): A batch that was run again kept the first run's notices, and hid its `PREPARE`
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
+- [retried-copy-passed-older-writers](new-retried-copy-passed-older-writers.md): The second try of a block that copies a column passed older writers
 - [role-holds-up-every-migration](new-role-holds-up-every-migration.md): A role with no privileges but to write could hold up every change of the schema
-- [rollback-brings-back-a-duplicate](new-rollback-brings-back-a-duplicate.md) (**open**): A rollback to a savepoint can bring back a duplicate under a unique key that the transaction has moved past
+- [rollback-brings-back-a-duplicate](new-rollback-brings-back-a-duplicate.md): A rollback to a savepoint could bring back a duplicate under a unique key that the transaction had moved past
 - [rolling-restart-fails-a-backup](new-rolling-restart-fails-a-backup.md): A rolling restart of the other workers failed a backup
+- [row-of-escapes-not-restored](new-row-of-escapes-not-restored.md): A backup with a large row of escapes could not be restored into nodes of the same size
 - [sample-drawn-for-each-row](new-sample-drawn-for-each-row.md): A sample inside `EXISTS` or `LATERAL` was drawn again for each outer row
 - [scans-take-too-many-threads](new-scans-take-too-many-threads.md): On a busy machine, scans took a worker of 128 MiB close to its limit, and the next sort past it
+- [schemas-of-half-a-minute](new-schemas-of-half-a-minute.md): A store kept every schema of the last half minute, whatever its memory
+- [second-replica-overflows](new-second-replica-overflows.md): A second replica could fill its disk while the first was being replaced, and no `DROP` reached either
+- [sequence-named-by-text](new-sequence-named-by-text.md): `DEFAULT nextval('s'::text)` followed a rename of the sequence
 - [set-to-default-lost-across-a-rename](new-set-to-default-lost-across-a-rename.md): `SET c = DEFAULT` was lost across a rename of a column with no default
 - [simulated-crashes-do-not-replay](new-simulated-crashes-do-not-replay.md): The simulations of the log and the store ran differently each time
 - [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md): A stale store was copied only after its peers had read everything, and two waited for each other
+- [slow-write-loses-to-forgotten-keys](new-slow-write-loses-to-forgotten-keys.md): A slow write never ended, though it had precedence and no true rival
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
+- [stopped-machine-keeps-old-promises](new-stopped-machine-keeps-old-promises.md): A virtual machine that had been stopped took an old vote, or an old farewell, for new
+- [stored-maximum-of-a-new-column](new-stored-maximum-of-a-new-column.md): A view's `min` or `max` missed what its own block wrote to a new column
 - [stored-row-passes-the-limit](new-stored-row-passes-the-limit.md): A stored table could have rows that are too large for a small worker
+- [test-splits-a-group](new-test-splits-a-group.md): A test that tells equal values apart split their group
 - [thousands-of-scans-pass-memory](new-thousands-of-scans-pass-memory.md): Thousands of statements at once took a worker past `--memory`
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another
 - [two-copies-of-xxhash](new-two-copies-of-xxhash.md): `weir` linked or not, by the order of its imports
 - [two-cut-off-workers-stop-migrations](new-two-cut-off-workers-stop-migrations.md): Two workers that were cut off together stopped all migrations
 - [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
+- [unsound-stores-need-an-operator](new-unsound-stores-need-an-operator.md) (**open**): Two damaged stores with no room, or three stale ones, wait for an operator
+- [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md) (**open**): A replica that has used up its reserve can stay full after a `DELETE`
 - [using-compares-in-the-common-type](new-using-compares-in-the-common-type.md): A join with `USING` matched other rows than the same join with `ON`
 - [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md): A migration that is waiting for open writers was undone if its worker dies
+- [widening-with-using-refused](new-widening-with-using-refused.md): The widening that Django and Knex send was refused
 - [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders
 - [write-larger-than-the-disks](new-write-larger-than-the-disks.md): One write that is larger than the room on the disks froze the cluster until they were grown
+- [writers-that-a-copy-passed](new-writers-that-a-copy-passed.md): The copy of a column passed writers that PostgreSQL would have waited for
 - [writes-that-a-rename-missed](new-writes-that-a-rename-missed.md): A value that a default or a foreign key wrote was lost across a rename

@@ -1,6 +1,6 @@
 # A change failed the writers of a worker that was marked down, though it still served them
 
-**Status:** fixed for a worker that answers. For a silent one no fix exists.
+**Status:** partly fixed. For a worker that is silent no fix exists.
 
 **How it showed.** In 3 of some 200 simulated seeds, a block with no rival got `40001` across `SET DEFAULT`. Its worker was stopping, had just come back from a partition, or could send nothing.
 

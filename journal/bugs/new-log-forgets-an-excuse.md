@@ -1,6 +1,6 @@
 # Workers missed a migration under a raised bound, after the log had forgotten whom it excused
 
-**Status:** fixed, unless the log has also forgotten a change of its members
+**Status:** partly fixed. If the log has also forgotten a change of its members, no safe fix exists.
 
 **How it showed.** It was found by reading, and then simulated. Of three workers, one was cut off and [excused](new-outage-with-one-worker-away.md). The voters came back on older disks, and reached only that one.
 A view was replaced through it, and the other two went on serving the old view.
