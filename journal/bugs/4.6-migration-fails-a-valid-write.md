@@ -33,7 +33,8 @@ and for as long as it is open once it has come to the table.
 
 Still open: one that is silent for longer gets `40001`, and loses nothing. To let its read move on would show it the old catalog with the new table, which is a wrong answer. To wait without bound would hang every tool
 that inspects the schema on one connection while it migrates on another, as it may in PostgreSQL. Expected to fail: `tests/known-bugs/catalog_reader_outlasts_a_rename.py`.
-A `COMMIT` that is waiting for a migration, which would have to wait for it in turn, gets `40001` too. PostgreSQL also fails one side of a deadlock. That has no script.
+A `COMMIT` that is waiting for a migration, which would have to wait for it in turn, gets `40001` too. PostgreSQL also fails one side of a deadlock. But Weir does not look for the cycle, so a copy in a block also passes a writer that is waiting for something else.
+Expected to fail: `tests/known-bugs/writer_fails_to_break_a_deadlock.py`.
 
 Still open: a block that reads a table, adds a column and fills it may lose a conflict. If its client tries again at once, it has precedence and cannot wait for the table's open writers, so they get `40001`, and lose nothing.
 They [used to commit without the copy](new-retried-copy-passed-older-writers.md), which was worse. If it waited for them, it would lose to them again. A block that adds the column and fills it before it reads the table waits, and fails nobody.
