@@ -11,6 +11,6 @@
 The writer of a worker that is silent is still refused. Its row has the old default and fits no order after the change, and the change cannot wait for a worker that may be dead.
 So the checker now lets a fault excuse that one conflict. It also changes a default that the writer has not used, where no conflict is excused.
 
-**Test.** The scene `writer-on-down-worker` in `tools/simulator/src/scene.rs`, run by `every_scene_passes`.
+**Test.** The scene `writer-on-down-worker` in `tools/simulator/src/scene.rs`, run by `every_scene_passes`. Expected to fail: `tests/known-bugs/change_passes_a_paused_writer.py`.
 
 **Cost.** While a member neither answers nor refuses connections, each round of questions by such a change takes 100 ms.
