@@ -228,17 +228,22 @@ fn a_block_that_is_tried_again_leaves_behind_no_writer_that_began_between_its_tr
     let (mut writer, mut rival) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     let block = format!("BEGIN; SELECT count(*) FROM orders; {ADD}");
     for second_try in [format!("{block}; {COPY}; COMMIT"), format!("{ADD}; {COPY}")] {
-        let mut admin = connect(&cluster, 1)?;
-        admin.batch_execute(ORDERS)?;
-        admin.batch_execute("BEGIN; SELECT count(*) FROM orders")?;
-        rival.batch_execute("UPDATE orders SET total = 11 WHERE id = 1")?;
-        assert_eq!(codes(&mut admin, &format!("{ADD}; {COPY}; COMMIT")), "ok ok 40001");
-        // It has precedence now, so the writer could not end if it waited for that.
-        writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
-        admin.batch_execute("SET lock_timeout = 200")?;
-        let outcomes = [code(admin.batch_execute(&second_try)), codes(&mut writer, "COMMIT")];
-        // On a slow machine that may have lapsed, and it waits after all.
-        assert!(outcomes == ["ok", "40001"] || outcomes == ["55P03", "ok"], "{outcomes:?}");
+        wait_for("a second try that still has its precedence", || {
+            let mut admin = connect(&cluster, 1)?;
+            admin.batch_execute(ORDERS)?;
+            admin.batch_execute("BEGIN; SELECT count(*) FROM orders")?;
+            rival.batch_execute("UPDATE orders SET total = 11 WHERE id = 1")?;
+            assert_eq!(codes(&mut admin, &format!("{ADD}; {COPY}; COMMIT")), "ok ok 40001");
+            // It has precedence now, so the writer could not end if it waited for that.
+            writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+            admin.batch_execute("SET lock_timeout = 200")?;
+            let outcomes = [code(admin.batch_execute(&second_try)), codes(&mut writer, "COMMIT")];
+            // On a slow machine that may have lapsed, and it waits after all.
+            assert!(outcomes == ["ok", "40001"] || outcomes == ["55P03", "ok"], "{outcomes:?}");
+            ensure!(outcomes[0] == "ok", "it has lapsed");
+            assert_eq!(rows(&mut admin, SUMS)?, "1,11");
+            Ok(())
+        })?;
     }
     Ok(())
 }
