@@ -184,6 +184,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [init-shuts-the-workers-out](new-init-shuts-the-workers-out.md): `weir init`, run again, created a second cluster over the workers' own
 - [key-deferred-by-its-old-name](new-key-deferred-by-its-old-name.md): `SET CONSTRAINTS` forgot a key that was then renamed
 - [lagging-writer-passes-a-waiting-commit](new-lagging-writer-passes-a-waiting-commit.md): A write from a worker that lags defeated a commit that was waiting for a migration
+- [large-ddl-outlasts-its-timeout](new-large-ddl-outlasts-its-timeout.md) (**open**): DDL with thousands of constraints outlasts `statement_timeout`
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-row-passes-small-worker](new-large-row-passes-small-worker.md): Rows within the limit on a transaction took a small worker past `--memory`
 - [large-rows-still-pass-memory](new-large-rows-still-pass-memory.md) (**open**): Rows of megabytes can still take a worker past `--memory`
@@ -242,6 +243,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [stopped-machine-keeps-old-promises](new-stopped-machine-keeps-old-promises.md): A virtual machine that had been stopped took an old vote, or an old farewell, for new
 - [stored-maximum-of-a-new-column](new-stored-maximum-of-a-new-column.md): A view's `min` or `max` missed what its own block wrote to a new column
 - [stored-row-passes-the-limit](new-stored-row-passes-the-limit.md): A stored table could have rows that are too large for a small worker
+- [suspended-fetch-outlives-a-revoke](new-suspended-fetch-outlives-a-revoke.md): The suspended portal of a `FETCH` gave the rest of its rows after a `REVOKE`
 - [test-splits-a-group](new-test-splits-a-group.md): A test that tells equal values apart split their group
 - [thousands-of-scans-pass-memory](new-thousands-of-scans-pass-memory.md): Thousands of statements at once took a worker past `--memory`
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another

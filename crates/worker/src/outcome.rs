@@ -8,6 +8,7 @@ use weir_plan::{CopyFormat, OutputColumn};
 use weir_types::{Budget, Error, Lease, PackedRow, PackedRows, Result, Row, SqlState, Value};
 
 use crate::memory::Admission;
+use crate::statement::Binding;
 
 /// An answer that takes no more than this, or a row that takes no more to send, needs no room.
 pub const UNCOUNTED_REPLY_BYTES: usize = 8 << 10;
@@ -128,6 +129,8 @@ struct Holdings {
     reply: Option<Lease>,
     /// For a cached answer, unless it has `lease`.
     room: Option<Arc<Admission>>,
+    /// The query of the cursor that the rows were fetched from, by whose grants they may be sent.
+    cursor: Option<Arc<Binding>>,
 }
 
 fn weight(rows: &[Row]) -> usize {
@@ -149,6 +152,15 @@ impl Rows {
 
     pub(crate) fn streamed(batches: BoxStream<'static, Result<Vec<Row>>>) -> Rows {
         Rows { rest: Some(batches), ..Rows::selected([]) }
+    }
+
+    pub(crate) fn fetched_from(mut self, cursor: Arc<Binding>) -> Rows {
+        self.holdings.get_or_insert_default().cursor = Some(cursor);
+        self
+    }
+
+    pub(crate) fn cursor(&self) -> Option<Arc<Binding>> {
+        self.holdings.as_ref()?.cursor.clone()
     }
 
     pub(crate) fn tagged(self, tag: Tag) -> Rows {

@@ -241,15 +241,19 @@ fn cursors_portals_and_commits_end_with_their_roles_access() {
     admin.must("CREATE ROLE web LOGIN");
     for change in ["REVOKE SELECT ON t FROM web", "DROP ROLE web"] {
         admin.must("GRANT SELECT, INSERT ON t TO web");
-        let [mut declared, mut bound, mut writer] = [(); 3].map(|()| {
+        let [mut declared, mut bound, mut fetching, mut writer] = [(); 4].map(|()| {
             let mut client = Client::connect_as(cluster.workers[1].sql(), "web");
             client.must("BEGIN");
             client
         });
         declared.must("DECLARE c CURSOR FOR TABLE t");
         bound.exchange(&[parse("", "TABLE t"), bind("p", "", &[], 0), execute("p", 1), sync()], 1);
+        fetching.must("DECLARE c CURSOR FOR TABLE t UNION ALL TABLE t");
+        let fetch = [parse("", "FETCH ALL c"), bind("p", "", &[], 0), execute("p", 1), sync()];
+        fetching.exchange(&fetch, 1);
         writer.must("INSERT INTO t VALUES (3)");
         admin.must(change);
+        assert_eq!(fetching.exchange(&[execute("p", 0), sync()], 1), "ERROR 42501; ready E");
         assert_eq!(declared.ask("FETCH ALL FROM c"), "ERROR 42501; ready E");
         assert_eq!(bound.exchange(&[execute("p", 0), sync()], 1), "ERROR 42501; ready E");
         if change.starts_with("DROP") {

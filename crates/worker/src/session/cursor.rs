@@ -221,7 +221,8 @@ impl Session {
         // Its plan has the parameters written in, and the transaction's later writes must leave it the earlier.
         let writes = self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write);
         rows.charge(self.budget(), weight(&portal.params) + writes)?;
-        Ok(Progress::Started(Box::new(rows), self.binding_that_ran(portal)?))
+        let binding = rows.cursor().map_or_else(|| self.binding_that_ran(portal), Ok)?;
+        Ok(Progress::Started(Box::new(rows), binding))
     }
 
     fn binding_that_ran(&self, portal: &Portal) -> Result<Arc<Binding>> {
@@ -369,9 +370,13 @@ impl Session {
             Ok(Some(rows))
         };
         let rest = rest.await;
+        let cursor = self.binding_that_ran(&portal);
         self.put_back(name, portal, rest)?;
         Ok(match statement.columns() {
-            Some(_) => Outcome::Rows(Rows::selected(fetched).tagged(Tag::counted("FETCH", passed))),
+            Some(_) => {
+                let rows = Rows::selected(fetched).fetched_from(cursor?);
+                Outcome::Rows(rows.tagged(Tag::counted("FETCH", passed)))
+            }
             None => Outcome::Done(Tag::counted("MOVE", passed)),
         })
     }
