@@ -179,6 +179,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [garbled-key-stops-a-blank-worker](new-garbled-key-stops-a-blank-worker.md): A lookup with a garbled key stopped a worker that had joined no cluster
 - [groups-of-a-match](new-groups-of-a-match.md): The groups of a regular expression took their first alternative
 - [identity-loses-its-sequence](new-identity-loses-its-sequence.md): `DROP SEQUENCE ... CASCADE` took an identity column's sequence
+- [idle-block-asks-too-late](new-idle-block-asks-too-late.md): A block that was idle for 10 s lost its snapshot while the schema kept changing
 - [idle-tables-keep-the-history](new-idle-tables-keep-the-history.md): A short transaction on a busy table got `40001` with no rival
 - [index-of-whole-rows](new-index-of-whole-rows.md): An index whose predicate takes the whole row missed a column that was added while it was made
 - [init-shuts-the-workers-out](new-init-shuts-the-workers-out.md): `weir init`, run again, created a second cluster over the workers' own

@@ -3,15 +3,15 @@
 //! A few rows that are on this worker are read at once, with no waiting and no task. Everything
 //! else becomes a [`Fetch`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
@@ -28,6 +28,9 @@ use crate::{Backfills, Page, Priority, Shipment};
 
 /// How often a long scan tells the workers to keep its position.
 const KEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// It first does so when its position has been behind the stream's head for this long, or a second more.
+/// A store keeps every position for at least 10 s, and some readers ask only every 2 s.
+const AGE_SECONDS: usize = 4;
 const MAX_SCANS_TRACKED: usize = 1024;
 /// For a range with no key: the rows that each shard is asked for beyond its share, and at most.
 const SPARE_ROWS_PER_SHARD: usize = 3;
@@ -44,7 +47,9 @@ pub struct Shared {
     pub large_pages: LargePages,
     backfills: Backfills,
     pub routing: Mutex<Routing>,
-    /// Positions being scanned, each with when it was first seen or last kept.
+    /// The stream's head of [`AGE_SECONDS`] ago. A position before it has to be kept if it is in use.
+    aged: AtomicU64,
+    /// Such positions, each with when it was last kept.
     scans: Mutex<BTreeMap<Position, Instant>>,
     shards_asked: Counter,
     pub next_request: AtomicU64,
@@ -62,13 +67,14 @@ impl Shards {
         local: Arc<Server>,
         backfills: Backfills,
     ) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             endpoint,
             stream,
             large_pages: LargePages::within(local.memory.limit()),
             local,
             backfills,
             routing: Mutex::default(),
+            aged: AtomicU64::new(0),
             scans: Mutex::default(),
             next_request: host.random().into(),
             shards_asked: host
@@ -83,7 +89,9 @@ impl Shards {
                 "store_held_by_writes",
                 "Batches that had to wait for a replica that was applying a large entry",
             ),
-        }))
+        });
+        tokio::spawn(shared.clone().age_positions());
+        Self(shared)
     }
 
     /// How far this worker's own store has followed the stream.
@@ -224,23 +232,36 @@ impl Shared {
         Box::pin(Fetch::new(self, at, priority, questions).run(inline)).await
     }
 
+    /// Moves `aged` along behind the stream, for ever.
+    async fn age_positions(self: Arc<Self>) {
+        let mut heads = VecDeque::from([Position(0); AGE_SECONDS]);
+        loop {
+            heads.push_back(self.stream.head().position);
+            self.aged.store(heads.pop_front().unwrap_or_default().0, Relaxed);
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
     /// A scan visits the workers one after another, so those that it has yet to reach must be told.
+    /// That goes by the age of the position, as their forgetting does, and not by how long it has been in use.
     fn keep_scanning(&self, at: Position) {
+        if at.0 >= self.aged.load(Relaxed) {
+            return;
+        }
         let now = Instant::now();
         {
             let mut scans = self.scans.lock();
-            if scans.len() >= MAX_SCANS_TRACKED {
-                scans.retain(|_, seen| now - *seen < KEEP_INTERVAL * 4);
-                // Most scans are short, so the oldest are the likeliest to need keeping.
-                while scans.len() >= MAX_SCANS_TRACKED / 2 {
-                    scans.pop_last();
-                }
-            }
-            let seen = scans.entry(at).or_insert(now);
-            if now - *seen < KEEP_INTERVAL {
+            if scans.get(&at).is_some_and(|&kept| now - kept < KEEP_INTERVAL) {
                 return;
             }
-            *seen = now;
+            scans.insert(at, now);
+            if scans.len() > MAX_SCANS_TRACKED {
+                scans.retain(|_, kept| now - *kept < KEEP_INTERVAL * 4);
+            }
+            // The oldest come first.
+            if scans.len() > MAX_SCANS_TRACKED && scans.pop_last().is_some_and(|it| it.0 == at) {
+                return;
+            }
         }
         for member in self.stream.head().state.placement.workers.values().filter(|member| member.up)
         {

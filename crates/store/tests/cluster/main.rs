@@ -141,6 +141,20 @@ fn a_position_is_forgotten_unless_a_scan_is_using_it() {
     assert!(forgotten.detail.as_ref().unwrap().starts_with("No replica"), "{forgotten:?}");
 }
 
+/// A store may keep a position for only 10 s, and an idle transaction first asks after 5 to 7.
+#[test]
+fn a_position_that_is_some_seconds_old_is_kept_at_the_first_request() {
+    let mut world = World::new(5, 4);
+    let (at, contents) = world.model.borrow().latest().unwrap();
+    world.run_for(6 * SECOND);
+    world.on(0, async move |node| node.shards.keep(at));
+    world.run_for(29 * SECOND);
+    let lookup = group_zero(Selection::default());
+    let expected = contents.expected(&lookup);
+    let found = world.on(0, async move |node| node.lookup(at, vec![lookup], Priority::Miss).await);
+    assert_eq!(found.unwrap()[0].rows.len(), expected.len());
+}
+
 #[test]
 fn a_position_that_only_a_replica_which_is_down_may_have_is_said_to_be_so() {
     let mut world = World::new(3, 4);
