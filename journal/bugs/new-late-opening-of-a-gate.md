@@ -11,4 +11,4 @@ So it could be served after the session's next change had closed the gate again.
 
 **Test.** `crates/worker/src/migration/writers.rs`: `a_late_request_leaves_alone_the_gate_that_a_later_one_has_closed`.
 
-**Cost.** The request for writers has a new field, in protocol `weir/015`.
+**Cost.** The request for writers has a new field, in protocol `weir/016`.

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use weir_types::shared::Pieces;
 
 /// The protocol's name and version. The version changes with any message's encoding.
-pub const GREETING: &[u8; 8] = b"weir/015";
+pub const GREETING: &[u8; 8] = b"weir/016";
 
 /// No request or reply may be longer than this.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;

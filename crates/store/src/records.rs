@@ -15,7 +15,7 @@ use crate::holdings::Holding;
 use crate::keys;
 
 /// Changes whenever the encoding of keys, rows or records does.
-const FORMAT: u32 = 16;
+const FORMAT: u32 = 17;
 
 /// The catalog and the placement are recorded apart from the rest of the state: they are large,
 /// and the rest changes more often.

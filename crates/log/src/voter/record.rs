@@ -12,8 +12,8 @@ use weir_types::shared::{self, Pieces};
 use super::farewell::Farewell;
 use super::types::{Checkpoint, LogId, RaftEntry, Vote};
 
-/// The last byte is the version of the format.
-pub const HEADER: &[u8; 8] = b"weirlogB";
+/// The last byte is the version of the format. It also changes with what any entry does to the cluster's state.
+pub const HEADER: &[u8; 8] = b"weirlogC";
 const PREFIX_BYTES: usize = 8;
 
 #[derive(Serialize, Deserialize)]

@@ -205,6 +205,15 @@ async fn damage_before_the_tail_and_unknown_formats_are_refused() {
     assert!(refusal(disk).await.contains("format"));
 }
 
+/// Its entries would decode, but the first of each epoch would now change the placement.
+#[tokio::test(start_paused = true)]
+async fn a_log_from_before_members_were_put_in_doubt_is_refused() {
+    let disk = SimulatedDisk::new(0);
+    disk.append(0, 0, vec!["weirlogB".into()]).await.unwrap();
+    let refusal = Storage::open(Box::new(disk)).await.err().expect("it is refused");
+    assert!(refusal.to_string().contains("format"), "{refusal}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_lone_voter_does_not_take_damage_for_a_torn_tail() {
     for voters in [1, 3] {
