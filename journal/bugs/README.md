@@ -159,6 +159,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [cursor-left-behind-by-a-move](new-cursor-left-behind-by-a-move.md): A transaction saw two states of a table, one through a cursor on a view that it had made
 - [damaged-store-waits-for-the-dead](new-damaged-store-waits-for-the-dead.md): A damaged store with no room waited for a worker that had been replaced
 - [dashboard-read-by-another-site](new-dashboard-read-by-another-site.md): A web page could read the dashboard of a node on loopback
+- [deep-compact-value-stops-a-worker](new-deep-compact-value-stops-a-worker.md): A deeply nested value in a compact `COPY` stopped the worker
 - [default-lost-with-its-column](new-default-lost-with-its-column.md): What an open transaction put in a column missed that column's copy, and was dropped with it
 - [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
 - [deleted-rows-hold-the-serving-thread](new-deleted-rows-hold-the-serving-thread.md): A read of a list with many deleted rows held up every other client of its worker

@@ -2,9 +2,9 @@
 //!
 //! A row is limited by what it takes to hold, but escapes within escapes make its text up to nine times that, and
 //! long numbers and padding far more. Workers that accepted the row would have no room for such a line.
-//! The form is the one that stores keep. It is checked only for its kind, so only a superuser may send it.
+//! The form is the one that stores keep. It is checked only for its kind and depth, so only a superuser may send it.
 
-use crate::{Error, Json, Result, SqlState, Type, Value};
+use crate::{Error, Json, Result, SqlState, Type, Value, decode};
 
 /// A row whose text is no longer than this is always written as text, which anything can read.
 const MAX_PLAIN_ROW_BYTES: usize = 1 << 20;
@@ -35,7 +35,7 @@ pub fn compact_row<'a>(
 impl Value {
     /// Reads a form that [`compact_row`] gave.
     pub fn parse_compact(ty: &Type, bytes: &[u8]) -> Result<Value> {
-        let value = postcard::from_bytes(bytes).ok().filter(|value| is_of(value, ty));
+        let value = decode(bytes).ok().filter(|value| is_of(value, ty));
         value.ok_or_else(|| {
             Error::new(
                 SqlState::BAD_COPY_FILE_FORMAT,
@@ -53,8 +53,8 @@ fn is_of(value: &Value, ty: &Type) -> bool {
             Value::Text(_),
             Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Json,
         )
-        | (Value::Json(_), Type::Jsonb)
         | (Value::Numeric(_), Type::Numeric(_)) => true,
+        (Value::Json(json), Type::Jsonb) => json.depth() <= Json::MAX_DEPTH,
         _ => false,
     }
 }
@@ -99,5 +99,16 @@ mod tests {
         assert!(Value::parse_compact(&ty, form).unwrap() == swollen);
         assert!(Value::parse_compact(&Type::Jsonb, form).is_err());
         assert!(Value::parse_compact(&ty, &form[..form.len() - 1]).is_err());
+    }
+
+    #[test]
+    fn a_document_that_is_too_deep_is_refused() {
+        let is_read = |depth| {
+            let form = [&[11][..], &[4, 1].repeat(depth), &[0]].concat();
+            let read = move || Value::parse_compact(&Type::Jsonb, &form).is_ok();
+            std::thread::Builder::new().stack_size(64 << 20).spawn(read).unwrap().join().unwrap()
+        };
+        let depths = [Json::MAX_DEPTH, Json::MAX_DEPTH + 1, 10_000_000];
+        assert_eq!(depths.map(is_read), [true, false, false]);
     }
 }
