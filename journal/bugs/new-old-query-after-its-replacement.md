@@ -1,50 +1,53 @@
 # A transaction could commit what it made of a view's old query after the replacement had returned
 
-**Status:** partly fixed. For a block that has only read, no fix is possible. For two kinds of writer, the only one is a wait that hangs clients.
+**Status:** partly fixed. What remains has no fix within promise 4.
 
 **How it showed.** A block read a view and inserted what it found. `CREATE OR REPLACE` returned, a `strict` read found no row, and a later one found the row that the old query gave.
 The rows are serializable among themselves, but no order has a place for the replacement. So it was with a lone statement or a batch that a replacement overtook, with a block that came to the view later,
-and with an old default if the writer's worker had not answered the change.
+with a view that was dropped or renamed and then made again, and with an old default if the writer's worker had not answered the change.
 
 **Cause.** A transaction kept the schema of its snapshot, and was carried over any migration that had read none of its rows. The log knew nothing of the views that a write went by.
 
-**Fix.** A new query or default *supersedes* the old one (`Premise::is_superseded`).
+**Fix.** The replacement, drop or rename of a view *supersedes* it, and a new default the old one (`Premise::is_superseded`).
 
-- The change waits for every open transaction that has written and has relied on the old one, also through a view above. So does a migration that renames or drops a view and gives its name to another relation.
-- It waits up to 2 s for a *latecomer*: a block that could not move on past it, and may yet write by the old one. Each of its closed rounds also waits for the short ones, and stops new ones for at most 250 ms.
-- A block that comes to the view afterwards moves on to the new query.
+- The change waits for every open transaction that has written and has relied on the old one, also through a view above. So it does for one that has written and could not move on past it.
+- It waits up to 2 s for a *latecomer*: a block that has not written, could not move on, and may yet write by the old one. Each of its closed rounds also waits for the short ones, and stops new ones for at most 250 ms.
+- A block that comes to the view afterwards moves on to the new query. If the view has gone, a writer gets `42P01`, as in PostgreSQL. A block also moves on before it uses anything else that has changed, which would hold it back.
 - A writer that it should have waited for and missed gets `40001`. Its own worker knows which those are: it had written, and had relied on the old one, before that worker saw the change (`Writer::hold`).
-- A submission names its views, and the leader refuses it if one has been replaced since its snapshot. So a lone statement, or a batch whose replies have not been sent, is run again.
+- A submission names its views, and the leader refuses it if one has been superseded since its snapshot. So a lone statement, or a batch whose replies have not been sent, is run again.
   From its second run on, a batch is waited for like a block. An independent audit had starved one by replacements that followed each other: their gates kept it from using its precedence.
 
 **What remains.** These commit, and their rows may be the old query's or the old default's:
 
-1. A block that had not written when the change returned, and has read the view or cannot move on. It has been waited for for 2 s. A batch whose read has been answered has not been waited for at all.
-2. A block that had written, but not yet by the old query or default, and cannot move on: it has used something else that has changed, or its own rows or DDL hold it back. It has been waited for for 2 s at most.
-3. A block that has read a view which was then dropped or renamed. Only a migration that also gives the name to another relation waits, and does not refuse a writer that it has missed.
+1. A block that had not written when the change returned, and has read the view or cannot move on. It has been waited for for 2 s. A batch whose read has been answered has not been waited for at all, nor has a block that first reads a view after its drop.
+2. A block that had used nothing which had changed, so that the change did not wait for it, and that cannot move on when it comes to the old query or default. Its own rows, savepoints, DDL or load hold it back,
+   or a later migration has changed something that it used, or its prepared statement would have other columns.
 
 For the first, no fix is possible within promise 4. Take a block that has read the view and then says nothing. It has seen the old query, so it comes before the replacement.
 If the replacement waits for it without bound, a silent reader holds a migration for ever. And blocks that always overlap do too, unless new readers are stopped for as long as the old ones last, so that the view does not serve.
 If the replacement returns, a reader may next find no row 7, and comes after it. Nobody knows yet what the block will write, so that reader could be delayed only by delaying every read of every table.
 If the block then inserts row 7, it comes after that reader, which closes a circle. The one way left is to refuse the insert, and that fails a valid write.
-The same holds of a block that cannot move on, since it comes before some earlier change, and of a reader of a view that is dropped or renamed. So no wait for writers would end this bug.
+The same holds of a block that cannot move on, since it comes before some earlier change, and of a reader of a view that is dropped or renamed.
 
-A block of the second or third kind that has written could be waited for without bound, as PostgreSQL does. That is possible, and has not been done. A `DROP VIEW`, or a change of a view that the block has never read,
-would then hang a client that holds the transaction open on another connection. That works today, and tests such as `a_dropped_view_does_not_make_rivals_of_the_writers_of_other_keys` rest on it.
+For the second, nothing tells such a block from any other when the change asks: it can make itself one afterwards. To wait for it is to wait for every open transaction, whatever it has used.
+PostgreSQL does not, so that would hang clients which work there, and one idle writer would hold up every change of a view. Once the change has returned, the circle is the same, and only a refusal of the valid write avoids it.
+A later migration could wait for the writers that it holds back. That has not been done: it would let any `ADD COLUMN` wait, and leave the other causes.
 
 The other premises were settled so:
 
 | Changed | A writer that relied on it |
 |---|---|
-| A view's name, by a rename or a `DROP` | Is waited for if the same migration gives the name to another relation. Otherwise, or if it was missed, it commits: the third case above |
 | The name of a table or a column that it writes | Is waited for, or refused, as [before](1.5-write-lost-across-a-rename.md) |
 | Any other name, or a list of columns | Commits. The statement read or wrote the same stored values, and only its text would now mean something else |
 | A grant | Commits, as in PostgreSQL, where `REVOKE` waits for nobody |
 | A constraint or a key that is dropped | Commits. Its rows met the stricter schema, and so meet the laxer one. An action or an `ON CONFLICT` that it set off stands, as for a dropped view |
 
-**Test.** `crates/weir/tests/migrations/order.rs`: the tests of a replacement, and `a_writer_that_a_new_query_or_default_has_missed_is_refused`. `crates/worker/src/migration/writers.rs`:
-`a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`. Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py` and `writer_outlives_a_dropped_view.py`.
+**Test.** `crates/weir/tests/migrations/order.rs`: the tests of a replacement, `a_writer_that_a_new_query_or_default_has_missed_is_refused`, `a_change_waits_for_as_long_as_a_writer_is_open_that_could_not_move_past_it`
+and the three after it. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
+Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py` and `writer_held_back_from_a_new_query.py`.
 
-**Cost.** A replacement waits for as long as a writer that has read the view stays open, 2 s for an idle reader and, as before, 0.8 s for a silent worker. Blocks that may write are stopped for up to 250 ms at their first read of the view,
-and at their first write as for a rename. A writer on a worker that did not answer gets `40001`. `Submission` and the request for writers have new fields, so all nodes must be of one version. Nothing stored has changed.
+**Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view or could not move on. So a client that holds such a block open,
+and waits for the change on another connection, waits until its `lock_timeout`. In PostgreSQL it would too, there or at the earlier change that holds the block back, unless that was a `REVOKE`.
+The change waits 2 s for an idle reader and, as before, 0.8 s for a silent worker. Blocks that may write are stopped for up to 250 ms at their first read of the view,
+and at their first write as for a rename. A writer on a worker that did not answer gets `40001`, and so does one whose own commit is waiting, if the change might deadlock with it. `Submission` and the request for writers have new fields, so all nodes must be of one version. Nothing stored has changed.
 Under replacements that never pause, a slow lone write runs about ten times before its precedence holds one back.

@@ -62,7 +62,7 @@ pub struct Submission {
     /// Whether the definitions of the tables that it reads may have changed. Otherwise they must be as
     /// they were at the snapshot, like those of the tables that it writes.
     pub reads_any_schema: bool,
-    /// The views that must not have been given another query since the snapshot.
+    /// The views that must not have been replaced, dropped or renamed since the snapshot.
     pub views: Vec<ViewId>,
     /// Changes to the cluster's state.
     pub commands: Vec<Command>,

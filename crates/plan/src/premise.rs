@@ -148,13 +148,11 @@ impl Premise {
         other.map(|(number, _)| Premise::Uncopied(old.id, Novelty::Definition(number)))
     }
 
-    /// Whether it is of a view's query or a column's default, and `latest` has another in the place of the one that
-    /// was `known`. A row that was made by the old one must not appear once that change is complete.
+    /// Whether it is of a view or a column's default that was `known`, and `latest` has replaced that, or has dropped or
+    /// renamed the view. A row that was made by the old one must not appear once that change is complete.
     pub fn is_superseded(self, known: &Catalog, latest: &Catalog) -> bool {
         match self {
-            Premise::View(id) => {
-                latest.view(id).and(known.view(id)).is_some_and(|old| is_replaced(old, latest))
-            }
+            Premise::View(id) => is_redefined(ObjectId::View(id), known, latest),
             Premise::Default(table, _) => known
                 .table(table)
                 .is_some_and(|old| changed_defaults(old, latest).any(|it| it == self)),

@@ -81,7 +81,7 @@ pub struct Span {
     /// The last position at which the catalog changed in any way.
     pub catalog: Position,
     pub schemas: HashMap<TableId, Position>,
-    /// The views that were given another query.
+    /// The views that were replaced, dropped or renamed.
     pub views: HashMap<ViewId, Position>,
     pub tables: HashMap<TableId, Position>,
     /// The tables that changed in a way that deriving goes by: in their definitions, their indexes, whether they are

@@ -246,9 +246,10 @@ fn two_blocks_cannot_each_change_what_the_other_has_used() -> Result<()> {
     admin.batch_execute(&format!(
         "{FAMILY}; CREATE VIEW v AS SELECT 1 n; CREATE VIEW w AS SELECT 1 n"
     ))?;
-    writer.batch_execute("BEGIN; INSERT INTO o TABLE v")?;
+    writer.batch_execute("BEGIN; TABLE v")?;
     admin.batch_execute("TABLE w; DROP VIEW v")?;
-    assert_eq!(codes(&mut writer, "CREATE OR REPLACE VIEW w AS SELECT 2 n; COMMIT"), "ok 40001");
+    let rest = "INSERT INTO o TABLE v; CREATE OR REPLACE VIEW w AS SELECT 2 n; COMMIT";
+    assert_eq!(codes(&mut writer, rest), "ok ok 40001");
     // Nor does its own DDL let a write get past a rename that has missed it.
     admin.batch_execute(ORDERS)?;
     writer.batch_execute(&format!("BEGIN; {INSERT}; CREATE TABLE notes (id int PRIMARY KEY)"))?;

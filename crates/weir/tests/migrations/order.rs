@@ -62,8 +62,10 @@ fn a_replacement_waits_for_the_writers_that_have_read_the_view() -> Result<()> {
         ("TABLE m; INSERT INTO t VALUES (1, 1)", built, "waits"),
         (FROM_VIEW, swap, "waits"),
         (FROM_VIEW, "DROP VIEW v CASCADE; CREATE VIEW v AS TABLE next", "waits"),
-        (FROM_VIEW, "ALTER VIEW v RENAME TO old", "passes"),
-        (FROM_VIEW, "DROP VIEW v CASCADE", "passes"),
+        (FROM_VIEW, "ALTER VIEW v RENAME TO old", "waits"),
+        (FROM_VIEW, "DROP VIEW v CASCADE", "waits"),
+        ("INSERT INTO t SELECT 1, n FROM m", "DROP MATERIALIZED VIEW m", "waits"),
+        (FROM_VIEW, "DROP VIEW one; ALTER VIEW next RENAME TO other", "passes"),
         (FROM_VIEW, built, "passes"),
         ("INSERT INTO t SELECT 1, n FROM u", REPLACE, "passes"),
     ] {
@@ -82,6 +84,81 @@ fn a_replacement_waits_for_the_writers_that_have_read_the_view() -> Result<()> {
     let migration = Migrating::start(&cluster, &[REPLACE])?;
     admin.batch_execute("RESET lock_timeout; BEGIN; INSERT INTO o TABLE v; COMMIT")?;
     assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_change_waits_for_as_long_as_a_writer_is_open_that_could_not_move_past_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (stranded, add) = ("INSERT INTO o VALUES (1); TABLE o", "ALTER TABLE o ADD y int");
+    let ignorant = "ALTER TABLE t ADD y int DEFAULT 1";
+    for (work, earlier, change, rest) in [
+        (FROM_VIEW, "", "DROP VIEW v CASCADE", "TABLE v"),
+        (stranded, add, REPLACE, FROM_VIEW),
+        (stranded, add, SET_DEFAULT, BY_DEFAULT),
+        (BY_DEFAULT, ignorant, "ALTER TABLE t ALTER y SET DEFAULT 2", "TABLE o"),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
+        admin.batch_execute(earlier)?;
+        // That is longer than it waits for a latecomer.
+        let impatient = format!("SET lock_timeout = 3000; {change}");
+        assert_eq!(codes(&mut connect(&cluster, 1)?, &impatient), "ok 55P03", "{change}");
+        let migration = Migrating::start(&cluster, &[change])?;
+        let written = codes(&mut writer, &format!("{rest}; COMMIT"));
+        assert_eq!([written, migration.end()], ["ok ok", "ok"], "{change}");
+        assert_eq!(rows(&mut admin, "SELECT id, x FROM t")?, "1,1", "{change}");
+    }
+    Ok(())
+}
+
+#[test]
+fn writers_that_each_drop_the_view_that_the_other_has_read_do_not_deadlock() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    first.batch_execute(SCHEMA)?;
+    first.batch_execute("BEGIN; INSERT INTO o TABLE one; DROP VIEW next")?;
+    second.batch_execute("BEGIN; INSERT INTO t (id) TABLE next; DROP VIEW one")?;
+    let other = thread::spawn(move || codes(&mut second, "COMMIT"));
+    let mut outcomes = [codes(&mut first, "COMMIT"), other.join().unwrap()];
+    outcomes.sort();
+    assert_eq!(outcomes, ["40001", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_writer_that_comes_to_a_view_after_it_has_gone_does_not_find_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for change in ["DROP VIEW v CASCADE", "ALTER VIEW v RENAME TO old"] {
+        for (work, rest, outcome) in [
+            ("INSERT INTO o VALUES (1)", "TABLE v", "42P01"),
+            ("TABLE o", FROM_VIEW, "42P01"),
+            // One that only reads keeps its snapshot.
+            ("TABLE o", "TABLE v", "ok"),
+        ] {
+            admin.batch_execute(SCHEMA)?;
+            writer.batch_execute(&format!("BEGIN; {work}"))?;
+            admin.batch_execute(change)?;
+            assert_eq!(codes(&mut writer, rest), outcome, "{work}, {change}, {rest}");
+            writer.batch_execute("ROLLBACK")?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_writer_moves_past_a_replacement_before_it_uses_what_would_hold_it_back() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (change, write) in [(REPLACE, FROM_VIEW), (SET_DEFAULT, BY_DEFAULT)] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute("BEGIN; INSERT INTO o VALUES (1)")?;
+        admin.batch_execute(&format!("{change}; ALTER TABLE u ADD y int"))?;
+        assert_eq!(codes(&mut writer, &format!("TABLE u; {write}; COMMIT")), "ok ok ok");
+        assert_eq!(rows(&mut admin, "TABLE t")?, "1,2", "{change}");
+    }
     Ok(())
 }
 
@@ -128,6 +205,8 @@ fn a_writer_that_a_new_query_or_default_has_missed_is_refused() -> Result<()> {
         ("TABLE m; INSERT INTO o VALUES (1)", REPLACE),
         ("INSERT INTO o TABLE one", "CREATE OR REPLACE VIEW one AS SELECT 2 AS n"),
         (BY_DEFAULT, SET_DEFAULT),
+        (FROM_VIEW, "DROP VIEW v CASCADE"),
+        (FROM_VIEW, "ALTER VIEW v RENAME TO old"),
     ] {
         admin.batch_execute(SCHEMA)?;
         writer.batch_execute(&format!("BEGIN; {work}"))?;
@@ -158,15 +237,16 @@ fn a_statement_or_a_batch_that_a_replacement_overtakes_is_run_again() -> Result<
     // Each is bound, and then takes its time. If it ends first, its row is there already.
     let slow = "INSERT INTO t SELECT 1, min(n) FROM v, generate_series(1, 2000) a, generate_series(1, 2000) b WHERE (a + b) % 7 > n";
     let paused = "TABLE v; SELECT pg_sleep(1); INSERT INTO t SELECT 1, n FROM v";
-    for write in [slow, paused] {
+    let remake = "DROP VIEW v CASCADE; CREATE VIEW v AS TABLE next";
+    for (write, change) in [(slow, REPLACE), (paused, REPLACE), (slow, remake), (paused, remake)] {
         admin.batch_execute(SCHEMA)?;
         let mut writer = connect(&cluster, 0)?;
         let written = thread::spawn(move || code(writer.batch_execute(write)));
         admin.batch_execute("SELECT pg_sleep(0.2)")?;
-        admin.batch_execute(REPLACE)?;
+        admin.batch_execute(change)?;
         let expected = if rows(&mut admin, "TABLE t")? == "1,1" { "1,1" } else { "1,2" };
         assert_eq!(written.join().unwrap(), "ok");
-        assert_eq!(rows(&mut admin, "TABLE t")?, expected, "{write}");
+        assert_eq!(rows(&mut admin, "TABLE t")?, expected, "{write}, then {change}");
     }
     Ok(())
 }

@@ -486,11 +486,10 @@ fn a_dropped_view_does_not_make_rivals_of_the_writers_of_other_keys() -> Result<
     let view = "CREATE MATERIALIZED VIEW counts WITH (key = 'post') AS SELECT post, count(*) FROM votes GROUP BY post";
     for (post, outcome) in [(2, "ok"), (1, "40001")] {
         admin.batch_execute(view)?;
-        client.batch_execute(
-            "BEGIN; SELECT * FROM counts WHERE post = 1; INSERT INTO other DEFAULT VALUES",
-        )?;
+        client.batch_execute("BEGIN; SELECT * FROM counts WHERE post = 1")?;
         admin.batch_execute("INSERT INTO votes (post) VALUES (3)")?;
         admin.batch_execute("DROP MATERIALIZED VIEW counts")?;
+        client.batch_execute("INSERT INTO other DEFAULT VALUES")?;
         admin.batch_execute(&format!("INSERT INTO votes (post) VALUES ({post})"))?;
         assert_eq!(code(client.batch_execute("COMMIT")), outcome);
     }

@@ -160,10 +160,11 @@ fn a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second() ->
         (omits, counts, &format!("{add}; ALTER TABLE t ALTER z SET DEFAULT 4"), YIELDS),
         (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", YIELDS),
         // The migration read nothing that the transaction writes, and so can come second.
-        (reader, "", "DROP MATERIALIZED VIEW m", PASSES),
+        ("SELECT * FROM u; INSERT INTO t VALUES (2, 2, 2)", "", "ALTER TABLE u ADD w int", PASSES),
         ("SET TRANSACTION READ ONLY; SELECT FROM m, t", counts, replace, PASSES),
         // Whoever found no row after it could not then find one from the old query, or with the old default.
         (reader, "", replace, WAITS),
+        (reader, "", "DROP MATERIALIZED VIEW m", WAITS),
         (omits, "INSERT INTO o VALUES (1)", set, WAITS),
         // It has not written what the migration read, but may, and could not move past it.
         (reader, "SELECT FROM o", replace, WAITS),
@@ -308,7 +309,7 @@ fn a_writer_relies_on_the_privileges_that_it_used() -> Result<()> {
 fn checking_a_reference_to_a_new_key_fails_no_valid_write() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let migration = "BEGIN; DROP VIEW v; ALTER TABLE t ADD UNIQUE (y);
+    let migration = "BEGIN; ALTER TABLE o ADD z int; ALTER TABLE t ADD UNIQUE (y);
         ALTER TABLE u ADD FOREIGN KEY (w) REFERENCES t (y)";
     admin.batch_execute("CREATE ROLE web")?;
     for (work, expected) in [
@@ -318,7 +319,7 @@ fn checking_a_reference_to_a_new_key_fails_no_valid_write() -> Result<()> {
     ] {
         admin.batch_execute(&format!("{PREMISES_SCHEMA}; INSERT INTO u VALUES (1, 5)"))?;
         // It relies on what the migration changes, so it would be refused if the check counted as a read.
-        writer.batch_execute(&format!("BEGIN; SELECT FROM v WHERE id = 7; {work}"))?;
+        writer.batch_execute(&format!("BEGIN; SELECT * FROM o WHERE id = 7; {work}"))?;
         admin.batch_execute(&format!("{migration}; COMMIT"))?;
         assert_eq!(codes(&mut writer, "COMMIT"), expected, "{work}");
     }
@@ -347,7 +348,6 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
         (&insert, "ALTER TABLE t DROP CONSTRAINT one", "waits"),
         (&insert, "ALTER TABLE t ADD z int", "waits"),
         (&with("SELECT FROM u"), rename, "waits"),
-        (&with("SELECT FROM v"), "DROP VIEW v", "40001"),
         (&with("SELECT * FROM u"), "ALTER TABLE u ADD z int", "40001"),
         (&with("SELECT FROM u"), "ALTER TABLE u ADD z int", "ok"),
         ("CREATE INDEX ON u (w)", rename, "40001"),
@@ -398,10 +398,13 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
         assert_eq!(outcomes, [&expected.replace("waits", "ok"), "ok"], "{work}, then {change}");
     }
     // These wait for it only for a while.
-    for change in ["CREATE OR REPLACE", "DROP VIEW v; CREATE"] {
+    let new = "VIEW v AS SELECT w AS id FROM u";
+    for change in
+        [&format!("CREATE OR REPLACE {new}"), &format!("DROP VIEW v; CREATE {new}"), "DROP VIEW v"]
+    {
         second.batch_execute(PREMISES_SCHEMA)?;
         first.batch_execute(&format!("BEGIN; {}", with("SELECT FROM v")))?;
-        second.batch_execute(&format!("{change} VIEW v AS SELECT w AS id FROM u"))?;
+        second.batch_execute(change)?;
         assert_eq!(codes(&mut first, "COMMIT"), "40001", "{change}");
     }
     Ok(())

@@ -14,7 +14,7 @@
 //! refused here only if it was missed:
 //!
 //! - A table or a column that it wrote has been [renamed](renamed_destinations), and may have been copied.
-//! - A view's query or a default by which it wrote has been [superseded](Premise::is_superseded).
+//! - A view or a default by which it wrote has been [superseded](Premise::is_superseded).
 //! - A migration changed something that the transaction relied on, and its own transaction read a row
 //!   that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
 //! - The transaction changes the schema too, and each of the two has changed what the other relied on.

@@ -61,7 +61,7 @@ impl Drift {
         self.change.strands(usage)
     }
 
-    /// Whether another query or default has taken the place of this one.
+    /// Whether this view or default has been [superseded](Premise::is_superseded).
     pub fn supersedes(&self, premise: &Premise) -> bool {
         self.change.superseded.contains(premise)
     }
@@ -89,14 +89,16 @@ impl Drift {
     pub fn outdates(&self, usage: &Usage) -> bool {
         let is_altered = |premise: &Premise| self.change.altered.contains(premise);
         let is_outdated = |premise: &Premise| match premise {
-            Premise::Default(..) | Premise::View(_) => is_altered(premise),
+            Premise::Default(..) => is_altered(premise),
             _ => self.supersedes(premise),
         };
+        // One that was stranded now could no longer avoid what is fenced or superseded.
+        let must_stay_free = !self.fenced.is_empty() || !self.change.superseded.is_empty();
         let mut changed = usage.written.iter().chain(&usage.reached);
         usage.premises.iter().any(is_outdated)
             || changed.any(|&table| is_altered(&Premise::Referrers(table)))
             || self.fenced.iter().any(|&table| usage.touches(table))
-            || (!self.fenced.is_empty() && self.strands(usage))
+            || (must_stay_free && self.strands(usage))
     }
 }
 

@@ -7,10 +7,10 @@
 //! is about to be published, it is stopped at a *gate* for a moment. Those that matter already are never
 //! stopped, since the migration waits for them.
 //!
-//! A change of a view's query or of a default also waits for the writers that have relied on the old one, since a row
-//! that was made by it would fit no order if it appeared afterwards. A *latecomer* is a transaction that is not one of
-//! those yet, but could not move on and may become one. It is waited for only for a while. So is one that has read
-//! the system tables and nothing that the migration changes, if it may yet come to be in the way.
+//! A change of a default, and the replacement, drop or rename of a view, also wait for the writers that have relied on the
+//! old one, or could not move on and still may. A row that was made by it would fit no order if it appeared afterwards.
+//! A *latecomer* is a transaction that will be one of those if it writes. It is waited for only for a while. So is one that
+//! has read the system tables and nothing that the migration changes, if it may yet come to be in the way.
 //!
 //! No commit rests on any of this. One that slips through, as on a worker that was cut off, is refused
 //! when it is [carried over](super::carry).
@@ -180,7 +180,7 @@ pub(super) struct Change {
     /// For each table, the premises of the writes that must come first, whatever it has read.
     pub earlier: BTreeMap<TableId, BTreeSet<Premise>>,
     pub altered: BTreeSet<Premise>,
-    /// The defaults and the queries that it replaces, and the views whose names it gives to other relations.
+    /// The defaults that it changes, and the views that it replaces, drops or renames.
     pub superseded: BTreeSet<Premise>,
     /// Whether it still waits for latecomers.
     pub is_patient: bool,
@@ -227,12 +227,8 @@ impl Change {
                 change.altered.insert(later_columns(table.id));
             }
         }
-        for view in old.views() {
-            let (query, id) = (Premise::View(view.id), ObjectId::View(view.id));
-            change.superseded.extend(query.is_superseded(old, new).then_some(query));
-            let is_captured = new.named(&view.name).is_some_and(|other| other.id() != id);
-            change.superseded.extend(is_captured.then_some(Premise::Name(id)));
-        }
+        let views = old.views().map(|view| Premise::View(view.id));
+        change.superseded.extend(views.filter(|view| view.is_superseded(old, new)));
         // One that is dropped makes its writes invalid, and has an error of its own.
         let kept = old.objects().map(|object| object.id()).filter(|&id| new.object(id).is_some());
         change.redefined = kept.filter(|&id| is_redefined(id, old, new)).collect();
@@ -329,11 +325,12 @@ impl Change {
             || (!usage.written.is_empty()
                 && (usage.edited.as_ref().is_some_and(is_outdated)
                     || !self.superseded.is_disjoint(&usage.premises)
+                    || self.may_be_outlived(usage, has_drifted)
                     || !self.untraced.is_disjoint(&usage.premises)))
     }
 
     /// Whether a transaction could not move on past it, and may yet write by what it supersedes.
-    fn has_latecomer(&self, usage: &Usage, has_drifted: bool) -> bool {
+    fn may_be_outlived(&self, usage: &Usage, has_drifted: bool) -> bool {
         let is_stranded = has_drifted || !self.altered.is_disjoint(&usage.premises);
         let may_take = |premise: &Premise| match *premise {
             Premise::Default(table, number) => {
@@ -620,7 +617,7 @@ fn standing(usage: &Usage, change: &Change, drifts: &BTreeMap<u64, Arc<Drift>>) 
     let stays = usage.reads_schema && usage.written.is_empty();
     if change.could_fail(usage, has_drifted) {
         Standing::InTheWay
-    } else if change.has_latecomer(usage, has_drifted || stays)
+    } else if change.may_be_outlived(usage, has_drifted || stays)
         || (stays && change.could_fail(usage, true))
     {
         Standing::Latecomer

@@ -64,9 +64,12 @@ impl Session {
                     anew.statement.columns() == it && anew.params == binding.params
                 })
             };
+            // A writer must not go by a view that is gone. It gets the error that it would in PostgreSQL.
+            let is_gone = |it: &Premise| matches!(it, Premise::View(_)) && drift.supersedes(it);
+            let is_invalid = !only_reads && usage.premises.iter().any(is_gone);
             // What its own DDL has made is not in the latest catalog.
             if !self.has_changed_catalog()
-                && !self.bind_source(source, &latest).await.is_ok_and(fits)
+                && !self.bind_source(source, &latest).await.map_or(is_invalid, fits)
             {
                 return Ok(false);
             }
