@@ -240,7 +240,9 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [set-to-default-lost-across-a-rename](new-set-to-default-lost-across-a-rename.md): `SET c = DEFAULT` was lost across a rename of a column with no default
 - [simulated-crashes-do-not-replay](new-simulated-crashes-do-not-replay.md): The simulations of the log and the store ran differently each time
 - [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md): A stale store was copied only after its peers had read everything, and two waited for each other
+- [slow-write-asks-too-late](new-slow-write-asks-too-late.md): A write of 5 s was run ten times before its rivals were held back
 - [slow-write-loses-to-forgotten-keys](new-slow-write-loses-to-forgotten-keys.md): A slow write never ended, though it had precedence and no true rival
+- [slow-write-waits-for-itself](new-slow-write-waits-for-itself.md): A slow write of a few rows was held back by its own precedence
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
 - [stopped-machine-keeps-old-promises](new-stopped-machine-keeps-old-promises.md): A virtual machine that had been stopped took an old vote, or an old farewell, for new

@@ -27,6 +27,8 @@ use crate::migration::suspend_if_outrun;
 const WIDE_LOSSES: u32 = 2;
 pub(crate) const NARROW_LOSSES: u32 = 8;
 const NARROW_READS: usize = 64;
+/// It asks sooner, with the run that brings the time of all its runs past this.
+const MAX_WASTED: Duration = Precedence::MAX_TERM;
 /// Rivals wait for twice the last run and this much more, for the round trips.
 const SLACK: Duration = Duration::from_millis(100);
 /// The longest that they wait for a client, who may never come back.
@@ -258,7 +260,7 @@ impl Losses {
         }
         let (due, longest) = match retry {
             Retry::Urgent => (0, Duration::MAX),
-            Retry::Ours if run > Precedence::MAX_TERM => (0, Duration::MAX),
+            Retry::Ours if run * (self.count + 1) > MAX_WASTED => (0, Duration::MAX),
             Retry::Ours if is_wide || has_many_facts => (WIDE_LOSSES, Duration::MAX),
             Retry::Ours => (NARROW_LOSSES, Duration::MAX),
             Retry::Clients if is_wide && run < self.worked + MAX_FOR_CLIENTS => {

@@ -206,7 +206,9 @@ impl Worker {
                 };
             let will_be_redone =
                 !attempt.submission.amendments.is_empty() && losses.count() < LOSSES_BEFORE_A_LINE;
-            let rows = if will_be_redone { Vec::new() } else { attempt.rows() };
+            // A job with precedence stays out of lines. To the log a line is a rival, and would be held back.
+            let rows =
+                if will_be_redone || losses.has_asked() { Vec::new() } else { attempt.rows() };
             if !rows.is_empty() {
                 let guard = job.guard.clone();
                 job = match self.claims().claim(&rows, job) {
@@ -217,17 +219,13 @@ impl Worker {
             let verdict =
                 self.settle(attempt, losses).await.and_then(|mut verdicts| verdicts.pop());
             if !rows.is_empty() {
-                return match verdict {
-                    Some(verdict) => {
-                        self.pass_on(rows, VecDeque::new(), verdict.position());
-                        verdict
-                    }
-                    None => {
-                        let (sender, mut turn) = oneshot::channel();
-                        self.pass_on(rows, [(job, sender)].into(), Position::default());
-                        wait(&mut turn).await
-                    }
-                };
+                if verdict.is_none() && !losses.has_asked() {
+                    let (sender, mut turn) = oneshot::channel();
+                    self.pass_on(rows, [(job, sender)].into(), Position::default());
+                    return wait(&mut turn).await;
+                }
+                let committed = verdict.as_ref().map(Verdict::position).unwrap_or_default();
+                self.pass_on(rows, VecDeque::new(), committed);
             }
             if let Some(verdict) = verdict {
                 return verdict;

@@ -56,6 +56,8 @@ pub enum Scene {
     TimeoutWhileHeldBack,
     /// A write that is too slow for the precedence that its role may have fails, and is not run again for ever.
     HopelessWrite,
+    /// A write that takes seconds, and reads only a few keys, commits within a few runs.
+    SlowWriteByKeys,
     /// Everyday migrations commit on a table that keeps being written.
     MigrationsBesideWrites,
     /// So do blocks that fill a column, at their first try, whenever the writes come.
@@ -146,6 +148,7 @@ impl Scene {
             Scene::LosingOnPurpose => precedence::losing_on_purpose(world),
             Scene::TimeoutWhileHeldBack => precedence::timeout_while_held_back(world),
             Scene::HopelessWrite => precedence::hopeless_write(world),
+            Scene::SlowWriteByKeys => precedence::slow_write_by_keys(world),
             Scene::MigrationsBesideWrites => precedence::migrations_beside_writes(world),
             Scene::MigrationsAtTheFirstTry => precedence::migrations_at_the_first_try(world),
             Scene::BesideChangesOfTheCatalog => precedence::beside_changes_of_the_catalog(world),

@@ -107,6 +107,7 @@ fn precedence_stops_no_other_client() {
 fn whatever_keeps_losing_comes_to_an_end() {
     for scene in [
         "hopeless-write",
+        "slow-write-by-keys",
         "migrations-beside-writes",
         "migrations-at-the-first-try",
         "beside-changes-of-the-catalog",

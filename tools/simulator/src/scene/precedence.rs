@@ -172,6 +172,39 @@ pub fn hopeless_write(world: &mut World) -> Result<String> {
     Ok(format!("both failed within {took:?}"))
 }
 
+pub fn slow_write_by_keys(world: &mut World) -> Result<String> {
+    for text in [
+        "CREATE TABLE parts (id int PRIMARY KEY, batch int, n int)",
+        "CREATE INDEX ON parts (batch)",
+        "INSERT INTO parts SELECT g, g % 16, 0 FROM generate_series(1, 240) g",
+    ] {
+        execute(world, 0, text)?;
+    }
+    // Some of these keys are on other workers, and each of their rows is a round trip.
+    let rows = "batch IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)";
+    // The second changes so few rows that it claims them.
+    let writes = [
+        format!("UPDATE parts SET n = n + 1 WHERE {rows}"),
+        format!("UPDATE parts SET n = (SELECT max(n) + 1 FROM parts WHERE {rows}) WHERE id = 2"),
+    ];
+    let mut times = Vec::new();
+    // With the one delay a run takes about 4 s, and with the other 8 s.
+    for (write, (delay, runs)) in writes.iter().flat_map(|it| [(it, (20, 5)), (it, (40, 3))]) {
+        let mut time_beside = |rival| {
+            let write = write.clone();
+            against(world, ("weir", delay), (rival, INCREMENTS.1), async move |client| {
+                Ok(client.batch_execute(&write).await?)
+            })
+        };
+        let alone = time_beside("SELECT 1")?;
+        let took = time_beside("UPDATE parts SET n = n + 1 WHERE id = 1")?;
+        ensure!(took > alone * 3 / 2, "{write} did not lose");
+        ensure!(took < alone * runs, "{write} took {alone:?} alone, and {took:?} beside a rival");
+        times.push((alone, took));
+    }
+    Ok(format!("alone and beside a rival, they took {times:?}"))
+}
+
 pub fn migrations_beside_writes(world: &mut World) -> Result<String> {
     execute(world, 0, "DELETE FROM busy WHERE id > 200")?;
     let took = against(world, ("weir", 10), INCREMENTS, async |client| {
