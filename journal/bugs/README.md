@@ -197,6 +197,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [late-opening-of-a-gate](new-late-opening-of-a-gate.md): A late request opened the gate of a later migration
 - [log-forgets-an-excuse](new-log-forgets-an-excuse.md) (**partly fixed**): Workers missed a migration under a raised bound, after the log had forgotten whom it excused
 - [login-outlives-its-password](new-login-outlives-its-password.md): A login that had begun was let in after its role had been shut out
+- [long-array-not-restored](new-long-array-not-restored.md): A row with a very long array could not be restored into nodes of the same size
 - [long-fractions-hold-up-writes](new-long-fractions-hold-up-writes.md): Indexed numbers with long fractions held up other writes for seconds
 - [long-names-cut-otherwise](new-long-names-cut-otherwise.md): A long name of a constraint was not the one that PostgreSQL gives
 - [long-numbers-in-later-indexes](new-long-numbers-in-later-indexes.md): The limit on long numbers did not bind the build of an index

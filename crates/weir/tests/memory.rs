@@ -618,6 +618,46 @@ fn rows_whose_text_is_many_times_their_size_are_backed_up_and_restored() {
     assert_eq!(code_of(&mut loader, copy), Some(SqlState::INSUFFICIENT_PRIVILEGE));
 }
 
+/// An element takes many times more to hold than to store, so it is memory that limits such a row.
+#[test]
+fn the_longest_arrays_that_a_worker_accepts_are_backed_up_and_restored() {
+    const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+    let start = || {
+        let memory = format!("{MEMORY_MIB}MiB");
+        let options = Options { memory, voters: 1, workers: 1, threads: 2, ..Options::new(WEIR) };
+        let cluster = Cluster::start(options).unwrap();
+        Site { client: cluster.workers[0].connect().unwrap(), cluster }
+    };
+    let elements = [("bool", "t"), ("char(32)", "x"), ("interval", "P-1Y-1M-1DT-1S")];
+    let (mut site, mut lengths) = (start(), Vec::new());
+    for (number, (ty, element)) in elements.iter().enumerate() {
+        site.run(&format!("CREATE TABLE t{number} (id int PRIMARY KEY, body {ty}[])"));
+        let is_accepted = |&length: &usize| {
+            let mut copy = site.client.copy_in(&format!("COPY t{number} FROM STDIN")).unwrap();
+            let sent = writeln!(copy, "1\t{{{}}}", vec![*element; length].join(","));
+            sent.is_ok() && copy.finish().is_ok()
+        };
+        let shorter = |length: &usize| Some(length / 20 * 19).filter(|&it| it > 100_000);
+        lengths.push(std::iter::successors(Some(700_000), shorter).find(is_accepted).unwrap());
+        // Others share its batch.
+        let short = format!("'{{{}}}'", [*element; 10_000].join(","));
+        (2..60).for_each(|id| site.run(&format!("INSERT INTO t{number} VALUES ({id}, {short})")));
+    }
+    let (folder, mut fresh) = (tempfile::tempdir().unwrap(), start());
+    for (verb, site) in [("backup", &mut site), ("restore", &mut fresh)] {
+        let url = format!("--url=postgresql://weir@{}/weir", site.cluster.workers[0].sql());
+        let output = Command::new(WEIR).arg(verb).arg(folder.path()).arg(url).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    fresh.assert_within_memory("restore");
+    for (number, length) in lengths.iter().enumerate() {
+        let summary = format!(
+            "SELECT cardinality(body) || ' ' || body[{length}] FROM t{number} WHERE id = 1"
+        );
+        assert_eq!(text_rows(&mut fresh.client, &summary), text_rows(&mut site.client, &summary));
+    }
+}
+
 fn is_over_limit(code: &SqlState) -> bool {
     *code == SqlState::PROGRAM_LIMIT_EXCEEDED
 }

@@ -13,6 +13,8 @@ use super::{COMPACT_MARKER, SIGNATURE};
 const END_MARKER: &[u8] = b"\\.";
 /// A value of up to this size is counted only with its row.
 const SMALL_VALUE_BYTES: usize = 4 << 10;
+/// A buffer of up to this size is kept for the lines to come.
+const LONG_LINE_BYTES: usize = 1 << 20;
 
 fn malformed(message: impl Into<String>) -> Error {
     Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
@@ -31,7 +33,7 @@ pub(super) struct Decoder<'a> {
     ended: bool,
     is_paused: bool,
     rows: Vec<Row>,
-    /// Covers the rows, and `pending` at its longest.
+    /// Covers the rows, and the buffer of `pending`.
     lease: &'a mut Lease,
     pending_leased: usize,
     wire_bytes: usize,
@@ -131,6 +133,12 @@ impl<'a> Decoder<'a> {
                 self.is_paused = true;
                 break;
             }
+        }
+        // The room of a very long line is needed for its row.
+        if self.pending_leased > LONG_LINE_BYTES.max(4 * self.pending.len()) {
+            self.pending = BytesMut::from(&self.pending[..]);
+            let freed = std::mem::replace(&mut self.pending_leased, self.pending.len());
+            self.lease.resize(self.lease.used() - freed + self.pending_leased)?;
         }
         if self.ended { self.check_after_end(&self.pending) } else { Ok(()) }
     }

@@ -75,7 +75,9 @@ impl Connection {
                     if load.is_none() && self.session.should_load(copy, gathered) {
                         load = Some(Box::new(self.session.begin_load(copying).await?));
                     }
-                    let is_full = gathered.rows >= BATCH_ROWS || gathered.wire_bytes >= BATCH_BYTES;
+                    let is_full = gathered.rows >= BATCH_ROWS
+                        || gathered.wire_bytes >= BATCH_BYTES
+                        || gathered.memory_bytes >= 2 * BATCH_BYTES;
                     if let Some(load) = load.as_mut().filter(|_| is_full) {
                         stage(load, &decoder.take()).await?;
                     }

@@ -108,6 +108,13 @@ impl Shipment {
         Ok(())
     }
 
+    /// Sends all that it holds, and from now on about `flight_bytes` at a time.
+    pub async fn resize_flights(&mut self, flight_bytes: usize) -> Result<()> {
+        self.flight_bytes = flight_bytes;
+        self.take_off().await?;
+        self.land().await
+    }
+
     /// Sends the last of the rows.
     pub async fn finish(&mut self) -> Result<()> {
         self.take_off().await?;

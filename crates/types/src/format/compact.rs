@@ -1,14 +1,16 @@
 //! A backup's form for a value whose text is many times its size.
 //!
-//! A row is limited by what it takes to hold, but escapes within escapes make its text up to nine times that, and
+//! A row is limited by what it takes to store, but escapes within escapes make its text up to nine times that, and
 //! long numbers and padding far more. Workers that accepted the row would have no room for such a line.
 //! The form is the one that stores keep. It is checked only for its kind and depth, so only a superuser may send it.
+
+use postcard::experimental::serialized_size;
 
 use crate::{Error, Json, Result, SqlState, Type, Value, decode};
 
 /// A row whose text is no longer than this is always written as text, which anything can read.
 const MAX_PLAIN_ROW_BYTES: usize = 1 << 20;
-/// So is a value whose text is within this of twice its size, as that of any `text` or `bytea` is.
+/// So is a value whose text is within this of twice its stored size, as that of any `text` or `bytea` is.
 const SLACK_BYTES: usize = 1 << 10;
 /// The most that escapes add to one byte: a control character in a `jsonb[]` becomes `\\\\u0001`.
 const ESCAPE_BYTES: usize = 8;
@@ -17,19 +19,20 @@ const ESCAPE_BYTES: usize = 8;
 pub fn compact_row<'a>(
     row: impl Iterator<Item = (&'a Value, &'a Type)> + Clone,
 ) -> Option<Vec<Value>> {
-    let text_bytes = |(value, ty): (&Value, &Type)| match value {
-        Value::Json(_) | Value::Array(_) => value.printed_size(ty) + ESCAPE_BYTES * escapes(value),
-        _ => value.printed_size(ty),
+    let stored = |value: &Value| serialized_size(value).expect("values serialize");
+    let added = |value: &Value, ty: &Type| match value {
+        Value::Text(_) => value.padding(ty),
+        _ => value.padding(ty) + swelling(value),
     };
     let compact = |(value, ty): (&Value, &Type)| {
-        if text_bytes((value, ty)) > 2 * value.heap_size() + SLACK_BYTES && is_of(value, ty) {
+        if added(value, ty) > stored(value) + SLACK_BYTES && is_of(value, ty) {
             Value::Bytes(postcard::to_stdvec(value).expect("values serialize").into())
         } else {
             value.clone()
         }
     };
-    let is_long = row.clone().map(text_bytes).sum::<usize>() > MAX_PLAIN_ROW_BYTES;
-    is_long.then(|| row.map(compact).collect())
+    let text_bytes: usize = row.clone().map(|(value, ty)| stored(value) + added(value, ty)).sum();
+    (text_bytes > MAX_PLAIN_ROW_BYTES).then(|| row.map(compact).collect())
 }
 
 impl Value {
@@ -53,20 +56,25 @@ fn is_of(value: &Value, ty: &Type) -> bool {
             Value::Text(_),
             Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Json,
         )
-        | (Value::Numeric(_), Type::Numeric(_)) => true,
+        | (Value::Numeric(_), Type::Numeric(_))
+        | (Value::Float(_), Type::Float4 | Type::Float8)
+        | (Value::Uuid(_), Type::Uuid)
+        | (Value::Timestamp(_), Type::Timestamp | Type::TimestampTz)
+        | (Value::Interval(_), Type::Interval) => true,
         (Value::Json(json), Type::Jsonb) => json.depth() <= Json::MAX_DEPTH,
         _ => false,
     }
 }
 
-/// How many bytes of its strings may be escaped.
-fn escapes(value: &Value) -> usize {
+/// About the most that its text, as an element, adds to its stored size. Kinds that add little count for nothing.
+fn swelling(value: &Value) -> usize {
     fn of_text(text: &str) -> usize {
-        text.bytes().filter(|byte| matches!(byte, ..b' ' | b'"' | b'\\')).count()
+        ESCAPE_BYTES * text.bytes().filter(|byte| matches!(byte, ..b' ' | b'"' | b'\\')).count()
     }
     fn of_json(json: &Json) -> usize {
         match json {
             Json::String(text) => of_text(text),
+            Json::Number(number) => number.printed_size(),
             Json::Array(elements) => elements.iter().map(of_json).sum(),
             Json::Object(members) => members.iter().map(|m| of_text(&m.0) + of_json(&m.1)).sum(),
             _ => 0,
@@ -75,7 +83,10 @@ fn escapes(value: &Value) -> usize {
     match value {
         Value::Text(text) => of_text(text),
         Value::Json(json) => of_json(json),
-        Value::Array(all) => all.iter().map(escapes).sum(),
+        Value::Array(all) => all.iter().map(swelling).sum(),
+        Value::Numeric(number) => number.printed_size(),
+        Value::Float(_) | Value::Uuid(_) | Value::Timestamp(_) => 24,
+        Value::Interval(_) => 48,
         _ => 0,
     }
 }
@@ -99,6 +110,24 @@ mod tests {
         assert!(Value::parse_compact(&ty, form).unwrap() == swollen);
         assert!(Value::parse_compact(&Type::Jsonb, form).is_err());
         assert!(Value::parse_compact(&ty, &form[..form.len() - 1]).is_err());
+    }
+
+    #[test]
+    fn so_are_the_forms_of_short_elements_that_swell() {
+        let form_of = |ty: Type, text: &str| {
+            let (element, ty) = (Value::parse_text(&ty, text).unwrap(), Type::Array(ty.into()));
+            let array = Value::from(vec![element; 1 << 19]);
+            let row = compact_row([(&array, &ty)].into_iter()).unwrap();
+            let Value::Bytes(form) = &row[0] else { return None };
+            assert!(Value::parse_compact(&ty, form).unwrap() == array);
+            // The array's tag and length take four bytes.
+            Some(form[4..][..(form.len() - 4) >> 19].to_vec())
+        };
+        assert_eq!(form_of(Type::Int8, "1000000"), None);
+        assert_eq!(form_of(Type::Float8, "-0").unwrap(), [3, 0, 0, 0, 0, 0, 0, 0, 128]);
+        assert_eq!(form_of(Type::Uuid, &"7".repeat(32)).unwrap(), [&[7][..], &[119; 16]].concat());
+        assert_eq!(form_of(Type::Timestamp, "1970-01-01 00:00:00.000001").unwrap(), [9, 2]);
+        assert_eq!(form_of(Type::Interval, "1 mon 2 days 0.000003 s").unwrap(), [10, 2, 4, 6]);
     }
 
     #[test]

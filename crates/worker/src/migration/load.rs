@@ -48,7 +48,7 @@ pub struct Load {
     /// The catalog by which the `COPY` began.
     began_by: Arc<Catalog>,
     shipment: Shipment,
-    _flights: Lease,
+    flights: Lease,
     now: i64,
     /// When the log was last told of its progress, and of how many rows.
     reported: (Instant, u64),
@@ -155,7 +155,7 @@ impl Load {
         hold.check(&step)?;
         Ok(Load {
             shipment: worker.shards().shipment(&step.state, hold.id, flight_bytes),
-            _flights: flights,
+            flights,
             worker: worker.clone(),
             copy: copy.clone(),
             premises,
@@ -201,14 +201,26 @@ impl Load {
         Ok(())
     }
 
-    async fn rows_of(&self, lines: &[Row], head: Arc<Step>) -> Result<Vec<Row>> {
+    async fn rows_of(&mut self, lines: &[Row], head: Arc<Step>) -> Result<Vec<Row>> {
         let Workspace { mut transaction, .. } =
             Workspace::within(self.grant.clone(), &self.worker, head, Purpose::Writing);
         let mut turn = self.grant.turn_to_write();
+        let least = COPIES_OF_FLIGHT * FLIGHT_BYTES.0;
         loop {
-            match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
-                Err(error) => turn.wait_after(error).await?,
-                rows => return rows,
+            let error =
+                match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
+                    Err(error) => error,
+                    rows => return rows,
+                };
+            match turn.wait_after(error).await {
+                // Flights are large only for speed. A row that a write had room for must be restored.
+                Err(last)
+                    if last.code == SqlState::OUT_OF_MEMORY && self.flights.used() > least =>
+                {
+                    self.shipment.resize_flights(FLIGHT_BYTES.0).await?;
+                    self.flights.resize(least)?;
+                }
+                waited => waited?,
             }
         }
     }
