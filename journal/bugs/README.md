@@ -186,7 +186,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [init-shuts-the-workers-out](new-init-shuts-the-workers-out.md): `weir init`, run again, created a second cluster over the workers' own
 - [key-deferred-by-its-old-name](new-key-deferred-by-its-old-name.md): `SET CONSTRAINTS` forgot a key that was then renamed
 - [lagging-writer-passes-a-waiting-commit](new-lagging-writer-passes-a-waiting-commit.md): A write from a worker that lags defeated a commit that was waiting for a migration
-- [large-ddl-outlasts-its-timeout](new-large-ddl-outlasts-its-timeout.md) (**open**): DDL with thousands of constraints outlasts `statement_timeout`
+- [large-ddl-outlasts-its-timeout](new-large-ddl-outlasts-its-timeout.md): DDL with thousands of constraints outlasted `statement_timeout`
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-row-passes-small-worker](new-large-row-passes-small-worker.md): Rows within the limit on a transaction took a small worker past `--memory`
 - [large-rows-still-pass-memory](new-large-rows-still-pass-memory.md) (**open**): Rows of megabytes can still take a worker past `--memory`

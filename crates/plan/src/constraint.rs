@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_types::TableId;
+use weir_expr::Expr;
+use weir_types::{HashSet, IndexId, TableId};
 
 use crate::{Catalog, Check, ForeignKey, Index, Table};
 
@@ -21,6 +22,19 @@ pub enum Constraint {
     ForeignKey(TableId, ForeignKey),
     /// No two rows share a key of this index.
     Unique(Arc<Index>),
+}
+
+/// What a [`Constraint`] asks of rows, without its name or its actions.
+#[derive(PartialEq, Eq, Hash)]
+pub enum Requirement<'a> {
+    /// This column has no NULL.
+    NotNull(TableId, usize),
+    /// This is false for no row.
+    Check(TableId, &'a Expr),
+    /// These columns refer to a key of this index.
+    ForeignKey(TableId, &'a [usize], IndexId),
+    /// No two rows that meet the predicate share a key of this index.
+    Unique(IndexId, Option<&'a Expr>),
 }
 
 impl Constraint {
@@ -41,7 +55,8 @@ impl Constraint {
                 continue;
             }
             let known = Constraint::of(old, before);
-            let is_new = |new: &Constraint| !known.iter().any(|old| old.is_same_rule(new));
+            let known = Constraint::requirements(&known);
+            let is_new = |new: &Constraint| !known.contains(&new.requirement());
             added.extend(Constraint::of(table, after).into_iter().filter(is_new));
         }
         added
@@ -57,19 +72,21 @@ impl Constraint {
             .collect()
     }
 
-    /// Whether the two are met by the same rows, whatever they are called.
-    pub fn is_same_rule(&self, other: &Constraint) -> bool {
-        use Constraint::*;
-        self.table() == other.table()
-            && match (self, other) {
-                (NotNull(_, a), NotNull(_, b)) => a == b,
-                (Check(_, a), Check(_, b)) => a.expr == b.expr,
-                (ForeignKey(_, a), ForeignKey(_, b)) => {
-                    (&a.columns, a.references) == (&b.columns, b.references)
-                }
-                (Unique(a), Unique(b)) => (a.id, a.predicate()) == (b.id, b.predicate()),
-                _ => false,
+    /// Equal for constraints that are met by the same rows, whatever they are called.
+    pub fn requirement(&self) -> Requirement<'_> {
+        match self {
+            Constraint::NotNull(table, column) => Requirement::NotNull(*table, *column),
+            Constraint::Check(table, check) => Requirement::Check(*table, &check.expr),
+            Constraint::ForeignKey(table, key) => {
+                Requirement::ForeignKey(*table, &key.columns, key.references)
             }
+            Constraint::Unique(index) => Requirement::Unique(index.id, index.predicate()),
+        }
+    }
+
+    /// The requirements of `all`. A table may have so many that a search among them for each would stall a node.
+    pub fn requirements(all: &[Constraint]) -> HashSet<Requirement<'_>> {
+        all.iter().map(Constraint::requirement).collect()
     }
 
     /// The table whose rows it constrains.

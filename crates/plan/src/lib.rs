@@ -25,7 +25,7 @@ mod write;
 pub use amendment::{Amendment, Revision};
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
 pub use changes::{ChangedRows, Changes};
-pub use constraint::Constraint;
+pub use constraint::{Constraint, Requirement};
 pub use learned::LearnedRead;
 pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,

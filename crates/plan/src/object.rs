@@ -200,7 +200,7 @@ impl ForeignKey {
 }
 
 /// When a foreign key is checked. Its actions are always taken at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Timing {
     /// After each statement.
     NotDeferrable,
@@ -211,7 +211,7 @@ pub enum Timing {
 }
 
 /// What happens to a row whose referent goes away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReferentialAction {
     /// An error, unless the statement puts things right.
     NoAction,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
-use weir_types::{Digest, IndexId, Key, Row, TableId, Type, ViewId};
+use weir_types::{Digest, HashSet, IndexId, Key, Row, TableId, Type, ViewId};
 
 use crate::{
     Catalog, Column, Index, Object, ObjectId, Privilege, ReferentialAction, RoleId, Table, Timing,
@@ -204,10 +204,8 @@ impl Premise {
             }
         }
         let (before, after) = (references(old), references(new));
-        for (these, those) in [(&before, &after), (&after, &before)] {
-            let unmatched = these.iter().filter(|reference| !those.contains(reference));
-            altered.extend(unmatched.map(|reference| Premise::Referrers(reference.parent)));
-        }
+        let unmatched = before.symmetric_difference(&after);
+        altered.extend(unmatched.map(|reference| Premise::Referrers(reference.parent)));
         let is_laxer = old.tables().any(|table| loses_a_constraint(table, old, new));
         altered.extend(is_laxer.then_some(Premise::Constraints));
         altered.extend(revoked(old, new));
@@ -266,7 +264,7 @@ pub fn changed_defaults(table: &Table, latest: &Catalog) -> impl Iterator<Item =
 
 /// Whether a `table` of `old` has some constraint that it lacks in `new`.
 pub fn loses_a_constraint(table: &Table, old: &Catalog, new: &Catalog) -> bool {
-    let kept = new.table(table.id).map_or_else(Vec::new, |table| rules(table, new));
+    let kept = HashSet::from_iter(new.table(table.id).into_iter().flat_map(|it| rules(it, new)));
     rules(table, old).iter().any(|rule| !kept.contains(rule))
 }
 
@@ -353,7 +351,7 @@ fn has_other_default(old: Option<&Column>, new: &Column) -> bool {
 }
 
 /// A constraint, without the ids of indexes, which `TRUNCATE` and large loads change.
-#[derive(PartialEq)]
+#[derive(PartialEq, Eq, Hash)]
 enum Rule<'a> {
     NotNull(usize),
     Check(&'a str, &'a Expr),
@@ -362,7 +360,7 @@ enum Rule<'a> {
 }
 
 /// A foreign key, likewise, and without its name.
-#[derive(PartialEq)]
+#[derive(PartialEq, Eq, Hash)]
 struct Reference<'a> {
     child: TableId,
     parent: TableId,
@@ -383,7 +381,7 @@ fn rules<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Rule<'a>> {
         .collect()
 }
 
-fn references(catalog: &Catalog) -> Vec<Reference<'_>> {
+fn references(catalog: &Catalog) -> HashSet<Reference<'_>> {
     catalog.tables().flat_map(|table| references_from(table, catalog)).collect()
 }
 

@@ -8,6 +8,7 @@
 //! - A loop over rows reads a [`Meter`], and ends its batch or its page when that says so.
 //! - A shortcut that must not wait is an [`attempt`], and leaves costly work to the general path.
 //!   Work that cannot pause is also attempted first, and is done [aside](crate::aside) if it proves long.
+//! - Work that cannot pause and has no bound, such as a change of the schema, runs [`until`] its statement is stopped.
 //! - Large values are built [on a lease](on_lease), where a statement can be refused memory.
 //!
 //! The count belongs to the thread, since the work is done deep inside parsers and arithmetic. Each
@@ -56,11 +57,18 @@ struct Reservation {
     refusal: Option<Error>,
 }
 
+/// What can end the work at hand, and its error once it has.
+struct Stop {
+    check: Box<dyn Fn() -> Result<()>>,
+    outcome: Result<()>,
+}
+
 thread_local! {
     static TANK: Tank = const {
         Tank { spent: Cell::new(0), left: Cell::new(UNLIMITED), is_attempt: Cell::new(false) }
     };
     static RESERVATION: RefCell<Option<Reservation>> = const { RefCell::new(None) };
+    static STOP: RefCell<Option<Stop>> = const { RefCell::new(None) };
 }
 
 /// Counts work, and leaves it to the next [`spend`] to fail if that was too much.
@@ -112,10 +120,44 @@ pub fn spend_unless_cached(fuel: u64, is_cached: bool) -> Result<()> {
     spend(if is_cached { 0 } else { fuel })
 }
 
-/// Pays for work that is about to be done and is no part of a row's, such as planning. Only an [`attempt`] fails.
+/// Pays for work that is about to be done and is no part of a row's, such as planning. Only an [`attempt`] fails,
+/// or work that has been [stopped](until).
 #[inline]
 pub fn foresee(fuel: u64) -> Result<()> {
+    check_stop()?;
     if is_attempt() { spend(fuel) } else { exempt(|| spend(fuel)) }
+}
+
+/// Runs `work`, which is asked to end as soon as `check` fails. It then fails with that error, whatever `work` made
+/// of it, so what `work` has changed must be thrown away. Inside another call, only the inner `check` is made.
+pub fn until<T>(
+    check: impl Fn() -> Result<()> + 'static,
+    work: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    /// Puts the outer one back, even after a panic.
+    struct Outer(Option<Stop>);
+
+    impl Drop for Outer {
+        fn drop(&mut self) {
+            STOP.set(self.0.take());
+        }
+    }
+
+    let _outer = Outer(STOP.replace(Some(Stop { check: Box::new(check), outcome: Ok(()) })));
+    let result = check_stop().and_then(|()| work());
+    check_stop().and(result)
+}
+
+/// Fails if the work at hand has been [stopped](until), and from then on always does.
+#[inline]
+pub fn check_stop() -> Result<()> {
+    STOP.with_borrow_mut(|stop| {
+        let Some(Stop { check, outcome }) = stop else { return Ok(()) };
+        if outcome.is_ok() {
+            *outcome = check();
+        }
+        outcome.clone()
+    })
 }
 
 /// Whether the work at hand is an [`attempt`], and so may be thrown away.
@@ -278,6 +320,22 @@ mod tests {
             });
         }
         assert!(spend(2 * ROW).is_ok());
+    }
+
+    #[test]
+    fn work_that_is_stopped_fails_even_if_it_hides_the_error() {
+        // Like a cancel request, it fails only once.
+        let checks = Cell::new(0);
+        let second = move || match checks.replace(checks.get() + 1) {
+            1 => Err(Error::new(SqlState::QUERY_CANCELED, "stopped")),
+            _ => Ok(()),
+        };
+        let outcome = until(second, || {
+            assert!(foresee(1).is_err() && check_stop().is_err());
+            Ok(())
+        });
+        assert_eq!(outcome.unwrap_err().code, SqlState::QUERY_CANCELED);
+        assert!(foresee(1).is_ok());
     }
 
     #[test]

@@ -13,6 +13,7 @@ use weir_types::{Error, PackedRow, Result, Row, ShardId, TableId, Type, Value, a
 use weir_views::ViewQuery;
 
 use crate::Worker;
+use crate::interrupt::Guard;
 use crate::migration::Draft;
 use crate::outcome::{Rows, Tag};
 use crate::statement::{plan_of, query_of};
@@ -30,11 +31,12 @@ pub(crate) async fn explain(
     statement: &Statement,
     catalog: &Arc<Catalog>,
     worker: &Worker,
+    guard: &Guard,
     may_read: impl Fn(TableId) -> bool,
 ) -> Result<Rows> {
     let head = worker.stream().head();
     let text = match statement {
-        Statement::Ddl(ddl) => aside::run(|| dry_run(ddl, &head)).await?,
+        Statement::Ddl(ddl) => guard.run_aside(|| dry_run(ddl, &head)).await?,
         _ => describe(statement, catalog, (worker, &head), may_read).await?,
     };
     let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();

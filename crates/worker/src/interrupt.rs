@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use weir_types::{Error, Result, SqlState};
+use weir_types::{Error, Result, SqlState, aside, fuel};
 
 /// Cancels a session's statement from outside. Clones share their state.
 #[derive(Clone, Default)]
@@ -91,6 +91,12 @@ impl Guard {
         tokio::time::timeout_at(since + limit, self.run(wait)).await.unwrap_or_else(|_| {
             Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"))
         })
+    }
+
+    /// Does `work`, which cannot pause, [aside]. It is [ended](fuel::until) if the statement should stop.
+    pub(crate) async fn run_aside<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let guard = self.clone();
+        self.run(aside::run(|| fuel::until(move || guard.check(), work))).await
     }
 
     /// Awaits `work`, or drops it if the statement should stop.

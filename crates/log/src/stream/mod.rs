@@ -384,27 +384,35 @@ impl Stream {
         self.submit_until(submission, std::future::pending()).await
     }
 
-    /// Like [`submit`](Self::submit), but if `stop` ends while another's precedence holds the submission
+    /// Like [`submit`](Self::submit), but if `stop` ends while the submission waits to be sent, or another's precedence holds it
     /// back, it is withdrawn. It is then rejected with that error, unless it has taken effect after all.
     pub async fn submit_until(
         &self,
         submission: Submission,
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
-        let shared = &self.0;
-        if !shared.proofs.any_within(IN_TOUCH) {
-            timeout(PATIENCE, shared.proofs.next()).await.map_err(|_| Refusal::Unavailable)?;
-        }
-        let proved = shared.proofs.newest().map(|proof| proof.position);
-        let head = self.head().stamp();
-        let born = head.position.max(proved.unwrap_or_default());
-        // It is better refused now than left in doubt afterwards.
-        if submission.commands.iter().any(is_news) {
-            let introduced = timeout(PATIENCE, Box::pin(shared.await_introduction(born))).await;
-            let has_log = || shared.proofs.any_within(IN_TOUCH) && self.head().position >= born;
-            introduced
-                .map_err(|_| if has_log() { not_introduced() } else { Refusal::Unavailable })?;
-        }
+        let (shared, mut stop) = (&self.0, std::pin::pin!(stop));
+        let ready = async {
+            if !shared.proofs.any_within(IN_TOUCH) {
+                timeout(PATIENCE, shared.proofs.next()).await.map_err(|_| Refusal::Unavailable)?;
+            }
+            let proved = shared.proofs.newest().map(|proof| proof.position);
+            let head = self.head().stamp();
+            let born = head.position.max(proved.unwrap_or_default());
+            // It is better refused now than left in doubt afterwards.
+            if submission.commands.iter().any(is_news) {
+                let introduced = timeout(PATIENCE, Box::pin(shared.await_introduction(born))).await;
+                let has_log = || shared.proofs.any_within(IN_TOUCH) && self.head().position >= born;
+                introduced
+                    .map_err(|_| if has_log() { not_introduced() } else { Refusal::Unavailable })?;
+            }
+            Ok::<_, Refusal>((head, born))
+        };
+        let (head, born) = tokio::select! {
+            biased;
+            ready = ready => ready?,
+            error = &mut stop => return Err(Refusal::Rejected(error)),
+        };
         let bytes = submission.changes.len() * TYPICAL_ROW_BYTES;
         let size = SubmissionSize::counting(&submission);
         let envelope = process(&shared.host, bytes, move || Envelope::new(&submission, born)).await;

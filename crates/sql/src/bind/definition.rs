@@ -14,7 +14,7 @@ use pg_query::{DeparseOptions, Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{Catalog, Column, Definition, Names, Object, ObjectId, Plan, Query, Table, View};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Result, SqlState, Type};
+use weir_types::{Error, Result, SqlState, Type, fuel};
 
 use super::Binder;
 use super::from::Source;
@@ -167,6 +167,7 @@ impl<'a> Binder<'a> {
         text: Text,
         bind: impl FnOnce(&mut Self, &Node) -> Result<T>,
     ) -> Result<(T, Definition)> {
+        fuel::check_stop()?;
         match text {
             Text::New(node, zone) => {
                 let bound = bind(self, node)?;

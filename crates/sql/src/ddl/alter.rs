@@ -7,7 +7,7 @@ use pg_query::protobuf::{
 };
 use weir_expr::Context;
 use weir_plan::{Catalog, Column, Edit, Index, Object, ObjectId, Sequence, Table, View};
-use weir_types::{Error, MAX_MISSING_BYTES, Result, SqlState, TableId};
+use weir_types::{Error, HashSet, MAX_MISSING_BYTES, Result, SqlState, TableId, fuel};
 
 use super::constraint::Declared;
 use super::dependents::views_on_column;
@@ -56,6 +56,7 @@ impl Editor {
         // A constraint may name any of the new columns, and a foreign key any of the new keys.
         let mut constraints = Vec::new();
         for command in commands {
+            fuel::check_stop()?;
             self.alter(&self.table(id), command, &mut constraints)?;
         }
         self.add_constraints(id, constraints)
@@ -155,13 +156,14 @@ impl Editor {
         let mut after = self.catalog.clone();
         after.apply(&[without.into()]);
         check_row_conditions(table.id, &after)?;
-        let views = views_on_column(&self.catalog, &after, table.id, number);
-        let mut dependents = self.dependents_of_parts(table.id, Some(number));
+        let views = views_on_column(&self.catalog, &after, table.id, number)?;
+        let mut dependents = self.dependents_of_parts(table.id, Some(number))?;
         // The column's own default and foreign keys go with it anyway, even if they refer to it too.
         let own_keys = table.foreign_keys.iter().filter(|key| key.columns.contains(&number));
-        let mut own =
-            Vec::from_iter(own_keys.map(|key| Dependent::ForeignKey(table.id, key.name.clone())));
-        own.push(Dependent::Default(table.id, number));
+        let mut own = HashSet::from_iter(
+            own_keys.map(|key| Dependent::ForeignKey(table.id, key.name.clone())),
+        );
+        own.insert(Dependent::Default(table.id, number));
         dependents.retain(|dependent| !own.contains(dependent));
         dependents.extend(views.iter().map(|view| Dependent::View(view.id)));
         let what = format!("column {} of table {}", table.columns[number].name, table.name);
@@ -188,7 +190,7 @@ impl Editor {
             editor.remove_parts(table.id, Some(number))
         })?;
         for key in &self.table(table.id).foreign_keys {
-            self.index_references(table.id, &key.columns);
+            self.index_references(table.id, &key.columns)?;
         }
         Ok(())
     }

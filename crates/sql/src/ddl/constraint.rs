@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pg_query::Node;
 use pg_query::protobuf::{ConstrType, Constraint};
 use weir_plan::{Check, ForeignKey, Index, IndexClauses, Object, ReferentialAction, Table, Timing};
-use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type};
+use weir_types::{Error, HashSet, IndexId, Notice, Result, SqlState, TableId, Type, fuel};
 
 use super::editor::{Editor, choose_name, index_name_parts, name_parts, subject, wrong_kind};
 use super::index::check_key_types;
@@ -58,6 +58,7 @@ pub(super) fn without_repeated_keys<'a>(
     all.sort_by_key(|declared| declared.node.contype() != ConstrType::ConstrPrimary);
     let (mut kept, mut places) = (Vec::<Declared>::new(), BTreeMap::new());
     for declared in all {
+        fuel::check_stop()?;
         let node = declared.node;
         // What is refused must stay, to be refused.
         let is_plain = declared.timing == Timing::NotDeferrable
@@ -91,6 +92,7 @@ impl Editor {
 
     fn add_constraint(&mut self, table: &Table, declared: &Declared) -> Result<()> {
         use ConstrType::*;
+        fuel::check_stop()?;
         let node = declared.node;
         let is_deferrable = declared.timing != Timing::NotDeferrable;
         refuse(
@@ -142,9 +144,12 @@ impl Editor {
                 format!("multiple primary keys for table \"{}\" are not allowed", table.name);
             return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
         };
-        let is_taken = |name: &str| self.is_taken(name) || self.any_table_has_constraint(name);
         let name = match declared.name {
-            "" => choose_name(&index_name_parts(&name_parts(table, &named_after)), label, is_taken),
+            "" => {
+                let is_constraint = self.any_table_has_constraint();
+                let is_taken = |name: &str| self.is_taken(name) || is_constraint(name);
+                choose_name(&index_name_parts(&name_parts(table, &named_after)), label, is_taken)
+            }
             name => name.to_owned(),
         };
         self.claim(&name, false)?;
@@ -209,7 +214,7 @@ impl Editor {
             }
         }
         let columns: Vec<usize> = pairs.into_iter().map(|(ours, _)| ours).collect();
-        self.index_references(table.id, &columns);
+        self.index_references(table.id, &columns)?;
         let (on_delete, on_update) = (action(&node.fk_del_action), action(&node.fk_upd_action));
         let key = ForeignKey {
             name,
@@ -254,13 +259,18 @@ impl Editor {
         if !node.conname.is_empty() {
             return node.conname.clone();
         }
-        choose_name(&name_parts(table, columns), label, |name| self.any_table_has_constraint(name))
+        choose_name(&name_parts(table, columns), label, self.any_table_has_constraint())
     }
 
-    /// Two tables may be told to use one name, but PostgreSQL never chooses such a one.
-    fn any_table_has_constraint(&self, name: &str) -> bool {
-        self.catalog.index_named(name).is_some_and(|index| index.constraint)
-            || self.catalog.tables().any(|table| has_check_or_foreign_key(table, name))
+    /// A test for names. Two tables may be told to use one name, but PostgreSQL never chooses such a one.
+    fn any_table_has_constraint(&self) -> impl Fn(&str) -> bool {
+        // As many names may be tried as there are constraints.
+        let names =
+            HashSet::from_iter(self.catalog.tables().flat_map(|it| checks_and_foreign_keys(it)));
+        move |name| {
+            names.contains(name)
+                || self.catalog.index_named(name).is_some_and(|index| index.constraint)
+        }
     }
 
     pub(super) fn check_constraint_name(&self, table: &Table, name: &str) -> Result<()> {
@@ -273,7 +283,8 @@ impl Editor {
     }
 
     pub(super) fn has_constraint(&self, table: &Table, name: &str) -> bool {
-        has_check_or_foreign_key(table, name) || self.key_constraint(table, name).is_some()
+        checks_and_foreign_keys(table).any(|it| it == name)
+            || self.key_constraint(table, name).is_some()
     }
 
     /// The index behind a primary key or a unique constraint.
@@ -285,9 +296,10 @@ impl Editor {
     }
 }
 
-fn has_check_or_foreign_key(table: &Table, name: &str) -> bool {
-    table.checks.iter().any(|check| check.name == name)
-        || table.foreign_keys.iter().any(|key| key.name == name)
+/// Their names.
+fn checks_and_foreign_keys(table: &Table) -> impl Iterator<Item = &str> {
+    let checks = table.checks.iter().map(|check| check.name.as_str());
+    checks.chain(table.foreign_keys.iter().map(|key| key.name.as_str()))
 }
 
 fn key_columns(table: &Table, listed: &[Node]) -> Result<Vec<usize>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, RangeVar};
 use weir_expr::Expr;
 use weir_plan::{Index, Object, ObjectId, View};
-use weir_types::{Error, Notice, Result, SequenceId, SqlState, TableId, ViewId};
+use weir_types::{Error, HashSet, Notice, Result, SequenceId, SqlState, TableId, ViewId, fuel};
 
 use super::dependents::views_above;
 use super::editor::{Editor, describe, kind_of, wrong_kind};
@@ -14,7 +14,7 @@ use crate::ast::{self, cast};
 use crate::bind;
 
 /// Something that cannot outlive what is being dropped.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) enum Dependent {
     View(ViewId),
     ForeignKey(TableId, String),
@@ -26,6 +26,7 @@ impl Editor {
         let kind = kind_named(drop.remove_type())?;
         let mut doomed: Vec<Object> = Vec::new();
         for parts in &drop.objects {
+            fuel::check_stop()?;
             let relation = match ast::names(&cast!(parts, List).items)?[..] {
                 [name] => range_var("", name),
                 [schema, name] => range_var(schema, name),
@@ -51,6 +52,7 @@ impl Editor {
     }
 
     fn drop_objects(&mut self, doomed: &[Object], behavior: DropBehavior) -> Result<()> {
+        let ids = HashSet::from_iter(doomed.iter().map(Object::id));
         let goes_anyway = |dependent: &Dependent| {
             let holder = match *dependent {
                 Dependent::View(view) => ObjectId::View(view),
@@ -58,7 +60,7 @@ impl Editor {
                     ObjectId::Table(table)
                 }
             };
-            doomed.iter().any(|object| object.id() == holder)
+            ids.contains(&holder)
         };
         for object in doomed {
             let mut dependents = self.dependents(object)?;
@@ -66,26 +68,28 @@ impl Editor {
             self.cascade(&describe(object), dependents, behavior)?;
         }
         for object in doomed {
+            fuel::check_stop()?;
             match object {
                 Object::Index(index) => self.disown(index),
                 _ => self.remove(object.id()),
             }
             if let Object::Table(table) = object {
-                self.remove_parts(table.id, None);
+                self.remove_parts(table.id, None)?;
             }
         }
         Ok(())
     }
 
     /// Removes the indexes and sequences of a table, or those that involve one of its columns.
-    pub(super) fn remove_parts(&mut self, table: TableId, column: Option<usize>) {
+    pub(super) fn remove_parts(&mut self, table: TableId, column: Option<usize>) -> Result<()> {
         let stored = self.stored_above(table, column);
         let of_stored = Vec::from_iter(stored.iter().flat_map(|&id| self.parts(id, None)));
-        self.parts(table, column)
-            .into_iter()
-            .chain(of_stored)
-            .for_each(|part| self.remove(part.id()));
-        stored.into_iter().for_each(|id| self.remove(ObjectId::Table(id)));
+        let parts = self.parts(table, column).into_iter().chain(of_stored).map(|part| part.id());
+        for id in parts.chain(stored.into_iter().map(ObjectId::Table)) {
+            fuel::check_stop()?;
+            self.remove(id);
+        }
+        Ok(())
     }
 
     /// The stored tables that are derived from a table, or from one of its columns.
@@ -121,20 +125,28 @@ impl Editor {
     }
 
     /// What refers to the indexes and sequences that [`Editor::remove_parts`] would remove.
-    pub(super) fn dependents_of_parts(&self, id: TableId, column: Option<usize>) -> Vec<Dependent> {
-        let of = |part: Object| match part {
-            Object::Index(index) => self.foreign_keys_to(&index),
-            Object::Sequence(sequence) => self.defaults_from(sequence.id),
-            Object::Table(_) | Object::View(_) => Vec::new(),
-        };
-        self.parts(id, column).into_iter().flat_map(of).collect()
+    pub(super) fn dependents_of_parts(
+        &self,
+        id: TableId,
+        column: Option<usize>,
+    ) -> Result<Vec<Dependent>> {
+        let mut dependents = Vec::new();
+        for part in self.parts(id, column) {
+            fuel::check_stop()?;
+            dependents.extend(match part {
+                Object::Index(index) => self.foreign_keys_to(&index),
+                Object::Sequence(sequence) => self.defaults_from(sequence.id),
+                Object::Table(_) | Object::View(_) => Vec::new(),
+            });
+        }
+        Ok(dependents)
     }
 
     fn dependents(&self, object: &Object) -> Result<Vec<Dependent>> {
-        let views = views_above(&self.catalog, object.id());
+        let views = views_above(&self.catalog, object.id())?;
         let mut dependents: Vec<_> = views.iter().map(|view| Dependent::View(view.id)).collect();
         dependents.extend(match object {
-            Object::Table(table) => self.dependents_of_parts(table.id, None),
+            Object::Table(table) => self.dependents_of_parts(table.id, None)?,
             Object::Index(index)
                 if index.implicit || self.table(index.table).primary == index.id =>
             {
@@ -203,6 +215,7 @@ impl Editor {
         self.notices
             .extend(names.iter().map(|name| Notice::new(format!("drop cascades to {name}"))));
         for dependent in dependents {
+            fuel::check_stop()?;
             match dependent {
                 Dependent::View(view) => self.remove(ObjectId::View(view)),
                 Dependent::ForeignKey(table, name) => {

@@ -9,7 +9,7 @@ use pg_query::protobuf::{IndexElem, IndexStmt, SortByDir, SortByNulls};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Definition, Index, IndexClauses, Object, ObjectId, Partial, Table};
-use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
+use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
 use super::editor::{Editor, column_of, index_name_parts, name_parts, subject, wrong_kind};
 use crate::ast::{self, bail, cast, refuse};
@@ -100,10 +100,12 @@ impl Editor {
     }
 
     /// Makes sure that the rows which refer to a key can be looked up.
-    pub(super) fn index_references(&mut self, table: TableId, columns: &[usize]) {
+    pub(super) fn index_references(&mut self, table: TableId, columns: &[usize]) -> Result<()> {
+        fuel::check_stop()?;
         if !self.catalog.indexes_of(table).iter().any(|index| index.leads_with(columns)) {
             self.index_for(table, columns);
         }
+        Ok(())
     }
 
     /// Leaves an index to whatever relies on it. If nothing does, it is among the [`unused`].
@@ -179,6 +181,7 @@ fn check_method(create: &IndexStmt) -> Result<()> {
 /// The only operator classes are those for patterns, which take text.
 fn check_classes(elements: &[Node], relation: &Object) -> Result<()> {
     for element in elements {
+        fuel::check_stop()?;
         let element: &IndexElem = cast!(element, IndexElem);
         let ty = match relation {
             Object::Table(table) => table.column_named(&element.name).map(|c| &table.columns[c].ty),
@@ -205,6 +208,7 @@ pub(super) fn clauses(
     let is_hash = create.access_method == "hash";
     let mut clauses = IndexClauses { is_hash, included, ..IndexClauses::default() };
     for element in &create.index_params {
+        fuel::check_stop()?;
         let element: &IndexElem = cast!(element, IndexElem);
         let column = find(&element.name)?;
         let descending = element.ordering() == SortByDir::SortbyDesc;
@@ -240,6 +244,7 @@ fn column_names(elements: &[Node]) -> Result<Vec<&str>> {
 pub(super) fn numbers(names: &[&str], find: impl Fn(&str) -> Option<usize>) -> Result<Vec<usize>> {
     let mut numbers = Vec::new();
     for name in names {
+        fuel::check_stop()?;
         let number = find(name).ok_or_else(|| {
             Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"))
         })?;

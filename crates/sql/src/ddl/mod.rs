@@ -3,6 +3,9 @@
 //! A [`Ddl`] resolves its names only when it is applied, so one that loses a race can simply be
 //! applied again. The result is the catalog as it will be once the change is complete: every index
 //! is ready, and every constraint is taken to hold. Getting there on live data is a migration's job.
+//!
+//! The work can grow much faster than the text: each edit copies a table and goes through the catalog. So every loop
+//! whose turns edit, bind or search calls [`check_stop`](weir_types::fuel::check_stop), as the planner does.
 
 mod alter;
 mod comment;

@@ -6,10 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Catalog, Index, ObjectId, Table, View};
+use weir_plan::{Catalog, Edit, Index, ObjectId, Table, View};
 use weir_types::{IndexId, TableId};
-
-use super::editor::Editor;
 
 /// What becomes of the rows of a table that is renewed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,42 +20,28 @@ pub enum OldRows {
 
 /// `catalog`, with new indexes for `tables`.
 pub fn renew(catalog: &Catalog, tables: &[TableId], rows: OldRows) -> Catalog {
-    let mut editor =
-        Editor::new(catalog, 0, |_, _, _, _| unreachable!("no view needs anything new"));
-    for &table in &BTreeSet::from_iter(tables.iter().copied()) {
-        editor.replace_indexes(table, rows);
+    let (mut ids, mut successors, mut edits) = (catalog.ids(), BTreeMap::new(), Vec::new());
+    for old in BTreeSet::from_iter(tables).into_iter().flat_map(|&id| catalog.indexes_of(id)) {
+        let id = IndexId(ids.allocate());
+        successors.insert(old.id, id);
+        let heir_of = (rows == OldRows::Kept).then(|| old.storage());
+        edits.push(Edit::Remove(ObjectId::Index(old.id)));
+        edits.push(Index { id, heir_of, ..Index::clone(old) }.into());
     }
-    editor.finish().0
-}
-
-impl Editor {
-    fn replace_indexes(&mut self, table: TableId, rows: OldRows) {
-        let mut successors = BTreeMap::new();
-        for old in self.catalog.indexes_of(table).to_vec() {
-            let id = IndexId(self.fresh_id());
-            successors.insert(old.id, id);
-            self.remove(ObjectId::Index(old.id));
-            let heir_of = (rows == OldRows::Kept).then(|| old.storage());
-            self.put(Index { id, heir_of, ..Index::clone(&old) });
-        }
-        for old in self.catalog.clone().tables() {
-            let mut new = Table::clone(old);
-            let references = new.foreign_keys.iter_mut().map(|key| &mut key.references);
-            for index in references.chain([&mut new.primary]) {
-                *index = successors.get(index).copied().unwrap_or(*index);
-            }
-            if new != **old {
-                self.put(new);
-            }
-        }
-        for old in self.catalog.clone().views() {
-            let mut new = View::clone(old);
-            for index in new.readers.iter_mut().flat_map(|reader| &mut reader.indexes) {
-                *index = successors.get(index).copied().unwrap_or(*index);
-            }
-            if new != **old {
-                self.put(new);
-            }
-        }
+    let replace = |index: &mut IndexId| *index = successors.get(index).copied().unwrap_or(*index);
+    for old in catalog.tables() {
+        let mut new = Table::clone(old);
+        let references = new.foreign_keys.iter_mut().map(|key| &mut key.references);
+        references.chain([&mut new.primary]).for_each(replace);
+        edits.extend((new != **old).then(|| new.into()));
     }
+    for old in catalog.views() {
+        let mut new = View::clone(old);
+        new.readers.iter_mut().flat_map(|reader| &mut reader.indexes).for_each(replace);
+        edits.extend((new != **old).then(|| new.into()));
+    }
+    // This cannot be stopped, and each `apply` goes through the whole catalog. So there is only one.
+    let mut renewed = catalog.clone();
+    renewed.apply(&edits);
+    renewed
 }

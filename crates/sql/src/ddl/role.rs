@@ -11,7 +11,7 @@ use pg_query::protobuf::{
 };
 use weir_plan::{Edit, Object, Privilege, Role, RoleId};
 use weir_scram::Verifier;
-use weir_types::{Error, Result, SqlState};
+use weir_types::{Error, Result, SqlState, fuel};
 
 use super::editor::{Editor, subject, wrong_kind};
 use crate::ast::{self, bail, cast, refuse};
@@ -94,6 +94,7 @@ impl Editor {
     /// A role's grants go with it.
     pub(super) fn drop_roles(&mut self, drop: &DropRoleStmt) -> Result<()> {
         for spec in &drop.roles {
+            fuel::check_stop()?;
             match self.role(cast!(spec, RoleSpec)) {
                 Ok(Role { id: RoleId::ROOT, name, .. }) => {
                     bail!(DEPENDENT_OBJECTS_STILL_EXIST, "role \"{name}\" cannot be dropped")
@@ -122,6 +123,7 @@ impl Editor {
         refuse(grant.grantor.is_some(), "GRANTED BY")?;
         let (objects, privileges) = (self.granted_objects(grant)?, privileges(grant)?);
         for grantee in &grant.grantees {
+            fuel::check_stop()?;
             let grantee = cast!(grantee, RoleSpec);
             let mut role = match self.catalog.roles().get(RoleId::PUBLIC) {
                 Some(all) if grantee.roletype() == RoleSpecType::RolespecPublic => Role::clone(all),
@@ -129,6 +131,7 @@ impl Editor {
             };
             role.grants.retain(|(object, _)| self.catalog.object(*object).is_some());
             for object in &objects {
+                fuel::check_stop()?;
                 for &privilege in &privileges {
                     match grant.is_grant {
                         true => role.grants.insert((object.id(), privilege)),

@@ -3,7 +3,7 @@
 use pg_query::NodeEnum;
 use pg_query::protobuf::{ColumnDef, ConstrType, Constraint, CreateStmt, OnCommitAction, TypeName};
 use weir_plan::{Catalog, Column, Identity, Table, Timing};
-use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
+use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
 use super::constraint::{Declared, without_repeated_keys};
 use super::editor::{Editor, new_name};
@@ -39,6 +39,7 @@ impl Editor {
         });
         let mut constraints = Vec::new();
         for element in &create.table_elts {
+            fuel::check_stop()?;
             match ast::node(element)? {
                 NodeEnum::ColumnDef(column) => {
                     let end = self.table(id).columns.len();

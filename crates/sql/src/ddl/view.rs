@@ -12,7 +12,7 @@ use pg_query::protobuf::{
 };
 use weir_plan::{Catalog, IndexClauses, LearnedRead, Object, ObjectId, Query, Reader, View};
 use weir_types::datetime::Zone;
-use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
+use weir_types::{Error, ReaderId, Result, SqlState, ViewId, fuel};
 
 use super::Advise;
 use super::dependents::views_above;
@@ -125,7 +125,7 @@ impl Editor {
 
     fn check_replaceable(&self, old: &View, new: &View) -> Result<()> {
         let id = ObjectId::View(old.id);
-        let above = views_above(&self.catalog, id);
+        let above = views_above(&self.catalog, id)?;
         let circular = |used: &ObjectId| {
             *used == id || above.iter().any(|view| *used == ObjectId::View(view.id))
         };
@@ -148,9 +148,9 @@ impl Editor {
             new.readers.push(reader);
         }
         // Plans above have its columns' numbers and types, and its order, written into them.
-        let above = views_above(&self.catalog, ObjectId::View(old.id));
+        let above = views_above(&self.catalog, ObjectId::View(old.id))?;
         self.put_view(new)?;
-        self.change_beneath(&above, true, |_| ())
+        self.change_beneath(&above, true, |_| Ok(()))
     }
 
     /// Makes a `change`, then brings up to date the `views` above it, which are listed lowest first.
@@ -158,10 +158,10 @@ impl Editor {
         &mut self,
         views: &[Arc<View>],
         rebind: bool,
-        change: impl FnOnce(&mut Editor),
+        change: impl FnOnce(&mut Editor) -> Result<()>,
     ) -> Result<()> {
         let blame = |view: &Arc<View>, cause| breaks(&describe(&Object::View(view.clone())), cause);
-        change(self);
+        change(self)?;
         views.iter().try_for_each(|v| self.rebuild(v, rebind).map_err(|cause| blame(v, cause)))
     }
 
@@ -253,6 +253,7 @@ impl Editor {
 
     /// Puts `view` in the catalog, with the indexes and the stored tables that its readers need.
     pub(super) fn put_view(&mut self, mut view: View) -> Result<()> {
+        fuel::check_stop()?;
         if view.materialized {
             // This bounds its size.
             inline_views(&view.query.plan, &self.catalog)?;
@@ -314,6 +315,7 @@ fn name_columns(query: &mut Query, aliases: &[&str]) -> Result<()> {
         column.name = (*alias).to_owned();
     }
     for (number, column) in query.columns.iter().enumerate() {
+        fuel::check_stop()?;
         if query.columns[..number].iter().any(|earlier| earlier.name == column.name) {
             return Err(duplicate_column(&column.name));
         }

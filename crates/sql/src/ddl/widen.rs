@@ -9,7 +9,7 @@ use weir_expr::Expr;
 use weir_plan::{
     Catalog, Definition, Index, Object, ObjectId, Partial, Plan, Sequence, Table, View,
 };
-use weir_types::{Error, IndexId, Result, TableId, Type, Value};
+use weir_types::{Error, IndexId, Result, TableId, Type, Value, fuel};
 
 use super::dependents::views_on_column;
 use super::editor::Editor;
@@ -44,7 +44,7 @@ impl Editor {
         let (mut wider, mut after) = (table.clone(), self.catalog.clone());
         wider.columns[number].ty = to.clone();
         after.apply(&[wider.into()]);
-        let views = views_on_column(&self.catalog, &after, table.id, number);
+        let views = views_on_column(&self.catalog, &after, table.id, number)?;
         // `a = '0.1'` would be another comparison, and sums and casts to text would have other digits.
         let changes_answers = (from, &to) == (&Type::Float4, &Type::Float8);
         refuse(changes_answers && !views.is_empty(), "widening a real column that a view uses")?;
@@ -57,13 +57,14 @@ impl Editor {
         }
         self.change_beneath(&views, true, |editor| {
             editor.edit_table(table.id, |table| table.columns[number].ty = to);
+            Ok(())
         })?;
         if may_change_padding {
             views.iter().try_for_each(|old| self.check_view_keeps_meaning(old))?;
         }
         self.retype_default_and_checks(table.id, number)?;
         self.retype_predicates(table.id, number)?;
-        self.renumber_foreign_keys(table.id, number);
+        self.renumber_foreign_keys(table.id, number)?;
         self.retype_identity(table.id, number)
     }
 
@@ -138,7 +139,7 @@ impl Editor {
     }
 
     /// PostgreSQL makes the foreign keys from and to the column anew, so from now on they act last.
-    fn renumber_foreign_keys(&mut self, id: TableId, number: usize) {
+    fn renumber_foreign_keys(&mut self, id: TableId, number: usize) -> Result<()> {
         let catalog = self.catalog.clone();
         let has_column = |table, columns: &[usize]| table == id && columns.contains(&number);
         let mut keys = Vec::from_iter(catalog.foreign_keys().filter(|(child, key)| {
@@ -147,11 +148,13 @@ impl Editor {
         }));
         keys.sort_by_key(|(_, key)| key.ordinal);
         for (ordinal, (child, key)) in (catalog.next_key_ordinal()..).zip(keys) {
+            fuel::check_stop()?;
             self.edit_table(child.id, |child| {
                 let same = child.foreign_keys.iter_mut().filter(|it| it.name == key.name);
                 same.for_each(|key| key.ordinal = ordinal);
             });
         }
+        Ok(())
     }
 
     /// A check that comes out differently is a new one to the migration, which tests the old rows.

@@ -9,4 +9,5 @@ mod oracle;
 mod random;
 mod round_trips;
 mod scripts;
+mod stops;
 mod transcripts;

@@ -5,6 +5,7 @@ mod copies;
 mod moves;
 mod order;
 mod places;
+mod stops;
 mod stored;
 mod transactions;
 mod waits;

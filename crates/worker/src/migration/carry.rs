@@ -71,8 +71,8 @@ pub(crate) struct Committing {
     /// The value of `now()`.
     now: i64,
     retry: Retry,
-    /// What it makes of the schema.
-    draft: Option<Box<Draft>>,
+    /// What it makes of the schema, and what can stop the check of that.
+    draft: Option<Box<(Draft, Guard)>>,
     /// If it changes that and has gone by anything, or has `missed` some, what other writers must know of it.
     rival: Option<Rival>,
     /// What the writers rely on that its [copies](super::copies) may have missed. As a rival it refuses those.
@@ -125,7 +125,7 @@ impl Committing {
     }
 
     /// Notes that the transaction commits `draft`. It must not have been carried over anything yet.
-    pub fn will_publish(&mut self, draft: &Draft) {
+    pub fn will_publish(&mut self, draft: &Draft, guard: &Guard) {
         let altered = &Premise::altered(draft.base(), draft.catalog()) | &self.missed;
         let mut used = self.transaction().premises();
         used.extend((!draft.shows_its_premises()).then_some(Premise::Everything));
@@ -133,13 +133,13 @@ impl Committing {
         // These must not change before the commit. But they make no rival of a later writer, whose own
         // commit checks its rows against the new constraints.
         draft.scanned.iter().for_each(|&table| self.transaction().assume_read(table));
-        self.draft = Some(Box::new(draft.clone()));
+        self.draft = Some(Box::new((draft.clone(), guard.clone())));
     }
 
     /// Whether it has relied on more of the schema than its edits show.
     pub(super) fn has_premises(&self) -> bool {
         !self.transaction().premises().is_empty()
-            || self.draft.as_ref().is_some_and(|draft| !draft.shows_its_premises())
+            || self.draft.as_deref().is_some_and(|(draft, _)| !draft.shows_its_premises())
     }
 
     /// How long others may be stopped so that it can be run again, if this `run` of it has lost.
@@ -320,8 +320,9 @@ impl Committing {
             return Err(if self.retry == Retry::Ours { concurrent_change() } else { error });
         }
         refusal.map_or(Ok(()), Err)?;
-        if let Some(draft) = &self.draft {
-            self.check_order(draft, step)?;
+        if let Some((draft, guard)) = self.draft.as_deref() {
+            let check = || self.check_order(draft, step);
+            if draft.has_skipped() { Box::pin(guard.run_aside(check)).await? } else { check()? }
         }
         self.workspace.move_to(step.clone(), catalog, amendments).await
     }
@@ -441,7 +442,8 @@ impl Committing {
             if self.draft.is_some() {
                 // It may have dropped one itself, after it had moved on.
                 let kept = Constraint::added(earlier, self.transaction().catalog());
-                added.retain(|constraint| kept.iter().any(|it| it.is_same_rule(constraint)));
+                let kept = Constraint::requirements(&kept);
+                added.retain(|constraint| kept.contains(&constraint.requirement()));
             }
             added.retain(|constraint| !unmet.contains(constraint));
             unmet.append(&mut added);

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, Migration, MigrationId, Submission, Waiting, WaitingStatement};
 use weir_log::{Refusal, Step};
 use weir_sql::ddl::check_size;
-use weir_types::{Error, Notice, Position, Result, SqlState, aside};
+use weir_types::{Error, Notice, Position, Result, SqlState, fuel};
 
 use super::carry::{Committing, REFRESH_INTERVAL, Readiness};
 use super::draft::published;
@@ -77,6 +77,8 @@ impl<'a> Race<'a> {
         command: Command,
         mut submission: Submission,
     ) -> Result<Option<Position>> {
+        // This is the last point at which a statement that is stopped is sure to have no effect.
+        self.guard.check()?;
         submission.commands.insert(0, command);
         let (stream, run) = (&migrations.0.stream, (self.began.elapsed(), Retry::Ours));
         let submit = |submission| stream.submit_until(submission, self.guard.stopped());
@@ -135,7 +137,12 @@ impl Migrations {
             let statement = statement_at(step).ok_or_else(concurrent_change)?;
             let request = Request::of(&statement, &step.state.catalog)?;
             request.authorize(&step.state.catalog)?;
-            draft.stage(&request.ddl, self.0.stream.now())
+            // Its client's timeout or cancel request ends the migration.
+            let stream = self.0.stream.clone();
+            let is_wanted = move || {
+                stream.head().state.migrations.get(&id).map(drop).ok_or_else(concurrent_change)
+            };
+            fuel::until(is_wanted, || draft.stage(&request.ddl, self.0.stream.now()))
         };
         let mut wait = Wait::new(self, self.0.stream.next_id()).in_place_of(id);
         let declared = self.declare_alone(stage, None, &mut wait, &Guard::default()).await;
@@ -166,7 +173,7 @@ impl Migrations {
             let step = self.latest().await?;
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
-            let notices = aside::run(|| stage(&mut draft, &step)).await?;
+            let notices = guard.run_aside(|| stage(&mut draft, &step)).await?;
             let mut attempt = self.attempt(&draft, None, wait, race).await?;
             let awaits_load = matches!(attempt, Attempt::Blocked(_)) && awaits_load(&draft);
             if statement.is_some() && (awaits_load || matches!(attempt, Attempt::Early(_))) {
@@ -205,7 +212,7 @@ impl Migrations {
         (run, losses): (Duration, &mut Losses),
         guard: &Guard,
     ) -> Result<Position> {
-        transaction.will_publish(staged);
+        transaction.will_publish(staged, guard);
         let session = transaction.writer.as_ref().map(Writer::session);
         let mut wait = Wait::new(self, session.unwrap_or_else(|| self.0.stream.next_id()));
         let ended = async {

@@ -175,6 +175,11 @@ impl Draft {
         self.skipped.is_empty() && shown.covers(&self.footprint, &self.base)
     }
 
+    /// Whether to carry it over another change, some of its statements may have to be bound again.
+    pub fn has_skipped(&self) -> bool {
+        !self.skipped.is_empty()
+    }
+
     /// Fails unless the statements that its edits do not show would come to the same at `step`.
     pub(super) fn check_unshown(&self, step: &Step) -> Result<()> {
         if self.shows_its_premises() {
@@ -334,7 +339,8 @@ impl Draft {
     /// The constraints that it adds, but for those that its transaction has checked itself.
     pub(super) fn unsettled_constraints(&self) -> Vec<Constraint> {
         let mut added = Constraint::added(&self.base, &self.catalog);
-        added.retain(|new| !self.settled.iter().any(|settled| settled.is_same_rule(new)));
+        let settled = Constraint::requirements(&self.settled);
+        added.retain(|new| !settled.contains(&new.requirement()));
         added
     }
 

@@ -9,7 +9,7 @@ use weir_plan::{
     View,
 };
 use weir_sql::ddl::unused;
-use weir_types::TableId;
+use weir_types::{HashMap, TableId};
 
 use super::Draft;
 use super::phases::Phases;
@@ -193,8 +193,10 @@ impl Footprint {
         let checks = table.checks.iter().map(|check| &check.name);
         let names = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
         self.claims.extend(names.map(|name| Claim::ConstraintName(table.id, name.clone())));
+        let old_keys = base.table(table.id).into_iter().flat_map(|old| &old.foreign_keys);
+        let old_keys = HashMap::from_iter(old_keys.map(|key| (&key.name, key)));
         for key in &table.foreign_keys {
-            let is_new = base.table(table.id).is_none_or(|old| !old.foreign_keys.contains(key));
+            let is_new = old_keys.get(&key.name) != Some(&key);
             if let Some(referent) = base.index(key.references).filter(|_| is_new) {
                 self.name_columns_of(referent, base);
             }

@@ -161,7 +161,7 @@ impl Migrations {
     pub async fn run(&self, request: Request, guard: Guard) -> Result<(Position, Vec<Notice>)> {
         let this = self.clone();
         self.detached(async move {
-            let (request, doomed) = this.doomed_by(request).await?;
+            let (request, doomed) = this.doomed_by(request, &guard).await?;
             let stage = |draft: &mut Draft, step: &Step| {
                 request.authorize(&step.state.catalog)?;
                 draft.stage(&request.ddl, this.0.stream.now())
@@ -211,11 +211,18 @@ impl Migrations {
 
     /// A `DROP` of something that a migration is still making cancels that migration, rather than
     /// wait for it. Returns the statement that then remains to be run, and those migrations.
-    async fn doomed_by(&self, request: Request) -> Result<(Request, Vec<MigrationId>)> {
+    async fn doomed_by(
+        &self,
+        request: Request,
+        guard: &Guard,
+    ) -> Result<(Request, Vec<MigrationId>)> {
         let Some(ddl) = request.ddl.drop_if_exists() else { return Ok((request, Vec::new())) };
         let step = self.latest().await?;
         request.authorize(&step.state.catalog)?;
-        let doomed = Draft::new(&step).cancelled_by(&request.ddl);
+        let doomed = match step.state.migrations.is_empty() {
+            true => Vec::new(),
+            false => guard.run_aside(|| Ok(Draft::new(&step).cancelled_by(&request.ddl))).await?,
+        };
         Ok((
             if doomed.is_empty() { request } else { Request { ddl, statement: None, ..request } },
             doomed,

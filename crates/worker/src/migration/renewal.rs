@@ -7,10 +7,12 @@ use weir_plan::Edit;
 use weir_sql::ddl::OldRows;
 use weir_types::{Position, Result, TableId};
 
+use super::commit::Race;
 use super::footprint::Footprint;
 use super::phases::{Phases, difference};
 use super::{Draft, Migrations, Writer};
 use crate::interrupt::Guard;
+use crate::losses::Losses;
 
 impl Migrations {
     /// Empties `tables`, as the catalog at `step` knows them and all that refers to them. Does nothing
@@ -29,7 +31,9 @@ impl Migrations {
             return Ok(None);
         }
         let declaration = Phases { edits, migration: None }.declaration(&draft);
-        let emptied = self.race(declaration, self.empty_submission(step.position)).await?;
+        let emptied = Race::new(&mut Losses::default(), guard)
+            .run(self, declaration, self.empty_submission(step.position))
+            .await?;
         if let Some(at) = emptied {
             self.announce(&draft, at, guard).await?;
         }

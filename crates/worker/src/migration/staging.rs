@@ -6,15 +6,18 @@
 use weir_cluster::Command;
 use weir_exec::Transaction;
 use weir_plan::{Constraint, Edit, Ids};
-use weir_types::{Notice, Result, SqlState, TableId, aside};
+use weir_types::{HashMap, Notice, Result, SqlState, TableId};
 
 use super::commit::{MAX_ATTEMPTS, Race, harmless};
 use super::{Draft, Migrations, Request, concurrent_change};
 use crate::interrupt::Guard;
 use crate::losses::Losses;
+use crate::session::pace;
 
 /// How many ids a transaction reserves beyond those that it needs, for its next statements.
 const SPARE_IDS: u32 = 64;
+/// About what it costs to check a constraint on an empty table.
+const CHECK_FUEL: u64 = 8192;
 
 /// The constraints that a transaction has added and left for its migration to check. No rollback
 /// removes one, since the client has been told that it held.
@@ -44,7 +47,8 @@ impl Provisional {
     /// Whether its migration will check them all, so that their checks can be [repeated](Self::repeat).
     pub fn are_all_kept(&self, draft: &Draft) -> bool {
         let kept = if self.is_empty() { Vec::new() } else { draft.unsettled_constraints() };
-        self.0.iter().all(|claim| kept.iter().any(|it| it.is_same_rule(&claim.constraint)))
+        let kept = Constraint::requirements(&kept);
+        self.0.iter().all(|claim| kept.contains(&claim.constraint.requirement()))
     }
 
     /// Checks them again, once `transaction` has moved on to a snapshot where their tables may have other rows.
@@ -54,9 +58,12 @@ impl Provisional {
         transaction: &Transaction,
         now: i64,
     ) -> Result<()> {
-        for constraint in draft.unsettled_constraints() {
-            for claim in self.0.iter_mut().filter(|it| it.constraint.is_same_rule(&constraint)) {
-                claim.checked = transaction.blank().verify(&constraint, now).await;
+        let kept = draft.unsettled_constraints();
+        let kept = HashMap::from_iter(kept.iter().map(|it| (it.requirement(), it)));
+        for claim in &mut self.0 {
+            if let Some(&constraint) = kept.get(&claim.constraint.requirement()) {
+                pace(CHECK_FUEL).await;
+                claim.checked = transaction.blank().verify(constraint, now).await;
                 if claim.checked.as_ref().is_err_and(|it| it.code != SqlState::OUT_OF_MEMORY) {
                     return Err(concurrent_change());
                 }
@@ -70,9 +77,10 @@ impl Provisional {
     pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) -> Result<()> {
         let kept = draft.map_or_else(Vec::new, Draft::unsettled_constraints);
         let added = draft.map_or_else(Vec::new, |it| Constraint::added(it.base(), it.catalog()));
+        let (kept, added) = (Constraint::requirements(&kept), Constraint::requirements(&added));
         for Claim { constraint, tables, checked, is_settled } in &self.0 {
             let kept = if *is_settled { &added } else { &kept };
-            if !kept.iter().any(|kept| kept.is_same_rule(constraint)) {
+            if !kept.contains(&constraint.requirement()) {
                 checked.clone().map_err(|error| {
                     error.with_detail(
                         "A constraint that the transaction added and removed could not be checked.",
@@ -94,11 +102,12 @@ impl Migrations {
         (draft, transaction): (&mut Draft, &mut Transaction),
         provisional: &mut Provisional,
         now: i64,
+        guard: &Guard,
     ) -> Result<Vec<Notice>> {
         let before = draft.catalog().clone();
         let notices = loop {
             let mut trial = draft.clone();
-            let notices = aside::run(|| trial.stage(&request.ddl, now)).await?;
+            let notices = guard.run_aside(|| trial.stage(&request.ddl, now)).await?;
             if trial.has_reserved_its_ids() {
                 *draft = trial;
                 break notices;
@@ -108,14 +117,19 @@ impl Migrations {
         };
         draft.remember(request, &before);
         transaction.set_catalog(draft.catalog().clone());
+        let in_all = Constraint::added(draft.base(), draft.catalog());
+        let in_all = Constraint::requirements(&in_all);
         for constraint in Constraint::added(&before, draft.catalog()) {
+            // A check of no rows may have nothing to wait for.
+            pace(CHECK_FUEL).await;
             // A column that an earlier statement added is still NULL in every row, unless the transaction has written.
             let is_vacuous = matches!(constraint, Constraint::ForeignKey(..))
                 && !transaction.has_written(constraint.table())
                 && draft.base().table(constraint.table()).is_some()
                 && constraint.holds_by_default(draft.base(), draft.catalog());
             if !is_vacuous && !constraint.holds_by_default(&before, draft.catalog()) {
-                impose(constraint, draft, transaction, provisional, now).await?;
+                let is_new = in_all.contains(&constraint.requirement());
+                impose((constraint, is_new), draft, transaction, provisional, now).await?;
             }
         }
         Ok(notices)
@@ -147,9 +161,9 @@ impl Migrations {
 ///
 /// If the transaction has not written to the tables, this look is only for the sake of an early error:
 /// the migration checks them again while others go on writing. Otherwise nobody else can see what must
-/// be checked, and the tables become part of what the transaction has read.
+/// be checked, and the tables become part of what the transaction has read. It `is_new` unless the transaction has only put it back.
 async fn impose(
-    constraint: Constraint,
+    (constraint, is_new): (Constraint, bool),
     draft: &mut Draft,
     transaction: &Transaction,
     provisional: &mut Provisional,
@@ -166,8 +180,6 @@ async fn impose(
             checked => {
                 // Nobody else can write to a table that the transaction has made, or break a rule that only it has
                 // dropped. If somebody else drops that too, the two changes of the table conflict.
-                let added = Constraint::added(draft.base(), draft.catalog());
-                let is_new = added.iter().any(|it| it.is_same_rule(&constraint));
                 if draft.base().table(constraint.table()).is_some() && is_new {
                     let tables = constraint.tables(draft.catalog()).collect();
                     provisional.0.push(Claim { constraint, tables, checked, is_settled: false });

@@ -312,15 +312,7 @@ impl Session {
             Statement::Perform { effect, arguments, .. } => {
                 Box::pin(self.perform(*effect, arguments, statement, input.params())).await?
             }
-            Statement::Explain(_) => {
-                let binding = self.current_binding(statement).await?;
-                let Statement::Explain(subject) = &binding.statement else { unreachable!() };
-                let readable = self.readable();
-                let may_read = |table| readable(Some(weir_plan::ObjectId::Table(table)));
-                let explained =
-                    Box::pin(explain::explain(subject, &binding.catalog, &self.worker, may_read));
-                Outcome::Rows(self.guard.run(explained).await?)
-            }
+            Statement::Explain(_) => Outcome::Rows(Box::pin(self.explain(statement)).await?),
             other => self.control(other).await?,
         })
     }
@@ -371,6 +363,14 @@ impl Session {
             self.losses.release(self.worker.stream());
         }
         error
+    }
+
+    async fn explain(&mut self, statement: &Prepared) -> Result<Rows> {
+        let binding = self.current_binding(statement).await?;
+        let Statement::Explain(subject) = &binding.statement else { unreachable!() };
+        let (readable, guard) = (self.readable(), &self.guard);
+        let may_read = |table| readable(Some(weir_plan::ObjectId::Table(table)));
+        guard.run(explain::explain(subject, &binding.catalog, &self.worker, guard, may_read)).await
     }
 
     async fn change_schema(&mut self, statement: &Prepared) -> Result<Outcome> {

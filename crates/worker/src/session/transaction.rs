@@ -839,6 +839,7 @@ impl Session {
             (draft, &mut data.workspace.transaction),
             &mut data.provisional,
             now,
+            &guard,
         );
         let staged = guard.run(staging).await;
         let notices = self.confirm(staged).await?;

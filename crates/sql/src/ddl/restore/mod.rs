@@ -21,7 +21,7 @@ use weir_plan::{
     Catalog, Check, Column, Edit, ForeignKey, Ids, Index, IndexClauses, Object, ObjectId, Reader,
     Role, Sequence, Table, View,
 };
-use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type};
+use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type, fuel};
 
 use super::editor::Editor;
 use crate::ast::{self, bail};
@@ -239,6 +239,7 @@ impl Editor {
         let roles = image.roles.iter().cloned().map(Edit::PutRole);
         self.catalog.apply(&Vec::from_iter(views.chain(roles)));
         for object in &image.stored {
+            fuel::check_stop()?;
             let Object::Table(table) = object else { continue };
             if !table.checks.iter().all(is_repeatable) {
                 self.edit_table(table.id, |loaded| loaded.checks.clone_from(&table.checks));
@@ -247,7 +248,7 @@ impl Editor {
                 let old = image.stored.iter().find(|o| o.id() == ObjectId::Index(key.references));
                 let new = old.and_then(|old| self.catalog.index_named(old.name()));
                 let references = new.expect("a foreign key refers to a user's index").id;
-                self.index_references(table.id, &key.columns);
+                self.index_references(table.id, &key.columns)?;
                 let key = ForeignKey { references, ..key.clone() };
                 self.edit_table(table.id, |table| table.foreign_keys.push(key));
             }

@@ -93,7 +93,12 @@ impl Session {
         let usage = self.with_earlier(Usage::default());
         let drift = Drift::between(&self.data().workspace.step().state.catalog, &step.state);
         let open = self.transaction.as_mut().expect("a transaction is open");
-        let Some(drafts) = open.drafts_at(&step, &drift, &usage) else { return Ok(false) };
+        let has_skipped =
+            open.data.as_ref().and_then(|it| it.draft.as_ref()).is_some_and(Draft::has_skipped);
+        let drafts = || open.drafts_at(&step, &drift, &usage);
+        let drafts =
+            if has_skipped { self.guard.run_aside(|| Ok(drafts())).await? } else { drafts() };
+        let Some(drafts) = drafts else { return Ok(false) };
         let data = open.data.as_mut().expect("it has a snapshot");
         let (transaction, known) =
             (&data.workspace.transaction, &data.workspace.step().state.catalog);
