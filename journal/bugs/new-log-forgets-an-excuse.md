@@ -15,4 +15,4 @@ it then sees the same as if nothing had been lost. To wait for every member that
 **Test.** The scene `change-after-lost-excuse` in `tools/simulator/src/scene/outages.rs`. Expected to fail: `tests/known-bugs/log_forgets_a_removal.py`.
 
 **Cost.** An epoch begins when most voters restart together, or the only one does, or one is forced. Changes of the schema, of settings and of sequences then wait for the workers' next reports.
-If over half of the workers are away, they get `57P03` for up to an hour, and no member is removed. Reads and writes go on. For workers that are gone for good, start empty ones at their addresses, as `weir status` says.
+If over half of the workers are away, they get `57P03` for up to an hour, and no member is removed. Reads and writes go on, but for `TRUNCATE` and a staged `COPY`, which change the schema. For workers that are gone for good, start empty ones at their addresses, as `weir status` says.
