@@ -33,17 +33,21 @@ and for as long as it is open once it has come to the table.
 
 Still open: one that is silent for longer gets `40001`, and loses nothing. To let its read move on would show it the old catalog with the new table, which is a wrong answer. To wait without bound would hang every tool
 that inspects the schema on one connection while it migrates on another, as it may in PostgreSQL. Expected to fail: `tests/known-bugs/catalog_reader_outlasts_a_rename.py`.
-A `COMMIT` that is waiting for a migration, which would have to wait for it in turn, gets `40001` too. PostgreSQL also fails one side of a deadlock. But Weir does not look for the cycle, so a copy in a block also passes a writer that is waiting for something else.
+A `COMMIT` that is waiting for a migration, which would have to wait for it in turn, gets `40001` too. PostgreSQL also fails one side of a deadlock. A copy or a change in a block used to pass every writer that was waiting, for whatever.
+It now does so only once somebody has waited for its own block (`Writers::is_awaited`), or its migration has been declared. That holds of every member of a cycle, so each deadlock is still broken.
+But Weir does not follow the cycle, so such a block still passes a writer that is waiting for something else. To tell would take a graph of the waits on all workers.
 Expected to fail: `tests/known-bugs/writer_fails_to_break_a_deadlock.py`.
 
 Still open: a block that reads a table, adds a column and fills it may lose a conflict. If its client tries again at once, it has precedence and cannot wait for the table's open writers, so they get `40001`, and lose nothing.
 They [used to commit without the copy](new-retried-copy-passed-older-writers.md), which was worse. If it waited for them, it would lose to them again. A block that adds the column and fills it before it reads the table waits, and fails nobody.
+The second try could wait before its first read, and stop new writers meanwhile. But nothing tells then that it is a second try, and not the client's next transaction. That has not been tried.
 Expected to fail: `tests/known-bugs/retried_copy_fails_a_writer.py`.
 
 **Test.** `crates/weir/tests/migrations/moves.rs`, all but its last test. `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and
 `a_writer_relies_on_the_names_that_it_used`. `waits.rs`: `migrations_end_among_transactions_that_always_overlap_and_fail_none`, `a_write_outlives_the_other_table_of_a_foreign_key` and
 `a_long_default_does_not_make_an_open_write_too_large`. `crates/cluster/src/rivals.rs`: `a_rival_that_is_forgotten_still_forbids_what_it_did`.
 `crates/weir/tests/migrations/stored.rs`: `a_dropped_join_makes_rivals_only_of_the_writers_beneath_the_key_that_was_read`. `order.rs`: `a_rename_waits_a_while_for_a_block_that_has_read_the_catalog`.
+`copies.rs`: `a_block_that_nobody_waits_for_waits_for_a_writer_that_is_waiting` and `a_deadlock_of_three_blocks_is_broken`.
 
 **Cost.** That of [1.5](1.5-write-lost-across-a-rename.md). A migration in a block that has read rows which the writer changes now gets the `40001`.
 If it renames, that is so even for a writer that only might have written what it renames, where both used to commit.

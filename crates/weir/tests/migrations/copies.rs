@@ -136,16 +136,71 @@ fn rows_that_are_still_being_sent_are_refused_if_a_copy_has_missed_them() -> Res
 }
 
 #[test]
+fn a_block_that_nobody_waits_for_waits_for_a_writer_that_is_waiting() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut oldest, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(ORDERS)?;
+    oldest.batch_execute("BEGIN; INSERT INTO archive VALUES (1, 1)")?;
+    admin.batch_execute("ALTER TABLE archive ADD sum int")?;
+    let steps = ["BEGIN", INSERT, "UPDATE archive SET sum = total", "COMMIT"];
+    let writer = Migrating::start(&cluster, &steps)?;
+    admin.batch_execute(&format!("{ADD}; SET lock_timeout = 500"))?;
+    assert_eq!(codes(&mut admin, &format!("BEGIN; {COPY}; ROLLBACK")), "ok 55P03 ok");
+    let rename = "BEGIN; TABLE archive; ALTER TABLE orders RENAME TO old; COMMIT";
+    assert_eq!(codes(&mut admin, rename), "ok ok ok 55P03");
+    oldest.batch_execute("ROLLBACK")?;
+    assert_eq!(writer.end(), "ok");
+    Ok(())
+}
+
+#[test]
+fn a_deadlock_of_three_blocks_is_broken() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 0)?;
+    let copy = |table| format!("ALTER TABLE t{table} ADD b int; UPDATE t{table} SET b = a");
+    let rename = |table| format!("ALTER TABLE t{table} RENAME a TO b");
+    for changes in [
+        [copy(1), copy(2), copy(0)],
+        [rename(1), rename(2), rename(0)],
+        [copy(1), rename(2), copy(0)],
+    ] {
+        for n in 0..3 {
+            let create = format!("CREATE TABLE t{n} (id int PRIMARY KEY, a int)");
+            admin.batch_execute(&format!("DROP TABLE IF EXISTS t{n}; {create}"))?;
+        }
+        let mut blocks = Vec::new();
+        for n in 0..3 {
+            let block = blocks.push_mut(connect(&cluster, n)?);
+            block.batch_execute("SET lock_timeout = '60s'")?;
+            block.batch_execute(&format!("BEGIN; INSERT INTO t{n} VALUES (1, 1)"))?;
+        }
+        let end = |(mut block, change): (postgres::Client, String)| {
+            thread::spawn(move || code(block.batch_execute(&format!("{change}; COMMIT"))))
+        };
+        let ends = Vec::from_iter(blocks.into_iter().zip(changes).map(end));
+        let outcomes = Vec::from_iter(ends.into_iter().map(|it| it.join().unwrap()));
+        assert!(outcomes.iter().all(|it| it == "ok" || it == "40001"), "{outcomes:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_writer_that_is_passed_to_avoid_a_deadlock_is_refused_if_the_copy_commits() -> Result<()> {
     let cluster = cluster()?;
     let (mut oldest, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let mut other = connect(&cluster, 2)?;
+    other.batch_execute("CREATE TABLE notes (id serial PRIMARY KEY); SET lock_timeout = 200")?;
     for (end, outcome) in [("COMMIT", "40001"), ("ROLLBACK", "ok")] {
         admin.batch_execute(ORDERS)?;
         oldest.batch_execute("BEGIN; INSERT INTO archive VALUES (1, 1)")?;
         admin.batch_execute("ALTER TABLE archive ADD sum int")?;
         let steps = ["BEGIN", INSERT, "UPDATE archive SET sum = total", "COMMIT"];
         let writer = Migrating::start(&cluster, &steps)?;
-        [ADD, "BEGIN", COPY, end].iter().try_for_each(|step| admin.batch_execute(step))?;
+        admin.batch_execute(ADD)?;
+        // Only a block that has been waited for passes anyone.
+        admin.batch_execute("BEGIN; INSERT INTO notes DEFAULT VALUES")?;
+        assert_eq!(codes(&mut other, "ALTER TABLE notes RENAME TO new"), "55P03");
+        [COPY, end].iter().try_for_each(|step| admin.batch_execute(step))?;
         oldest.batch_execute("ROLLBACK")?;
         assert_eq!(writer.end(), outcome);
     }

@@ -336,11 +336,20 @@ fn a_writer_that_waits_for_a_copy_of_its_own_is_passed_only_then_and_only_by_a_b
     })?;
     admin.batch_execute("ALTER TABLE orders ADD sum int")?;
     let copy = "UPDATE orders SET sum = total";
-    let in_block = format!("BEGIN; {copy}; ROLLBACK");
-    assert_eq!(codes(&mut admin, &format!("{in_block}; {copy}")), "ok ok ok 55P03");
+    admin.batch_execute("CREATE TABLE notes (id serial PRIMARY KEY)")?;
+    // Only a block that has been waited for passes anyone.
+    let mut other = connect(&cluster, 2)?;
+    let mut begin_awaited = |admin: &mut postgres::Client| {
+        let rename = "SET lock_timeout = 200; ALTER TABLE notes RENAME TO new";
+        assert_eq!(codes(admin, "BEGIN; INSERT INTO notes DEFAULT VALUES"), "ok ok");
+        assert_eq!(codes(&mut other, rename), "ok 55P03");
+    };
+    begin_awaited(&mut admin);
+    assert_eq!(codes(&mut admin, &format!("{copy}; ROLLBACK; {copy}")), "ok ok 55P03");
     oldest.batch_execute("COMMIT")?;
     let _writer = waiting.join().unwrap()?;
-    assert_eq!(codes(&mut admin, &in_block), "ok 55P03 ok");
+    begin_awaited(&mut admin);
+    assert_eq!(codes(&mut admin, &format!("{copy}; ROLLBACK")), "55P03 ok");
     Ok(())
 }
 

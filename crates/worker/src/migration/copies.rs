@@ -312,6 +312,8 @@ struct Findings {
     older: BTreeMap<(WorkerId, Older), Standing>,
     have_all_answered: bool,
     has_former_members: bool,
+    /// Whether anybody has waited for the copy's own transaction.
+    may_deadlock: bool,
 }
 
 impl Findings {
@@ -334,7 +336,8 @@ impl Findings {
         let is_awaited = |standing: Standing| match standing {
             Standing::Writer => true,
             Standing::Reader => with_readers,
-            Standing::Waiting | Standing::Own => false,
+            Standing::Waiting => !self.may_deadlock,
+            Standing::Own => false,
         };
         self.older.iter().filter(|(_, it)| is_awaited(**it)).map(|(who, _)| *who).collect()
     }
@@ -395,8 +398,12 @@ impl Migrations {
         let mut published = request.successors.clone();
         published.retain(|it, definition| it.is_known(definition.as_ref(), &head.state.catalog));
 
-        let mut found =
-            Findings { older: BTreeMap::new(), have_all_answered: true, has_former_members: false };
+        let mut found = Findings {
+            older: BTreeMap::new(),
+            have_all_answered: true,
+            has_former_members: false,
+            may_deadlock: false,
+        };
         guard.run(self.find_older_writers(&request, &mut found).map(Ok)).await?;
         let since = Instant::now();
         let first = found.awaited(copy.is_bulk);
@@ -472,11 +479,12 @@ impl Migrations {
                 true if is_own => Standing::Own,
                 true if may_deadlock => Standing::Waiting,
                 true => Standing::Writer,
-                false if is_own || may_deadlock => return,
+                false if is_own || may_deadlock => return false,
                 false if lacks(usage.began_by.as_ref(), &may_write) => Standing::Reader,
-                false => return,
+                false => return false,
             };
             older.insert(Older::Transaction(number), standing);
+            matches!(standing, Standing::Writer | Standing::Waiting)
         });
         let running = self.0.lone_writes.lock().running.clone();
         let running = running.iter().filter(|(_, binding)| has_written(&Usage::of(binding)));
@@ -487,6 +495,7 @@ impl Migrations {
     async fn find_older_writers(&self, request: &FindOlderWriters, found: &mut Findings) {
         let members = self.0.stream.head().state.placement.clone();
         let replies = BTreeMap::from_iter(self.ask_workers(request, SEVERE_PATIENCE, None).await);
+        found.may_deadlock = request.session.is_some_and(|it| self.0.writers.is_awaited(it));
         found.has_former_members = members.has_former_members();
         found.have_all_answered &= members.workers.keys().all(|it| replies.contains_key(it));
         let place = |(at, older): (WorkerId, BTreeMap<Older, Standing>)| {

@@ -315,6 +315,9 @@ impl Wait {
     ) -> BTreeMap<WorkerId, RangeInclusive<u64>> {
         let mut change = change.clone();
         change.migration = self.publication;
+        // Whoever waits for a migration that has been declared does not say so.
+        change.in_transaction &=
+            self.publication.is_some() || self.migrations.0.writers.is_awaited(self.gate);
         change.is_patient = self.patient_until.is_some_and(|until| Instant::now() < until);
         let placement = self.migrations.0.stream.head().state.placement.clone();
         let request = self.request(change, closed_for, Position::default());

@@ -193,7 +193,7 @@ pub(super) struct Change {
     /// The views that lose a stored join. Without that, the log cannot tell which writes change what was read there.
     untraced: BTreeSet<Premise>,
     /// Whether it has a transaction, which others may be waiting for.
-    in_transaction: bool,
+    pub in_transaction: bool,
     /// Its migration, if that has been declared.
     pub migration: Option<MigrationId>,
 }
@@ -377,6 +377,8 @@ struct Entry {
     may_wait: bool,
     /// For which, if nothing can be waiting for the transaction in turn but a change that it is in the way of.
     awaits: Option<MigrationId>,
+    /// Whether anybody has waited for it. Until then it is part of no deadlock, whomever it waits for.
+    is_awaited: bool,
     /// Until when changes wait for it as a latecomer, once one has found it to be that.
     awaited_until: Option<Instant>,
     /// Until when gates may keep it from becoming a latecomer, once one has.
@@ -471,7 +473,10 @@ impl Writers {
                         change.is_patient
                             && *entry.awaited_until.get_or_insert(now + LATECOMER_PATIENCE) > now
                     }
-                    Standing::InTheWay => true,
+                    Standing::InTheWay => {
+                        entry.is_awaited = true;
+                        true
+                    }
                 }
         };
         let awaited = open.iter_mut().filter_map(|(&at, it)| is_awaited(it).then_some(at));
@@ -490,10 +495,17 @@ impl Writers {
     }
 
     /// Shows each transaction's number, session and usage, and whether it may be waiting for another.
-    pub(super) fn for_each(&self, mut visit: impl FnMut(u64, SubmissionId, &Usage, bool)) {
-        for (&number, entry) in &self.0.0.lock().open {
-            visit(number, entry.session, &entry.usage, entry.may_wait);
+    /// `awaits` says whether somebody may wait for it without bound.
+    pub(super) fn for_each(&self, mut awaits: impl FnMut(u64, SubmissionId, &Usage, bool) -> bool) {
+        for (&number, entry) in &mut self.0.0.lock().open {
+            entry.is_awaited |= awaits(number, entry.session, &entry.usage, entry.may_wait);
         }
+    }
+
+    /// Whether anybody has waited for the transaction of `session`. Each transaction in a deadlock comes to be
+    /// so, and then passes those that are waiting. So it must ask again in every round of its own wait.
+    pub(super) fn is_awaited(&self, session: SubmissionId) -> bool {
+        self.0.0.lock().open.values().any(|entry| entry.session == session && entry.is_awaited)
     }
 }
 
@@ -576,6 +588,7 @@ impl Register {
             usage: Usage::default(),
             may_wait: false,
             awaits: None,
+            is_awaited: false,
             awaited_until: None,
             stopped_until: None,
             held: BTreeSet::new(),
