@@ -17,7 +17,7 @@ A `TRUNCATE` of a table with 1,500 indexes also ignored its timeout, and held a 
 
 Constraints get the same names as before.
 
-**Test.** `crates/sql/tests/sql/stops.rs` stops 19 kinds of large change at each of many points. `crates/weir/tests/migrations/stops.rs` does so by a timeout and by a cancel request.
+**Test.** `crates/sql/tests/sql/stops.rs` stops 19 kinds of large change at each of many points. `crates/weir/tests/migrations/stops.rs` does so by a timeout and by a cancel request, and has a rename time out while it asks a silent worker.
 
 **Cost.** A change that would have succeeded after its timeout now fails with `57014`. Binding is still quadratic: 6,000 checks take about 10 s in a lightly optimized build.
 The clock starts after the text has been parsed, as it does for a query.

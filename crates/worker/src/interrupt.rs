@@ -120,3 +120,15 @@ impl Guard {
 pub(crate) fn canceled(cause: &str) -> Error {
     Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
 }
+
+#[tokio::test]
+async fn work_aside_learns_of_a_cancel_request_while_it_runs() {
+    let guard = Guard::default();
+    let work = || {
+        assert!(fuel::check_stop().is_ok());
+        guard.interrupt.cancel();
+        assert!(fuel::check_stop().is_err());
+        Ok(())
+    };
+    assert_eq!(guard.run_aside(work).await.unwrap_err().code, SqlState::QUERY_CANCELED);
+}

@@ -11,7 +11,7 @@ use postgres::{Client, NoTls};
 
 use crate::{cluster, code, connect, number};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// It has billions of steps.
 fn endless_grant() -> String {
@@ -56,5 +56,20 @@ fn a_change_is_stopped_while_it_is_bound() -> Result<()> {
     let mut client = connect(&cluster, 0)?;
     assert_eq!(number(&mut client, "SELECT count(*) FROM pg_constraint WHERE contype = 'c'")?, 0);
     assert_eq!(code(client.batch_execute("CREATE TABLE u (id int PRIMARY KEY)")), "ok");
+    Ok(())
+}
+
+#[test]
+fn a_change_that_times_out_between_its_binding_and_the_log_is_not_sent() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)")?;
+    client.batch_execute("SET statement_timeout = 50")?;
+    // A rename asks every worker for its writers, and waits longer than that for one that is silent.
+    cluster.workers[2].pause()?;
+    let outcome = code(client.batch_execute("ALTER TABLE t RENAME TO u"));
+    cluster.workers[2].resume()?;
+    assert_eq!(outcome, "57014");
+    assert_eq!(code(connect(&cluster, 1)?.batch_execute("TABLE t")), "ok");
     Ok(())
 }
