@@ -41,3 +41,6 @@ class Disk:
 
     def make_room(self):
         os.remove(f"{self.root}/ballast")
+        root = os.open(self.root, os.O_RDONLY)
+        os.fsync(root)  # Or a power loss would bring the ballast back, and nobody would remove it.
+        os.close(root)
