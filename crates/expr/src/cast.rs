@@ -203,10 +203,10 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
             text.trim_end_matches(' ').into()
         }
         (_, Bpchar(Some(_)), _) if *to == Char || !to.is_string() => {
-            Value::parse_text(&to.base(), &value.to_text(from))?
+            parse(&value.to_text(from), to, method)?
         }
         (Value::Text(_), ..) if to.is_string() => value,
-        (Value::Text(text), ..) => Value::parse_text(&to.base(), text)?,
+        (Value::Text(text), ..) => parse(text, to, method)?,
         (Value::Bool(bool), _, Text | Varchar(_) | Bpchar(_)) => bool.to_string().into(),
         _ if to.is_string() || *to == Json => {
             let text = value.to_text(from);
@@ -235,6 +235,15 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
         _ => convert_number(value, from, to)?,
     };
     converted.fit(to, method == Method::Truncate)
+}
+
+/// Reads `text` as `to`. The modifier of an array is applied here, to each element, and by `method`.
+fn parse(text: &str, to: &Type, method: Method) -> Result<Value> {
+    let base = to.base();
+    match Value::parse_text(&base, text)? {
+        array @ Value::Array(_) if base != *to => convert(array, &base, to, method),
+        value => Ok(value),
+    }
 }
 
 fn convert_number(value: Value, from: &Type, to: &Type) -> Result<Value> {
