@@ -163,6 +163,7 @@ struct Attempt {
     run: Duration,
     /// Whether it named a table that none of the jobs' roles may write.
     only_reads_some: bool,
+    roles: Vec<RoleId>,
     /// What may withdraw it from the log. One session cannot take back what it shares with another.
     guard: Guard,
     /// For each job, its verdict if the log accepts the submission, less the position.
@@ -394,6 +395,7 @@ impl Worker {
         let position = workspace.step().position;
         let ran = &jobs[..verdicts.len()];
         let only_reads_some = ran.iter().all(|job| workspace.only_reads_some(job.role));
+        let roles = ran.iter().map(|job| job.role).collect();
         let is_shared =
             ran.iter().any(|job| !job.guard.interrupt.is_same(&jobs[0].guard.interrupt));
         let guard = if is_shared { Guard::default() } else { jobs[0].guard.clone() };
@@ -423,6 +425,7 @@ impl Worker {
             submission,
             run: started.elapsed(),
             only_reads_some,
+            roles,
             guard,
             verdicts,
         })
@@ -430,7 +433,7 @@ impl Worker {
 
     /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
     async fn settle(&self, attempt: Attempt, losses: &mut Losses) -> Option<Vec<Verdict>> {
-        let Attempt { submission, run, only_reads_some, guard, verdicts, .. } = attempt;
+        let Attempt { submission, run, only_reads_some, roles, guard, verdicts, .. } = attempt;
         let is_moot = |verdict: &Verdict| match verdict {
             Verdict::Settled { result: Err(error), .. } => {
                 matches!(error.code, SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY)
@@ -442,7 +445,7 @@ impl Worker {
         let outcome = if moot {
             Ok(Position::default())
         } else {
-            losses.only_reads_some = only_reads_some;
+            (losses.only_reads_some, losses.roles) = (only_reads_some, roles);
             self.contend(submission, (run, Retry::Ours), losses, &guard).await
         };
         if let Err(Refusal::Conflict { .. }) = outcome {

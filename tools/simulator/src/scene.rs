@@ -52,6 +52,8 @@ pub enum Scene {
     GreedyPrecedence,
     /// Nor can a role that may only read a table, by losing again and again.
     LosingOnPurpose,
+    /// Nor by checking many of its keys for a foreign key.
+    PrecedenceByAForeignKey,
     /// A write that is held back for another heeds its timeout, and then has no effect.
     TimeoutWhileHeldBack,
     /// A write that is too slow for the precedence that its role may have fails, and is not run again for ever.
@@ -146,6 +148,7 @@ impl Scene {
             Scene::CheckWhileAnIndexGoes => commits::check_while_an_index_goes(world),
             Scene::GreedyPrecedence => precedence::greedy(world),
             Scene::LosingOnPurpose => precedence::losing_on_purpose(world),
+            Scene::PrecedenceByAForeignKey => precedence::by_a_foreign_key(world),
             Scene::TimeoutWhileHeldBack => precedence::timeout_while_held_back(world),
             Scene::HopelessWrite => precedence::hopeless_write(world),
             Scene::SlowWriteByKeys => precedence::slow_write_by_keys(world),

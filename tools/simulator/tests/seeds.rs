@@ -98,7 +98,12 @@ fn what_a_client_is_told_of_its_commit_is_true() {
 
 #[test]
 fn precedence_stops_no_other_client() {
-    for scene in ["greedy-precedence", "losing-on-purpose", "timeout-while-held-back"] {
+    for scene in [
+        "greedy-precedence",
+        "losing-on-purpose",
+        "precedence-by-a-foreign-key",
+        "timeout-while-held-back",
+    ] {
         simulate(&["0..2", "--scene", scene]);
     }
 }

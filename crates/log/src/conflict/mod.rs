@@ -21,4 +21,5 @@ mod windows;
 
 pub use checker::{Checker, Proposal};
 pub use history::History;
+pub use reservations::reserved_whole;
 pub use space::Rooms;

@@ -65,22 +65,29 @@ struct Rows {
     schemas: HashSet<ObjectId>,
 }
 
+/// The tables to which precedence for `reads`, asked for `duration`, holds back every write.
+pub fn reserved_whole(reads: &[Read], duration: Duration, catalog: &Catalog) -> HashSet<TableId> {
+    // Writes that long ago are remembered only by their tables.
+    let is_coarse = duration.as_micros() >= WINDOW_MICROS as u128 || reads.len() > MAX_KEYS;
+    let whole = |read: &Read| match read {
+        Read::Schema(_) => None,
+        Read::Table(table) => Some(*table),
+        Read::Key(index, key) | Read::Presence(index, key) => {
+            catalog.index(*index).filter(|_| is_coarse || key.is_empty()).map(|index| index.table)
+        }
+    };
+    reads.iter().filter_map(whole).collect()
+}
+
 impl Rows {
     fn of(asker: &Submission, precedence: Precedence, catalog: &Catalog) -> Rows {
-        let (mut tables, mut keys) = (HashSet::default(), Vec::new());
-        // Writes that long ago are remembered only by their tables.
-        let is_long = precedence.duration.as_micros() >= WINDOW_MICROS as u128;
+        let (tables, mut keys) =
+            (reserved_whole(&asker.reads, precedence.duration, catalog), Vec::new());
         for read in &asker.reads {
-            match read {
-                Read::Schema(_) => {}
-                Read::Table(table) => drop(tables.insert(*table)),
-                Read::Key(index, key) | Read::Presence(index, key) => match catalog.index(*index) {
-                    Some(index) if key.is_empty() || is_long || asker.reads.len() > MAX_KEYS => {
-                        tables.insert(index.table);
-                    }
-                    Some(index) => keys.push((index.table, Token::of_read(read, index.id, key))),
-                    None => {}
-                },
+            if let Read::Key(index, key) | Read::Presence(index, key) = read
+                && let Some(index) = catalog.index(*index).filter(|it| !tables.contains(&it.table))
+            {
+                keys.push((index.table, Token::of_read(read, index.id, key)));
             }
         }
         Rows::new(tables, keys, asker)

@@ -71,6 +71,29 @@ pub fn greedy(world: &mut World) -> Result<String> {
     Ok(format!("the longest writes took {waits:?}"))
 }
 
+pub fn by_a_foreign_key(world: &mut World) -> Result<String> {
+    for text in [
+        "CREATE TABLE child (id int PRIMARY KEY, busy int REFERENCES busy)",
+        "CREATE TABLE own (id int PRIMARY KEY, n int)",
+        "INSERT INTO own SELECT * FROM busy",
+        "CREATE ROLE writer LOGIN; GRANT ALL ON child, own TO writer",
+    ] {
+        execute(world, 0, text)?;
+    }
+    // It checks too many keys to reserve each, and loses once to a write of a table that it may write.
+    let network = world.network.clone();
+    let spoiler = world.outside.spawn(async move {
+        let client = sql::connect_as(&network, Name::Worker(1), "writer").await?;
+        sleep(Duration::from_secs(8)).await;
+        anyhow::Ok(client.batch_execute("UPDATE own SET n = 1 WHERE id = 1").await?)
+    });
+    let slow = "INSERT INTO child SELECT id, id FROM own WHERE n >= 0";
+    let Increments { longest, .. } = beside(world, ("writer", slow), "0")?;
+    world.join("the other write ends", spoiler)??;
+    ensure!(longest < Duration::from_secs(8), "a write was held back for {longest:?}");
+    Ok(format!("the longest write took {longest:?}"))
+}
+
 pub fn losing_on_purpose(world: &mut World) -> Result<String> {
     let grants = "GRANT SELECT ON busy TO reader; GRANT ALL ON quiet TO reader";
     execute(world, 0, &format!("CREATE ROLE reader LOGIN; {grants}"))?;
