@@ -14,19 +14,23 @@ use crate::limits::MAX_TEXT_BYTES;
 
 const MAX_TOKENS: usize = 200_000;
 
-/// A text no longer than this is parsed whole, without being scanned first.
+/// A text no longer than this is parsed whole, without being scanned first, unless it has many rows.
 const SHORT_TEXT_BYTES: usize = 32 << 10;
 const BATCH_TOKENS: usize = 1024;
 
 /// `text` with spaces in place of the hidden rows, and where each batch of those is. A batch starts
 /// with the comma before its first row.
-pub(crate) fn hide_rows(text: &str) -> Result<(Cow<'_, str>, Vec<Range<usize>>)> {
+pub(crate) fn hide_rows(
+    text: &str,
+    has_many_rows: bool,
+) -> Result<(Cow<'_, str>, Vec<Range<usize>>)> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(too_long(format!("{} MiB", MAX_TEXT_BYTES >> 20)));
     }
     let mut shown = Cow::Borrowed(text);
     // Text that does not scan does not parse either, and the parser has the better message.
-    let scanned = (text.len() > SHORT_TEXT_BYTES).then(|| pg_query::scan_tokens(text).ok());
+    let scanned =
+        (has_many_rows || text.len() > SHORT_TEXT_BYTES).then(|| pg_query::scan_tokens(text).ok());
     let mut tokens = scanned.flatten().unwrap_or_default();
     tokens.retain(|token| !matches!(token.token(), Token::SqlComment | Token::CComment));
     let (mut batches, mut remaining) = (Vec::new(), tokens.len());

@@ -25,14 +25,15 @@ pub fn footprint(text: &str) -> usize {
 }
 
 /// Refuses `text` if the parser, which cannot be interrupted, would copy too much of it.
-pub(crate) fn check_copies(text: &str) -> Result<()> {
-    let copied = Tally::of(text).copied;
+/// Says whether it has rows that are counted as hidden.
+pub(crate) fn check(text: &str) -> Result<bool> {
+    let Tally { copied, rows, .. } = Tally::of(text);
     if copied > MAX_COPIED_TREE_BYTES {
         let message = "statement assigns too many columns at once from too long a row or subquery";
         return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message)
             .with_hint("Assign each column on its own."));
     }
-    fuel::foresee(copied as u64)
+    fuel::foresee(copied as u64).map(|()| rows.hidden_words() > 0)
 }
 
 #[derive(Default)]
@@ -115,8 +116,8 @@ impl Tally {
             || (!previous.ends_with(b".") && is_any(token, &["where", "returning", "from"]))
                 && !(is_any(previous, &["distinct"]) && is_any(token, &["from"]));
         self.lists.pop_if(|list| list.depth > depth || (list.depth == depth && ends_list));
-        let mut copies = 1;
-        if let Some(list) = self.lists.last_mut() {
+        // `set` can be a name, so the innermost may be no list, but begin among the columns of the next.
+        for list in self.lists.iter_mut().rev().take(2) {
             match (token, depth - list.depth) {
                 (b",", 0) => list.columns = 1,
                 (b"(", 0) => list.named = is_any(previous, &["set", ","]).then_some(1),
@@ -124,8 +125,8 @@ impl Tally {
                 (b",", 1) => list.named = list.named.map(|named| named + 1),
                 _ => {}
             }
-            copies = list.copies.saturating_mul(list.columns);
         }
+        let copies = self.lists.last().map_or(1, |list| list.copies.saturating_mul(list.columns));
         if is_any(token, &["set"]) && self.lists.last().is_none_or(|list| list.depth < depth) {
             self.lists.push(SetList { depth, copies, columns: 1, named: None });
             if self.lists.len() > MAX_NESTED_SET_LISTS {
@@ -200,8 +201,20 @@ fn a_source_is_counted_for_each_column_that_is_assigned_from_it() {
         ("INSERT INTO t VALUES (@) ON CONFLICT (a) DO UPDATE SET a = 1, (b, c) = (SELECT @)", 1),
         ("UPDATE t SET (a, b) = $1.where || set(@)", 1),
         ("UPDATE set SET (a, set) = t.where IS DISTINCT FROM ARRAY[1, @]", 1),
+        ("UPDATE t SET (set, b, c) = (@)", 2),
+        ("UPDATE t SET (a.set, set[1], c) = (@)", 2),
+        ("UPDATE t SET (a[(WITH w AS (UPDATE t SET (a, b, c) = (@)) SELECT)], b) = (@)", 2 + 1),
         ("UPDATE t SET (a, b) = (WITH w AS (UPDATE t SET (a, b, c) = (@)) SELECT @)", 5 + 1),
     ] {
         assert_eq!(copies(text), expected, "{text}");
+    }
+}
+
+#[test]
+fn the_rows_that_are_counted_as_cheap_stay_out_of_the_tree() {
+    for (rows, are_hidden) in [(400, false), (8000, true)] {
+        let text = format!("INSERT INTO t VALUES (1){}", ",(1)".repeat(rows));
+        assert_eq!(footprint(&text) < rows * TREE_WORD_BYTES, are_hidden);
+        assert_eq!(!crate::parse(&text).unwrap()[0].later_rows.is_empty(), are_hidden);
     }
 }

@@ -43,8 +43,8 @@ impl Parsed {
 /// Parses any number of statements. `Parsed::default()` stands for none, and binds to `Empty`.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     rescan::check(text)?;
-    footprint::check_copies(text)?;
-    let (shown, hidden) = bulk::hide_rows(text)?;
+    let has_many_rows = footprint::check(text)?;
+    let (shown, hidden) = bulk::hide_rows(text, has_many_rows)?;
     let mut hidden = hidden.into_iter().peekable();
     let statements = trees(&crate::ddl::respell(&shown))?.into_iter().filter_map(|raw| {
         let start = raw.stmt_location as usize;
