@@ -244,6 +244,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [sequence-named-by-text](new-sequence-named-by-text.md): `DEFAULT nextval('s'::text)` followed a rename of the sequence
 - [set-to-default-lost-across-a-rename](new-set-to-default-lost-across-a-rename.md): `SET c = DEFAULT` was lost across a rename of a column with no default
 - [simulated-crashes-do-not-replay](new-simulated-crashes-do-not-replay.md): The simulations of the log and the store ran differently each time
+- [skipped-parse-takes-effect](new-skipped-parse-takes-effect.md): A client ran an unnamed statement that it had been told was skipped
 - [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md): A stale store was copied only after its peers had read everything, and two waited for each other
 - [slow-write-asks-too-late](new-slow-write-asks-too-late.md): A write of 5 s was run ten times before its rivals were held back
 - [slow-write-loses-to-forgotten-keys](new-slow-write-loses-to-forgotten-keys.md): A slow write never ended, though it had precedence and no true rival

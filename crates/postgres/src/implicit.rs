@@ -31,6 +31,8 @@ pub(crate) struct Transcript {
     pub mentions: Vec<Mention>,
     /// How many steps came before the last statement that no rollback undoes. Its reply cannot be taken back.
     pub lasting_after: usize,
+    /// Where the answer to the last Parse of the unnamed statement starts.
+    pub unnamed_from: Option<usize>,
     /// The memory that those take, and the lease for all but its first piece.
     bytes: usize,
     lease: Option<Lease>,
@@ -202,7 +204,8 @@ impl Transcript {
     ) {
         let steps = self.steps.iter_mut().map(|step| &mut step.start);
         let mentions = self.mentions.iter_mut().map(|mention| &mut mention.start);
-        steps.chain(mentions).chain(&mut self.last_start).for_each(|start| *start = moved(*start));
+        let others = self.last_start.iter_mut().chain(&mut self.unnamed_from);
+        steps.chain(mentions).chain(others).for_each(|start| *start = moved(*start));
         self.bytes += growth;
         self.incomplete |= !self.has_room(session);
     }
@@ -236,6 +239,9 @@ impl Transcript {
 impl Connection {
     /// Notes that the client is about to be told of the statement that is kept as `name`, and knows nothing of it yet.
     pub(crate) fn note_parsed(&mut self, name: &str) {
+        if name.is_empty() && self.session.in_batch() {
+            self.transcript.unnamed_from = Some(self.wire.written());
+        }
         if let Ok(statement) = self.session.statement(name)
             && !self.session.in_block()
             && (statement.columns().is_some() || !name.is_empty())

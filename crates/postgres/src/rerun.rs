@@ -195,6 +195,10 @@ impl Connection {
     /// Takes back all that the client would be told from the place `start` on, since a statement has failed there.
     fn fail_at(&mut self, start: usize) {
         self.wire.take_back(start);
+        // To the client the unnamed statement is still an earlier one, which is gone.
+        if self.transcript.unnamed_from.is_some_and(|from| from >= start) {
+            self.session.close_statement("");
+        }
         for Mention { statement, told, .. } in
             self.transcript.mentions.iter().filter(|it| it.start >= start)
         {

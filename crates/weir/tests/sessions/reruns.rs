@@ -227,3 +227,20 @@ fn a_client_is_told_of_a_prepare_that_has_taken_effect_though_another_run_fails_
     assert_eq!(reply, "1; 2; UPDATE 1; 1; 2; PREPARE; ERROR 57P03; ready I");
     a.must("EXECUTE kept");
 }
+
+#[test]
+fn an_unnamed_statement_that_its_client_takes_for_skipped_cannot_be_run() {
+    let (_cluster, mut a, mut b) = counters();
+    let divide =
+        "UPDATE counters SET n = (SELECT 1 / (1 - n) FROM counters WHERE id = 1) WHERE id = 2";
+    for (later, expected) in [
+        (run("DELETE FROM counters"), "ERROR 26000; ready I"),
+        (call("", &[]), "2; ERROR 22012; ready I"),
+    ] {
+        b.must("UPDATE counters SET n = 0");
+        open_batch(&mut a);
+        b.must(INCREMENT);
+        assert_eq!(a.exchange(&[run(divide), later, sync()], 1), "1; 2; ERROR 22012; ready I");
+        assert_eq!(a.exchange(&[call("", &[]), sync()], 1), expected);
+    }
+}
