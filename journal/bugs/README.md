@@ -251,6 +251,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [slow-write-waits-for-itself](new-slow-write-waits-for-itself.md): A slow write of a few rows was held back by its own precedence
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
+- [statement-prepared-again-differs](new-statement-prepared-again-differs.md): An unnamed statement that was prepared again could mean something else
 - [stopped-machine-keeps-old-promises](new-stopped-machine-keeps-old-promises.md): A virtual machine that had been stopped took an old vote, or an old farewell, for new
 - [stored-maximum-of-a-new-column](new-stored-maximum-of-a-new-column.md): A view's `min` or `max` missed what its own block wrote to a new column
 - [stored-row-passes-the-limit](new-stored-row-passes-the-limit.md): A stored table could have rows that are too large for a small worker

@@ -166,6 +166,7 @@ impl Connection {
             }
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
+                self.transcript.rest(&self.session);
                 self.wire.leave_room();
                 // A reply that has not been sent can still be replaced, if its batch must be run again.
                 if self.session.in_batch() {

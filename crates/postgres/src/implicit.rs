@@ -24,6 +24,9 @@ pub(crate) const TRANSCRIPT_SHARE: usize = 4;
 /// A transcript takes memory in pieces of this size, and the first is free, so most take none.
 const PIECE_BYTES: usize = 16 << 10;
 
+/// The most that a batch's first statement counts for. A larger one has waited until the worker had room for it.
+const MAX_FIRST_BYTES: usize = 1 << 20;
+
 /// The statements of the open implicit transaction, and what was answered.
 #[derive(Default)]
 pub(crate) struct Transcript {
@@ -38,6 +41,8 @@ pub(crate) struct Transcript {
     lease: Option<Lease>,
     /// The unnamed statements that `bytes` includes, since the steps keep them alive.
     counted: weir_types::HashSet<usize>,
+    /// Whether the statement of the first step has been [counted](Self::rest).
+    has_counted_first: bool,
     /// The session's draws, from before the first statement that could make any.
     recording: Option<Recording>,
     /// Whether a step is an `EXECUTE`, and so goes by the name of a prepared statement.
@@ -94,6 +99,16 @@ impl Transcript {
     /// To be called before running any statement of a batch that is not a hit.
     pub(crate) fn begin(&mut self, session: &mut Session) {
         self.recording.get_or_insert_with(|| session.record_batch());
+    }
+
+    /// To be called before a wait for the client, when the session may have let go of the first step's statement.
+    pub(crate) fn rest(&mut self, session: &Session) {
+        if let Some(first) = self.steps.first()
+            && !std::mem::replace(&mut self.has_counted_first, true)
+        {
+            self.bytes += session.bytes_to_keep(&first.statement).min(MAX_FIRST_BYTES);
+            self.is_kept(session);
+        }
     }
 
     /// How often the batch has been run again.

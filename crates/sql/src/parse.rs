@@ -49,7 +49,9 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let statements = trees(&crate::ddl::respell(&shown))?.into_iter().filter_map(|raw| {
         let start = raw.stmt_location as usize;
         let end = if raw.stmt_len == 0 { text.len() } else { start + raw.stmt_len as usize };
-        let mut parsed = Parsed::new(raw.stmt?.node?, text[start..end].trim());
+        // Any other kind of space is a letter to the scanner.
+        let own = text[start..end].trim_matches(|it| matches!(it, ' ' | '\t'..='\r'));
+        let mut parsed = Parsed::new(raw.stmt?.node?, own);
         while let Some(batch) = hidden.next_if(|batch| batch.start <= end) {
             parsed.later_rows.push(format!("VALUES {}", &text[batch][1..]).into());
         }
@@ -104,4 +106,11 @@ fn refusal(error: pg_query::Error) -> Error {
 fn too_deep() -> Error {
     Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is nested too deeply")
         .with_hint("Parentheses around groups of terms, joins or UNIONs shorten a long chain.")
+}
+
+#[test]
+fn the_text_of_a_statement_keeps_a_space_that_is_part_of_a_name() {
+    let parsed = parse("\x0b DROP TABLE t\u{a0}\n; DROP TABLE t\u{3000}").unwrap();
+    assert_eq!(parsed[0].text(), "DROP TABLE t\u{a0}");
+    assert_eq!(parsed[1].text(), "DROP TABLE t\u{3000}");
 }

@@ -303,7 +303,8 @@ impl Prepared {
         binding: Arc<Binding>,
         columns: Option<Vec<OutputColumn>>,
     ) -> Arc<Prepared> {
-        let (params, zone) = (binding.params.clone(), binding.zone.clone());
+        let zone = source.literal_zone.clone().or_else(|| binding.zone.clone());
+        let params = binding.params.clone();
         let bytes = source.bytes + if binding.lease.is_some() { 0 } else { binding.bytes };
         let (binding, kept) = (Mutex::new(binding), OnceLock::new());
         let are_params_open = AtomicBool::new(false);

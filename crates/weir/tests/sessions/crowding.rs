@@ -219,3 +219,56 @@ fn long_rows_take_turns_at_their_room_and_shorter_ones_do_not_wait_behind_them()
     drop(deaf);
     client.must(&padded(900_000, 20));
 }
+
+#[test]
+fn what_keeps_an_unnamed_statement_in_an_idle_transaction_is_counted_for_it() {
+    for way in ["run", "bound", "batch"] {
+        let (cluster, _) = small_worker();
+        let idle = |number| {
+            let mut client = Client::connect(cluster.workers[0].sql());
+            let text =
+                format!("UPDATE t SET body = '' WHERE -{number} IN (id{})", ", id".repeat(300));
+            if way == "batch" {
+                assert_eq!(client.step(run(&text)), "1; 2; UPDATE 0");
+                return client;
+            }
+            client.must("BEGIN");
+            let then = if way == "run" { call("", &[]) } else { bind("", "", &[], 0) };
+            assert!(client.exchange(&[parse("", &text), then, sync()], 1).ends_with("ready T"));
+            client
+        };
+        let mut clients = Vec::from_iter((1..200).map(idle));
+        let peak_mib = cluster.workers[0].peak_resident_bytes().unwrap() >> 20;
+        assert!(peak_mib < 128, "{way}: {peak_mib} MiB");
+        if way == "bound" {
+            let mut resume = |index: usize| clients[index].exchange(&[execute("", 0), sync()], 1);
+            assert_eq!(resume(0), "UPDATE 0; ready T");
+            assert_eq!(resume(198), "ERROR 57P03; ready E");
+        } else {
+            clients[198].must("COMMIT");
+        }
+    }
+}
+
+#[test]
+fn an_unnamed_statement_means_the_same_however_often_it_is_prepared_again() {
+    let (cluster, mut client) = small_worker();
+    let padding = format!("WITH pad AS (SELECT 1{})", ", 1".repeat(70));
+    let _crowd = Vec::from_iter((0..300).map(|number| {
+        let mut idle = Client::connect(cluster.workers[0].sql());
+        idle.exchange(&[parse("", &format!("{padding} SELECT {number}")), sync()], 1);
+        idle
+    }));
+    client.must("INSERT INTO t VALUES (7, 'seven')");
+    client.must("CREATE TABLE t\u{a0} (id int PRIMARY KEY)");
+    client.exchange(&[parse("", &format!("{padding} DELETE FROM t\u{a0}")), sync()], 1);
+    assert_eq!(client.exchange(&[call("", &[]), sync()], 1), "2; DELETE 0; ready I");
+
+    let text = format!("{padding} SELECT extract(epoch FROM '1970-01-01'::timestamptz)::int");
+    client.exchange(&[parse("", &text), sync()], 1);
+    for (nth, zone) in ["Asia/Tokyo", "Asia/Tokyo", "America/Lima", "UTC"].iter().enumerate() {
+        let (name, set) = (format!("s{nth}"), format!("SET TimeZone = '{zone}'"));
+        client.exchange(&[parse(&name, &set), call(&name, &[]), sync()], 1);
+        assert_eq!(client.exchange(&[call("", &[]), sync()], 1), "2; (0); SELECT 1; ready I");
+    }
+}

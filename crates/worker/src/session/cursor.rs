@@ -15,7 +15,7 @@ use weir_types::{Error, HashMap, Lease, Result, Row, SqlState, Value};
 use super::{Company, Input, Session};
 use crate::formats::Formats;
 use crate::outcome::{Outcome, Rows, Tag};
-use crate::statement::{Binding, Prepared, Source};
+use crate::statement::{Binding, Prepared, Source, too_many_prepared};
 
 /// How many named portals a transaction may have open.
 const MAX_PORTALS: usize = 1024;
@@ -57,6 +57,8 @@ enum Progress {
 #[derive(Default)]
 pub(super) struct Portals {
     unnamed: Option<Portal>,
+    /// Whether there was an unnamed one, and no room to keep it.
+    is_unnamed_forgotten: bool,
     named: HashMap<String, Portal>,
     /// Counts the ends of transactions, so that a portal which ends its own is not kept.
     epoch: u64,
@@ -66,6 +68,7 @@ pub(super) struct Portals {
 
 impl Portals {
     fn take(&mut self, name: &str) -> Option<Portal> {
+        self.is_unnamed_forgotten &= !name.is_empty();
         if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
     }
 
@@ -74,7 +77,7 @@ impl Portals {
             return;
         }
         if name.is_empty() {
-            self.unnamed = Some(portal);
+            (self.unnamed, self.is_unnamed_forgotten) = (Some(portal), false);
         } else {
             self.named.insert(name.to_owned(), portal);
         }
@@ -115,7 +118,7 @@ impl Portals {
     }
 
     pub(super) fn end_transaction(&mut self) {
-        self.unnamed = None;
+        self.take("");
         self.named.clear();
         (self.epoch, self.is_interleaved) = (self.epoch + 1, false);
     }
@@ -161,7 +164,10 @@ impl Session {
     pub fn portal(&self, name: &str) -> Result<&Portal> {
         let Portals { unnamed, named, .. } = &self.portals;
         let portal = if name.is_empty() { unnamed.as_ref() } else { named.get(name) };
-        portal.ok_or_else(|| no_such_portal(name))
+        portal.ok_or_else(|| match name.is_empty() && self.portals.is_unnamed_forgotten {
+            true => too_many_prepared(),
+            false => no_such_portal(name),
+        })
     }
 
     /// Closes the portal with this name, if there is one.
@@ -273,18 +279,19 @@ impl Session {
         result
     }
 
-    /// Charges for the unnamed portal's parameters, before a wait for the client. Until then they are
-    /// covered by the room that their message was given.
+    /// Charges for the unnamed portal's parameters and statement, before a wait for the client. Until then they are
+    /// covered by the room that their messages were given. Without room it is forgotten.
     pub(super) fn count_unnamed_portal(&mut self) {
-        let Some(portal @ Portal { lease: None, .. }) = &mut self.portals.unnamed else { return };
-        let bytes = weight(&portal.params);
-        if bytes > FREE_PARAMETER_BYTES {
-            match self.grant.budget().charge(bytes) {
-                Ok(lease) => portal.lease = Some(lease),
-                Err(error) => {
-                    (portal.params, portal.progress) = (Params::new(), Progress::Failed(error))
-                }
-            }
+        let Some(portal @ Portal { lease: None, .. }) = &self.portals.unnamed else { return };
+        let (statement, params) = (self.bytes_to_keep(&portal.statement), weight(&portal.params));
+        if statement == 0 && params <= FREE_PARAMETER_BYTES {
+            return;
+        }
+        // Hardly any client comes back to one that has ended, so that must not crowd out running statements.
+        let is_wanted = statement == 0 || !matches!(portal.progress, Progress::Finished);
+        match is_wanted.then(|| self.budget().charge(statement + params).ok()).flatten() {
+            Some(lease) => self.portals.unnamed.as_mut().expect("it is open").lease = Some(lease),
+            None => (self.portals.unnamed, self.portals.is_unnamed_forgotten) = (None, true),
         }
     }
 

@@ -40,8 +40,8 @@ const LARGE_UNNAMED_BYTES: usize = 128 << 10;
 pub(super) enum Unnamed {
     /// It is small, or has leases of its own.
     Free,
-    /// It has these bytes, and the session has not rested since it was made.
-    Uncounted(usize),
+    /// It is not, and the session has not rested since it was made.
+    Uncounted,
     /// There was no room for it, but it can be [made again](Session::restore_unnamed).
     Shelved(Arc<Shelved>),
     Forgotten,
@@ -203,7 +203,7 @@ impl Session {
     pub fn keep_unnamed(&mut self, statement: Arc<Prepared>) {
         self.unnamed = match statement.uncounted_bytes() {
             ..=FREE_UNNAMED_BYTES => Unnamed::Free,
-            bytes => Unnamed::Uncounted(bytes),
+            _ => Unnamed::Uncounted,
         };
         self.statements.insert(String::new(), statement);
     }
@@ -211,18 +211,25 @@ impl Session {
     /// Leases an unnamed statement that is kept while the session waits for its client. Without
     /// room it is shelved or forgotten, which matters only to a client that goes on to use it.
     pub(super) fn count_unnamed(&mut self) {
-        if let Unnamed::Uncounted(bytes) = self.unnamed {
-            let budget = match bytes > LARGE_UNNAMED_BYTES {
-                true => &self.worker.shares().unnamed_statements,
-                false => &self.worker.shares().small_unnamed_statements,
-            };
+        if let Unnamed::Uncounted = self.unnamed {
             self.unnamed = Unnamed::Free;
-            if self.statements.get("").is_some_and(|kept| kept.charge(budget, "").is_err()) {
+            if self.statements.get("").is_some_and(|kept| self.bytes_to_keep(kept) > 0) {
                 let shelved = self.statements.remove("").and_then(|kept| Shelved::of(&kept));
                 self.worker.metrics().statements_shelved.inc_by(shelved.is_some().into());
                 self.unnamed = shelved.map(Arc::new).map_or(Unnamed::Forgotten, Unnamed::Shelved);
             }
         }
+    }
+
+    /// Leases a statement that is or was the unnamed one. If there is no room, gives what its keeper must count.
+    pub fn bytes_to_keep(&self, statement: &Prepared) -> usize {
+        let (bytes, shares) = (statement.uncounted_bytes(), self.worker.shares());
+        let budget = match bytes {
+            ..=FREE_UNNAMED_BYTES => return 0,
+            _ if bytes > LARGE_UNNAMED_BYTES => &shares.unnamed_statements,
+            _ => &shares.small_unnamed_statements,
+        };
+        statement.charge(budget, "").map_or(bytes, |()| 0)
     }
 
     /// Whether the unnamed statement must be [restored](Self::restore_unnamed) before it is used.
