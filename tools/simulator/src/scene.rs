@@ -80,6 +80,8 @@ pub enum Scene {
     ChangeThroughNewWorker,
     /// A change waits for a writer whose worker is marked down, and answers all the same.
     WriterOnDownWorker,
+    /// So does the copy of a column, through another worker or through that one.
+    CopyBesideDownWorker,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
     OutageWithOneAway,
     /// That worker changes no schema on its return, while the others may be serving without it.
@@ -162,6 +164,7 @@ impl Scene {
             Scene::ChangeWhileCutOff => change_while_cut_off(world),
             Scene::ChangeThroughNewWorker => change_through_new_worker(world),
             Scene::WriterOnDownWorker => writer_on_down_worker(world),
+            Scene::CopyBesideDownWorker => copy_beside_down_worker(world),
             Scene::OutageWithOneAway => outages::with_one_away(world),
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),
@@ -330,6 +333,31 @@ fn writer_on_down_worker(world: &mut World) -> Result<String> {
     world.perform("the block ends", async move { writer.batch_execute("COMMIT").await })??;
     world.join("the change ends", change)??;
     Ok("the block committed first".to_owned())
+}
+
+fn copy_beside_down_worker(world: &mut World) -> Result<String> {
+    world.node(Name::Worker(3)).hand_over();
+    world.run_for(1000);
+    for gateway in [0, 3] {
+        let network = world.network.clone();
+        let writer = world.perform("a block is open", async move {
+            let writer = sql::connect(&network, Name::Worker(3)).await?;
+            writer
+                .batch_execute(&format!("BEGIN; INSERT INTO quiet VALUES ({gateway}, 7)"))
+                .await?;
+            anyhow::Ok(writer)
+        })??;
+        execute(world, 0, &format!("ALTER TABLE quiet ADD n{gateway} int"))?;
+        let copy = format!("UPDATE quiet SET n{gateway} = n");
+        let copy = sql::execute(world.network.clone(), Name::Worker(gateway), copy);
+        let copy = world.outside.spawn(copy);
+        world.run_for(2000);
+        world.perform("the block ends", async move { writer.batch_execute("COMMIT").await })??;
+        world.join("the copy ends", copy)??;
+        let is_copied = format!("SELECT 1 / count(n{gateway}) FROM quiet WHERE id = {gateway}");
+        execute(world, gateway, &is_copied).context("the copy missed the block's row")?;
+    }
+    Ok("each block committed first".to_owned())
 }
 
 fn change_while_returning(world: &mut World) -> Result<String> {

@@ -97,6 +97,11 @@ fn what_a_client_is_told_of_its_commit_is_true() {
 }
 
 #[test]
+fn the_copy_of_a_column_waits_for_a_writer_whose_worker_is_marked_down() {
+    simulate(&["0..2", "--scene", "copy-beside-down-worker"]);
+}
+
+#[test]
 fn precedence_stops_no_other_client() {
     for scene in [
         "greedy-precedence",

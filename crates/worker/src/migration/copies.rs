@@ -8,7 +8,7 @@
 //! not for long, since clients leave such transactions idle. What one writes after that is like the write of a newcomer.
 //!
 //! Nobody is stopped meanwhile. A writer that comes later is like one that began after the copy, which no database
-//! would have waited for. An older one that is not waited for is refused by a [`Rival`]. If a worker has not answered, the
+//! would have waited for. An older one that is not waited for is refused by a [`Rival`]. If a worker is silent or marked down, the
 //! copy logs that first. If the copy's own transaction makes the successor, or if the wait could have been a deadlock, the
 //! rival comes with its commit. A worker that has been removed is not asked at all, and may yet come back with its
 //! transactions. So once any has been, each copy has a rival that refuses only those.
@@ -310,16 +310,17 @@ impl Copied {
 struct Findings {
     /// Those of the last round.
     older: BTreeMap<(WorkerId, Older), Standing>,
-    have_all_answered: bool,
+    /// Whether every worker has been up, and has answered.
+    is_complete: bool,
     has_former_members: bool,
     /// Whether anybody has waited for the copy's own transaction.
     may_deadlock: bool,
 }
 
 impl Findings {
-    /// What the writers rely on that are older than `successor`, and may be on a worker that has said nothing.
+    /// What the writers rely on that are older than `successor`, and that no worker may have told of.
     fn unheard(&self, successor: Successor) -> Option<Premise> {
-        match self.have_all_answered {
+        match self.is_complete {
             true => self
                 .has_former_members
                 .then(|| Premise::Uncopied(successor.source(), Novelty::Unasked)),
@@ -400,7 +401,7 @@ impl Migrations {
 
         let mut found = Findings {
             older: BTreeMap::new(),
-            have_all_answered: true,
+            is_complete: true,
             has_former_members: false,
             may_deadlock: false,
         };
@@ -494,10 +495,13 @@ impl Migrations {
 
     async fn find_older_writers(&self, request: &FindOlderWriters, found: &mut Findings) {
         let members = self.0.stream.head().state.placement.clone();
-        let replies = BTreeMap::from_iter(self.ask_workers(request, SEVERE_PATIENCE, None).await);
+        let replies = BTreeMap::from_iter(self.ask_workers(request, SEVERE_PATIENCE).await);
         found.may_deadlock = request.session.is_some_and(|it| self.0.writers.is_awaited(it));
         found.has_former_members = members.has_former_members();
-        found.have_all_answered &= members.workers.keys().all(|it| replies.contains_key(it));
+        // One that is marked down may have given up on a commit that is still on its way to the log.
+        let has_told_all =
+            |&worker: &WorkerId| members.is_up(worker) && replies.contains_key(&worker);
+        found.is_complete &= members.workers.keys().all(has_told_all);
         let place = |(at, older): (WorkerId, BTreeMap<Older, Standing>)| {
             older.into_iter().map(move |(who, standing)| ((at, who), standing))
         };

@@ -395,19 +395,18 @@ impl Migrations {
         request: FindWriters,
     ) -> BTreeMap<WorkerId, Option<RangeInclusive<u64>>> {
         let patience = if request.change.is_only_of_views() { PATIENCE } else { SEVERE_PATIENCE };
-        self.ask_workers(&request, patience, Some(PATIENCE_IF_DOWN)).await.collect()
+        self.ask_workers(&request, patience).await.collect()
     }
 
-    /// The replies of the workers that are up and answer within `patience`, and of the others if they have `if_down`.
+    /// The replies of the workers that are up and answer within `patience`, and of the others within [`PATIENCE_IF_DOWN`].
     pub(super) async fn ask_workers<R: Request + Clone>(
         &self,
         request: &R,
         patience: Duration,
-        if_down: Option<Duration>,
     ) -> impl Iterator<Item = (WorkerId, R::Reply)> + use<R> {
         let placement = self.0.stream.head().state.placement.clone();
         let ask = async |worker: WorkerId| {
-            let patience = if placement.is_up(worker) { patience } else { if_down? };
+            let patience = if placement.is_up(worker) { patience } else { PATIENCE_IF_DOWN };
             let call = self.0.endpoint.call(placement.address(worker), request.clone(), patience);
             Some((worker, call.await.ok()?))
         };
