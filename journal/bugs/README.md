@@ -265,6 +265,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [unsound-stores-need-an-operator](new-unsound-stores-need-an-operator.md) (**open**): Two damaged stores with no room, or three stale ones, wait for an operator
 - [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md) (**open**): A replica that has used up its reserve can stay full after a `DELETE`
 - [using-compares-in-the-common-type](new-using-compares-in-the-common-type.md): A join with `USING` matched other rows than the same join with `ON`
+- [waiting-commit-loses-with-the-leader](new-waiting-commit-loses-with-the-leader.md) (**partly fixed**): A commit that was waiting for a migration lost its rows when the leader changed
 - [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md): A migration that is waiting for open writers was undone if its worker dies
 - [widening-with-using-refused](new-widening-with-using-refused.md): The widening that Django and Knex send was refused
 - [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders

@@ -82,6 +82,8 @@ pub enum Scene {
     WriterOnDownWorker,
     /// So does the copy of a column, through another worker or through that one.
     CopyBesideDownWorker,
+    /// A commit that waits for a migration has a new leader keep its rows too.
+    CommitWaitsAcrossLeaders,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
     OutageWithOneAway,
     /// That worker changes no schema on its return, while the others may be serving without it.
@@ -165,6 +167,7 @@ impl Scene {
             Scene::ChangeThroughNewWorker => change_through_new_worker(world),
             Scene::WriterOnDownWorker => writer_on_down_worker(world),
             Scene::CopyBesideDownWorker => copy_beside_down_worker(world),
+            Scene::CommitWaitsAcrossLeaders => commits::waits_across_leaders(world),
             Scene::OutageWithOneAway => outages::with_one_away(world),
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),

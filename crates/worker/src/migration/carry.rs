@@ -33,7 +33,7 @@ use weir_plan::{
 };
 use weir_types::{Position, Result, SqlState, TableId};
 
-use super::commit::MAX_ATTEMPTS;
+use super::commit::{MAX_ATTEMPTS, harmless};
 use super::copies::is_older;
 use super::size::{check_rows, fits};
 use super::writers::{Change, acts};
@@ -254,7 +254,7 @@ impl Committing {
             || head.state.pending_constraints().next().is_some()
     }
 
-    /// Returns when the migration has ended, the snapshot is due to be moved on, or it is to wait no longer.
+    /// Returns when the migration has ended, the snapshot is due to be moved on, the leader has changed, or it is to wait no longer.
     pub async fn wait_for(&mut self, id: MigrationId, losses: &mut Losses) -> Result<()> {
         self.writer.iter().filter(|_| self.draft.is_none()).for_each(|writer| writer.awaits(id));
         self.writer.iter().for_each(Writer::may_wait);
@@ -267,6 +267,11 @@ impl Committing {
         let precedence = Some(losses.while_waiting(stream));
         let amendments = self.transaction().amendments();
         let mut next = self.workspace.validation_besides(&amendments);
+        // A new leader has no reservation to renew, and must be told the reads again.
+        let term = stream.head().state.lineage.term();
+        let is_over = |step: &Step| {
+            !step.state.migrations.contains_key(&id) || step.state.lineage.term() != term
+        };
         while Instant::now() < until {
             let is_first = !next.reads.is_empty();
             // It is not given up halfway, or it could arrive after the commit and reserve the rows again.
@@ -281,8 +286,8 @@ impl Committing {
                     return timeout(WAITING_POLL, migrations.outlast(id)).await.unwrap_or(Ok(()));
                 }
             }
-            if let Ok(ended) = timeout(WAITING_POLL, migrations.outlast(id)).await {
-                return ended;
+            if let Ok(ended) = timeout(WAITING_POLL, migrations.until(is_over)).await {
+                return ended.map(drop).map_err(harmless);
             }
             next = Submission::new(stream.next_id(), stream.head().position);
         }

@@ -138,6 +138,27 @@ pub fn timeout_while_cut_off(world: &mut World) -> Result<String> {
     Ok("its outcome was unknown".to_owned())
 }
 
+pub fn waits_across_leaders(world: &mut World) -> Result<String> {
+    execute(world, 0, "INSERT INTO quiet SELECT g, g FROM generate_series(1, 200) g")?;
+    let migration = start_stalled(world, &["ALTER TABLE quiet ADD UNIQUE (n)"])?;
+    let block = "BEGIN; SELECT n FROM busy WHERE id = 1; INSERT INTO quiet VALUES (-1, 0), (-2, 0)";
+    let commit = start(world, &[block, "COMMIT"]);
+    world.run_for(300);
+    ensure!(!commit.is_finished(), "the commit did not wait");
+
+    let leader = world.voters().into_iter().find(|voter| world.nodes[voter].leads());
+    world.node(leader.context("nobody leads")?).kill();
+    // Once this has committed there is a new leader, and the commit has a moment to turn to it.
+    execute(world, 0, "UPDATE busy SET n = 1 WHERE id = 2")?;
+    world.run_for(500);
+    execute(world, 0, "UPDATE busy SET n = 1 WHERE id = 1")?;
+    let code = code_of(world, commit)?;
+    ensure!(code == "ok", "the commit lost to a later write, and was answered {code}");
+    let code = code_of(world, migration)?;
+    ensure!(code == "23505", "the commit broke its constraint, and it was answered {code}");
+    Ok("the commit came before the later write".to_owned())
+}
+
 pub fn failure_among_many(world: &mut World) -> Result<String> {
     execute(world, 0, "INSERT INTO quiet VALUES (1, 1), (2, 1)")?;
     execute(world, 0, "CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1)")?;
