@@ -10,18 +10,22 @@ with a view that was dropped or renamed and then made again, and with an old def
 
 **Fix.** The replacement, drop or rename of a view *supersedes* it, and a new default the old one (`Premise::is_superseded`).
 
-- The change waits for every open transaction that has written and has relied on the old one, also through a view above. So it does for one that has written and could not move on past it.
+- The change waits for every open transaction that has written and has relied on the old one, also through a view above.
+- A writer that has not used the old one and could not move on is waited for only if it could still use it validly (`Change::may_be_outlived`): by a replacement of a view that it knows and may read, itself or through another;
+  by a change of a default that it could take; and by a migration that gives such a view's name to another relation, as the `CREATE` after a `DROP` does. A drop or a rename does not wait for it.
+  At first every change of any view did, so that one `RETURNING *` and an `ADD COLUMN` held up the drop of a view that was newer than the block.
 - It waits up to 2 s for a *latecomer*: a block that has not written, could not move on, and may yet write by the old one. Each of its closed rounds also waits for the short ones, and stops new ones for at most 250 ms.
-- A block that comes to the view afterwards moves on to the new query. If the view has gone, a writer gets `42P01`, as in PostgreSQL. A block also moves on before it uses anything else that has changed, which would hold it back.
+- A block that comes to the view afterwards moves on to the new query. If the view has gone, a writer gets `42P01`, as in PostgreSQL, even if it cannot move on.
+  A block that has only read still finds the view, and gets that error if it goes on to write (`Session::check_views_remain`). A block also moves on before it uses anything else that has changed, which would hold it back.
 - A writer that it should have waited for and missed gets `40001`. Its own worker knows which those are: it had written, and had relied on the old one, before that worker saw the change (`Writer::hold`).
 - A submission names its views, and the leader refuses it if one has been superseded since its snapshot. So a lone statement, or a batch whose replies have not been sent, is run again.
   From its second run on, a batch is waited for like a block. An independent audit had starved one by replacements that followed each other: their gates kept it from using its precedence.
 
 **What remains.** These commit, and their rows may be the old query's or the old default's:
 
-1. A block that had not written when the change returned, and has read the view or cannot move on. It has been waited for for 2 s. A batch whose read has been answered has not been waited for at all, nor has a block that first reads a view after its drop.
+1. A block that had not written when the change returned, and has read the view or cannot move on. It has been waited for for 2 s. A batch whose read has been answered has not been waited for at all.
 2. A block that had used nothing which had changed, so that the change did not wait for it, and that cannot move on when it comes to the old query or default. Its own rows, savepoints, DDL or load hold it back,
-   or a later migration has changed something that it used, or its prepared statement would have other columns.
+   or a later migration has changed something that it used, or its prepared statement would have other columns. So it is if an earlier one had, and its worker did not answer the change or it was passed to break a deadlock.
 
 For the first, no fix is possible within promise 4. Take a block that has read the view and then says nothing. It has seen the old query, so it comes before the replacement.
 If the replacement waits for it without bound, a silent reader holds a migration for ever. And blocks that always overlap do too, unless new readers are stopped for as long as the old ones last, so that the view does not serve.
@@ -43,11 +47,11 @@ The other premises were settled so:
 | A constraint or a key that is dropped | Commits. Its rows met the stricter schema, and so meet the laxer one. An action or an `ON CONFLICT` that it set off stands, as for a dropped view |
 
 **Test.** `crates/weir/tests/migrations/order.rs`: the tests of a replacement, `a_writer_that_a_new_query_or_default_has_missed_is_refused`, `a_change_waits_for_as_long_as_a_writer_is_open_that_could_not_move_past_it`
-and the three after it. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
+and the seven after it. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
 Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py` and `writer_held_back_from_a_new_query.py`.
 
-**Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view or could not move on. So a client that holds such a block open,
+**Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view. A replacement, a new default, or a new relation with a view's former name, also waits for one that could not move on. So a client that holds such a block open,
 and waits for the change on another connection, waits until its `lock_timeout`. In PostgreSQL it would too, there or at the earlier change that holds the block back, unless that was a `REVOKE`.
-The change waits 2 s for an idle reader and, as before, 0.8 s for a silent worker. Blocks that may write are stopped for up to 250 ms at their first read of the view,
+The change waits 2 s for an idle reader and, as before, 0.8 s for a silent worker. A new view that needs a backfill now asks the workers too. Blocks that may write are stopped for up to 250 ms at their first read of the view,
 and at their first write as for a rename. A writer on a worker that did not answer gets `40001`, and so does one whose own commit is waiting, if the change might deadlock with it. `Submission` and the request for writers have new fields, so all nodes must be of one version. Nothing stored has changed.
 Under replacements that never pause, a slow lone write runs about ten times before its precedence holds one back.

@@ -36,8 +36,8 @@ pub use object::{
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
 pub use premise::{
-    Novelty, Premise, Premises, RowsRead, changed_defaults, is_redefined, loses_a_constraint,
-    renamed_destinations,
+    Novelty, Premise, Premises, RowsRead, changed_defaults, is_redefined, is_replaced,
+    loses_a_constraint, renamed_destinations,
 };
 pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};

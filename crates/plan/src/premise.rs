@@ -303,7 +303,7 @@ fn names(catalog: &Catalog) -> BTreeSet<&str> {
 }
 
 /// Whether `catalog` lacks the view, or gives it another query.
-fn is_replaced(old: &View, catalog: &Catalog) -> bool {
+pub fn is_replaced(old: &View, catalog: &Catalog) -> bool {
     let Some(new) = catalog.view(old.id) else { return true };
     // Its plan is no guide, since that changes with the tables beneath it.
     let (was, is) = (&old.definition, &new.definition);

@@ -113,6 +113,117 @@ fn a_change_waits_for_as_long_as_a_writer_is_open_that_could_not_move_past_it() 
     Ok(())
 }
 
+/// A writer that cannot move on after [`STRAND`].
+const STRANDED: &str = "BEGIN; INSERT INTO o VALUES (1) RETURNING *";
+const STRAND: &str = "ALTER TABLE o ADD y int";
+
+#[test]
+fn a_writer_that_cannot_move_on_holds_up_no_drop_or_rename_and_does_not_find_the_view() -> Result<()>
+{
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (drop, rename) = ("DROP VIEW v CASCADE", "ALTER VIEW v RENAME TO old");
+    admin.batch_execute("SET lock_timeout = 3000")?;
+    for (change, rest, outcome, written) in [
+        (drop, BY_DEFAULT, "ok", "1,1"),
+        (drop, FROM_VIEW, "42P01", ""),
+        (drop, "TABLE m", "42P01", ""),
+        (rename, FROM_VIEW, "42P01", ""),
+        // A view above means what it did.
+        (rename, "INSERT INTO t SELECT 1, n FROM m", "ok", "1,1"),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(&format!("{STRANDED}; SAVEPOINT s"))?;
+        [STRAND, change].iter().try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, rest), outcome, "{change}, then {rest}");
+        if outcome != "ok" {
+            writer.batch_execute("ROLLBACK TO s")?;
+        }
+        writer.batch_execute("COMMIT")?;
+        assert_eq!(rows(&mut admin, "TABLE t")?, written, "{change}, then {rest}");
+        assert_eq!(rows(&mut admin, "SELECT id FROM o")?, "1");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_name_is_not_used_again_while_such_a_writer_knows_a_view_by_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for again in [
+        "CREATE VIEW v AS TABLE next",
+        "ALTER VIEW next RENAME TO v",
+        "CREATE MATERIALIZED VIEW v WITH (key = 'n') AS SELECT n FROM u GROUP BY n",
+        "CREATE INDEX ON u (n); CREATE VIEW v AS TABLE next",
+        "CREATE TABLE v (n int PRIMARY KEY)",
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(STRANDED)?;
+        [STRAND, "DROP VIEW v CASCADE"].iter().try_for_each(|step| admin.batch_execute(step))?;
+        let migration = Migrating::start(&cluster, &[again])?;
+        assert_eq!(migration.conduct, "waits", "{again}");
+        assert_eq!(codes(&mut writer, &format!("{FROM_VIEW}; ROLLBACK")), "42P01 ok", "{again}");
+        assert_eq!(migration.end(), "ok");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_change_does_not_wait_for_such_a_writer_if_that_could_not_use_the_old_one() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 1)?;
+    admin.batch_execute("CREATE ROLE web LOGIN")?;
+    let url = format!("postgresql://web@{}/weir", cluster.workers[0].sql());
+    let mut web = postgres::Client::connect(&url, postgres::NoTls)?;
+    let mut root = connect(&cluster, 0)?;
+    let later_view = "CREATE VIEW later AS TABLE u";
+    let later_column = ["ALTER TABLE t ADD y int", "ALTER TABLE t ALTER y SET DEFAULT 2"];
+    let later_table = "CREATE TABLE later (id int PRIMARY KEY, x int)";
+    for (grant, steps, conduct) in [
+        ("", [later_view, "CREATE OR REPLACE VIEW later AS SELECT * FROM u WHERE n > 1"], "passes"),
+        ("", [later_view, "DROP VIEW later; CREATE VIEW later AS TABLE v"], "passes"),
+        ("", [later_table, "ALTER TABLE later ALTER x SET DEFAULT 2"], "passes"),
+        ("SELECT ON next", ["", REPLACE], "passes"),
+        ("SELECT ON next", ["DROP VIEW v CASCADE", "CREATE VIEW v AS TABLE next"], "passes"),
+        ("SELECT ON v", ["", "DROP VIEW v CASCADE; CREATE VIEW v AS TABLE next"], "waits"),
+        ("SELECT ON m", ["", REPLACE], "waits"),
+        ("UPDATE ON t", later_column, "passes"),
+        ("INSERT ON t", later_column, "waits"),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        if !grant.is_empty() {
+            admin.batch_execute(&format!("GRANT ALL ON o TO web; GRANT {grant} TO web"))?;
+        }
+        let writer = if grant.is_empty() { &mut root } else { &mut web };
+        writer.batch_execute(STRANDED)?;
+        admin.batch_execute(STRAND)?;
+        let migration = Migrating::start(&cluster, &steps)?;
+        assert_eq!(migration.conduct, conduct, "{grant}: {steps:?}");
+        assert_eq!([codes(writer, "COMMIT"), migration.end()], ["ok", "ok"], "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_block_that_has_come_to_a_view_after_it_had_gone_can_only_read() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (first, rest, outcome) in [
+        ("TABLE o", "TABLE u; COMMIT", "ok ok"),
+        ("TABLE o", "INSERT INTO t VALUES (1, 1); COMMIT", "42P01 ok"),
+        ("TABLE o", "ALTER TABLE t ADD y int; COMMIT", "ok 42P01"),
+        // In PostgreSQL the drop would still be waiting for this one.
+        ("TABLE v", "INSERT INTO t VALUES (1, 1); COMMIT", "ok ok"),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(&format!("BEGIN; {first}"))?;
+        admin.batch_execute("DROP VIEW v CASCADE")?;
+        assert_eq!(rows(&mut writer, "TABLE v")?, "1");
+        assert_eq!(codes(&mut writer, rest), outcome, "{first}, then {rest}");
+    }
+    Ok(())
+}
+
 #[test]
 fn writers_that_each_drop_the_view_that_the_other_has_read_do_not_deadlock() -> Result<()> {
     let cluster = cluster()?;

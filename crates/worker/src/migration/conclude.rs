@@ -39,8 +39,8 @@ impl Migrations {
     async fn outlast_writers(&self, id: MigrationId, wait: &mut Wait) -> Result<()> {
         while let Some(draft) = Draft::publication(&self.0.stream.head(), id) {
             // Others may be waiting for it, as for a transaction.
-            let change = Change::of(&draft).in_transaction(std::iter::empty());
-            if !change.is_severe() || wait.is_clear(&change).await {
+            let change = Change::of(&draft).in_transaction(std::iter::empty()).at_publication();
+            if wait.is_clear(&change).await {
                 break;
             }
             wait.for_writers((&draft, &change), REFRESH_INTERVAL, &Guard::default()).await?;

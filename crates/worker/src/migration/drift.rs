@@ -5,13 +5,13 @@
 //! waits only for the transactions that could not move on past it. So the others must do so in time: before they use a
 //! fenced table, and before they use anything else that has changed, which would *strand* them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_cluster::ClusterState;
 use weir_exec::Transaction;
-use weir_plan::{Catalog, Column, Premise, Table};
-use weir_types::TableId;
+use weir_plan::{Catalog, Column, Object, ObjectId, Premise, Table};
+use weir_types::{TableId, ViewId};
 
 use super::footprint::Footprint;
 use super::phases::{difference, written};
@@ -28,6 +28,8 @@ pub(crate) struct Drift {
     /// Those of them whose names other tables have.
     rebuilt: BTreeSet<TableId>,
     read: BTreeSet<TableId>,
+    /// The views whose names no table or view has any more, with those names.
+    gone: BTreeMap<ViewId, String>,
 }
 
 impl Drift {
@@ -48,7 +50,16 @@ impl Drift {
             rebuilt.extend((successor.id != table.id).then_some(table.id));
             replaced.extend(columns);
         }
-        Drift { change, fenced, replaced, dropped, rebuilt, read }
+        let is_relation = |it: &Object| matches!(it, Object::Table(_) | Object::View(_));
+        let gone = known.views().filter(|view| !latest.named(&view.name).is_some_and(is_relation));
+        let gone = gone.map(|view| (view.id, view.name.to_string())).collect();
+        Drift { change, fenced, replaced, dropped, rebuilt, read, gone }
+    }
+
+    /// The views that are named among `premises`, and could not be found by those names now.
+    pub fn gone(&self, premises: &BTreeSet<Premise>) -> impl Iterator<Item = (ViewId, &str)> {
+        let gone = self.gone.iter().map(|(&id, name)| (id, name.as_str()));
+        gone.filter(|&(id, _)| premises.contains(&Premise::Name(ObjectId::View(id))))
     }
 
     /// Whether anything has changed that SQL can see.

@@ -163,7 +163,7 @@ impl Wait {
     /// When a closed round ends that begins now.
     fn begin_round(&mut self, change: &Change) -> Instant {
         let now = Instant::now();
-        if change.is_severe() {
+        if change.heeds_stranded() {
             // Short transactions are outlasted in any round, though an idle one has used up the patience.
             let until = self.patient_until.get_or_insert(now + LATECOMER_PATIENCE);
             *until = (*until).max(now + FIRST_ROUND);
@@ -375,7 +375,7 @@ impl Migrations {
             let this = this.clone();
             async move {
                 let _ = this.reach(after).await;
-                if change.is_severe() {
+                if change.heeds_stranded() {
                     this.0.writers.catch_up(&this.0.stream.head().state);
                 }
                 this.0.writers.survey((gate, turn), change, closed_for)

@@ -8,7 +8,8 @@
 //! stopped, since the migration waits for them.
 //!
 //! A change of a default, and the replacement, drop or rename of a view, also wait for the writers that have relied on the
-//! old one, or could not move on and still may. A row that was made by it would fit no order if it appeared afterwards.
+//! old one. A row that was made by it would fit no order if it appeared afterwards. A writer that could not move on, and
+//! may yet come to the old one, is waited for only if that would be valid: it is refused a view whose name has gone.
 //! A *latecomer* is a transaction that will be one of those if it writes. It is waited for only for a while. So is one that
 //! has read the system tables and nothing that the migration changes, if it may yet come to be in the way.
 //!
@@ -26,8 +27,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use weir_cluster::{ClusterState, MigrationId, SubmissionId, WorkerId};
 use weir_plan::{
-    Catalog, Derivation, ObjectId, Premise, Privilege, ReferentialAction, RoleId, changed_defaults,
-    is_redefined, renamed_destinations,
+    Catalog, Derivation, Object, ObjectId, Premise, Privilege, ReferentialAction, RoleId,
+    changed_defaults, is_redefined, is_replaced, renamed_destinations,
 };
 use weir_sql::Statement;
 use weir_sql::ddl::unused;
@@ -152,13 +153,16 @@ impl Usage {
     /// Whether their transaction may come to write `table`. A role that can only read it holds up no change.
     pub(super) fn may_write(&self, table: TableId) -> bool {
         use Privilege::{Delete, Insert, Truncate, Update};
-        let is_allowed = |(role, catalog): &(RoleId, Arc<Catalog>)| {
-            let (roles, object) = (catalog.roles(), ObjectId::Table(table));
-            let allows =
-                |role| [Insert, Update, Delete, Truncate].map(|it| roles.allow(role, object, it));
-            roles.get(*role).is_some_and(|role| allows(role).contains(&true))
-        };
-        self.writes(table) || self.snapshot.as_ref().is_some_and(is_allowed)
+        let may = |privilege| self.may(privilege, ObjectId::Table(table));
+        self.writes(table) || [Insert, Update, Delete, Truncate].into_iter().any(may)
+    }
+
+    /// Whether their role has `privilege` on `object`, by their snapshot.
+    fn may(&self, privilege: Privilege, object: ObjectId) -> bool {
+        self.snapshot.as_ref().is_some_and(|(role, catalog)| {
+            let roles = catalog.roles();
+            roles.get(*role).is_some_and(|role| roles.allow(role, object, privilege))
+        })
     }
 
     fn may_write_any(&self) -> bool {
@@ -166,11 +170,16 @@ impl Usage {
         tables.any(|table| self.may_write(table.id))
     }
 
-    /// Whether they have inserted into `table` without knowing the column `number`.
-    fn inserts_without(&self, table: TableId, number: usize) -> bool {
+    /// Whether their transaction may leave a row with an older default in the column `number` of `table`.
+    fn may_take_default(&self, table: TableId, number: usize, is_stranded: bool) -> bool {
         let known = self.snapshot.as_ref().and_then(|(_, catalog)| catalog.table(table));
+        let Some(known) = known else { return false };
+        if known.columns.get(number).is_some_and(|column| !column.dropped) {
+            return is_stranded && self.may_write(table);
+        }
+        // Only a new row takes the default of a column that its writer does not know.
         self.premises.contains(&later_columns(table))
-            && known.is_some_and(|it| it.columns.get(number).is_none_or(|column| column.dropped))
+            || (is_stranded && self.may(Privilege::Insert, ObjectId::Table(table)))
     }
 }
 
@@ -182,6 +191,10 @@ pub(super) struct Change {
     pub altered: BTreeSet<Premise>,
     /// The defaults that it changes, and the views that it replaces, drops or renames.
     pub superseded: BTreeSet<Premise>,
+    /// Those of the views that remain, with another query.
+    replaced: BTreeSet<Premise>,
+    /// The names that it gives to tables and views. An open transaction may still know a view by one of them.
+    names: BTreeMap<String, ObjectId>,
     /// Whether it still waits for latecomers.
     pub is_patient: bool,
     /// The tables that its own transaction has read, and whether it has left any of those rows as they were.
@@ -229,6 +242,13 @@ impl Change {
         }
         let views = old.views().map(|view| Premise::View(view.id));
         change.superseded.extend(views.filter(|view| view.is_superseded(old, new)));
+        let replaced = old.views().filter(|it| new.view(it.id).is_some() && is_replaced(it, new));
+        change.replaced = replaced.map(|view| Premise::View(view.id)).collect();
+        let tables = new.tables().filter(|table| table.derivation.is_none());
+        let relations = (tables.map(|table| (&table.name, ObjectId::Table(table.id))))
+            .chain(new.views().map(|view| (&view.name, ObjectId::View(view.id))));
+        let named = relations.filter(|(name, id)| old.named(name).is_none_or(|it| it.id() != *id));
+        change.names = named.map(|(name, id)| (name.to_string(), id)).collect();
         // One that is dropped makes its writes invalid, and has an error of its own.
         let kept = old.objects().map(|object| object.id()).filter(|&id| new.object(id).is_some());
         change.redefined = kept.filter(|&id| is_redefined(id, old, new)).collect();
@@ -270,11 +290,24 @@ impl Change {
         Change { edited: self.edited, in_transaction: self.in_transaction, ..Change::default() }
     }
 
-    pub fn is_harmless(&self) -> bool {
-        self.altered.is_empty() && self.edited.is_empty()
+    /// The part of it that must still be waited for when the cluster publishes it.
+    pub fn at_publication(self) -> Change {
+        if self.is_severe() {
+            return self;
+        }
+        Change { names: self.names, in_transaction: self.in_transaction, ..Change::default() }
     }
 
-    /// Whether it may have to wait for a transaction that has no DDL. Few changes may, and only those stop newcomers.
+    pub fn is_harmless(&self) -> bool {
+        self.altered.is_empty() && self.edited.is_empty() && self.names.is_empty()
+    }
+
+    /// Whether it may have to wait for a transaction because that could not move on.
+    pub fn heeds_stranded(&self) -> bool {
+        self.is_severe() || !self.names.is_empty()
+    }
+
+    /// Whether it may have to wait for a transaction that begins now and has no DDL. Few changes may, and only those stop newcomers.
     pub fn is_severe(&self) -> bool {
         !(self.earlier.is_empty()
             && self.superseded.is_empty()
@@ -329,17 +362,34 @@ impl Change {
                     || !self.untraced.is_disjoint(&usage.premises)))
     }
 
-    /// Whether a transaction could not move on past it, and may yet write by what it supersedes.
+    /// Whether a transaction could not move on past it, and may yet write by an old default or a view's old query.
     fn may_be_outlived(&self, usage: &Usage, has_drifted: bool) -> bool {
         let is_stranded = has_drifted || !self.altered.is_disjoint(&usage.premises);
         let may_take = |premise: &Premise| match *premise {
-            Premise::Default(table, number) => {
-                (is_stranded && usage.may_write(table)) || usage.inserts_without(table, number)
-            }
+            Premise::Default(table, number) => usage.may_take_default(table, number, is_stranded),
             _ => false,
         };
-        let has_view = self.superseded.iter().any(|it| !matches!(it, Premise::Default(..)));
-        self.superseded.iter().any(may_take) || (has_view && is_stranded && usage.may_write_any())
+        self.superseded.iter().any(may_take)
+            || (is_stranded && self.outdates_a_view_of(usage) && usage.may_write_any())
+    }
+
+    /// Whether a transaction has read a view that it supersedes, or could read one whose name then means something else.
+    fn outdates_a_view_of(&self, usage: &Usage) -> bool {
+        let Some((_, known)) = &usage.snapshot else { return false };
+        let has_read = |it: &Premise| matches!(it, Premise::View(_)) && usage.premises.contains(it);
+        let may_read = |view: ObjectId| usage.may(Privilege::Select, view);
+        let is_taken = |(name, id): (&String, &ObjectId)| {
+            let old = known.named(name).map(Object::id);
+            old.is_some_and(|old| matches!(old, ObjectId::View(_)) && old != *id && may_read(old))
+        };
+        // A view can be read through one above it, without a grant of its own.
+        let within_reach = || {
+            let views = known.views().map(|view| ObjectId::View(view.id));
+            Premise::of_views(&views.filter(|&view| may_read(view)).collect(), known)
+        };
+        self.superseded.iter().any(has_read)
+            || self.names.iter().any(is_taken)
+            || (!self.replaced.is_empty() && !self.replaced.is_disjoint(&within_reach()))
     }
 }
 

@@ -88,6 +88,8 @@ struct Data {
     laxer: Vec<Arc<Catalog>>,
     /// The version of the catalog that it has failed to [move on](moves) to.
     stuck_before: Option<u64>,
+    /// What it gets if it writes, because it has read a view that had gone by then.
+    missing_view: Option<Error>,
     /// Whether a move was cut short, after which it can only end.
     is_torn: bool,
     /// The workspace before any write.
@@ -145,6 +147,7 @@ impl Data {
             queried: BTreeSet::new(),
             copied: Copied::default(),
             stuck_before: None,
+            missing_view: None,
             is_torn: false,
             workspace,
             pinned: Instant::now(),
@@ -491,6 +494,9 @@ impl Session {
                 false => false,
             };
             if is_admitted && !has_moved {
+                if self.is_behind() {
+                    Box::pin(self.check_views_remain(&binding)).await?;
+                }
                 return Ok(binding);
             }
         }
@@ -905,7 +911,8 @@ impl Session {
         Ok(())
     }
 
-    async fn commit_data(&mut self, data: Data) -> Result<Position> {
+    async fn commit_data(&mut self, mut data: Data) -> Result<Position> {
+        data.missing_view.take().map_or(Ok(()), Err)?;
         let guard = self.guard.clone();
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
         // It relies on its role's grants, unless it is a lone load, which cannot be told to try again.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use weir_log::Step;
 use weir_plan::{Amendment, Catalog, Constraint, ObjectId, OutputColumn, Premise, Read};
-use weir_types::{Result, TableId};
+use weir_types::{Error, Result, SqlState, TableId};
 
 use super::{Data, Session, Transaction, expired};
 use crate::migration::{Draft, Drift, Usage};
@@ -75,6 +75,36 @@ impl Session {
             }
         }
         self.move_to_latest().await
+    }
+
+    /// Fails if a transaction that writes has come to a view only after that was dropped or renamed, since the change
+    /// has not waited for it. Its next statement has this `binding`. One that only reads keeps its snapshot.
+    pub(super) async fn check_views_remain(&mut self, binding: &Binding) -> Result<()> {
+        let mut gone = None;
+        if self.missing_view(binding).is_some() {
+            // It may have been made again, and this worker not know yet.
+            self.guard.run(self.worker.latest()).await?;
+            gone = self.missing_view(binding);
+        }
+        let data = self.data();
+        if data.has_written() || !Usage::of(binding).written.is_empty() {
+            return gone.or(data.missing_view.clone()).map_or(Ok(()), Err);
+        }
+        data.missing_view = data.missing_view.take().or(gone);
+        Ok(())
+    }
+
+    /// The error for a view that `binding` names and that has gone, unless the transaction has read it already.
+    fn missing_view(&mut self, binding: &Binding) -> Option<Error> {
+        let (drift, data) = (self.drift()?, self.data());
+        let has_read = |view: Premise| {
+            data.view_reads.premises().any(|it| *it == view)
+                || data.workspace.transaction.premises().contains(&view)
+        };
+        let (_, name) = drift.gone(&binding.premises).find(|it| !has_read(Premise::View(it.0)))?;
+        let error =
+            Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
+        Some(error.with_detail("It was dropped or renamed before this transaction came to it."))
     }
 
     pub(super) async fn move_to_latest(&mut self) -> Result<bool> {
