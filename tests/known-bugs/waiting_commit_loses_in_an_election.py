@@ -14,8 +14,11 @@ def attack(cluster):
     run(writer, "BEGIN", "SELECT n FROM flags WHERE id = 0", "INSERT INTO t VALUES (-1, 0), (-2, 0)")
     commit = meanwhile(lambda: attempt(writer, "COMMIT"))
     time.sleep(0.9)
+    # The write wins most such races anyway. This has it win all.
+    cluster.workers[0].pause()
     next(voter for voter in cluster.voters if voter.listen == address).kill()
     assert eventually(lambda: not attempt(later, "UPDATE flags SET n = 1 WHERE id = 0"), 20)
+    cluster.workers[0].resume()
     assert index().sqlstate == "23505"
     if error := commit():
         assert error.sqlstate == "40001", error
