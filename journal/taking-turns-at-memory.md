@@ -25,5 +25,5 @@ reserves a statement has seven eighths of the budget, and only then is `53200` i
 
 Turns are no use against other kinds of work, so a quarter of the statements' budget is granted whatever the pool says.
 
-**Costs.** A statement can run up to six times. A query that has sent rows cannot run again, and gets `57P03`. Nothing here was timed;
+**Costs.** A statement can run up to six times. A query that has sent [more than a few rows](bugs/new-small-read-shed-after-its-first-rows.md) cannot run again, and gets `57P03`. Nothing here was timed;
 `tests/memory.rs` passes unchanged.

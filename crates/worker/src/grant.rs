@@ -8,6 +8,7 @@
 //! A write waits for as long as that takes. A read gives up in the end with `57P03`. So does a write
 //! that holds memory while it waits, as in a transaction, since two such could wait for each other.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_exec::RowStream;
-use weir_types::{Account, Budget, Error, Result, Shortfall, SqlState};
+use weir_types::{Account, Budget, Error, Result, Row, Shortfall, SqlState};
 
 /// How long a statement waits, if it cannot wait for ever.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -27,6 +28,8 @@ const MAX_ABSENCE: Duration = Duration::from_secs(4);
 /// How long it first leaves the process to shrink, or other work to finish, and how often that doubles.
 const SETTLING: Duration = Duration::from_millis(250);
 const MAX_SETTLINGS: u32 = 6;
+/// A query that has given out more than this is not run again.
+const MAX_REPEATED_BYTES: usize = 64 << 10;
 
 /// The memory of all statements, and their line for it. Clones share everything.
 #[derive(Clone)]
@@ -61,27 +64,12 @@ impl MemoryGrant {
         Turn { grant: self.clone(), is_write: true, reserved: 0, deadline: None, settlings: 0 }
     }
 
-    /// The rows of a query, which `start` runs again for as long as none has been given out.
+    /// The rows of a query, which `start` runs again for as long as few have been given out.
     pub fn stream(&self, start: impl Fn() -> RowStream + Send + 'static) -> RowStream {
-        let mut turn = self.turn_to_write();
-        turn.is_write = false;
-        let rows = async move {
-            loop {
-                let mut batches = start();
-                let error = match batches.try_next().await {
-                    Ok(None) => return Ok(stream::empty().boxed()),
-                    Ok(first) => {
-                        let grant = turn.grant.clone();
-                        let rest = batches.map_err(move |error| grant.excuse(error));
-                        return Ok::<_, Error>(stream::iter(first.map(Ok)).chain(rest).boxed());
-                    }
-                    Err(error) => error,
-                };
-                drop(batches);
-                Box::pin(turn.wait_after(error)).await?;
-            }
-        };
-        stream::once(rows).try_flatten().boxed()
+        let (grant, start) = (self.clone(), Some(Box::new(start) as Start));
+        let query = Query { grant, start, run: None, given: Digest::default(), given_bytes: 0 };
+        stream::try_unfold(query, async |mut query| Ok(query.next().await?.map(|it| (it, query))))
+            .boxed()
     }
 
     /// The error for work that cannot be run again: `57P03` if it was others who had the memory.
@@ -93,6 +81,87 @@ impl MemoryGrant {
 
     fn shortfall(&self, error: &Error) -> Option<Shortfall> {
         self.account.take_shortfall().filter(|_| error.code == SqlState::OUT_OF_MEMORY)
+    }
+}
+
+type Start = Box<dyn Fn() -> RowStream + Send>;
+
+/// A query that is giving out its rows.
+///
+/// A further run takes over only if it begins with the very rows that have been given out. So the
+/// answer is always that of one run, whatever the query leaves to chance.
+struct Query {
+    grant: MemoryGrant,
+    /// `None` once it has given out too much to be run again.
+    start: Option<Start>,
+    run: Option<RowStream>,
+    given: Digest,
+    given_bytes: usize,
+}
+
+/// Stands for a sequence of rows.
+#[derive(Default)]
+struct Digest {
+    rows: usize,
+    hasher: DefaultHasher,
+}
+
+impl Digest {
+    fn extend(&mut self, rows: &[Row]) {
+        self.rows += rows.len();
+        rows.iter().for_each(|row| row.hash(&mut self.hasher));
+    }
+
+    fn is_same(&self, other: &Digest) -> bool {
+        self.rows == other.rows && self.hasher.finish() == other.hasher.finish()
+    }
+}
+
+impl Query {
+    /// The next batch. What has been set aside to get it goes back at once, since the client may be slow.
+    async fn next(&mut self) -> Result<Option<Vec<Row>>> {
+        let mut turn = self.grant.turn_to_write();
+        turn.is_write = false;
+        let batch = loop {
+            let next = match &mut self.run {
+                Some(run) => run.try_next().await,
+                None => self.begin().await,
+            };
+            match next {
+                Ok(batch) => break batch,
+                Err(error) if self.start.is_none() => return Err(self.grant.excuse(error)),
+                Err(error) => {
+                    self.run = None;
+                    Box::pin(turn.wait_after(error)).await?;
+                }
+            }
+        };
+        if let (Some(rows), Some(_)) = (&batch, &self.start) {
+            self.given_bytes +=
+                rows.iter().map(|row| size_of::<Row>() + row.heap_size()).sum::<usize>();
+            if self.given_bytes <= MAX_REPEATED_BYTES {
+                self.given.extend(rows);
+            } else {
+                self.start = None;
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Begins a run, and gives its first batch after the rows that have been given out.
+    async fn begin(&mut self) -> Result<Option<Vec<Row>>> {
+        let run = self.run.insert(self.start.as_ref().expect("it may be run again")());
+        let mut repeated = Digest::default();
+        let mut rest = Vec::new();
+        while repeated.rows < self.given.rows {
+            rest = run.try_next().await?.ok_or_else(crowded)?;
+            let count = rest.len().min(self.given.rows - repeated.rows);
+            repeated.extend(rest.drain(..count).as_slice());
+        }
+        if !repeated.is_same(&self.given) {
+            return Err(crowded());
+        }
+        if rest.is_empty() { run.try_next().await } else { Ok(Some(rest)) }
     }
 }
 
@@ -174,6 +243,7 @@ pub(crate) fn crowded() -> Error {
 #[cfg(test)]
 mod tests {
     use futures::future::{join, join_all};
+    use weir_types::Value;
 
     use super::*;
 
@@ -242,6 +312,56 @@ mod tests {
             drop(held);
         };
         assert_eq!(join(write(grants.grant(), 30), others).await.0, Ok(()));
+    }
+
+    /// The answer to a query that needs much memory only after its first batch, while another has that for a moment.
+    /// Each of its runs has its own batches.
+    async fn read_in_parts(runs: [Vec<Vec<i64>>; 2]) -> Result<Vec<Row>, SqlState> {
+        let grants = grants();
+        let (grant, held) = (grants.grant(), grants.budget.charge(60 * MIB).unwrap());
+        let (budget, runs) = (grant.budget().clone(), parking_lot::Mutex::new(runs.into_iter()));
+        let start = move || {
+            let (budget, batches) = (budget.clone(), runs.lock().next().unwrap());
+            let produce = move |(at, batch): (usize, Vec<i64>)| {
+                budget.charge(if at == 0 { 0 } else { 10 * MIB }).map(|_| rows(&batch))
+            };
+            stream::iter(batches).enumerate().map(produce).boxed()
+        };
+        let finish = async {
+            sleep(Duration::from_secs(3)).await;
+            drop(held);
+        };
+        let answer = join(grant.stream(start).try_concat(), finish).await.0;
+        assert_eq!(grants.budget.available(), 64 * MIB);
+        answer.map_err(|error| error.code)
+    }
+
+    fn rows(numbers: &[i64]) -> Vec<Row> {
+        numbers.iter().map(|&number| Row::from(vec![Value::Int(number)])).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_has_given_out_a_few_rows_waits_its_turn_and_goes_on_after_them() {
+        for again in [
+            vec![vec![1, 2], vec![3, 4]],
+            vec![vec![1], vec![], vec![2, 3], vec![4]],
+            vec![vec![1, 2, 3, 4]],
+        ] {
+            let answer = read_in_parts([vec![vec![1, 2], vec![3, 4]], again]).await;
+            assert_eq!(answer, Ok(rows(&[1, 2, 3, 4])));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_is_shed_if_it_begins_otherwise_the_next_time_or_has_given_out_much() {
+        let many = vec![vec![0; MAX_REPEATED_BYTES], vec![1]];
+        for runs in [
+            [vec![vec![1, 2], vec![3]], vec![vec![2, 1], vec![3]]],
+            [vec![vec![1, 2], vec![3]], vec![vec![1]]],
+            [many.clone(), many],
+        ] {
+            assert_eq!(read_in_parts(runs).await, Err(SqlState::CANNOT_CONNECT_NOW));
+        }
     }
 
     #[tokio::test(start_paused = true)]
