@@ -26,6 +26,6 @@ pub use admin::{
 pub use conflict::reserved_whole;
 pub use disk::{FileDisk, LogDisk, SimulatedDisk};
 pub use protocol::{Parting, Refusal};
-pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize, check_row_size};
+pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize, check_decoded_row_size, check_row_size};
 pub use stream::{Follower, Gap, Step, Stream, StreamConfig};
 pub use voter::Voter;

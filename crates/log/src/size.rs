@@ -16,6 +16,9 @@ const MIN_CAPACITY_BYTES: u64 = 16 << 20;
 /// An entry can be applied a row at a time, but a row is never split. The engine holds one from each of its files while
 /// it reads or compacts them, and several reads and copies go on at once. So a row gets this part of a submission's limit.
 const ROWS_PER_SUBMISSION: u64 = 4;
+/// An array or a document takes many times more to hold than to store, and a decoded row gets this part. A restore holds it twice,
+/// or once with its line, in what statements share. That is under two submissions, of which it must leave much for its flights and other rows.
+const DECODED_ROWS_PER_SUBMISSION: u64 = 3;
 /// What a row and a read take once decoded, besides their bytes, for each of the [`COPIES`].
 const ROW_BYTES: usize = 128;
 const READ_BYTES: usize = 32;
@@ -30,15 +33,24 @@ pub fn capacity_of(memory_bytes: u64) -> u64 {
 
 /// Fails with `54000` unless every worker can store, copy and serve a row of this many bytes.
 pub fn check_row_size(bytes: usize, placement: &Placement) -> Result<()> {
+    check_part(bytes, ROWS_PER_SUBMISSION, "KiB", placement)
+}
+
+/// Fails with `54000` unless every worker has ample room to restore a row that takes this many bytes once it is decoded.
+pub fn check_decoded_row_size(bytes: usize, placement: &Placement) -> Result<()> {
+    check_part(bytes, DECODED_ROWS_PER_SUBMISSION, "KiB in memory", placement)
+}
+
+fn check_part(bytes: usize, parts: u64, unit: &str, placement: &Placement) -> Result<()> {
     let Some((worker, capacity)) = placement.least_worker_capacity() else { return Ok(()) };
-    let limit = capacity / ROWS_PER_SUBMISSION;
+    let limit = capacity / parts;
     if bytes as u64 <= limit {
         return Ok(());
     }
     let (size, limit) = (bytes.div_ceil(1 << 10), limit >> 10);
     Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "a row is too large")
         .with_detail(format!(
-            "It takes {size} KiB, and the memory of worker {worker} sets a limit of {limit} KiB."
+            "It takes {size} {unit}, and the memory of worker {worker} sets a limit of {limit} KiB."
         ))
         .with_hint("Use shorter values, or give that worker more --memory."))
 }

@@ -35,7 +35,7 @@ use weir_types::{Position, Result, SqlState, TableId};
 
 use super::commit::{MAX_ATTEMPTS, harmless};
 use super::copies::is_older;
-use super::size::{check_rows, fits};
+use super::size::{check_restorable, check_rows, fits};
 use super::writers::{Change, acts};
 use super::{Draft, Writer, concurrent_change};
 use crate::Keeping;
@@ -401,6 +401,7 @@ impl Committing {
         }
         let mut submission = self.workspace.submission();
         check_rows(&submission.changes, &state.catalog, &state.placement)?;
+        check_restorable(&submission.changes, &state.catalog, &state.placement)?;
         let view = |premise| if let Premise::View(id) = premise { Some(id) } else { None };
         let views = self.held_where(|it| matches!(it, Premise::View(_)));
         submission.views = views.into_iter().filter_map(view).collect();

@@ -191,7 +191,9 @@ impl Load {
         self.hold.check(&head)?;
         let rows = self.rows_of(lines, head.clone()).await?;
         let table = head.state.catalog.table(self.copy.table).ok_or_else(concurrent_change)?;
-        rows.iter().try_for_each(|row| check_staged(row, table, &head.state.placement))?;
+        let is_restored = self.copy.format.compact;
+        rows.iter()
+            .try_for_each(|row| check_staged(row, (table, is_restored), &head.state.placement))?;
         self.shipment.add(&rows).await?;
         if self.reported.0.elapsed() >= REPORT_INTERVAL {
             self.report(false).await?;

@@ -2,12 +2,14 @@
 
 use weir_cluster::{ClusterState, Placement};
 use weir_exec::{Consequences, submitted_bytes};
-use weir_log::{SubmissionSize, check_row_size};
+use weir_log::{SubmissionSize, check_decoded_row_size, check_row_size};
 use weir_plan::{Catalog, Read, Table};
-use weir_types::{Change, Error, PackedRow, Result, Row, Value};
+use weir_types::{Change, Error, PackedRow, Result, Row, Type, Value};
 
 /// A row that takes less memory than this fits in any transaction.
 const SMALL_ROW_BYTES: usize = 1 << 20;
+/// A packed byte takes no more than this once it is decoded.
+const MAX_DECODED_BYTES: usize = 64;
 
 /// The packed size of a row. The defaults of added columns do not count, so that a row which has grown by them can
 /// still be updated and restored.
@@ -18,6 +20,38 @@ fn own_bytes(row: &Row, table: &Table) -> usize {
         other => PackedRow::pack(std::slice::from_ref(other)).as_bytes().len(),
     };
     own.map(bytes).sum()
+}
+
+/// Like [`own_bytes`], but in memory.
+fn own_decoded_bytes(row: &Row, table: &Table) -> usize {
+    let own = row.iter().zip(&table.columns).filter(|(value, column)| **value != column.missing);
+    own.map(|(value, _)| value.heap_size()).sum()
+}
+
+/// Fails if a change makes a row that some worker might lack the memory to restore. One that was so already may stay as large.
+pub(super) fn check_restorable(
+    changes: &[Change],
+    catalog: &Catalog,
+    placement: &Placement,
+) -> Result<()> {
+    let may_be_large = |row: &&PackedRow| {
+        let most = row.as_bytes().len() * MAX_DECODED_BYTES;
+        most >= SMALL_ROW_BYTES && check_decoded_row_size(most, placement).is_err()
+    };
+    let swells = |table: &&Table| {
+        table.columns.iter().any(|column| matches!(column.ty, Type::Array(_) | Type::Jsonb))
+    };
+    for Change { table, before, after } in changes {
+        let Some(after) = after.as_ref().filter(may_be_large) else { continue };
+        let Some(table) = catalog.table(*table).map(|it| &**it).filter(swells) else { continue };
+        let own = |row: &PackedRow| own_decoded_bytes(&row.unpack(), table);
+        let bytes = own(after);
+        let checked = check_decoded_row_size(bytes, placement);
+        if checked.is_err() && before.as_ref().is_none_or(|before| own(before) < bytes) {
+            return checked;
+        }
+    }
+    Ok(())
 }
 
 /// Fails if a change makes a row too large for some worker. One that was so already may stay as large.
@@ -45,12 +79,20 @@ pub(super) fn check_rows(
 }
 
 /// Fails if a row that bypasses the log is too large for some worker, or to go through the log, as it must to be deleted.
-pub(super) fn check_staged(row: &Row, table: &Table, placement: &Placement) -> Result<()> {
+/// A restore takes any row that it has been able to decode.
+pub(super) fn check_staged(
+    row: &Row,
+    (table, is_restored): (&Table, bool),
+    placement: &Placement,
+) -> Result<()> {
     if row.heap_size() < SMALL_ROW_BYTES {
         return Ok(());
     }
     let bytes = own_bytes(row, table);
     check_row_size(bytes, placement)?;
+    if !is_restored {
+        check_decoded_row_size(own_decoded_bytes(row, table), placement)?;
+    }
     // Each column also has a tag and a length.
     let bytes = bytes + 8 * row.len();
     SubmissionSize { bytes, rows: 1, reads: 0 }.check(placement).map_err(|error| {

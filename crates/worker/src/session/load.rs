@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tokio::time::Instant;
 use weir_expr::Expr;
-use weir_log::SubmissionSize;
+use weir_log::{SubmissionSize, check_decoded_row_size};
 use weir_plan::{
     Catalog, Column, CopyIn, OutputColumn, Premise, changed_defaults, loses_a_constraint,
     renamed_destinations,
@@ -202,7 +202,10 @@ impl Session {
         let defaults = columns.saturating_sub(copy.fields.len()) * DEFAULT_BYTES;
         let (bytes, rows) = (2 * gathered.wire_bytes + gathered.rows * defaults, gathered.rows);
         let size = SubmissionSize { bytes, rows, reads: rows * lookups };
+        // Only a load can restore a row that is longer than a write may make it now.
         let is_large = size.check(&head.state.placement).is_err()
+            || copy.format.compact
+                && check_decoded_row_size(gathered.memory_bytes, &head.state.placement).is_err()
             || needed > (self.worker.budget().available() / 4 * 3).max(MIN_STAGED_BYTES);
         (is_large || self.settings.current.stages_copies()) && !self.has_changed_anything()
     }
