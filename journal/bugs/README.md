@@ -224,6 +224,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
 - [prepare-outlasts-its-timeout](new-prepare-outlasts-its-timeout.md): A long statement waited for room beyond `statement_timeout`
 - [provisional-store-fails-again](new-provisional-store-fails-again.md): Two stores of three that failed again while they were being replaced waited for each other
+- [queued-load-kept-old-names](new-queued-load-kept-old-names.md): A staged `COPY` that had queued behind a rename got `40001`
 - [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work
 - [read-only-made-writable](new-read-only-made-writable.md): A transaction that had read as `READ ONLY` could be made to write
 - [read-write-after-a-constant](new-read-write-after-a-constant.md): A read-only block could be made writable after `SELECT 1`

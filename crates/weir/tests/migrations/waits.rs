@@ -693,6 +693,49 @@ fn a_load_queues_behind_a_change_that_waits_for_another() -> Result<()> {
 }
 
 #[test]
+fn a_load_that_has_queued_behind_a_rename_goes_by_the_new_names() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let rename = "ALTER TABLE t RENAME x TO y";
+    let swap = "ALTER TABLE t RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, x int)";
+    for begin in ["BEGIN; TABLE other", "BEGIN", ""] {
+        for (change, list, outcome, after) in [
+            (rename, "", "ok", "1,1 2,2"),
+            (rename, "(id, x)", "42703", "1,1"),
+            (swap, "", "ok", "2,2"),
+        ] {
+            admin.batch_execute(
+                "DROP TABLE IF EXISTS t, old, other, busy; CREATE TABLE t (id int PRIMARY KEY, x int);
+                 CREATE TABLE other (id int PRIMARY KEY); CREATE TABLE busy (id int PRIMARY KEY)",
+            )?;
+            // The check makes it a migration that is declared at once, and whose publication waits for the insert.
+            first.batch_execute("BEGIN; INSERT INTO t VALUES (1, 1)")?;
+            let checked = format!("{change}; ALTER TABLE busy ADD CHECK (id > 0)");
+            let migration = Migrating::start(&cluster, &[&checked])?;
+            let mut second = connect(&cluster, 2)?;
+            second.batch_execute("SET weir.copy = 'staged'")?;
+            second.batch_execute(begin)?;
+            let loading = thread::spawn(move || {
+                let loaded =
+                    second.copy_in(&format!("COPY t {list} FROM STDIN")).and_then(|mut copy| {
+                        writeln!(copy, "2\t2").unwrap();
+                        copy.finish()
+                    });
+                [code(loaded), codes(&mut second, "COMMIT")]
+            });
+            // A load that comes too late to queue has the same outcome.
+            admin.batch_execute("SELECT pg_sleep(0.5)")?;
+            first.batch_execute("COMMIT")?;
+            let case = format!("{begin}; COPY t {list}, behind {change}");
+            assert_eq!(migration.end(), "ok", "{case}");
+            assert_eq!(loading.join().unwrap(), [outcome, "ok"], "{case}");
+            assert_eq!(rows(&mut admin, "SELECT * FROM t ORDER BY id")?, after, "{case}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_check_has_memory_though_open_transactions_hold_all_that_statements_may() -> Result<()> {
     let options = Options { voters: 1, workers: 1, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
     let cluster = Cluster::start(Options { memory: "256MiB".into(), ..options })?;

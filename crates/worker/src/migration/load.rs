@@ -52,6 +52,8 @@ pub struct Load {
     now: i64,
     /// When the log was last told of its progress, and of how many rows.
     reported: (Instant, u64),
+    /// Whether it has waited for a migration, which has then not waited for its transaction.
+    pub(crate) has_queued: bool,
 }
 
 impl Observed {
@@ -82,15 +84,15 @@ impl Observed {
 }
 
 impl Migrations {
-    /// Declares a load into `table`, once no migration is changing that, or is waiting to.
+    /// Declares a load into `table`, once no migration is changing that, or is waiting to. Says whether one was.
     async fn declare_load(
         &self,
         worker: &Worker,
         table: &Table,
         observed: &mut Observed,
         (guard, writers): (&Guard, &[&Writer]),
-    ) -> Result<(Hold, Position)> {
-        let since = Instant::now();
+    ) -> Result<(Hold, Position, bool)> {
+        let (since, mut has_queued) = (Instant::now(), false);
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.0.turn.lock().await;
             let draft = Draft::new(&self.latest().await?);
@@ -103,6 +105,7 @@ impl Migrations {
                 drop(turn);
                 // It comes second, and so must not be waited for.
                 writers.iter().for_each(|writer| writer.withdraw());
+                has_queued = true;
                 guard.wait(since, self.end_of(id)).await?;
                 continue;
             }
@@ -116,7 +119,7 @@ impl Migrations {
             observed.advance(worker, draft.origin().position).await?;
             let hold = Hold::new(self, draft.migration_id());
             if let Some(declared) = self.race(declaration, observed.submission(self)).await? {
-                return Ok((hold, declared));
+                return Ok((hold, declared, has_queued));
             }
         }
         Err(concurrent_change())
@@ -150,7 +153,7 @@ impl Load {
         let (flights, flight_bytes) = guard.run(lease_flights(&grant)).await?;
         let declaring =
             worker.migrations().declare_load(worker, &copy.bound, &mut observed, (&guard, writers));
-        let (hold, declared) = guard.run(declaring).await.map_err(harmless)?;
+        let (hold, declared, has_queued) = guard.run(declaring).await.map_err(harmless)?;
         let step = worker.reach(declared).await?;
         hold.check(&step)?;
         Ok(Load {
@@ -161,6 +164,7 @@ impl Load {
             premises,
             began_by,
             reported: (Instant::now(), 0),
+            has_queued,
             guard,
             grant,
             hold,

@@ -88,8 +88,11 @@ impl Copying {
     /// Whether it can take the values that have been decoded for `older`.
     fn can_replace(&self, older: &Copying) -> bool {
         let (old, new) = (older.plan(), self.plan());
-        let fits =
-            |(a, b): (&OutputColumn, &OutputColumn)| a.name == b.name && widens(&a.ty, &b.ty);
+        // Without a list of columns, it may fill the same ones under other names.
+        let fills_the_same = old.table == new.table && old.row == new.row;
+        let fits = |(a, b): (&OutputColumn, &OutputColumn)| {
+            (a.name == b.name || fills_the_same) && widens(&a.ty, &b.ty)
+        };
         old.fields.len() == new.fields.len() && old.fields.iter().zip(&new.fields).all(fits)
     }
 }
@@ -215,9 +218,8 @@ impl Session {
         self.check_writable("COPY")?;
         self.start_clock();
         let has_snapshot = self.pinned_catalog().is_some();
-        let observed = self.observed().await?;
+        let mut observed = self.observed().await?;
         self.check_still_allowed(&copying.0)?;
-        let bounds = (self.guard.clone(), self.grant.clone());
         let own = copying.2.clone();
         let mut copying = copying.clone();
         if !has_snapshot {
@@ -227,26 +229,39 @@ impl Session {
                 copying = anew;
             }
         }
-        let began_by = copying.0.catalog.clone();
-        let statement = (copying.plan(), copying.0.premises_under(&began_by), began_by);
-        let writers = Vec::from_iter(own.as_deref().into_iter().chain(self.writer()));
-        let mut load =
-            Load::begin(&self.worker, bounds, statement, observed, &writers, self.now()).await?;
-        // It may have waited for a migration. From here on, changes to the table wait for it.
-        let catalog = self.worker.stream().head().state.catalog.clone();
-        if !has_snapshot {
-            let anew = self.carry_copy(&copying, catalog.clone()).await?;
-            if anew.plan().table != copying.plan().table {
-                return Err(concurrent_change());
+        loop {
+            let (bounds, began_by) =
+                ((self.guard.clone(), self.grant.clone()), copying.0.catalog.clone());
+            let statement = (copying.plan(), copying.0.premises_under(&began_by), began_by);
+            let writers = Vec::from_iter(own.as_deref().into_iter().chain(self.writer()));
+            let mut load =
+                Load::begin(&self.worker, bounds, statement, observed, &writers, self.now())
+                    .await?;
+            // It may have waited for a migration, and then comes second. So its transaction moves on, as for a
+            // statement that began only now. From here on, changes to the table wait for it.
+            let has_moved = load.has_queued
+                && self.is_behind()
+                && self.keep_up(&copying.1, &copying.0, None).await?;
+            let head = self.worker.stream().head();
+            let catalog = if has_moved { self.catalog() } else { head.state.catalog.clone() };
+            if !has_snapshot || has_moved {
+                let anew = self.carry_copy(&copying, catalog.clone()).await?;
+                if anew.plan().table != copying.plan().table {
+                    if !has_moved {
+                        return Err(concurrent_change());
+                    }
+                    (copying, observed) = (anew, self.observed().await?);
+                    continue;
+                }
+                load.rebind(anew.plan(), anew.0.premises_under(&catalog));
+            } else if let Some(column) = copying.lost_column(&catalog)
+                && copying.is_stranded(&catalog)
+            {
+                return Err(weir_exec::dropped_column(&copying.plan().bound, column));
             }
-            load.rebind(anew.plan(), anew.0.premises_under(&catalog));
-        } else if let Some(column) = copying.lost_column(&catalog)
-            && copying.is_stranded(&catalog)
-        {
-            return Err(weir_exec::dropped_column(&copying.plan().bound, column));
+            self.note_usage(Usage::of(&copying.0));
+            return Ok(load);
         }
-        self.note_usage(Usage::of(&copying.0));
-        Ok(load)
     }
 
     /// Ends a `COPY` whose rows are all staged, and with it its transaction if it `commits`.
