@@ -50,7 +50,8 @@ The other premises were settled so:
 and the seven after it. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
 Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py` and `writer_held_back_from_a_new_query.py`.
 
-**Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view. A replacement, a new default, or a new relation with a view's former name, also waits for one that could not move on. So a client that holds such a block open,
+**Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view. A replacement, a new default, or a new relation with a view's former name, also waits for one that could not move on.
+If a view is dropped and made again in two migrations, everyone finds it missing for that long. In one migration it goes on serving. So a client that holds such a block open,
 and waits for the change on another connection, waits until its `lock_timeout`. In PostgreSQL it would too, there or at the earlier change that holds the block back, unless that was a `REVOKE`.
 The change waits 2 s for an idle reader and, as before, 0.8 s for a silent worker. A new view that needs a backfill now asks the workers too. Blocks that may write are stopped for up to 250 ms at their first read of the view,
 and at their first write as for a rename. A writer on a worker that did not answer gets `40001`, and so does one whose own commit is waiting, if the change might deadlock with it. `Submission` and the request for writers have new fields, so all nodes must be of one version. Nothing stored has changed.

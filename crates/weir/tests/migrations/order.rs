@@ -150,6 +150,7 @@ fn a_writer_that_cannot_move_on_holds_up_no_drop_or_rename_and_does_not_find_the
 fn a_name_is_not_used_again_while_such_a_writer_knows_a_view_by_it() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute("SET lock_timeout = 3000")?;
     for again in [
         "CREATE VIEW v AS TABLE next",
         "ALTER VIEW next RENAME TO v",
