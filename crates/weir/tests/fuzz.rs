@@ -103,6 +103,23 @@ fn a_staged_copy_may_fail_at_once_for_a_column_that_was_dropped() {
 }
 
 #[test]
+fn a_block_that_cannot_move_on_may_fail_for_a_view_that_has_gone() {
+    accepts(
+        "a: CREATE TABLE t0 (id int PRIMARY KEY, i1 int, i2 int)\n\
+         a: CREATE VIEW v0 AS SELECT id FROM t0\n\
+         b: BEGIN\n\
+         b: UPDATE t0 SET i1 = 2 WHERE i2 = 1\n\
+         c: BEGIN\n\
+         c: SELECT i2 FROM t0\n\
+         a: ALTER TABLE t0 DROP i2\n\
+         a: DROP VIEW v0\n\
+         b: SELECT * FROM v0\n\
+         c: SELECT * FROM v0\n\
+         c: INSERT INTO t0 (id) VALUES (1)",
+    );
+}
+
+#[test]
 fn a_lone_copy_may_break_a_constraint_that_was_added_while_it_waited() {
     accepts(
         "a: CREATE TABLE t3 (id int PRIMARY KEY, i1 int)\n\

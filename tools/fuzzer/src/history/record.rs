@@ -86,6 +86,23 @@ impl Transaction<'_> {
         self.texts().any(|sql| sql.starts_with("DROP TABLE"))
     }
 
+    /// Whether the statement `at` of `block` failed for a view that this may have dropped or renamed before `block` named it.
+    pub fn removes_view_missed_by(&self, block: &Transaction, at: usize) -> bool {
+        let Reply::Failed { code, message } = &block.statements[at].reply else { return false };
+        let Some((_, view, _)) = message.split('"').collect_tuple() else { return false };
+        let removes = |sql: &str| {
+            let is_subject = relations_in(sql).next() == Some(view);
+            (is_subject && (sql.starts_with("DROP") || sql.contains(" RENAME TO ")))
+                || (sql.contains("DROP ") && sql.contains(" CASCADE"))
+        };
+        let names = |it: &&Exchange| relations_in(&it.sql).contains(&view);
+        let first_use = block.statements[..=at].iter().find(names);
+        code == "42P01"
+            && view.starts_with(['v', 'm'])
+            && first_use.is_some_and(|it| self.last().sent < it.answered)
+            && self.lasting_texts().any(removes)
+    }
+
     pub fn drops_a_column(&self) -> bool {
         let is_column = |word: &str| word.starts_with(char::is_lowercase);
         self.texts().filter_map(|sql| sql.split_once(" DROP ")).any(|(_, rest)| is_column(rest))

@@ -405,6 +405,13 @@ impl Search<'_> {
             // PostgreSQL would find a new table of the same name.
             return Ok(None);
         }
+        let is_remover = |it: &Transaction| {
+            it.migrates_during(&time) && it.removes_view_missed_by(transaction, at)
+        };
+        if all.iter().any(is_remover) {
+            // Its block's earlier statements may not be possible once the view has gone, so PostgreSQL cannot be asked.
+            return Ok(None);
+        }
         let succeeds = |_: &Exchange, theirs: &Reply| theirs.code().is_none();
         let has_failed = |other: usize| other < at && statements[other].reply.code().is_some();
         let mut error = self.oracle.run(transaction, at + 1, has_failed, succeeds)?;
