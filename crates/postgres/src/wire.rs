@@ -75,6 +75,8 @@ pub(crate) struct Delivery {
     room: Option<Arc<Admission>>,
     /// Whether the rows hold that themselves, as those of a write that has committed do.
     is_secured: bool,
+    /// Whether a large row waits for its lease, as a backup's does. Other results are sooner asked for again.
+    pub(crate) is_patient: bool,
 }
 
 impl Delivery {
@@ -95,7 +97,10 @@ impl Delivery {
         let bytes = weir_worker::encoded_bytes(row, columns)?;
         self.leave_room();
         if bytes > QUEUED_ROW_BYTES && !self.is_secured {
-            self.row = Some(session.budget().charge(bytes)?);
+            self.row = Some(match self.is_patient {
+                true => Box::pin(session.charge_in_turn(bytes)).await?,
+                false => session.budget().charge(bytes)?,
+            });
         } else if bytes > UNCOUNTED_REPLY_BYTES && !self.is_secured {
             self.room = session.reply_queue(bytes).try_enter(bytes).map(Arc::new);
             // A turn for each row would hold its client to the pace of the slowest. So that is the last resort.

@@ -270,7 +270,12 @@ impl Lease {
 
     /// Takes enough more for `rows`.
     pub fn hold(&mut self, rows: &[Row]) -> Result<()> {
-        self.grow(weight(rows))
+        self.grow(Self::weight(rows))
+    }
+
+    /// The bytes that it takes to [hold](Self::hold) `rows`. Each pointer counts twice, for the slack of whatever collection it is in.
+    pub fn weight(rows: &[Row]) -> usize {
+        rows.iter().map(|row| 2 * size_of::<Row>() + row.heap_size()).sum()
     }
 
     /// The most that it could ever cover.
@@ -285,7 +290,7 @@ impl Lease {
 
     /// Makes room for other rows in place of these.
     pub fn release(&mut self, rows: &[Row]) {
-        self.used -= weight(rows);
+        self.used -= Self::weight(rows);
     }
 
     /// Keeps the lease for as long as the rows that it covers are being read.
@@ -302,11 +307,6 @@ impl Drop for Lease {
             self.budget.give_back(self.taken);
         }
     }
-}
-
-/// Each pointer counts twice, for the slack of whatever collection it is in.
-fn weight(rows: &[Row]) -> usize {
-    rows.iter().map(|row| 2 * size_of::<Row>() + row.heap_size()).sum()
 }
 
 #[cfg(test)]

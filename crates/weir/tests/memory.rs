@@ -689,6 +689,30 @@ fn a_row_has_a_fixed_limit_in_memory_which_binds_every_write_but_a_restore() {
     site.run("DELETE FROM t WHERE id = 12");
 }
 
+/// As a restore's must, since the process is often too large for a moment just after a long line has been read.
+#[test]
+fn a_load_waits_for_room_to_decode_a_line() {
+    let mut site = Site::start();
+    site.run("CREATE TABLE lists (id int PRIMARY KEY, body bool[]); SET weir.copy = 'staged'");
+    let mut hog = site.cluster.workers[0].connect().unwrap();
+    let sort = "SELECT lpad(n::text, 1000) FROM generate_series(1, 26000) n ORDER BY 1";
+    hog.batch_execute(&format!("BEGIN; DECLARE sorted CURSOR FOR {sort}; FETCH sorted")).unwrap();
+    scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(3));
+            hog.batch_execute("ROLLBACK").unwrap();
+        });
+        let mut copy = site.client.copy_in("COPY lists FROM STDIN").unwrap();
+        for id in 0..3000 {
+            let length = if id == 1500 { 270_000 } else { 1 };
+            writeln!(copy, "{id}\t{{{}}}", vec!["t"; length].join(",")).unwrap();
+        }
+        assert_eq!(copy.finish().unwrap(), 3000);
+    });
+    let summary = "SELECT count(*), sum(cardinality(body)) FROM lists";
+    assert_eq!(text_rows(&mut site.client, summary), ["3000 272999"]);
+}
+
 fn is_over_limit(code: &SqlState) -> bool {
     *code == SqlState::PROGRAM_LIMIT_EXCEEDED
 }

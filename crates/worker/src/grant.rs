@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_exec::RowStream;
-use weir_types::{Account, Budget, Error, Result, Row, Shortfall, SqlState};
+use weir_types::{Account, Budget, Error, Lease, Result, Row, Shortfall, SqlState};
 
 /// How long a statement waits, if it cannot wait for ever.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -70,6 +70,18 @@ impl MemoryGrant {
         let query = Query { grant, start, run: None, given: Digest::default(), given_bytes: 0 };
         stream::try_unfold(query, async |mut query| Ok(query.next().await?.map(|it| (it, query))))
             .boxed()
+    }
+
+    /// A lease of `bytes`, for which a read that is under way waits its turn.
+    pub async fn charge_in_turn(&self, bytes: usize) -> Result<Lease> {
+        let mut turn = self.turn_to_write();
+        turn.is_write = false;
+        loop {
+            match self.budget().charge(bytes) {
+                Err(error) => turn.wait_after(error).await?,
+                lease => return lease,
+            }
+        }
     }
 
     /// The error for work that cannot be run again: `57P03` if it was others who had the memory.
@@ -275,6 +287,19 @@ mod tests {
         let start = move || stream::once(grow_to(mebibytes, budget.clone())).map_ok(|()| vec![]);
         let mut rows = grant.stream(move || start().boxed());
         rows.try_next().await.map(drop).map_err(|error| error.code)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lease_in_turn_outwaits_a_pool_that_is_full_for_a_moment() {
+        let pool = weir_types::Memory::new(64 * MIB);
+        let grant = MemoryGrants::new(pool.budget(32 * MIB)).grant();
+        let others = pool.budget(64 * MIB).charge(60 * MIB).unwrap();
+        let finish = async {
+            sleep(Duration::from_secs(1)).await;
+            drop(others);
+        };
+        assert!(join(grant.charge_in_turn(10 * MIB), finish).await.0.is_ok());
+        assert!(grant.charge_in_turn(33 * MIB).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -33,10 +33,43 @@ pub(super) struct Decoder<'a> {
     ended: bool,
     is_paused: bool,
     rows: Vec<Row>,
-    /// Covers the rows, and the buffer of `pending`.
-    lease: &'a mut Lease,
+    room: Room<'a>,
     pending_leased: usize,
     wire_bytes: usize,
+}
+
+/// The memory of a decoder.
+struct Room<'a> {
+    /// Covers what is `held`, and the record at hand.
+    lease: &'a mut Lease,
+    /// The rows, and the buffer of `pending`.
+    held: usize,
+    /// What the lease was to cover beyond that, when it was refused.
+    lacking: Option<usize>,
+}
+
+impl Room<'_> {
+    /// Has the lease cover at least `more` than is held.
+    fn cover(&mut self, more: usize) -> Result<()> {
+        let total = self.lease.used().max(self.held + more);
+        self.lease.resize(total).inspect_err(|_| self.lacking = Some(more))
+    }
+
+    /// Counts a large value at once. It can be far larger than its field, and a row may have a thousand.
+    fn cover_value(&mut self, value: Value, so_far: &mut usize) -> Result<Value> {
+        let bytes = value.heap_size();
+        if bytes > SMALL_VALUE_BYTES {
+            *so_far += bytes;
+            self.cover(*so_far)?;
+        }
+        Ok(value)
+    }
+
+    fn hold(&mut self, more: usize) -> Result<()> {
+        self.cover(more)?;
+        self.held += more;
+        self.lease.resize(self.held)
+    }
 }
 
 /// How far the end of a line has been looked for, so that a long line is gone over only once.
@@ -100,7 +133,7 @@ impl<'a> Decoder<'a> {
             ended: false,
             is_paused: false,
             rows: Vec::new(),
-            lease,
+            room: Room { held: lease.used(), lease, lacking: None },
             pending_leased: 0,
             wire_bytes: 0,
         }
@@ -111,6 +144,17 @@ impl<'a> Decoder<'a> {
         self.is_paused
     }
 
+    /// Whether the last push failed only for lack of memory. It has then lost no data.
+    pub(super) fn lacks_room(&self) -> bool {
+        self.room.lacking.is_some()
+    }
+
+    /// Its lease, and what that must cover in all for an empty push to get further than the last did.
+    pub(super) fn room_wanted(&mut self) -> (&mut Lease, usize) {
+        let total = self.room.held + self.room.lacking.take().unwrap_or_default();
+        (self.room.lease, total)
+    }
+
     pub(super) fn push(&mut self, data: &[u8]) -> Result<()> {
         if self.ended {
             return self.check_after_end(data);
@@ -118,7 +162,8 @@ impl<'a> Decoder<'a> {
         self.pending.extend_from_slice(data);
         self.wire_bytes += data.len();
         if let Some(growth) = self.pending.len().checked_sub(self.pending_leased) {
-            self.lease.grow(growth)?;
+            self.room.cover(growth)?;
+            self.room.held += growth;
             self.pending_leased += growth;
         }
         self.take_records(false)
@@ -138,7 +183,8 @@ impl<'a> Decoder<'a> {
         if self.pending_leased > LONG_LINE_BYTES.max(4 * self.pending.len()) {
             self.pending = BytesMut::from(&self.pending[..]);
             let freed = std::mem::replace(&mut self.pending_leased, self.pending.len());
-            self.lease.resize(self.lease.used() - freed + self.pending_leased)?;
+            self.room.held -= freed;
+            self.room.hold(self.pending_leased)?;
         }
         if self.ended { self.check_after_end(&self.pending) } else { Ok(()) }
     }
@@ -155,14 +201,15 @@ impl<'a> Decoder<'a> {
     pub(super) fn gathered(&self) -> Gathered {
         Gathered {
             rows: self.rows.len(),
-            memory_bytes: self.lease.used(),
+            memory_bytes: self.room.held,
             wire_bytes: self.wire_bytes,
         }
     }
 
     /// The rows so far. The lease stays as large, for those that will take their place.
     pub(super) fn take(&mut self) -> Vec<Row> {
-        self.lease.release(&self.rows);
+        self.room.lease.release(&self.rows);
+        self.room.held -= Lease::weight(&self.rows);
         self.wire_bytes = 0;
         std::mem::take(&mut self.rows)
     }
@@ -203,7 +250,7 @@ impl<'a> Decoder<'a> {
         Ok(length.inspect(|&length| self.pending.advance(length)).is_some())
     }
 
-    /// Takes a line from `pending`, if a whole one is there, and returns the length of its ending.
+    /// Decodes a line of `pending`, if a whole one is there, and returns its length with its ending.
     fn take_line(&mut self, is_all: bool) -> Result<Option<usize>> {
         let Some((end, ending)) = self.search.find(&self.pending, self.format.encoding, is_all)
         else {
@@ -228,8 +275,10 @@ impl<'a> Decoder<'a> {
             return Err(malformed(format!("literal {stray} found in data"))
                 .with_hint("All lines must end alike. Escape it, or in CSV quote it."));
         }
-        let line = self.pending.split_to(end);
-        self.line(&line).map(|()| Some(ending.len()))
+        let pending = std::mem::take(&mut self.pending);
+        let decoded = self.line(&pending[..end]);
+        self.pending = pending;
+        decoded.map(|()| Some(end + ending.len()))
     }
 
     fn line(&mut self, line: &[u8]) -> Result<()> {
@@ -237,7 +286,7 @@ impl<'a> Decoder<'a> {
             return Ok(());
         }
         let mut values = Vec::with_capacity(self.columns.len());
-        let (mut field, before) = (Vec::new(), self.lease.used());
+        let (mut field, mut leased) = (Vec::new(), 0);
         let mut rest = Some(line);
         for column in self.columns {
             let missing = || malformed(format!("missing data for column \"{}\"", column.name));
@@ -258,13 +307,13 @@ impl<'a> Decoder<'a> {
                 }
                 false => Value::parse_text_in(&column.ty, utf8(&field)?, &self.zone)?,
             };
-            values.push(leased(value, self.lease)?);
+            values.push(self.room.cover_value(value, &mut leased)?);
             rest = data.get(length + 1..);
         }
         if rest.is_some() {
             return Err(malformed("extra data after last expected column"));
         }
-        self.keep(values, before)
+        self.keep(values)
     }
 
     /// Decodes a binary tuple, if all of it is there, and returns its length.
@@ -288,31 +337,21 @@ impl<'a> Decoder<'a> {
                 Ok(_) | Err(_) => return Ok(None),
             });
         }
-        let (length, before) = (self.pending.len() - data.len(), self.lease.used());
+        let (length, mut leased) = (self.pending.len() - data.len(), 0);
         let values = fields.into_iter().zip(self.columns).map(|(field, column)| {
             let value = field.map(|bytes| Value::parse_binary(&column.ty, bytes));
-            leased(value.unwrap_or(Ok(Value::Null))?, self.lease)
+            self.room.cover_value(value.unwrap_or(Ok(Value::Null))?, &mut leased)
         });
         let values = values.collect::<Result<_>>()?;
-        self.keep(values, before)?;
+        self.keep(values)?;
         Ok(Some(length))
     }
 
-    /// Keeps a row, whose values have been leased since the lease covered `before`.
-    fn keep(&mut self, values: Vec<Value>, before: usize) -> Result<()> {
+    fn keep(&mut self, values: Vec<Value>) -> Result<()> {
         let row: Row = values.into_iter().collect();
-        self.lease.resize(before)?;
-        self.lease.hold(std::slice::from_ref(&row))?;
+        self.room.hold(Lease::weight(std::slice::from_ref(&row)))?;
         self.rows.push(row);
         Ok(())
-    }
-}
-
-/// Counts a large value at once. It can be far larger than its field, and a row may have a thousand.
-fn leased(value: Value, lease: &mut Lease) -> Result<Value> {
-    match value.heap_size() {
-        ..=SMALL_VALUE_BYTES => Ok(value),
-        bytes => lease.grow(bytes).map(|()| value),
     }
 }
 
@@ -434,6 +473,35 @@ mod tests {
             }
             for piece in 1..=data.len() {
                 assert_eq!(decode(&format, &data, piece).unwrap(), rows, "{encoding:?} by {piece}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_row_is_lost_or_doubled_when_memory_is_refused() {
+        const BUDGET: usize = 1 << 20;
+        let body = |id: i64| "a,\"\\\n".repeat(1_usize << id);
+        let rows = Vec::from_iter((0..40).map(|id| row(id, Some(&body(id % 14)))));
+        for encoding in [CopyEncoding::Text, CSV, CopyEncoding::Binary] {
+            let (format, columns, mut data) = (format(encoding), columns(), BytesMut::new());
+            let mut encoder = Encoder::new(&format, &columns, Zone::default());
+            rows.iter().for_each(|row| encoder.row(row.iter(), &mut data));
+            for piece in [100, 30_000, data.len()] {
+                let budget = weir_worker::Budget::new(BUDGET);
+                let (mut lease, mut taken, mut refusals) = (budget.lease(), Vec::new(), 0);
+                let mut decoder = Decoder::new(&format, &columns, Zone::default(), &mut lease);
+                for mut piece in data.chunks(piece) {
+                    // It gets nothing but what it has waited for.
+                    while budget.charge(budget.available()).and_then(|_all| decoder.push(piece)).is_err() {
+                        assert!(decoder.lacks_room());
+                        taken.extend(decoder.take());
+                        let (lease, bytes) = decoder.room_wanted();
+                        lease.resize(bytes).unwrap();
+                        (piece, refusals) = (&[], refusals + 1);
+                    }
+                }
+                taken.extend(decoder.finish().unwrap());
+                assert!(taken == rows && refusals > 0, "{encoding:?} by {piece}");
             }
         }
     }

@@ -65,10 +65,21 @@ impl Connection {
             self.session.check_guard()?;
             match Message::decode(&frame)? {
                 Message::CopyData(data) => {
-                    aside::if_over(data.len() as u64 * BYTE_FUEL, || decoder.push(data)).await?;
-                    while decoder.is_paused() {
-                        self.session.check_guard()?;
-                        aside::run(|| decoder.push(&[])).await?;
+                    let fuel = data.len() as u64 * BYTE_FUEL;
+                    let mut pushed = aside::if_over(fuel, || decoder.push(data)).await;
+                    loop {
+                        match (pushed, &mut load) {
+                            // A load cannot be run again, so it waits. A restore must take whatever was written.
+                            (Err(_), Some(load)) if decoder.lacks_room() => {
+                                stage(load, &decoder.take()).await?;
+                                let (lease, bytes) = decoder.room_wanted();
+                                Box::pin(load.make_room(lease, bytes)).await?;
+                            }
+                            (Err(error), _) => return Err(error),
+                            (Ok(()), _) if decoder.is_paused() => self.session.check_guard()?,
+                            (Ok(()), _) => break,
+                        }
+                        pushed = aside::run(|| decoder.push(&[])).await;
                     }
                     pace(0).await;
                     let gathered = decoder.gathered();
@@ -114,6 +125,7 @@ impl Connection {
         }
         let (mut count, mut delivery) =
             (0, crate::wire::Delivery::of(&rows, self.session.budget()));
+        delivery.is_patient = format.compact;
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
                 let typed = row.iter().zip(columns.iter().map(|column| &column.ty));

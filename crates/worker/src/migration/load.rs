@@ -24,7 +24,7 @@ use super::phases::Phases;
 use super::size::check_staged;
 use super::{Draft, Migrations, Writer, concurrent_change, cut_off, is_missed_by_a_copy};
 use crate::Worker;
-use crate::grant::MemoryGrant;
+use crate::grant::{MemoryGrant, Turn};
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::workspace::{Observed, Purpose, Workspace, check_remain};
@@ -211,23 +211,33 @@ impl Load {
         let Workspace { mut transaction, .. } =
             Workspace::within(self.grant.clone(), &self.worker, head, Purpose::Writing);
         let mut turn = self.grant.turn_to_write();
-        let least = COPIES_OF_FLIGHT * FLIGHT_BYTES.0;
         loop {
-            let error =
-                match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
-                    Err(error) => error,
-                    rows => return rows,
-                };
-            match turn.wait_after(error).await {
-                // Flights are large only for speed. A row that a write had room for must be restored.
-                Err(last)
-                    if last.code == SqlState::OUT_OF_MEMORY && self.flights.used() > least =>
-                {
-                    self.shipment.resize_flights(FLIGHT_BYTES.0).await?;
-                    self.flights.resize(least)?;
-                }
-                waited => waited?,
+            match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
+                Err(error) => self.wait_after(error, &mut turn).await?,
+                rows => return rows,
             }
+        }
+    }
+
+    /// Has `lease`, which is of its session, cover `bytes` of its next lines. It waits its turn for them.
+    pub async fn make_room(&mut self, lease: &mut Lease, bytes: usize) -> Result<()> {
+        let (guard, mut turn) = (self.guard.clone(), self.grant.turn_to_write());
+        while let Err(error) = lease.resize(bytes) {
+            guard.run(self.wait_after(error, &mut turn)).await.map_err(harmless)?;
+        }
+        Ok(())
+    }
+
+    /// Returns when what failed with `error` should be tried again, or gives its last word.
+    async fn wait_after(&mut self, error: Error, turn: &mut Turn) -> Result<()> {
+        let least = COPIES_OF_FLIGHT * FLIGHT_BYTES.0;
+        match turn.wait_after(error).await {
+            // Flights are large only for speed. A row that a write had room for must be restored.
+            Err(last) if last.code == SqlState::OUT_OF_MEMORY && self.flights.used() > least => {
+                self.shipment.resize_flights(FLIGHT_BYTES.0).await?;
+                self.flights.resize(least)
+            }
+            waited => waited,
         }
     }
 

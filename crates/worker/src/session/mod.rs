@@ -226,6 +226,11 @@ impl Session {
         self.grant.budget()
     }
 
+    /// A lease of its budget for the running read, which waits its turn for that.
+    pub async fn charge_in_turn(&mut self, bytes: usize) -> Result<Lease> {
+        self.guard.run(self.grant.charge_in_turn(bytes)).await
+    }
+
     /// The room that it holds for the last long text that was parsed, until it [rests](Self::rest).
     pub fn parsing_room(&self) -> Weak<Admission> {
         self.parsing.as_ref().map_or_else(Weak::new, Arc::downgrade)
