@@ -196,6 +196,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
 - [late-action-fits-no-order](new-late-action-fits-no-order.md): A new foreign key deleted rows for an open transaction, where neither order of the two would have
 - [late-opening-of-a-gate](new-late-opening-of-a-gate.md): A late request opened the gate of a later migration
+- [line-outlasts-a-timeout](new-line-outlasts-a-timeout.md): A write in the line for a hot row outlasted its `statement_timeout`
 - [log-forgets-an-excuse](new-log-forgets-an-excuse.md) (**partly fixed**): Workers missed a migration under a raised bound, after the log had forgotten whom it excused
 - [login-outlives-its-password](new-login-outlives-its-password.md): A login that had begun was let in after its role had been shut out
 - [long-array-not-restored](new-long-array-not-restored.md): A row with a very long array could not be restored into nodes of the same size

@@ -81,6 +81,13 @@ impl Guard {
         error
     }
 
+    /// Leaves a request to cancel, which has just been used up, for somebody else to find.
+    pub(crate) fn pass_on_stop(&self) {
+        if self.deadline.is_none_or(|deadline| Instant::now() < deadline) {
+            self.interrupt.cancel();
+        }
+    }
+
     /// Like [`run`](Self::run), for a wait for other clients that has lasted `since` then.
     pub(crate) async fn wait<T>(
         &self,

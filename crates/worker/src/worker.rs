@@ -372,7 +372,7 @@ impl Worker {
         self.submit_until(submission, std::future::pending()).await
     }
 
-    async fn submit_until(
+    pub(crate) async fn submit_until(
         &self,
         submission: Submission,
         stop: impl Future<Output = Error>,

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,7 +26,7 @@ use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
 
 use crate::Worker;
 use crate::grant::MemoryGrant;
-use crate::interrupt::Guard;
+use crate::interrupt::{Guard, canceled};
 use crate::losses::{Losses, Retry};
 use crate::migration::{Committing, Readiness};
 use crate::outcome::Secured;
@@ -40,6 +41,8 @@ const LOSSES_BEFORE_A_LINE: u32 = 2;
 /// A transaction takes no more of a line's statements once it has this many, or has run this long.
 const MAX_COMBINED: usize = 1024;
 const MAX_COMBINING_TIME: Duration = Duration::from_millis(20);
+/// A statement that has taken this long goes through a line alone. Those behind it can leave meanwhile.
+const SLOW_RUN: Duration = Duration::from_millis(500);
 /// So many of them have their first lookups made together, if that takes no longer than this.
 const MAX_PREFETCHED: usize = 256;
 const MAX_FORESIGHT: Duration = Duration::from_millis(200);
@@ -90,6 +93,10 @@ impl Verdict {
         Verdict::Settled { at: Position::default(), result: Err(error) }
     }
 
+    fn error(&self) -> Option<&Error> {
+        if let Verdict::Settled { result: Err(error), .. } = self { Some(error) } else { None }
+    }
+
     fn position(&self) -> Position {
         match self {
             Verdict::Settled { at, .. } => *at,
@@ -99,7 +106,29 @@ impl Verdict {
 }
 
 type RowId = (TableId, Key);
-type Waiter = (Job, oneshot::Sender<Verdict>);
+
+/// A job in a line.
+struct Waiter {
+    job: Job,
+    /// See [`SLOW_RUN`].
+    is_slow: bool,
+    verdict: oneshot::Sender<Verdict>,
+}
+
+impl Waiter {
+    /// For a job whose latest attempt took `run`.
+    fn new(job: Job, run: Duration) -> (Waiter, oneshot::Receiver<Verdict>) {
+        let (verdict, turn) = oneshot::channel();
+        (Waiter { job, is_slow: run >= SLOW_RUN, verdict }, turn)
+    }
+
+    /// Gives it back, unless its guard has stopped it. It must not be at the log.
+    fn unless_stopped(self) -> Option<Waiter> {
+        let Err(stop) = self.job.guard.check() else { return Some(self) };
+        let _ = self.verdict.send(Verdict::failed(stop));
+        None
+    }
+}
 
 /// The rows that this worker's statements are committing, and who waits for them.
 #[derive(Default)]
@@ -114,12 +143,17 @@ struct Lines {
 
 impl Claims {
     /// Claims `rows`, of which there is at least one, or puts `job` in the line for one of them.
-    fn claim(&self, rows: &[RowId], job: Job) -> Result<Job, oneshot::Receiver<Verdict>> {
+    fn claim(
+        &self,
+        rows: &[RowId],
+        job: Job,
+        run: Duration,
+    ) -> Result<Job, oneshot::Receiver<Verdict>> {
         let Lines { claimed, waiting } = &mut *self.0.lock();
         if let Some(line) = rows.iter().find_map(|row| claimed.get(row)) {
-            let (sender, receiver) = oneshot::channel();
-            waiting.entry(line.clone()).or_default().push_back((job, sender));
-            return Err(receiver);
+            let (waiter, turn) = Waiter::new(job, run);
+            waiting.entry(line.clone()).or_default().push_back(waiter);
+            return Err(turn);
         }
         claimed.extend(rows.iter().map(|row| (row.clone(), rows[0].clone())));
         Ok(job)
@@ -133,22 +167,28 @@ impl Claims {
             Err(stop) => stop,
         };
         // A session has one job at a time.
-        let is_own = |(job, _): &Waiter| job.guard.interrupt.is_same(&guard.interrupt);
+        let is_own = |waiter: &Waiter| waiter.job.guard.interrupt.is_same(&guard.interrupt);
         let withdraw = |line: &mut VecDeque<Waiter>| line.remove(line.iter().position(is_own)?);
         if self.0.lock().waiting.values_mut().find_map(withdraw).is_some() {
             return Verdict::failed(stop);
         }
-        // A request to cancel has been used up, and is meant for them.
-        if guard.deadline.is_none_or(|deadline| Instant::now() < deadline) {
-            guard.interrupt.cancel();
-        }
+        guard.pass_on_stop();
         wait(&mut turn).await
     }
 
-    /// Adds the claim's line to `line`. If that leaves it empty, gives the claim up.
+    /// Takes the jobs that have been stopped out of `line`, and adds those of the claim's line that can run with the
+    /// rest. If that leaves it empty, gives the claim up.
     fn gather(&self, rows: &[RowId], line: &mut VecDeque<Waiter>) {
+        *line = line.drain(..).filter_map(Waiter::unless_stopped).collect();
         let Lines { claimed, waiting } = &mut *self.0.lock();
-        line.extend(waiting.remove(&rows[0]).into_iter().flatten());
+        if let Some(mut behind) = waiting.remove(&rows[0]) {
+            while let Some(next) = behind
+                .pop_front_if(|next| line.front().is_none_or(|it| !it.is_slow && !next.is_slow))
+            {
+                line.push_back(next);
+            }
+            waiting.extend((!behind.is_empty()).then(|| (rows[0].clone(), behind)));
+        }
         if line.is_empty() {
             rows.iter().for_each(|row| drop(claimed.remove(row)));
         }
@@ -164,8 +204,6 @@ struct Attempt {
     /// Whether it named a table that none of the jobs' roles may write.
     only_reads_some: bool,
     roles: Vec<RoleId>,
-    /// What may withdraw it from the log. One session cannot take back what it shares with another.
-    guard: Guard,
     /// For each job, its verdict if the log accepts the submission, less the position.
     verdicts: Vec<Verdict>,
 }
@@ -210,19 +248,19 @@ impl Worker {
             // A job with precedence stays out of lines. To the log a line is a rival, and would be held back.
             let rows =
                 if will_be_redone || losses.has_asked() { Vec::new() } else { attempt.rows() };
+            let (guard, run) = (job.guard.clone(), attempt.run);
             if !rows.is_empty() {
-                let guard = job.guard.clone();
-                job = match self.claims().claim(&rows, job) {
+                job = match self.claims().claim(&rows, job, run) {
                     Ok(job) => job,
                     Err(turn) => return self.claims().wait(turn, &guard).await,
                 };
             }
-            let verdict =
-                self.settle(attempt, losses).await.and_then(|mut verdicts| verdicts.pop());
+            let verdicts = self.settle(attempt, losses, guard.stopped()).await;
+            let verdict = verdicts.and_then(|mut verdicts| verdicts.pop());
             if !rows.is_empty() {
                 if verdict.is_none() && !losses.has_asked() {
-                    let (sender, mut turn) = oneshot::channel();
-                    self.pass_on(rows, [(job, sender)].into(), Position::default());
+                    let (waiter, mut turn) = Waiter::new(job, run);
+                    self.pass_on(rows, [waiter].into(), Position::default());
                     return wait(&mut turn).await;
                 }
                 let committed = verdict.as_ref().map(Verdict::position).unwrap_or_default();
@@ -256,7 +294,8 @@ impl Worker {
         if attempt.verdicts.iter().any(must_wait) {
             return Some(Vec::new());
         }
-        let mut verdicts = self.settle(attempt, &mut Losses::default()).await?;
+        let stop = jobs[0].guard.stopped();
+        let mut verdicts = self.settle(attempt, &mut Losses::default(), stop).await?;
         let all_failed_with = |code| {
             verdicts.iter().all(|verdict| {
                 matches!(verdict, Verdict::Settled { result: Err(error), .. } if error.code == code)
@@ -289,13 +328,13 @@ impl Worker {
             self.catch_up(committed).await;
             self.claims().gather(&rows, &mut line);
             if line.is_empty() {
-                return;
+                return losses.release(self.stream());
             }
-            let jobs: Vec<&Job> = line.iter().take(MAX_COMBINED).map(|(job, _)| job).collect();
+            let jobs: Vec<&Job> = line.iter().take(MAX_COMBINED).map(|it| &it.job).collect();
             let attempt = self.attempt(&jobs, Recency::Newest).await;
             let submitted = Instant::now();
             let verdicts = match attempt {
-                Ok(attempt) => self.settle(attempt, &mut losses).await,
+                Ok(attempt) => self.settle_for_line(attempt, &mut losses, &line).await,
                 Err(error) => Some(jobs.iter().map(|_| Verdict::failed(error.clone())).collect()),
             };
             // The first job is in every attempt, and a slow one is alone there.
@@ -304,11 +343,11 @@ impl Worker {
             let losses = losses.count();
             contended |= losses > 0 || line.len() > 1;
             for verdict in verdicts.into_iter().flatten() {
-                let (_, sender) = line.pop_front().expect("each verdict is a job's");
+                let waiter = line.pop_front().expect("each verdict is a job's");
                 committed = committed.max(verdict.position());
                 self.metrics().combined_writes.inc();
                 // Its session is gone only if the node is stopping.
-                let _ = sender.send(verdict);
+                let _ = waiter.verdict.send(verdict);
             }
             // Lines for the same row on other workers set off from the same entry as this one, and
             // the nearest to the leader would always win. So the winner holds back the longest.
@@ -316,6 +355,40 @@ impl Worker {
                 sleep(self.jitter((submitted.elapsed() * (2 - losses)).min(MAX_PAUSE))).await;
             }
         }
+    }
+
+    /// Settles an attempt of the first jobs of `line`. If it is held back, and any job of the line is stopped, it is
+    /// withdrawn and gives no verdicts. That job then leaves, and the others are run again.
+    async fn settle_for_line(
+        &self,
+        attempt: Attempt,
+        losses: &mut Losses,
+        line: &VecDeque<Waiter>,
+    ) -> Option<Vec<Verdict>> {
+        let withdrawn = canceled("a withdrawal of its line");
+        let stop = async {
+            let stops = line.iter().map(|waiter| Box::pin(waiter.job.guard.stopped()));
+            let (_, nth, _) = select_all(stops).await;
+            line[nth].job.guard.pass_on_stop();
+            withdrawn.clone()
+        };
+        let is_stopped = |verdict: &Verdict| {
+            verdict.error().is_some_and(|error| error.code == SqlState::QUERY_CANCELED)
+        };
+        let stopped = Vec::from_iter(
+            line.iter()
+                .zip(&attempt.verdicts)
+                .filter_map(|(waiter, verdict)| is_stopped(verdict).then_some(&waiter.job.guard)),
+        );
+        let mut verdicts = self.settle(attempt, losses, stop).await;
+        if verdicts.iter().flatten().any(|verdict| verdict.error() == Some(&withdrawn)) {
+            verdicts = Some(Vec::new());
+        }
+        if verdicts.as_ref().is_none_or(Vec::is_empty) {
+            // Those that were stopped as they ran have not been told.
+            stopped.into_iter().for_each(Guard::pass_on_stop);
+        }
+        verdicts
     }
 
     /// Runs the first job, and as many more as there is time for.
@@ -396,9 +469,6 @@ impl Worker {
         let ran = &jobs[..verdicts.len()];
         let only_reads_some = ran.iter().all(|job| workspace.only_reads_some(job.role));
         let roles = ran.iter().map(|job| job.role).collect();
-        let is_shared =
-            ran.iter().any(|job| !job.guard.interrupt.is_same(&jobs[0].guard.interrupt));
-        let guard = if is_shared { Guard::default() } else { jobs[0].guard.clone() };
         let prepared = match Committing::new(workspace, self.now(), Retry::Ours).prepare(None).await
         {
             Ok(Readiness::Ready(submission)) => Ok(submission),
@@ -426,14 +496,19 @@ impl Worker {
             run: started.elapsed(),
             only_reads_some,
             roles,
-            guard,
             verdicts,
         })
     }
 
     /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
-    async fn settle(&self, attempt: Attempt, losses: &mut Losses) -> Option<Vec<Verdict>> {
-        let Attempt { submission, run, only_reads_some, roles, guard, verdicts, .. } = attempt;
+    /// It is withdrawn if `stop` ends while it is held back.
+    async fn settle(
+        &self,
+        attempt: Attempt,
+        losses: &mut Losses,
+        stop: impl Future<Output = Error>,
+    ) -> Option<Vec<Verdict>> {
+        let Attempt { submission, run, only_reads_some, roles, verdicts, .. } = attempt;
         let is_moot = |verdict: &Verdict| match verdict {
             Verdict::Settled { result: Err(error), .. } => {
                 matches!(error.code, SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY)
@@ -446,7 +521,8 @@ impl Worker {
             Ok(Position::default())
         } else {
             (losses.only_reads_some, losses.roles) = (only_reads_some, roles);
-            self.contend(submission, (run, Retry::Ours), losses, &guard).await
+            let submit = |submission| self.submit_until(submission, stop);
+            losses.contend(submission, (run, Retry::Ours), self.stream(), submit).await
         };
         if let Err(Refusal::Conflict { .. }) = outcome {
             return None;

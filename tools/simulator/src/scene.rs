@@ -56,6 +56,8 @@ pub enum Scene {
     PrecedenceByAForeignKey,
     /// A write that is held back for another heeds its timeout, and then has no effect.
     TimeoutWhileHeldBack,
+    /// So does one in the line for a row, if the line is held back or has a slow write in it.
+    TimeoutInALine,
     /// A write that is too slow for the precedence that its role may have fails, and is not run again for ever.
     HopelessWrite,
     /// A write that takes seconds, and reads only a few keys, commits within a few runs.
@@ -154,6 +156,7 @@ impl Scene {
             Scene::LosingOnPurpose => precedence::losing_on_purpose(world),
             Scene::PrecedenceByAForeignKey => precedence::by_a_foreign_key(world),
             Scene::TimeoutWhileHeldBack => precedence::timeout_while_held_back(world),
+            Scene::TimeoutInALine => precedence::timeout_in_a_line(world),
             Scene::HopelessWrite => precedence::hopeless_write(world),
             Scene::SlowWriteByKeys => precedence::slow_write_by_keys(world),
             Scene::MigrationsBesideWrites => precedence::migrations_beside_writes(world),

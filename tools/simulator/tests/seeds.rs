@@ -113,6 +113,7 @@ fn precedence_stops_no_other_client() {
         "losing-on-purpose",
         "precedence-by-a-foreign-key",
         "timeout-while-held-back",
+        "timeout-in-a-line",
     ] {
         simulate(&["0..2", "--scene", scene]);
     }

@@ -492,7 +492,11 @@ mod tests {
                 let mut decoder = Decoder::new(&format, &columns, Zone::default(), &mut lease);
                 for mut piece in data.chunks(piece) {
                     // It gets nothing but what it has waited for.
-                    while budget.charge(budget.available()).and_then(|_all| decoder.push(piece)).is_err() {
+                    while budget
+                        .charge(budget.available())
+                        .and_then(|_all| decoder.push(piece))
+                        .is_err()
+                    {
                         assert!(decoder.lacks_room());
                         taken.extend(decoder.take());
                         let (lease, bytes) = decoder.room_wanted();

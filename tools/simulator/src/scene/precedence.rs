@@ -1,10 +1,11 @@
 //! A transaction that keeps losing has its rivals held back, but cannot stop them at will.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -140,6 +141,52 @@ pub fn timeout_while_held_back(world: &mut World) -> Result<String> {
     Ok(format!("{seen:?}"))
 }
 
+pub fn timeout_in_a_line(world: &mut World) -> Result<String> {
+    let rows = create_parts(world)?;
+    // The leader cannot redo it.
+    let quick = "UPDATE parts SET n = (SELECT n + 1 FROM parts WHERE id = 1) WHERE id = 1";
+    let slow = format!("UPDATE parts SET m = (SELECT max(n) FROM parts WHERE {rows}) WHERE id = 1");
+    execute(world, 0, "ALTER TABLE parts ADD m int")?;
+    let seen = Rc::new(RefCell::new(Increments::default()));
+    // The slow write is in the line of the first worker, and holds back that of the second.
+    for worker in [0, 1] {
+        let (network, slow, seen) = (world.network.clone(), slow.clone(), seen.clone());
+        against(world, ("weir", 20), (quick, INCREMENTS.1), async move |client| {
+            let done = Cell::new(false);
+            let neighbour = async |_| {
+                let client = sql::connect(&network, Name::Worker(worker)).await?;
+                client.batch_execute("SET statement_timeout = '1s'").await?;
+                let counted = quick.replace("SET n", "SET batch = batch + 16, n");
+                while !done.get() {
+                    let began = Instant::now();
+                    let outcome = client.batch_execute(&counted).await;
+                    let mut seen = seen.borrow_mut();
+                    match outcome {
+                        Err(error) if error.code() == Some(&SqlState::QUERY_CANCELED) => {
+                            seen.timed_out += 1
+                        }
+                        outcome => outcome.map(|()| seen.committed += 1)?,
+                    }
+                    seen.longest = seen.longest.max(began.elapsed());
+                }
+                anyhow::Ok(())
+            };
+            let slow = async {
+                let outcome = client.batch_execute(&slow).await;
+                done.set(true);
+                Ok(outcome?)
+            };
+            tokio::try_join!(slow, try_join_all((0..4).map(neighbour))).map(drop)
+        })?;
+    }
+    let seen = seen.take();
+    ensure!(seen.timed_out > 0 && seen.longest < Duration::from_secs(2), "{seen:?}");
+    let batch = 1 + 16 * seen.committed;
+    let is_exact = format!("SELECT 1 / (batch = {batch})::int FROM parts WHERE id = 1");
+    execute(world, 1, &format!("SET weir.consistency = 'strict'; {is_exact}"))?;
+    Ok(format!("{seen:?}"))
+}
+
 /// Has `role` do `work` through a worker that is congested by `delay`, while another client repeats `rival` until
 /// that is done. Gives how long it took.
 fn against(
@@ -195,7 +242,8 @@ pub fn hopeless_write(world: &mut World) -> Result<String> {
     Ok(format!("both failed within {took:?}"))
 }
 
-pub fn slow_write_by_keys(world: &mut World) -> Result<String> {
+/// Gives a condition that all its rows meet, and that takes long to find them by.
+fn create_parts(world: &mut World) -> Result<&'static str> {
     for text in [
         "CREATE TABLE parts (id int PRIMARY KEY, batch int, n int)",
         "CREATE INDEX ON parts (batch)",
@@ -204,7 +252,11 @@ pub fn slow_write_by_keys(world: &mut World) -> Result<String> {
         execute(world, 0, text)?;
     }
     // Some of these keys are on other workers, and each of their rows is a round trip.
-    let rows = "batch IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)";
+    Ok("batch IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)")
+}
+
+pub fn slow_write_by_keys(world: &mut World) -> Result<String> {
+    let rows = create_parts(world)?;
     // The second changes so few rows that it claims them.
     let writes = [
         format!("UPDATE parts SET n = n + 1 WHERE {rows}"),
