@@ -17,3 +17,4 @@ And a write gets `54000` if its row takes over a fifteenth of what the smallest 
 
 **Cost.** Only Weir can read such arrays from a backup, in rows of over about 1 MiB of text. After a row that takes most of the memory, the rest of its load is sent 16 KiB at a time.
 The longest array or `jsonb` that a small worker accepts is less than half what it was: 280,000 elements at 128 MiB. A longer row from before may still need more `--memory` to restore.
+An `UPDATE` holds its row several times over, so on a worker of 128 MiB it can still get `53200` for a row near the limit.

@@ -661,12 +661,21 @@ fn the_longest_arrays_that_a_worker_accepts_are_backed_up_and_restored() {
 /// Were it limited by the memory that happens to be free, a restore could have less.
 #[test]
 fn a_row_has_a_fixed_limit_in_memory_which_binds_every_write_but_a_restore() {
-    let mut site = Site::start();
+    // The statements run on a worker that has room for them, since an update holds a row several times over.
+    let mut cluster = roomy_cluster();
+    cluster.workers[1].restart_with_memory("128MiB").unwrap();
+    let mut site = Site { client: cluster.workers[0].connect().unwrap(), cluster };
     site.run("CREATE TABLE t (id int PRIMARY KEY, flags bool[], document jsonb)");
     // An element takes 24 bytes, and the array 16 more.
     let longest = ((((MEMORY_MIB as usize - 32) << 20) / 15) - 16) / 24;
     let flags = |length| format!("{{{}}}", vec!["t"; length].join(","));
     let (fitting, longer) = (flags(longest), flags(longest + 1));
+    let insert = format!("INSERT INTO t VALUES (3, '{longer}')");
+    let refusal = || {
+        site.client.batch_execute("DELETE FROM t")?;
+        code_of(&mut site.client, &insert).filter(is_over_limit).context("not yet")
+    };
+    weir_harness::wait_for("the limit to change", refusal).unwrap();
     for (id, way) in [(1, "auto"), (11, "staged")] {
         site.run(&format!("SET weir.copy = '{way}'"));
         let mut copy = |id, flags: &str, options| {
@@ -679,11 +688,8 @@ fn a_row_has_a_fixed_limit_in_memory_which_binds_every_write_but_a_restore() {
         assert_eq!(copy(id, &fitting, ""), None, "{way}");
         assert_eq!(copy(id + 1, &longer, "(weir_compact)"), None, "{way}");
     }
-    for sql in [
-        format!("INSERT INTO t VALUES (3, '{longer}')"),
-        "UPDATE t SET document = '[]' WHERE id = 1".to_owned(),
-    ] {
-        assert_eq!(code_of(&mut site.client, &sql), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    for sql in [&insert, "UPDATE t SET document = '[]' WHERE id = 1"] {
+        assert_eq!(code_of(&mut site.client, sql), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
     }
     site.run("UPDATE t SET document = NULL WHERE id = 2");
     site.run("DELETE FROM t WHERE id = 12");
