@@ -260,6 +260,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [stored-maximum-of-a-new-column](new-stored-maximum-of-a-new-column.md): A view's `min` or `max` missed what its own block wrote to a new column
 - [stored-row-passes-the-limit](new-stored-row-passes-the-limit.md): A stored table could have rows that are too large for a small worker
 - [suspended-fetch-outlives-a-revoke](new-suspended-fetch-outlives-a-revoke.md): The suspended portal of a `FETCH` gave the rest of its rows after a `REVOKE`
+- [syntax-error-found-too-late](new-syntax-error-found-too-late.md): Statements ran though a long `INSERT` later in their text had a syntax error
 - [test-splits-a-group](new-test-splits-a-group.md): A test that tells equal values apart split their group
 - [thousands-of-scans-pass-memory](new-thousands-of-scans-pass-memory.md): Thousands of statements at once took a worker past `--memory`
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another

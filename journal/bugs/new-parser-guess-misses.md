@@ -11,4 +11,4 @@ A prepared `INSERT` of 8,000 short rows took 25 MiB, and counted for 2.
 
 **Test.** `crates/sql/src/footprint.rs`: `a_source_is_counted_for_each_column_that_is_assigned_from_it` and `the_rows_that_are_counted_as_cheap_stay_out_of_the_tree`.
 
-**Cost.** An `INSERT` whose rows have over 512 words is scanned once more. A syntax error in its later rows is found when it is bound, as it was in a text of over 32 KiB.
+**Cost.** An `INSERT` whose rows have over 512 words is scanned once more.

@@ -57,7 +57,14 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
         }
         Some(parsed)
     });
-    Ok(statements.collect())
+    let statements = Vec::from_iter(statements);
+    // No statement of a text may run if a later one is misspelt. Splitting parses, but hands back no tree.
+    for batch in statements.iter().flat_map(|parsed| &parsed.later_rows) {
+        if pg_query::split_with_parser(batch).is_err() {
+            query(batch)?;
+        }
+    }
+    Ok(statements)
 }
 
 /// The tree of a text that is known to be one query, of no great length.
@@ -113,4 +120,12 @@ fn the_text_of_a_statement_keeps_a_space_that_is_part_of_a_name() {
     let parsed = parse("\x0b DROP TABLE t\u{a0}\n; DROP TABLE t\u{3000}").unwrap();
     assert_eq!(parsed[0].text(), "DROP TABLE t\u{a0}");
     assert_eq!(parsed[1].text(), "DROP TABLE t\u{3000}");
+}
+
+#[test]
+fn a_syntax_error_among_many_rows_refuses_the_whole_text() {
+    for rows in [1000, 10_000] {
+        let text = format!("DELETE FROM t; INSERT INTO t VALUES {}(1,,2)", "(1, 2), ".repeat(rows));
+        assert_eq!(parse(&text).err().map(|error| error.code), Some(SqlState::SYNTAX_ERROR));
+    }
 }
