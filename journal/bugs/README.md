@@ -221,7 +221,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each
 - [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
 - [portal-keeps-an-uncounted-statement](new-portal-keeps-an-uncounted-statement.md): Idle transactions kept their unnamed statements outside `--memory`
-- [precedence-by-a-foreign-key](new-precedence-by-a-foreign-key.md): A role held back all writers of a table that it only reached by a foreign key
+- [precedence-by-a-foreign-key](new-precedence-by-a-foreign-key.md) (**partly fixed**): A role held back all writers of a table that it only reached by a foreign key
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
 - [prepare-outlasts-its-timeout](new-prepare-outlasts-its-timeout.md): A long statement waited for room beyond `statement_timeout`
 - [provisional-store-fails-again](new-provisional-store-fails-again.md): Two stores of three that failed again while they were being replaced waited for each other

@@ -23,7 +23,6 @@ mod voter;
 pub use admin::{
     LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, shrink, status,
 };
-pub use conflict::reserved_whole;
 pub use disk::{FileDisk, LogDisk, SimulatedDisk};
 pub use protocol::{Parting, Refusal};
 pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize, check_decoded_row_size, check_row_size};

@@ -17,8 +17,8 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{Command, Precedence, Submission, SubmissionId};
-use weir_log::{Refusal, Stream, reserved_whole};
-use weir_plan::{Catalog, Derived, ObjectId, Privilege, Read, RoleId, Upkeep};
+use weir_log::{Refusal, Stream};
+use weir_plan::{Catalog, Derived, Read, Upkeep};
 use weir_types::{Error, HashSet, Position, Result, SqlState, TableId};
 
 use crate::migration::suspend_if_outrun;
@@ -65,8 +65,6 @@ pub(crate) struct Losses {
     count: u32,
     /// Whether its latest run named a table that its role may only read. Rivals then wait no longer than for a client.
     pub only_reads_some: bool,
-    /// Whose run that was. The same goes if it would keep all of a table that it has only looked into, as for a foreign key.
-    pub roles: Vec<RoleId>,
     /// When that wait ends. Further losses do not put it off, since a client can lose on purpose.
     brief_until: Option<Instant>,
     /// How much of its latest run was the work of its statements, if it is a block.
@@ -107,7 +105,7 @@ impl Losses {
         if self.outrun >= MAX_OUTRUN && !submission.changes.is_empty() {
             suspend_all(&mut submission, &stream.head().state.catalog);
         }
-        let asked = self.plead(&mut submission, (run, retry), &stream.head().state.catalog);
+        let asked = self.plead(&mut submission, run, retry);
         let (is_interim, declares) = (submission.is_interim(), submission.base().is_some());
         let may_suspend = run >= LONG_RUN
             && !submission.changes.is_empty()
@@ -249,8 +247,8 @@ impl Losses {
     fn plead(
         &mut self,
         submission: &mut Submission,
-        (run, retry): (Duration, Retry),
-        catalog: &Catalog,
+        run: Duration,
+        retry: Retry,
     ) -> Option<Precedence> {
         let declares = submission.base().is_some();
         let is_wide = declares || are_wide(&submission.reads);
@@ -275,8 +273,6 @@ impl Losses {
             return None;
         }
         let now = Instant::now();
-        let term = if retry == Retry::Clients { MAX_FOR_CLIENTS } else { 2 * run + SLACK };
-        self.only_reads_some |= self.would_overreach(submission, term, catalog);
         if self.only_reads_some {
             self.brief_until.get_or_insert(now + MAX_FOR_CLIENTS);
         }
@@ -298,15 +294,6 @@ impl Losses {
         let holder = *self.holder.get_or_insert(submission.id);
         submission.precedence = Some(Precedence { holder, duration: term });
         Some(Precedence { holder, duration })
-    }
-
-    /// Whether precedence for `term` would hold back every write of a table that it neither writes nor may write.
-    fn would_overreach(&self, submission: &Submission, term: Duration, catalog: &Catalog) -> bool {
-        let mut whole = reserved_whole(&submission.reads, term, catalog);
-        submission.changes.iter().for_each(|change| _ = whole.remove(&change.table));
-        whole.retain(|&id| catalog.table(id).is_some_and(|table| table.derivation.is_none()));
-        let is_barred = |table| self.roles.iter().all(|&role| !may_write(role, table, catalog));
-        !self.roles.is_empty() && whole.into_iter().any(is_barred)
     }
 
     /// Renews the precedence that a lost run asked for, if the next may outlast its first term. A block's is
@@ -359,15 +346,6 @@ impl Losses {
     pub fn after(count: u32) -> Losses {
         Losses { count, ..Losses::default() }
     }
-}
-
-/// Whether `role` may change the rows of `table` in any way.
-pub(crate) fn may_write(role: RoleId, table: TableId, catalog: &Catalog) -> bool {
-    let (roles, writes) =
-        (catalog.roles(), [Privilege::Insert, Privilege::Update, Privilege::Delete]);
-    roles.get(role).is_some_and(|role| {
-        role.superuser || writes.into_iter().any(|it| roles.allow(role, ObjectId::Table(table), it))
-    })
 }
 
 /// Whether nearly any write of some table would conflict with `reads`.

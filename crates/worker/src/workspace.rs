@@ -14,8 +14,8 @@ use weir_exec::{Page, Recheck, RowStream, Savepoint, Snapshot, Transaction, Writ
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{
-    Amendment, Catalog, Constraint, Lookup, ObjectId, Plan, Prefix, Premise, Range, Read, RoleId,
-    Table, Target,
+    Amendment, Catalog, Constraint, Lookup, ObjectId, Plan, Prefix, Premise, Privilege, Range,
+    Read, RoleId, Table, Target,
 };
 use weir_sql::Statement;
 use weir_store::Priority;
@@ -24,7 +24,6 @@ use weir_types::{Error, Position, Result, Row, SequenceId, SqlState, TableId};
 
 use crate::Worker;
 use crate::grant::MemoryGrant;
-use crate::losses::may_write;
 use crate::migration::shown_for;
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
@@ -196,7 +195,11 @@ impl Workspace {
         if role.superuser {
             return false;
         }
-        let is_only_read = |object: &ObjectId| matches!(*object, ObjectId::Table(id) if catalog.table(id).is_some() && !may_write(role.id, id, catalog));
+        let is_only_read = |object: &ObjectId| {
+            let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete];
+            matches!(object, ObjectId::Table(id) if catalog.table(*id).is_some())
+                && !writes.into_iter().any(|write| catalog.roles().allow(role, *object, write))
+        };
         self.transaction.premises().into_iter().any(|premise| match premise {
             Premise::Name(object) => is_only_read(&object),
             Premise::View(id) => {

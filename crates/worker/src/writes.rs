@@ -203,7 +203,6 @@ struct Attempt {
     run: Duration,
     /// Whether it named a table that none of the jobs' roles may write.
     only_reads_some: bool,
-    roles: Vec<RoleId>,
     /// For each job, its verdict if the log accepts the submission, less the position.
     verdicts: Vec<Verdict>,
 }
@@ -468,7 +467,6 @@ impl Worker {
         let position = workspace.step().position;
         let ran = &jobs[..verdicts.len()];
         let only_reads_some = ran.iter().all(|job| workspace.only_reads_some(job.role));
-        let roles = ran.iter().map(|job| job.role).collect();
         let prepared = match Committing::new(workspace, self.now(), Retry::Ours).prepare(None).await
         {
             Ok(Readiness::Ready(submission)) => Ok(submission),
@@ -490,14 +488,7 @@ impl Worker {
                 Submission::new(self.stream().next_id(), position)
             }
         };
-        Ok(Attempt {
-            catalog,
-            submission,
-            run: started.elapsed(),
-            only_reads_some,
-            roles,
-            verdicts,
-        })
+        Ok(Attempt { catalog, submission, run: started.elapsed(), only_reads_some, verdicts })
     }
 
     /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
@@ -508,7 +499,7 @@ impl Worker {
         losses: &mut Losses,
         stop: impl Future<Output = Error>,
     ) -> Option<Vec<Verdict>> {
-        let Attempt { submission, run, only_reads_some, roles, verdicts, .. } = attempt;
+        let Attempt { submission, run, only_reads_some, verdicts, .. } = attempt;
         let is_moot = |verdict: &Verdict| match verdict {
             Verdict::Settled { result: Err(error), .. } => {
                 matches!(error.code, SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY)
@@ -520,7 +511,7 @@ impl Worker {
         let outcome = if moot {
             Ok(Position::default())
         } else {
-            (losses.only_reads_some, losses.roles) = (only_reads_some, roles);
+            losses.only_reads_some = only_reads_some;
             let submit = |submission| self.submit_until(submission, stop);
             losses.contend(submission, (run, Retry::Ours), self.stream(), submit).await
         };

@@ -54,6 +54,8 @@ pub enum Scene {
     LosingOnPurpose,
     /// Nor by checking many of its keys for a foreign key.
     PrecedenceByAForeignKey,
+    /// A slow write that checks them still has precedence in its own table.
+    ImportBesideWrites,
     /// A write that is held back for another heeds its timeout, and then has no effect.
     TimeoutWhileHeldBack,
     /// So does one in the line for a row, if the line is held back or has a slow write in it.
@@ -155,6 +157,7 @@ impl Scene {
             Scene::GreedyPrecedence => precedence::greedy(world),
             Scene::LosingOnPurpose => precedence::losing_on_purpose(world),
             Scene::PrecedenceByAForeignKey => precedence::by_a_foreign_key(world),
+            Scene::ImportBesideWrites => precedence::import_beside_writes(world),
             Scene::TimeoutWhileHeldBack => precedence::timeout_while_held_back(world),
             Scene::TimeoutInALine => precedence::timeout_in_a_line(world),
             Scene::HopelessWrite => precedence::hopeless_write(world),

@@ -107,6 +107,11 @@ fn a_commit_that_waits_for_a_migration_keeps_its_rows_under_a_new_leader() {
 }
 
 #[test]
+fn a_slow_import_commits_though_its_role_may_not_write_the_parents() {
+    simulate(&["0..2", "--scene", "import-beside-writes"]);
+}
+
+#[test]
 fn precedence_stops_no_other_client() {
     for scene in [
         "greedy-precedence",

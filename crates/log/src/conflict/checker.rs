@@ -143,19 +143,22 @@ impl Batch<'_> {
         proposed.chain(self.history.newest_first()).take_while(move |span| span.last > position)
     }
 
-    /// The tables that `submission` has read by key, and of which some later write is known only by the table.
+    /// The tables that `submission` has read by key, and of which some later write that bears on that is known only
+    /// by the table.
     fn tables_with_keys_forgotten(&self, submission: &Submission) -> Vec<TableId> {
         let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
         let tables = submission.reads.iter().filter_map(|read| match read {
-            Read::Key(index, _) | Read::Presence(index, _) => Some(catalog.index(*index)?.table),
+            Read::Key(index, _) => Some((catalog.index(*index)?.table, false)),
+            Read::Presence(index, _) => Some((catalog.index(*index)?.table, true)),
             Read::Schema(_) | Read::Table(_) => None,
         });
-        let is_forgotten = |table: &TableId| {
+        let is_forgotten = |&(table, is_presence): &(TableId, bool)| {
             self.after(snapshot).any(|span| {
-                span.tables.get(table) > Some(&snapshot) && !span.tokens.contains_key(table)
+                let writes = if is_presence { &span.losses } else { &span.tables };
+                writes.get(&table) > Some(&snapshot) && !span.tokens.contains_key(&table)
             })
         };
-        BTreeSet::from_iter(tables).into_iter().filter(is_forgotten).collect()
+        BTreeSet::from_iter(tables).into_iter().filter(is_forgotten).map(|it| it.0).collect()
     }
 
     fn judge(&mut self, envelope: &Envelope) -> Option<Verdict> {
@@ -390,7 +393,8 @@ impl Batch<'_> {
                     Some(index) if key.is_empty() => depend(index.table, any_row(index.table)),
                     Some(index) => {
                         let token = Token::of_read(read, *id, key);
-                        depend(index.table, spans().find_map(|s| s.written(index.table, token)));
+                        let altered = |span: &Span| span.altered(index.table, read, token);
+                        depend(index.table, spans().find_map(altered));
                     }
                     None => match self.written_beneath_dropped(read, (*id, key), snapshot) {
                         Some(sources) => sources.for_each(|(table, at)| depend(table, at)),

@@ -21,5 +21,4 @@ mod windows;
 
 pub use checker::{Checker, Proposal};
 pub use history::History;
-pub use reservations::reserved_whole;
 pub use space::Rooms;

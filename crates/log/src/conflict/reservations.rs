@@ -61,36 +61,37 @@ struct Facts {
 struct Rows {
     tables: HashSet<TableId>,
     keys: Vec<(TableId, Token)>,
+    /// The tables in which no row may give up a unique key. That is all that a foreign key's checks need of them.
+    parents: HashSet<TableId>,
     /// The tables of all those, the ones that the holder writes, and the views that it goes by.
     schemas: HashSet<ObjectId>,
 }
 
-/// The tables to which precedence for `reads`, asked for `duration`, holds back every write.
-pub fn reserved_whole(reads: &[Read], duration: Duration, catalog: &Catalog) -> HashSet<TableId> {
-    // Writes that long ago are remembered only by their tables.
-    let is_coarse = duration.as_micros() >= WINDOW_MICROS as u128 || reads.len() > MAX_KEYS;
-    let whole = |read: &Read| match read {
-        Read::Schema(_) => None,
-        Read::Table(table) => Some(*table),
-        Read::Key(index, key) | Read::Presence(index, key) => {
-            catalog.index(*index).filter(|_| is_coarse || key.is_empty()).map(|index| index.table)
-        }
-    };
-    reads.iter().filter_map(whole).collect()
-}
-
 impl Rows {
     fn of(asker: &Submission, precedence: Precedence, catalog: &Catalog) -> Rows {
-        let (tables, mut keys) =
-            (reserved_whole(&asker.reads, precedence.duration, catalog), Vec::new());
+        let (mut tables, mut keys) = (HashSet::default(), Vec::new());
+        let mut parents = HashSet::default();
+        // Writes that long ago are remembered only by their tables.
+        let is_long = precedence.duration.as_micros() >= WINDOW_MICROS as u128;
         for read in &asker.reads {
-            if let Read::Key(index, key) | Read::Presence(index, key) = read
-                && let Some(index) = catalog.index(*index).filter(|it| !tables.contains(&it.table))
-            {
-                keys.push((index.table, Token::of_read(read, index.id, key)));
+            match read {
+                Read::Schema(_) => {}
+                Read::Table(table) => drop(tables.insert(*table)),
+                Read::Key(index, key) | Read::Presence(index, key) => match catalog.index(*index) {
+                    Some(index) if key.is_empty() || is_long || asker.reads.len() > MAX_KEYS => {
+                        match read {
+                            Read::Presence(..) if !key.is_empty() => parents.insert(index.table),
+                            _ => tables.insert(index.table),
+                        };
+                    }
+                    Some(index) => keys.push((index.table, Token::of_read(read, index.id, key))),
+                    None => {}
+                },
             }
         }
-        Rows::new(tables, keys, asker)
+        let mut rows = Rows::new(tables, keys, asker);
+        rows.schemas.extend(parents.iter().copied().map(ObjectId::Table));
+        Rows { parents, ..rows }
     }
 
     fn derived_from(asker: &Submission, catalog: &Catalog) -> Rows {
@@ -115,6 +116,7 @@ impl Rows {
             schemas: written.chain(read).map(ObjectId::Table).chain(views).collect(),
             tables,
             keys,
+            parents: HashSet::default(),
         }
     }
 
@@ -122,6 +124,7 @@ impl Rows {
     fn are_changed_by(&self, span: &Span, redefined: &[ObjectId]) -> bool {
         redefined.iter().any(|relation| self.schemas.contains(relation))
             || span.tables.keys().any(|table| self.tables.contains(table))
+            || span.losses.keys().any(|table| self.parents.contains(table))
             || self.keys.iter().any(|&(table, token)| span.written(table, token).is_some())
     }
 }

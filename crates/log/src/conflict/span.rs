@@ -4,7 +4,7 @@
 //! before and the row after. A keyed read is one such token, so it meets exactly the changes that
 //! would have altered its result, inserts included. A row that gives up its key in a unique index writes
 //! one more, which is all that a read of the key's presence meets. A span may shed a table's tokens to save
-//! memory, and then any write to that table meets every read of it.
+//! memory, and then any write to that table meets every read of it, and any loss of a key every read of a presence.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -73,6 +73,15 @@ fn key_of(row: &PackedRow, table: &Table, columns: &[usize]) -> Key {
     row.key_or(columns, |column| table.columns[column].missing.clone())
 }
 
+/// Whether `change` has a row of `table` give up its key in a unique index.
+fn loses_a_key(change: &Change, table: &Table, catalog: &Catalog) -> bool {
+    let (Some(before), Some(after)) = (&change.before, &change.after) else {
+        return change.before.is_some();
+    };
+    let mut unique = catalog.indexes_of(table.id).iter().filter(|index| index.unique);
+    unique.any(|it| key_of(before, table, &it.columns) != key_of(after, table, &it.columns))
+}
+
 /// Each map gives the last position at which its key was written.
 #[derive(Default)]
 pub struct Span {
@@ -84,6 +93,8 @@ pub struct Span {
     /// The views that were replaced, dropped or renamed.
     pub views: HashMap<ViewId, Position>,
     pub tables: HashMap<TableId, Position>,
+    /// The tables in which a row has given up its key in a unique index.
+    pub losses: HashMap<TableId, Position>,
     /// The tables that changed in a way that deriving goes by: in their definitions, their indexes, whether they are
     /// stale, or which stored tables read them.
     pub upkeep: HashMap<TableId, Position>,
@@ -121,6 +132,16 @@ impl Span {
         self.tokens.get(&table).map_or(Some(any_row), |tokens| tokens.get(&token).copied())
     }
 
+    /// When what `read` of `table` went by was last written, or may have been. `token` is the one that it depends on.
+    pub fn altered(&self, table: TableId, read: &Read, token: Token) -> Option<Position> {
+        match read {
+            Read::Presence(..) if !self.tokens.contains_key(&table) => {
+                self.losses.get(&table).copied()
+            }
+            _ => self.written(table, token),
+        }
+    }
+
     /// Records changes at the last position, shedding a table's tokens rather than exceed `max_tokens`.
     /// They write tokens for the indexes of `catalog`, and for those `dropped` from it.
     pub fn write(
@@ -139,6 +160,9 @@ impl Span {
             let indexes = catalog.indexes_of(table.id).iter();
             let indexes = indexes.map(|index| (index.id.into(), &index.columns, index.unique));
             let indexes = indexes.chain(dropped.iter().copied());
+            if run.iter().any(|change| loses_a_key(change, table, catalog)) {
+                self.losses.insert(table.id, self.last);
+            }
             let own = self.touch(table.id).map_or(0, |tokens| tokens.len());
             let room = max_tokens.saturating_sub(self.token_count() - own);
             for change in run {
@@ -195,6 +219,7 @@ impl Span {
             // `TRUNCATE` and bulk loads write rows by giving a table a new primary index.
             if new.is_none_or(|new| new.primary != old.primary) {
                 let last = self.last;
+                self.losses.insert(old.id, last);
                 if let Some(tokens) = self.touch(old.id) {
                     tokens.insert(Token::of_renewal(old.id), last);
                 }
@@ -259,6 +284,7 @@ impl Span {
         for (ours, theirs) in [
             (&mut self.schemas, next.schemas),
             (&mut self.tables, next.tables),
+            (&mut self.losses, next.losses),
             (&mut self.upkeep, next.upkeep),
         ] {
             ours.extend(theirs);

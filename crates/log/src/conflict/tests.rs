@@ -229,6 +229,42 @@ fn a_keys_presence_outlasts_updates_of_its_row_but_not_a_delete() {
 }
 
 #[test]
+fn a_keys_presence_meets_only_losses_of_keys_once_those_are_forgotten() {
+    let old = Some(row([1, 2, 0]));
+    let afters = [(Some(row([1, 2, 7])), false), (Some(row([1, 3, 0])), true), (None, true)];
+    for ((after, conflicts), seconds) in afters.iter().flat_map(|it| [(it, 0), (it, 70)]) {
+        let mut log = Log::new(64 << 10);
+        let child = log.begin(vec![presence([1, 2])], vec![]);
+        let mut changes = Vec::from_iter((2..2000).map(|n| insert(VOTES, [n, n, 0])));
+        changes.push(Change { table: VOTES, before: old.clone(), after: after.clone() });
+        let at = log.write(changes);
+        log.write(vec![insert(VOTES, [0, 0, 0])]);
+        log.idle(seconds);
+        let envelope = Envelope::new(&child, log.history.last());
+        let (_, verdicts) = log.checker.propose(&log.history, &[envelope], 0, Position(0));
+        assert_eq!(
+            verdicts[0].clone().unwrap().err(),
+            conflicts.then_some(Refusal::Conflict { at })
+        );
+    }
+}
+
+#[test]
+fn precedence_for_the_presence_of_many_keys_holds_back_only_losses_of_keys() {
+    let mut log = Log::new(PLENTY);
+    let reads = (0..2000).map(|n| presence([n, 0])).chain([key(OTHER_PRIMARY, &[1])]);
+    let mut loser = log.begin(reads.collect(), vec![]);
+    loser.precedence = Some(Precedence { holder: loser.id, duration: Duration::from_secs(1) });
+    log.write(vec![insert(OTHER, [1, 0, 0])]);
+    assert!(matches!(log.submit(&loser), Err(Refusal::Conflict { .. })));
+    let (old, new) = (Some(row([1, 0, 0])), Some(row([1, 0, 7])));
+    log.write(vec![insert(VOTES, [-1, 0, 0])]);
+    log.write(vec![Change { table: VOTES, before: old, after: new.clone() }]);
+    let delete = log.begin(vec![], vec![Change { table: VOTES, before: new, after: None }]);
+    assert_eq!(log.submit(&delete), Err(Refusal::Deferred));
+}
+
+#[test]
 fn writes_conflict_before_they_commit_and_refused_ones_do_not() {
     let mut log = Log::new(PLENTY);
     let mut claim =

@@ -753,7 +753,6 @@ impl Session {
         let validation = data.workspace.validation();
         // The rest of the block, and its commit, may well take as long again.
         (self.losses.only_reads_some, self.losses.worked) = (false, 2 * worked);
-        self.losses.roles = vec![role];
         self.losses.hurry();
         let run = (2 * worked + MAX_IDLE, Retry::Clients);
         let _ = worker.contend(validation, run, &mut self.losses, &guard).await;
@@ -804,7 +803,6 @@ impl Session {
                 let (validation, run) = (data.workspace.validation(), data.run(Retry::Ours));
                 let role = self.role;
                 self.losses.only_reads_some = self.data().workspace.only_reads_some(role);
-                self.losses.roles = vec![role];
                 // A batch is run again until this holds, which on a busy table takes precedence.
                 let refusal = match self.in_block() {
                     true => self.worker.submit(validation).await,
@@ -930,7 +928,7 @@ impl Session {
         } else {
             let run = data.run(retry);
             self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
-            (self.losses.roles, self.losses.worked) = (vec![self.role], data.worked);
+            self.losses.worked = data.worked;
             let mut transaction = Committing::new(data.workspace, self.now(), retry);
             // A latecomer commits by what has been superseded, unless it can simply be run again.
             let is_unseen = self.transaction.as_ref().is_some_and(|open| open.is_unseen);

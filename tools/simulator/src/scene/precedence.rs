@@ -95,6 +95,24 @@ pub fn by_a_foreign_key(world: &mut World) -> Result<String> {
     Ok(format!("the longest write took {longest:?}"))
 }
 
+pub fn import_beside_writes(world: &mut World) -> Result<String> {
+    for text in [
+        "CREATE TABLE child (id int PRIMARY KEY, busy int REFERENCES busy, n int)",
+        "INSERT INTO child SELECT id, id, 0 FROM busy",
+        "CREATE ROLE importer LOGIN; GRANT ALL ON child TO importer",
+    ] {
+        execute(world, 0, text)?;
+    }
+    // It has no right to the parents, and loses only to the writer of its own table.
+    let rival = ("UPDATE child SET n = n + 1 WHERE id = 1", Duration::from_millis(500));
+    let took = against(world, ("importer", 50), rival, async |client| {
+        let import = "INSERT INTO child SELECT -id, busy, n FROM child WHERE n >= 0";
+        Ok(client.batch_execute(import).await?)
+    })?;
+    ensure!(took > Duration::from_secs(6), "it was not slow");
+    Ok(format!("it took {took:?}"))
+}
+
 pub fn losing_on_purpose(world: &mut World) -> Result<String> {
     let grants = "GRANT SELECT ON busy TO reader; GRANT ALL ON quiet TO reader";
     execute(world, 0, &format!("CREATE ROLE reader LOGIN; {grants}"))?;
