@@ -16,6 +16,6 @@ So does a check of parents, if some row of their table was deleted and the leade
 A first fix gave all such writes the limit of 2 s, and was undone, since that was worse. An ordinary role's upsert of 2,000 children, which took 3 s a run beside another writer of its own table, got `57P03` after 29 s.
 
 **Test.** The scenes `precedence-by-a-foreign-key` and `import-beside-writes` in `tools/simulator/src/scene/precedence.rs`. In `crates/log/src/conflict/tests.rs`: `a_keys_presence_meets_only_losses_of_keys_once_those_are_forgotten` and
-`precedence_for_the_presence_of_many_keys_holds_back_only_losses_of_keys`. Expected to fail: `tests/known-bugs/purge_holds_back_children.py`.
+`precedence_for_the_presence_of_many_keys_holds_back_only_losses_of_keys`. Random histories are in `tests/presence.rs` beside it. Expected to fail: `tests/known-bugs/purge_holds_back_children.py`.
 
 **Cost.** Voters compare an updated row's unique keys once more. Any delete in the parent table still waits for such a run.

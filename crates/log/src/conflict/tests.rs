@@ -1,5 +1,6 @@
 //! The conflict check, against a log that is only a list.
 
+mod presence;
 mod space;
 mod stored;
 
