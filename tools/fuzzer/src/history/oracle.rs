@@ -60,6 +60,13 @@ impl Oracle {
         Ok(show(&self.client.must("SELECT oracle.digest()")?.rows()[0]))
     }
 
+    /// Whether anything in `pg_class` has this name.
+    pub fn has_relation(&mut self, name: &str) -> Result<bool> {
+        let found =
+            self.client.must(&format!("SELECT 1 WHERE to_regclass('{name}') IS NOT NULL"))?;
+        Ok(!found.rows().is_empty())
+    }
+
     /// Runs the first `length` statements of `transaction`, until `accepts` rejects a reply. Those
     /// that `is_skipped` just fail. The caller begins and ends PostgreSQL's transaction.
     pub fn run(

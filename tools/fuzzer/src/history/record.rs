@@ -86,21 +86,27 @@ impl Transaction<'_> {
         self.texts().any(|sql| sql.starts_with("DROP TABLE"))
     }
 
-    /// Whether the statement `at` of `block` failed for a view that this may have dropped or renamed before `block` named it.
-    pub fn removes_view_missed_by(&self, block: &Transaction, at: usize) -> bool {
-        let Reply::Failed { code, message } = &block.statements[at].reply else { return false };
-        let Some((_, view, _)) = message.split('"').collect_tuple() else { return false };
-        let removes = |sql: &str| {
+    /// The view that its statement `at` did not find, and when the first statement that named it was answered.
+    /// It must have written by then, or be writing, and that statement must name the view, write or commit.
+    pub fn view_missed_as_a_writer(&self, at: usize) -> Option<(&str, Instant)> {
+        let (so_far, failed) = (&self.statements[..=at], &self.statements[at]);
+        let Reply::Failed { code, message } = &failed.reply else { return None };
+        let (_, view, _) = message.split('"').collect_tuple()?;
+        let names = |it: &Exchange| relations_in(&it.sql).contains(&view);
+        let writes = |it: &Exchange| matches!(it.kind(), Kind::Write | Kind::Ddl);
+        let first_use = so_far.iter().find(|it| names(it))?;
+        let is_due = names(failed) || writes(failed) || failed.kind() == Kind::Commit;
+        (code == "42P01" && is_view(view) && is_due && so_far.iter().any(writes))
+            .then_some((view, first_use.answered))
+    }
+
+    /// Whether it may have dropped or renamed `view`.
+    pub fn may_remove(&self, view: &str) -> bool {
+        self.lasting_texts().any(|sql| {
             let is_subject = relations_in(sql).next() == Some(view);
             (is_subject && (sql.starts_with("DROP") || sql.contains(" RENAME TO ")))
                 || (sql.contains("DROP ") && sql.contains(" CASCADE"))
-        };
-        let names = |it: &&Exchange| relations_in(&it.sql).contains(&view);
-        let first_use = block.statements[..=at].iter().find(names);
-        code == "42P01"
-            && view.starts_with(['v', 'm'])
-            && first_use.is_some_and(|it| self.last().sent < it.answered)
-            && self.lasting_texts().any(removes)
+        })
     }
 
     pub fn drops_a_column(&self) -> bool {

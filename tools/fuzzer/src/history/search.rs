@@ -405,11 +405,12 @@ impl Search<'_> {
             // PostgreSQL would find a new table of the same name.
             return Ok(None);
         }
-        let is_remover = |it: &Transaction| {
-            it.migrates_during(&time) && it.removes_view_missed_by(transaction, at)
-        };
-        if all.iter().any(is_remover) {
-            // Its block's earlier statements may not be possible once the view has gone, so PostgreSQL cannot be asked.
+        if let Some((view, first_use)) = transaction.view_missed_as_a_writer(at)
+            && let Some(&last) = self.applied.iter().rfind(|&&it| all[it].may_remove(view))
+            && all[last].migrates_during(&(time.start..first_use))
+            && !self.oracle.has_relation(view)?
+        {
+            // Its block's earlier statements may not be possible once the view has gone, so PostgreSQL cannot run them.
             return Ok(None);
         }
         let succeeds = |_: &Exchange, theirs: &Reply| theirs.code().is_none();
