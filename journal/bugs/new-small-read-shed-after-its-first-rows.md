@@ -13,3 +13,4 @@ Holding the first batches back would have been simpler, but then the first `FETC
 **Test.** `a_read_that_has_given_out_a_few_rows_waits_its_turn_and_goes_on_after_them` in `grant.rs`, and the test after it.
 
 **Cost.** The first 64 KiB of each one-off query's rows are hashed, which was not timed. A read that is too large, and gives out a few rows first, is run up to six times before it gets `53200`.
+Each run draws from a sequence anew, which leaves a gap. So a read that has given out values of `nextval` still gets `57P03`, and only after its wait.
