@@ -41,6 +41,19 @@ fn a_batch_that_is_run_again_beside_a_new_column_commits_whole() {
 }
 
 #[test]
+fn a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync() {
+    let (_cluster, mut admin, mut client) = start();
+    client.must("BEGIN");
+    client.send(&[parse("", "SELECT n FROM t"), bind("p", "", &[], 0)]);
+    // If the rename comes first after all, the Parse gets the same error.
+    sleep(Duration::from_millis(300));
+    admin.must("ALTER TABLE t RENAME n TO m");
+    client.send(&[sync()]);
+    let reply = client.receive(1);
+    assert!(reply.contains("ERROR 42703") && reply.ends_with("ready E"), "{reply}");
+}
+
+#[test]
 fn a_batch_is_not_run_again_if_that_would_repeat_a_part_of_a_portal() {
     let (_cluster, mut rival, mut client) = start();
     let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();

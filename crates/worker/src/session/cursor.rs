@@ -240,7 +240,7 @@ impl Session {
     }
 
     /// Starts the open transaction's queries that have been bound and not yet run. An error of one of
-    /// them is kept for its turn.
+    /// them is kept for its turn, unless PostgreSQL would have given it to the Bind.
     pub async fn start_portals(&mut self) -> Result<()> {
         if self.transaction.as_ref().is_none_or(|open| open.failed) {
             return Ok(());
@@ -255,9 +255,12 @@ impl Session {
             self.start_clock();
             let rows = Box::pin(self.start_query(&portal.statement, &portal.params)).await;
             let progress = rows.and_then(|rows| self.progress_with(&portal, Some(rows)));
-            // A request to cancel is for whatever the client is waiting for.
-            let stop =
-                progress.as_ref().err().filter(|e| e.code == SqlState::QUERY_CANCELED).cloned();
+            // A request to cancel is for whatever the client is waiting for. And a name or a grant that a migration
+            // has just taken away (class 42) must not be missed only after the client has been told that the portal is open.
+            let is_due = |e: &&Error| {
+                e.code == SqlState::QUERY_CANCELED || e.code.as_str().starts_with("42")
+            };
+            let stop = progress.as_ref().err().filter(is_due).cloned();
             portal.progress = progress.unwrap_or_else(Progress::Failed);
             self.portals.put(&name, portal);
             self.portals.is_interleaved = true;

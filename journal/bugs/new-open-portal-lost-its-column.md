@@ -1,0 +1,13 @@
+# A portal that was said to be open failed at its first `FETCH`, for a column that had been renamed
+
+**Status:** fixed
+
+**How it showed.** The test of histories found it (seed 910052). A block bound a named portal, and its Sync was answered with no error. The `FETCH` then got `42703`. In PostgreSQL the Bind fails, or the portal works.
+
+**Cause.** A portal takes its snapshot at the Sync, and is bound again if a migration has come in between. An error of that start was kept until the portal was run.
+
+**Fix.** An error about a name or a grant is given at once (`Session::start_portals`, in `worker/session/cursor.rs`). Others, such as a division by zero, still wait for their turn.
+
+**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync`.
+
+**Cost.** None.
