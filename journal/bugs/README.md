@@ -241,6 +241,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [rollback-brings-back-a-duplicate](new-rollback-brings-back-a-duplicate.md): A rollback to a savepoint could bring back a duplicate under a unique key that the transaction had moved past
 - [rolling-restart-fails-a-backup](new-rolling-restart-fails-a-backup.md): A rolling restart of the other workers failed a backup
 - [row-of-escapes-not-restored](new-row-of-escapes-not-restored.md): A backup with a large row of escapes could not be restored into nodes of the same size
+- [row-passes-its-limits-with-ddl](new-row-passes-its-limits-with-ddl.md): A block that made a table or a column could write rows of any size there
 - [sample-drawn-for-each-row](new-sample-drawn-for-each-row.md): A sample inside `EXISTS` or `LATERAL` was drawn again for each outer row
 - [scans-take-too-many-threads](new-scans-take-too-many-threads.md): On a busy machine, scans took a worker of 128 MiB close to its limit, and the next sort past it
 - [schemas-of-half-a-minute](new-schemas-of-half-a-minute.md): A store kept every schema of the last half minute, whatever its memory

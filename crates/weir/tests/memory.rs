@@ -695,6 +695,39 @@ fn a_row_has_a_fixed_limit_in_memory_which_binds_every_write_but_a_restore() {
     site.run("DELETE FROM t WHERE id = 12");
 }
 
+#[test]
+fn the_limits_on_a_row_bind_a_block_that_makes_its_table_or_its_column() {
+    let mut cluster = roomy_cluster();
+    cluster.workers[1].restart_with_memory("128MiB").unwrap();
+    let mut site = Site { client: cluster.workers[0].connect().unwrap(), cluster };
+    let flags = format!("'{{{}}}'", vec!["t"; 300_000].join(","));
+    // The first is too large in memory, and the second as it is stored.
+    for (ty, large, small) in
+        [("bool[]", &*flags, "'{t}'"), ("text", "repeat('x', 5500000)", "'x'")]
+    {
+        site.run(&format!(
+            "DROP TABLE IF EXISTS t, u; CREATE TABLE t (id int PRIMARY KEY, a {ty})"
+        ));
+        let refusal = || {
+            site.client.batch_execute("DELETE FROM t")?;
+            let insert = format!("INSERT INTO t VALUES (1, {large})");
+            code_of(&mut site.client, &insert).filter(is_over_limit).context("not yet")
+        };
+        weir_harness::wait_for("the limit to change", refusal).unwrap();
+        site.run("INSERT INTO t VALUES (1)");
+        for change in [
+            format!("CREATE TABLE u (id int PRIMARY KEY, a {ty}); INSERT INTO u VALUES (1, $)"),
+            format!("ALTER TABLE t ADD b {ty}; UPDATE t SET b = $"),
+            format!("ALTER TABLE t ADD c {ty} CHECK (id > 0); UPDATE t SET c = $"),
+        ] {
+            let block = |value| format!("BEGIN; {}; COMMIT", change.replace('$', value));
+            let code = code_of(&mut site.client, &block(large));
+            assert_eq!(code, Some(SqlState::PROGRAM_LIMIT_EXCEEDED), "{change}");
+            site.run(&block(small));
+        }
+    }
+}
+
 /// As a restore's must, since the process is often too large for a moment just after a long line has been read.
 #[test]
 fn a_load_waits_for_room_to_decode_a_line() {

@@ -400,8 +400,10 @@ impl Committing {
             }
         }
         let mut submission = self.workspace.submission();
-        check_rows(&submission.changes, &state.catalog, &state.placement)?;
-        check_restorable(&submission.changes, &state.catalog, &state.placement)?;
+        // Only its own catalog has the tables and columns that it makes.
+        let catalog = self.transaction().catalog();
+        check_rows(&submission.changes, catalog, &state.placement)?;
+        check_restorable(&submission.changes, catalog, &state.placement)?;
         let view = |premise| if let Premise::View(id) = premise { Some(id) } else { None };
         let views = self.held_where(|it| matches!(it, Premise::View(_)));
         submission.views = views.into_iter().filter_map(view).collect();
