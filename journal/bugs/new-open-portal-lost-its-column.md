@@ -3,11 +3,13 @@
 **Status:** fixed
 
 **How it showed.** The test of histories found it (seed 910052). A block bound a named portal, and its Sync was answered with no error. The `FETCH` then got `42703`. In PostgreSQL the Bind fails, or the portal works.
+And if a column was added instead, a portal of `SELECT *` got `55000` (seed 910793).
 
 **Cause.** A portal takes its snapshot at the Sync, and is bound again if a migration has come in between. An error of that start was kept until the portal was run.
 
 **Fix.** An error about a name or a grant is given at once (`Session::start_portals`, in `worker/session/cursor.rs`). Others, such as a division by zero, still wait for their turn.
+A statement that has only just been parsed is bound anew if its columns have changed, as it is for an Execute (`postgres/tentative.rs`). One that was prepared earlier gets `0A000` at once, as in PostgreSQL.
 
-**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync`.
+**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync` and the next.
 
 **Cost.** None.

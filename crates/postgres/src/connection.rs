@@ -234,6 +234,9 @@ impl Connection {
             Box::pin(self.wire.meanwhile(self.session.restore_unnamed())).await?;
             self.wire.note_trees(self.session.parsing_room());
         }
+        if self.tentative.is_some() && matches!(message, Message::Sync | Message::Flush) {
+            Box::pin(self.start_portals_tentatively()).await?;
+        }
         if self.puts_off(&message)? {
             return Ok(());
         }
@@ -291,7 +294,7 @@ impl Connection {
     }
 
     /// The client is about to learn that its portals are open, so they must see no write that comes later.
-    async fn start_portals(&mut self) -> Result<()> {
+    pub(crate) async fn start_portals(&mut self) -> Result<()> {
         if !self.session.in_block() {
             return Ok(());
         }

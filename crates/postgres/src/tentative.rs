@@ -138,28 +138,64 @@ impl Connection {
         for _ in 0..MAX_REBINDS {
             let statement = portal.statement.clone();
             statement.set_params_open(tentative.bind.is_some());
-            let successor = match self.start_portal(portal).await {
-                Ok(Ran::Outdated) => self.wire.meanwhile(self.session.bind_again(&statement)).await,
-                ran => {
-                    statement.set_params_open(false);
-                    return ran?.or_outdated();
-                }
-            };
+            let ran = self.start_portal(portal).await;
             statement.set_params_open(false);
-            let successor = successor?;
-            // A client that gave a format for each column has counted them.
-            let columns = successor.columns().map_or(0, <[_]>::len);
-            if portal.formats.count.is_some_and(|count| count != columns) {
-                break;
+            match ran? {
+                Ran::Outdated => self.bind_anew(tentative, portal).await?,
+                ran => return ran.or_outdated(),
             }
-            if let Some(frame) = &tentative.bind {
-                portal.params = self.params_of(&Bind::of_frame(frame)?, &successor).await?;
-            }
-            self.session.keep_as(&tentative.name, successor.clone()).await?;
-            self.note_parsed(&tentative.name);
-            portal.statement = successor;
         }
         Err(Prepared::outdated())
+    }
+
+    /// Starts a block's portals before a Flush or a Sync ends the tentative statement, whose own can still be bound anew.
+    pub(crate) async fn start_portals_tentatively(&mut self) -> Result<()> {
+        let Some(name) = self.tentative.as_ref().and_then(|it| it.portal.clone()) else {
+            return Ok(());
+        };
+        for _ in 0..MAX_REBINDS {
+            match self.start_portals().await {
+                Err(error) if error == Prepared::outdated() => {}
+                started => return started,
+            }
+            let mut portal = self.session.take_portal(&name)?;
+            if self.session.resume_portal(&name, &mut portal).await.is_ok() {
+                // It was an earlier portal that failed.
+                self.session.open_portal(
+                    &name,
+                    portal.statement,
+                    (portal.params, portal.formats),
+                )?;
+                break;
+            }
+            let tentative = self.tentative.take().expect("it has a portal");
+            let bound = self.bind_anew(&tentative, &mut portal).await;
+            self.tentative = Some(tentative);
+            self.session.open_portal(&name, portal.statement, (portal.params, portal.formats))?;
+            bound?;
+        }
+        Err(Prepared::outdated())
+    }
+
+    /// Gives the `portal` of a statement that a migration has outdated a new binding of that.
+    async fn bind_anew(&mut self, tentative: &Tentative, portal: &mut Portal) -> Result<()> {
+        let statement = portal.statement.clone();
+        statement.set_params_open(tentative.bind.is_some());
+        let successor = self.wire.meanwhile(self.session.bind_again(&statement)).await;
+        statement.set_params_open(false);
+        let successor = successor?;
+        // A client that gave a format for each column has counted them.
+        let columns = successor.columns().map_or(0, <[_]>::len);
+        if portal.formats.count.is_some_and(|count| count != columns) {
+            return Err(Prepared::outdated());
+        }
+        if let Some(frame) = &tentative.bind {
+            portal.params = self.params_of(&Bind::of_frame(frame)?, &successor).await?;
+        }
+        self.session.keep_as(&tentative.name, successor.clone()).await?;
+        self.note_parsed(&tentative.name);
+        portal.statement = successor;
+        Ok(())
     }
 
     /// Gives the answers that are owed.

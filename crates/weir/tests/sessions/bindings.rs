@@ -54,6 +54,18 @@ fn a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the
 }
 
 #[test]
+fn a_portal_that_is_left_open_has_a_column_that_was_added_between_its_bind_and_the_sync() {
+    let (_cluster, mut admin, mut client) = start();
+    client.must("BEGIN");
+    client.send(&[parse("", "SELECT * FROM t WHERE id = $1"), bind("p", "", &["2"], 0)]);
+    sleep(Duration::from_millis(300));
+    admin.must("ALTER TABLE t ADD note text DEFAULT 'new'");
+    client.send(&[sync()]);
+    assert_eq!(client.receive(1), "1; 2; ready T");
+    assert_eq!(client.ask("FETCH 1 FROM p"), "(2, 100, NULL, new); FETCH 1; ready T");
+}
+
+#[test]
 fn a_batch_is_not_run_again_if_that_would_repeat_a_part_of_a_portal() {
     let (_cluster, mut rival, mut client) = start();
     let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();

@@ -255,10 +255,12 @@ impl Session {
             self.start_clock();
             let rows = Box::pin(self.start_query(&portal.statement, &portal.params)).await;
             let progress = rows.and_then(|rows| self.progress_with(&portal, Some(rows)));
-            // A request to cancel is for whatever the client is waiting for. And a name or a grant that a migration
-            // has just taken away (class 42) must not be missed only after the client has been told that the portal is open.
+            // A request to cancel is for whatever the client is waiting for. And if a migration has just taken away a
+            // name or a grant (class 42), or changed the columns, the client must not be told that the portal is open.
             let is_due = |e: &&Error| {
-                e.code == SqlState::QUERY_CANCELED || e.code.as_str().starts_with("42")
+                e.code == SqlState::QUERY_CANCELED
+                    || e.code.as_str().starts_with("42")
+                    || **e == Prepared::outdated()
             };
             let stop = progress.as_ref().err().filter(is_due).cloned();
             portal.progress = progress.unwrap_or_else(Progress::Failed);
