@@ -37,6 +37,11 @@ impl Connection {
             tentative.note_bind(bind, frame, &statement);
         }
         self.session.open_portal(bind.portal, statement, (params, formats))?;
+        // Some drivers read no further than the answer to this, and would miss an error of the Sync.
+        if self.session.in_block() && self.is_sync_next() {
+            Box::pin(self.start_portals_tentatively()).await?;
+            self.start_portals().await?;
+        }
         if !self.tentative.as_mut().is_some_and(|tentative| tentative.puts_off_bind()) {
             self.wire.output.signal(Signal::BindComplete);
         }

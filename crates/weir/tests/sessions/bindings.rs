@@ -65,6 +65,23 @@ fn a_portal_that_is_left_open_has_a_column_that_was_added_between_its_bind_and_t
     assert_eq!(client.ask("FETCH 1 FROM p"), "(2, 100, NULL, new); FETCH 1; ready T");
 }
 
+/// Some drivers read no further than the answer to their Bind, and would take the block for sound.
+#[test]
+fn a_bind_that_a_sync_follows_gets_the_error_of_its_portal_as_its_answer() {
+    let (_cluster, _admin, mut client) = start();
+    for (name, text, change, code) in [
+        ("a", "SELECT * FROM t", "ALTER TABLE t ADD note text", "0A000"),
+        ("b", "SELECT n FROM t", "ALTER TABLE t RENAME n TO m", "42703"),
+    ] {
+        assert_eq!(client.exchange(&[parse(name, text), sync()], 1), "1; ready I");
+        client.must(change);
+        client.must("BEGIN");
+        let reply = client.exchange(&[bind("p", name, &[], 0), sync()], 1);
+        assert_eq!(reply, format!("ERROR {code}; ready E"));
+        client.must("ROLLBACK");
+    }
+}
+
 #[test]
 fn a_batch_is_not_run_again_if_that_would_repeat_a_part_of_a_portal() {
     let (_cluster, mut rival, mut client) = start();
