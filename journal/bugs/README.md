@@ -254,6 +254,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [slow-write-asks-too-late](new-slow-write-asks-too-late.md): A write of 5 s was run ten times before its rivals were held back
 - [slow-write-loses-to-forgotten-keys](new-slow-write-loses-to-forgotten-keys.md): A slow write never ended, though it had precedence and no true rival
 - [slow-write-waits-for-itself](new-slow-write-waits-for-itself.md): A slow write of a few rows was held back by its own precedence
+- [small-pages-copied-slowly](new-small-pages-copied-slowly.md): Shards were copied two at a time, however small their pages, and waited for the largest
 - [small-read-shed-after-its-first-rows](new-small-read-shed-after-its-first-rows.md): A small read got `57P03` at once if memory was short after its first batch
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete

@@ -16,6 +16,4 @@ Until then a crash returns to it, so the worker counts as unsound and says that 
 
 **Cost.** Room for two stores meanwhile. A restart begins the copy again, as it does a rewrite. No format changes.
 
-**Seen since, with another cause.** Seed 80826, at `b5c8693a`, still had shards moving 90 s after its faults. Nothing was stuck: a stale store was copied at once, which took until 65 s after them, and only then
-were shards moved to another worker. A copy takes two shards at a time and a round trip for each page, which in that seed is one row. Left to run, the moves ended after about 140 s and every check passed.
-This has not been changed, so a seed with pages of one row and a slow network can still fail in this way. One of 1,000 did.
+**Seen since, with another cause.** Seed 80826: see [small pages](new-small-pages-copied-slowly.md).

@@ -108,6 +108,8 @@ pub struct CopyPage {
     pub at: Position,
     pub shard: ShardId,
     pub from: Bytes,
+    /// A larger page is withheld.
+    pub max_bytes: Option<usize>,
 }
 
 impl Request for CopyPage {

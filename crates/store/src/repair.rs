@@ -16,20 +16,23 @@
 //! is replaced in the same two ways, and the first stale one stays throughout.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep, sleep_until};
+use futures::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_cluster::Progress;
 use weir_net::Address;
 use weir_types::{IndexId, Position, ShardId};
 
 use crate::engine::EngineError;
 use crate::holdings::Holding;
-use crate::messages::{CopyPage, Inventory, Stock};
+use crate::messages::{CopyPage, Declined, Inventory, Stock};
 use crate::read::RawPage;
 use crate::server::{BACKGROUND, Server};
 use crate::store::Replica;
@@ -43,8 +46,13 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How often a page is asked for again before a peer is taken not to have it.
 const READ_RETRIES: u32 = 5;
 
-/// Enough to overlap one shard's round trips with another's writes.
+/// With full pages, this is enough to overlap one shard's round trips with another's writes.
 const CONCURRENT_COPIES: usize = 2;
+/// The room for pages that are on their way is counted in slots. A full page takes this many.
+const FULL_PAGE_SLOTS: usize = 8;
+const SLOTS: usize = CONCURRENT_COPIES * FULL_PAGE_SLOTS;
+/// That part of the bytes in [`BACKGROUND`].
+const SLOT_BYTES: usize = 32 << 10;
 
 /// The bytes a second that a worker's copies take their share of, and the least that they get:
 /// however much clients suffer, the shards are at risk until they are copied.
@@ -55,18 +63,8 @@ const LEAST_RATE: f32 = 8e6;
 pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfills) {
     let (mut rewrite, mut had_room) = (None, true);
     loop {
-        let copying: Vec<ShardId> = {
-            let writer = replica.writer.lock().await;
-            let all = writer.holdings().all().iter();
-            let partial = all.filter(|(_, holding)| **holding != Holding::Whole);
-            partial.map(|(&shard, _)| shard).collect()
-        };
-        stream::iter(copying)
-            .for_each_concurrent(CONCURRENT_COPIES, |shard| copy(&replica, shard, &backfills))
-            .await;
-        if let Some(error) = server.take_corruption().or_else(|| replica.engine.take_damage()) {
-            replica.write(move |writer| writer.suffer(&error, Condition::Damaged)).await;
-        }
+        copy_shards(&replica, &server, &backfills).await;
+        note_damage(&replica, &server).await;
         let replaced = replace_unsound_store(&replica, &mut rewrite, had_room, &backfills).await;
         had_room = !matches!(replaced, Err(EngineError::Full(_)));
         match replaced {
@@ -87,8 +85,56 @@ pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfill
     }
 }
 
+/// Tries once to copy each shard that is not whole. Those that are given to this worker meanwhile do not wait
+/// for the slowest of the others, unless the store is unsound: to replace it comes first.
+async fn copy_shards(replica: &Replica, server: &Server, backfills: &Backfills) {
+    let slots = Semaphore::new(SLOTS);
+    let (mut copies, mut begun) = (FuturesUnordered::new(), BTreeSet::new());
+    let mut wanted = partial_shards(&*replica.writer.lock().await);
+    loop {
+        wanted.retain(|&shard| begun.insert(shard));
+        copies.extend(wanted.into_iter().map(|shard| copy(replica, shard, &slots, backfills)));
+        if timeout(CHECK_INTERVAL, copies.by_ref().count()).await.is_ok() {
+            return;
+        }
+        let mut look = pin!(async {
+            note_damage(replica, server).await;
+            let writer = replica.writer.lock().await;
+            if writer.condition() == Condition::Sound {
+                partial_shards(&writer)
+            } else {
+                Vec::new()
+            }
+        });
+        // The copies must go on meanwhile, since one may be ahead in the line for the writer.
+        wanted = tokio::select! {
+            biased;
+            wanted = &mut look => wanted,
+            _ = copies.by_ref().count() => look.await,
+        };
+    }
+}
+
+fn partial_shards(writer: &Writer) -> Vec<ShardId> {
+    let all = writer.holdings().all().iter();
+    all.filter(|(_, holding)| **holding != Holding::Whole).map(|(&shard, _)| shard).collect()
+}
+
+async fn note_damage(replica: &Replica, server: &Server) {
+    if let Some(error) = server.take_corruption().or_else(|| replica.engine.take_damage()) {
+        replica.write(move |writer| writer.suffer(&error, Condition::Damaged)).await;
+    }
+}
+
 /// Copies until the shard is whole or no longer wanted, or until no peer gives the next page.
-async fn copy(replica: &Replica, shard: ShardId, backfills: &Backfills) {
+///
+/// Small pages cost only their round trips, so a shard that has them keeps one slot and lets other shards begin.
+/// The peer withholds a page that does not fit in it, and the shard then waits for room for a full one again.
+async fn copy(replica: &Replica, shard: ShardId, slots: &Semaphore, backfills: &Backfills) {
+    let full_room = async || {
+        slots.acquire_many(FULL_PAGE_SLOTS as u32).await.expect("the semaphore is never closed")
+    };
+    let mut room = full_room().await;
     let peers = peers(replica, shard);
     // How many peers in a row have given nothing. Each may be damaged in another place. An index that
     // one lacks is done without, and filled later, only when none of them has given it.
@@ -100,17 +146,30 @@ async fn copy(replica: &Replica, shard: ShardId, backfills: &Backfills) {
             }
             let began = Instant::now();
             let Some((at, from)) = replica.writer.lock().await.begin_page(shard) else { return };
-            let mut page = ask(replica, peer, CopyPage { at, shard, from: from.clone() }).await;
+            let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
+            let request = CopyPage { at, shard, from: from.clone(), max_bytes };
+            let reply = replica.endpoint.call(peer, request, CALL_TIMEOUT).await;
+            let is_withheld = matches!(reply, Ok(Err(Declined::NeedsRoom(_))));
+            let mut page = reply.ok().and_then(Result::ok);
             if failures < peers.len() {
                 page = page.and_then(|page| before_lack(replica, page, shard, &from));
             }
             let size = page.as_ref().map(|page| (page.rows.len() as u64, page.bytes()));
             replica.write(move |writer| writer.finish_page(shard, page)).await;
+            if is_withheld {
+                drop(room);
+                room = full_room().await;
+                continue;
+            }
             let Some((rows, bytes)) = size else { break };
             failures = 0;
             replica.rows_copied.inc_by(rows);
             if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
-                yield_to_clients(backfills, began, bytes * CONCURRENT_COPIES).await;
+                yield_to_clients(backfills, began, bytes * SLOTS / room.num_permits()).await;
+            }
+            // The margin spares pages of about a slot from being read twice.
+            if bytes <= SLOT_BYTES / 2 {
+                drop(room.split(room.num_permits() - 1));
             }
         }
         failures += 1;
@@ -229,7 +288,8 @@ async fn rewrite_part(
         let mut page = replica.host.blocking(read).await;
         let mut peers = peers(replica, shard).into_iter();
         while let (None, Some(peer)) = (&page, peers.next()) {
-            page = ask(replica, &peer, CopyPage { at, shard, from: from.clone() }).await;
+            page = ask(replica, &peer, CopyPage { at, shard, from: from.clone(), max_bytes: None })
+                .await;
             page.take_if(|page| page.lacking.contains(&index));
             page.iter_mut().for_each(|page| page.rows.retain(|(key, _)| key.starts_with(&prefix)));
         }
@@ -371,7 +431,7 @@ async fn reads_through(
     let (mut next, mut failures) = (Some(Bytes::new()), 0);
     while let Some(from) = next.clone() {
         let (began, at) = (Instant::now(), replica.history.applied());
-        match ask(replica, peer, CopyPage { at, shard, from }).await {
+        match ask(replica, peer, CopyPage { at, shard, from, max_bytes: None }).await {
             Some(page) => {
                 yield_to_clients(backfills, began, page.bytes() * CONCURRENT_COPIES).await;
                 (next, failures) = (page.resume, 0);

@@ -205,7 +205,11 @@ impl Server {
             let mut budget = BACKGROUND;
             let page = version.raw_page(request.shard, &request.from, &mut budget);
             server.rows_scanned.inc_by(budget.scanned);
-            page.map_err(|error| server.decline(error))
+            let page = page.map_err(|error| server.decline(error))?;
+            match request.max_bytes {
+                Some(max) if page.bytes() > max => Err(Declined::NeedsRoom(page.bytes())),
+                _ => Ok(page),
+            }
         };
         self.in_turn(Priority::Backfill, read).await?
     }

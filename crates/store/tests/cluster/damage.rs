@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use weir_cluster::{Command, Setting};
 use weir_plan::{Lookup, Target};
@@ -290,6 +291,8 @@ fn a_stale_store_is_copied_at_once_and_kept_until_the_copy_is_whole() {
     let mut world = World::new(3, 28);
     world.run_for(15 * SECOND);
     (0..2).for_each(|worker| world.machines[worker].disk.borrow().limit_pages(Some(1)));
+    // The copy must still be under way at the crash.
+    (0..2).for_each(|worker| world.machines[worker].thread_delay_ms.store(20, Relaxed));
     let disk = world.machines[2].disk.borrow().clone();
     disk.fail_writes();
     world.run_for(2 * SECOND);
@@ -304,6 +307,7 @@ fn a_stale_store_is_copied_at_once_and_kept_until_the_copy_is_whole() {
     assert_eq!(rows_on(&disk), kept);
     world.restart(2);
     (0..2).for_each(|worker| world.machines[worker].disk.borrow().limit_pages(None));
+    (0..2).for_each(|worker| world.machines[worker].thread_delay_ms.store(0, Relaxed));
     world.audit();
 }
 
