@@ -217,6 +217,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [padding-after-widening](new-padding-after-widening.md): Making `text` of a `varchar` weakened a constraint that compares it with a `char`
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
 - [parse-copies-its-types](new-parse-copies-its-types.md): A Parse of several statements took gigabytes
+- [parsed-statement-strands-a-rival](new-parsed-statement-strands-a-rival.md): A block got `40001` if a rival migration came between a statement's Parse and its run
 - [parser-guess-misses](new-parser-guess-misses.md): Two texts still took far more memory to parse than was counted
 - [parser-takes-gigabytes](new-parser-takes-gigabytes.md): A short `UPDATE` took gigabytes while it was parsed
 - [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each

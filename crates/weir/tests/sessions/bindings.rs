@@ -83,6 +83,19 @@ fn a_bind_that_a_sync_follows_gets_the_error_of_its_portal_as_its_answer() {
 }
 
 #[test]
+fn a_writer_of_what_a_migration_has_read_takes_its_new_columns_though_it_was_parsed_before() {
+    let (_cluster, mut admin, mut client) = start();
+    admin.must("CREATE TABLE other (id int PRIMARY KEY)");
+    client.must("BEGIN; INSERT INTO other VALUES (1)");
+    client.send(&[parse("", "UPDATE t SET n = 1 WHERE id = 2 RETURNING *"), bind("", "", &[], 0)]);
+    sleep(Duration::from_millis(300));
+    admin.must("BEGIN; ALTER TABLE t ADD note text; TABLE other; COMMIT");
+    client.send(&[execute("", 0), sync()]);
+    assert_eq!(client.receive(1), "1; 2; (2, 1, NULL, NULL); UPDATE 1; ready T");
+    assert_eq!(client.ask("COMMIT"), "COMMIT; ready I");
+}
+
+#[test]
 fn a_batch_is_not_run_again_if_that_would_repeat_a_part_of_a_portal() {
     let (_cluster, mut rival, mut client) = start();
     let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();

@@ -82,8 +82,9 @@ impl Drift {
         transaction.later_defaults(latest).iter().any(|it| self.change.altered.contains(it))
     }
 
-    /// Whether a write with this `usage` could not commit unless it is bound again.
-    pub fn refuses(&self, usage: &Usage) -> bool {
+    /// Whether a statement with this `usage` could not commit with `transaction` unless it is bound again.
+    pub fn refuses(&self, usage: &Usage, transaction: &Transaction) -> bool {
+        let is_written = |&table: &TableId| usage.writes(table) || transaction.has_written(table);
         let is_early = |(table, premises): (&TableId, &BTreeSet<Premise>)| {
             // What a foreign key will write shows only once the statement has run.
             usage.reached.contains(table)
@@ -93,7 +94,7 @@ impl Drift {
             || !self.replaced.is_disjoint(&usage.premises)
             || !self.rebuilt.is_disjoint(&usage.written)
             || !self.dropped.is_disjoint(&usage.reached)
-            || (self.strands(usage) && self.read.iter().any(|&table| usage.writes(table)))
+            || (self.strands(usage) && self.read.iter().any(is_written))
     }
 
     /// Whether a statement with this `usage` had better be bound again, if it still makes sense.

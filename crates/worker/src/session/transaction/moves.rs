@@ -48,7 +48,7 @@ impl Session {
     ) -> Result<bool> {
         let Some(drift) = self.drift() else { return Ok(false) };
         let usage = self.with_grants(Usage::of(binding));
-        if !drift.refuses(&usage) {
+        if !drift.refuses(&usage, &self.data().workspace.transaction) {
             let latest = self.worker.stream().head().state.catalog.clone();
             // One that has read the system tables and only goes on reading must find the tables as those have shown them.
             let data = self.data();
