@@ -226,6 +226,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [precedence-by-a-foreign-key](new-precedence-by-a-foreign-key.md) (**partly fixed**): A role held back all writers of a table that it only reached by a foreign key
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
 - [prepare-outlasts-its-timeout](new-prepare-outlasts-its-timeout.md): A long statement waited for room beyond `statement_timeout`
+- [prepared-by-a-stale-schema](new-prepared-by-a-stale-schema.md): A worker that had missed a migration prepared statements by the old types, and stored a rounded value
 - [provisional-store-fails-again](new-provisional-store-fails-again.md): Two stores of three that failed again while they were being replaced waited for each other
 - [queued-load-kept-old-names](new-queued-load-kept-old-names.md): A staged `COPY` that had queued behind a rename got `40001`
 - [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work

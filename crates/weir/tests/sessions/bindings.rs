@@ -96,6 +96,32 @@ fn a_writer_of_what_a_migration_has_read_takes_its_new_columns_though_it_was_par
 }
 
 #[test]
+fn a_worker_that_has_missed_a_migration_prepares_nothing_by_the_old_types() {
+    let (cluster, mut admin, mut client) = start();
+    admin.must("ALTER TABLE t ADD x real");
+    cluster.workers[1].pause().unwrap();
+    // It has these rows to apply before it comes to the change of `x`.
+    admin.must("INSERT INTO t (id) SELECT generate_series(10, 100000)");
+    admin.must("ALTER TABLE t ALTER x TYPE double precision");
+    client.send(&[parse("s", "INSERT INTO t (id, x) VALUES (3, $1)"), sync()]);
+    cluster.workers[1].resume().unwrap();
+    let reply = client.receive(1);
+    if reply.contains("57P03") {
+        return;
+    }
+    assert_eq!(reply, "1; ready I");
+    wait_for("the insert", || {
+        client.send(&[bind("", "s", &["1234567.891"], 0), execute("", 0), sync()]);
+        let reply = client.receive(1);
+        anyhow::ensure!(!reply.contains("57P03"), "{reply}");
+        Ok(())
+    })
+    .unwrap();
+    let stored = admin.ask("SELECT x FROM t WHERE id = 3 FOR UPDATE");
+    assert_eq!(stored, "(1234567.891); SELECT 1; ready I");
+}
+
+#[test]
 fn a_batch_is_not_run_again_if_that_would_repeat_a_part_of_a_portal() {
     let (_cluster, mut rival, mut client) = start();
     let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();

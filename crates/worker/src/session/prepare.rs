@@ -183,8 +183,25 @@ impl Session {
                 format!("a session can keep at most {MAX_STATEMENTS} statements prepared");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let statement = self.bind(source).await?;
+        let is_current = self.pinned_catalog().is_some() || self.worker.stream().has_all_news();
+        let mut statement = self.bind(source).await?;
+        // Its types last as long as it does, so they must not be from before a migration that has returned.
+        let has_types = statement.columns().is_some() || !statement.params().is_empty();
+        if !is_current && has_types && statement.last_binding().needs.names_a_relation() {
+            self.start_clock();
+            Box::pin(self.catch_up_for(&statement)).await?;
+            statement = self.bind(source).await?;
+        }
         self.keep_as(name, statement).await
+    }
+
+    /// Waits for every change of the schema that has completed, and as patiently as a run of `statement` would.
+    async fn catch_up_for(&mut self, statement: &Prepared) -> Result<()> {
+        if !statement.is_query() || statement.is_locking() {
+            return self.await_news().await;
+        }
+        let (guard, worker) = (self.guard.clone(), self.worker.clone());
+        guard.run(async { worker.reach(self.prove_freshness(false).await?).await }).await.map(drop)
     }
 
     /// Keeps `statement` under `name`, in place of any other.

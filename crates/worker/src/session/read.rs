@@ -272,7 +272,7 @@ impl Session {
         }
     }
 
-    async fn prove_freshness(&mut self, locking: bool) -> Result<Position> {
+    pub(super) async fn prove_freshness(&mut self, locking: bool) -> Result<Position> {
         if !locking && let Some(horizon) = self.horizon.take().or_else(|| self.horizon_at_hand()) {
             return Ok(horizon.fresh);
         }
