@@ -10,7 +10,8 @@
 
 Still open: a write that reaches the new leader before that wins, as one does that was sent during the election. To close the gap, reservations would have to be in the log.
 A new leader could instead hold back all writes until the waiting commits have come back. But it cannot know how long that takes, and the pause of writes is already over half of the second that it may last.
+The reservation also lapses if the commit's own worker is paused, and so cannot renew it. That is what keeps a dead worker from holding rows for ever.
 
-**Test.** `tools/simulator/tests/seeds.rs`: `a_commit_that_waits_for_a_migration_keeps_its_rows_under_a_new_leader`. Expected to fail: `tests/known-bugs/waiting_commit_loses_in_an_election.py`.
+**Test.** `tools/simulator/tests/seeds.rs`: `a_commit_that_waits_for_a_migration_keeps_its_rows_under_a_new_leader`. Expected to fail: `tests/known-bugs/waiting_commit_loses_in_an_election.py` and `waiting_commit_loses_in_a_pause.py`.
 
 **Cost.** Each waiting commit checks its reads once more after an election.
