@@ -8,7 +8,11 @@ an `INSERT` that was prepared on a cut-off worker stored 1234567.875 for 1234567
 **Cause.** A Parse or a `PREPARE` went by the worker's catalog, with no proof that it was fresh. A statement keeps the types of its parameters and columns for as long as it lasts.
 
 **Fix.** One that names a relation, and has either, first waits until its worker has every change of the schema that has completed (`Session::keep`, in `worker/session/prepare.rs`). A query needs the proof that its run would, so a raised staleness bound still outlasts the log.
+Any other statement, and any in a block, waits for up to 5 s, or until a read could be served without the log.
 
-**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_worker_that_has_missed_a_migration_prepares_nothing_by_the_old_types`.
+A block whose snapshot was older than the change did the same on a healthy worker. It now moves on before it writes a column that has another type (`Drift::outdates`).
+One that [cannot move on](new-old-query-after-its-replacement.md) keeps its schema, and what it prepares keeps the old types, as if it had been prepared before the change.
+
+**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_worker_that_has_missed_a_migration_prepares_nothing_by_the_old_types` and the next two.
 
 **Cost.** On a worker that is cut off or behind, such a Parse waits, and may get `57P03`. On one that is marked down, it takes a round trip to the leader.

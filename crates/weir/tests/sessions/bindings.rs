@@ -122,6 +122,31 @@ fn a_worker_that_has_missed_a_migration_prepares_nothing_by_the_old_types() {
 }
 
 #[test]
+fn nor_does_a_block_that_comes_to_the_table_after_the_migration() {
+    let (_cluster, mut admin, mut client) = start();
+    admin.must("CREATE TABLE other (id int PRIMARY KEY); ALTER TABLE t ADD x real");
+    client.must("BEGIN; TABLE other");
+    admin.must("ALTER TABLE t ALTER x TYPE double precision");
+    client.must("PREPARE s AS INSERT INTO t (id, x) VALUES ($1, $2)");
+    client.must("EXECUTE s (3, 1234567.891); COMMIT");
+    client.must("EXECUTE s (4, 1234567.891)");
+    let stored = client.ask("SELECT x FROM t WHERE id > 2");
+    assert_eq!(stored, "(1234567.891); (1234567.891); SELECT 2; ready I");
+}
+
+#[test]
+fn a_cursor_with_a_parameter_outlasts_the_log_under_a_raised_bound() {
+    let (mut cluster, _, mut client) = start();
+    client.must("SET weir.max_staleness = '1h'; SELECT pg_sleep(1)");
+    cluster.voters.iter_mut().for_each(|voter| voter.kill().unwrap());
+    // By then its last proof has lapsed.
+    sleep(Duration::from_secs(2));
+    client.must("BEGIN");
+    client.send(&[parse("", "DECLARE c CURSOR FOR SELECT n FROM t WHERE id = $1"), sync()]);
+    assert_eq!(client.receive(1), "1; ready T");
+}
+
+#[test]
 fn a_batch_is_not_run_again_if_that_would_repeat_a_part_of_a_portal() {
     let (_cluster, mut rival, mut client) = start();
     let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();

@@ -24,6 +24,8 @@ pub(crate) struct Drift {
     fenced: BTreeSet<TableId>,
     /// The columns that have given their names to others, as premises.
     replaced: BTreeSet<Premise>,
+    /// Those that have other types.
+    retyped: BTreeSet<Premise>,
     dropped: BTreeSet<TableId>,
     /// Those of them whose names other tables have.
     rebuilt: BTreeSet<TableId>,
@@ -53,7 +55,8 @@ impl Drift {
         let is_relation = |it: &Object| matches!(it, Object::Table(_) | Object::View(_));
         let gone = known.views().filter(|view| !latest.named(&view.name).is_some_and(is_relation));
         let gone = gone.map(|view| (view.id, view.name.to_string())).collect();
-        Drift { change, fenced, replaced, dropped, rebuilt, read, gone }
+        let retyped = known.tables().flat_map(|table| retyped_columns(table, latest)).collect();
+        Drift { change, fenced, replaced, retyped, dropped, rebuilt, read, gone }
     }
 
     /// The views that are named among `premises`, and could not be found by those names now.
@@ -102,6 +105,7 @@ impl Drift {
         let is_altered = |premise: &Premise| self.change.altered.contains(premise);
         let is_outdated = |premise: &Premise| match premise {
             Premise::Default(..) => is_altered(premise),
+            Premise::Assigned(..) => self.retyped.contains(premise),
             _ => self.supersedes(premise),
         };
         // One that was stranded now could no longer avoid what is fenced or superseded.
@@ -120,6 +124,15 @@ fn replaced_columns(table: &Table, successor: &Table) -> impl Iterator<Item = Pr
         successor.column_named(&old.name).is_some_and(|other| other != *number)
     };
     table.visible_columns().filter(is_replaced).map(|(it, _)| Premise::Assigned(table.id, it))
+}
+
+/// The assignments to the columns of `table` that have other types in `latest`.
+fn retyped_columns(table: &Table, latest: &Catalog) -> impl Iterator<Item = Premise> {
+    let now = latest.table(table.id).map_or(&[][..], |it| &it.columns);
+    let is_retyped = move |(number, old): &(usize, &Column)| {
+        now.get(*number).is_some_and(|new| !new.dropped && new.ty != old.ty)
+    };
+    table.visible_columns().filter(is_retyped).map(|(it, _)| Premise::Assigned(table.id, it))
 }
 
 /// What the system tables show of a transaction's `catalog`, which its DDL has made of the one that it `moved` on to.

@@ -82,7 +82,12 @@ impl Session {
 
     async fn await_news_of_role(&mut self) -> Result<()> {
         // Nothing can be taken from that one.
-        if self.role == RoleId::ROOT || self.worker.stream().has_all_news() {
+        if self.role == RoleId::ROOT { Ok(()) } else { self.await_news_for_read().await }
+    }
+
+    /// Like [`await_news`](Self::await_news), but it also ends once a read could be served without the log.
+    pub(super) async fn await_news_for_read(&mut self) -> Result<()> {
+        if self.worker.stream().has_all_news() {
             return Ok(());
         }
         let without_log = self.fresh_without_log();

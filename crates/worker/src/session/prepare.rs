@@ -197,8 +197,8 @@ impl Session {
 
     /// Waits for every change of the schema that has completed, and as patiently as a run of `statement` would.
     async fn catch_up_for(&mut self, statement: &Prepared) -> Result<()> {
-        if !statement.is_query() || statement.is_locking() {
-            return self.await_news().await;
+        if !statement.is_query() || statement.is_locking() || self.transaction.is_some() {
+            return self.await_news_for_read().await;
         }
         let (guard, worker) = (self.guard.clone(), self.worker.clone());
         guard.run(async { worker.reach(self.prove_freshness(false).await?).await }).await.map(drop)
