@@ -173,13 +173,21 @@ impl<'a> Writer<'a> {
             let edit = &edits[at];
             let Some(new) = &edit.new else { return Ok(()) };
             self.check_row(table, new)?;
+            let is_vacated = leaves(edit)?;
             for index in unique() {
-                index.covers(new)?;
-                if edit.enters(index)?.is_some_and(|key| self.holder(index, &key).is_some()) {
+                let is_covered = index.covers(new)?;
+                let is_taken = match edit.enters(index)? {
+                    Some(key) => self.holder(index, &key).is_some(),
+                    // A row that was taken out for one key left all of them free, and an earlier edit may have taken this.
+                    None if is_vacated && is_covered => only_in(new, None, &index.columns)
+                        .is_some_and(|key| self.own_holder(index, &key).is_some()),
+                    None => false,
+                };
+                if is_taken {
                     return Err(violation::duplicate(table, index, new));
                 }
             }
-            let current = if leaves(edit)? { None } else { edit.old.as_ref() };
+            let current = if is_vacated { None } else { edit.old.as_ref() };
             // The search for a holder may have been cut short.
             fuel::spend(0)?;
             self.transaction.put(id(new), current, Some(new.clone()), moved.remove(&at))
@@ -237,8 +245,14 @@ impl<'a> Writer<'a> {
             scope.fit(&mut row, table);
             row
         });
-        let own = || scope.overlay.rows(&scope.catalog, index, key).find(|it| holds(it)).cloned();
-        stored.find(holds).or_else(own)
+        stored.find(holds).or_else(|| self.own_holder(index, key))
+    }
+
+    /// The same, among the rows that the transaction has written.
+    fn own_holder(&self, index: &Index, key: &Key) -> Option<Row> {
+        let scope = &self.transaction.scope;
+        let mut rows = scope.overlay.rows(&scope.catalog, index, key);
+        rows.find(|row| index.covers(row) == Ok(true)).cloned()
     }
 
     /// Fetches each key that `edits` take on, in a unique index or as a reference.
