@@ -40,11 +40,11 @@ class Aimed(Trial):
                 self.disconnect()
         return self.meanwhile(play)
 
-    def account_later(self, events, sql, *states):
+    def account_later(self, events, sql, *states, promise=2):
         def account():
             self.only_worker = None
             with contextlib.suppress(Abandoned):
-                self.account(2, events, self.look(sql), *states)
+                self.account(promise, events, self.look(sql), *states)
             self.disconnect()
         self.audit.accounts.append(account)
 
@@ -135,7 +135,8 @@ class Waiter(Aimed):
 
 class Exile(Aimed):
     """A session on a worker that is then cut off. Once a change has returned elsewhere, the session must heed it or fail."""
-    FORMS = ["exiled-grant", "exiled-sequence", "exiled-view", "exiled-bound", "exiled-writer", "exiled-default", "exiled-query"]
+    FORMS = ["exiled-grant", "exiled-sequence", "exiled-view", "exiled-bound", "exiled-writer", "exiled-default", "exiled-query",
+             "exiled-statement"]
     levels = [("bounded", 3600), ("session", 3600)]
 
     def change(self, go, elsewhere, *statements):
@@ -223,6 +224,18 @@ class Exile(Aimed):
     def exiled_query(self, go, elsewhere):
         view = f"CREATE OR REPLACE VIEW {self.name}_v AS SELECT id * {{}} AS n FROM aimed_indexes WHERE id = 1"
         self.outdated(go, elsewhere, [view.format(1)], f"INSERT INTO {self.name} TABLE {self.name}_v", view.format(2))
+
+    def exiled_statement(self, go, elsewhere):
+        """It is prepared after a column has been widened, while its worker may not know of that, and is run when the worker is back."""
+        table, value = self.name, 1234567.891
+        self.migrate(f"CREATE TABLE {table} (id int PRIMARY KEY, x real)")
+        self.must(f"TABLE {table}")
+        self.change(go, elsewhere, f"ALTER TABLE {table} ALTER x TYPE double precision")
+        with self.trying(f"INSERT of {value}, prepared on a worker that was cut off while its column was widened") as written:
+            self.execute(f"PREPARE put AS INSERT INTO {table} VALUES (1, $1)")
+            eventually(lambda: self.audit.cluster.status()["healthy"], 60)
+            self.execute(f"EXECUTE put ('{value}')")
+        self.account_later([written], f"SELECT x FROM {table}", [], [[value]], promise=33)
 
     def exiled_bound(self, go, elsewhere):
         """The cluster's bound is lowered. Only this connection goes by it."""

@@ -43,7 +43,7 @@ class Faults:
              "suspended-machine": 1, "forced-recovery": 1, "overload": 1, "indexed-write": 0.5, "garbage": 0.5, "init-again": 0.5,
              "broken-link": 1, "broken-links": 2, "reset-links": 1, "lost-large-packets": 1, "cut-off-changes": 1, "waiting-migration": 1,
              "all-disks-full": 1, "write-past-the-disks": 0.5, "damaged-log": 1, "lose-zone": 1, "troubled-replacement": 1,
-             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5, "full-disks-again": 1}
+             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5, "full-disks-again": 1, "drain-and-restart": 1}
     NEED_ROOT = ["isolate", "partial-cut", "lost-replies", "split", "packet-loss", "power-loss", "full-disk", "doubtful-commits",
                  "broken-link", "broken-links", "reset-links", "lost-large-packets", "cut-off-changes", "all-disks-full", "write-past-the-disks",
                  "full-disks-again"]
@@ -677,9 +677,13 @@ class Faults:
             yield
             node.resume() if paused else self.start(node)
 
-    def drain(self):
+    def drain_and_restart(self):
+        """The voters restart just as a worker that has been drained is destroyed, before they can have missed it."""
+        return self.drain("drain-and-restart")
+
+    def drain(self, name="drain"):
         """Drains a worker beside the other faults. Once they are undone and it is empty, destroys it, and has a new one join at its address."""
-        if node := len(self.cluster.workers) > 3 and self.victim("drain", self.cluster.workers):
+        if node := len(self.cluster.workers) > 3 and self.victim(name, self.cluster.workers):
             command = [self.cluster.binary, "drain", "--log", self.cluster.log, *self.cluster.credentials, node.listen]
             drain = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
             yield
@@ -687,6 +691,10 @@ class Faults:
             if self.wait("drain", lambda: drain.poll() == 0 or drain.poll() and self.cluster.command("drain", node.listen).returncode == 0):
                 self.stop(node)
                 node.wipe()
+                if name != "drain":
+                    for step in (self.stop, self.start):
+                        for voter in self.cluster.voters:
+                            step(voter)
                 time.sleep(self.rng.random() * 4)
                 self.start(node)
             drain.kill()

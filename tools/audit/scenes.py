@@ -40,7 +40,8 @@ class Scene(Operator):
     SHAPES = {"certificates": dict(prepare=certify), "wrong-folders": {}, "commands": dict(voters=3), "cut-log": {}, "newcomer": {},
               "restart-with-one-away": dict(voters=3), "outage-with-one-away": {}, "largest-row": dict(memory="256MiB"), "wear": {},
               "freed-room": {}, "many-migrations": {}, "deleted-room": dict(workers=1, prepare=small_disk),
-              "crowded-history": dict(workers=1, memory="128MiB"), "returner": {}, "outage-with-one-more": {}}
+              "crowded-history": dict(workers=1, memory="128MiB"), "returner": {}, "outage-with-one-more": {},
+              "drained-and-stopped": dict(voters=3, workers=6)}
     FORMS, FIRST_PORT, ARE_FAULTS = list(SHAPES), 600, False
 
     def certificates(self, cluster):
@@ -167,6 +168,23 @@ class Scene(Operator):
             self.observe(24, f"whether two voters of three take writes, after one of them was restarted by {how.name}", written, True)
             if not written:
                 return
+
+    def drained_and_stopped(self, cluster):
+        """Most of the workers are stopped as soon as their drains have returned, and all the voters restart just then."""
+        self.only_worker = 0
+        self.disconnect()
+        self.must("INSERT INTO t (id) SELECT generate_series(1, 1000)")
+        drained = cluster.workers[2:]
+        for worker in drained:
+            done = cluster.command("drain", "--fewer-replicas", worker.listen, timeout=PATIENCE)
+            assert done.returncode == 0, done.stdout
+        for node in cluster.voters + drained:
+            node.kill()
+        for node in cluster.voters:
+            node.start()
+        self.observe(28, "the rows, after four workers of six were drained and stopped", self.look("SELECT count(*) FROM t"), [[1000]])
+        changed = eventually(lambda: answer(cluster, 0, "ALTER TABLE t ADD IF NOT EXISTS n int; SELECT 1"), 30)
+        self.observe(24, "whether the schema can be changed, after drained workers were stopped and the voters restarted", changed, True)
 
     def outage_with_one_more(self, cluster):
         self.outage_with_one_away(cluster, earlier=0)

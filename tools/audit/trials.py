@@ -3,11 +3,12 @@
 A trial has rows or tables of its own, so a request in doubt that lands late cannot disturb the next one. If a request that only
 prepares it fails, the trial is abandoned. Otherwise it records what it saw in the end, beside what may be seen.
 """
-import contextlib, decimal, hashlib, signal, threading, time
+import contextlib, decimal, hashlib, itertools, signal, threading, time
 
 import psycopg
 
 import wire
+from clients import IN_DOUBT
 from record import PATIENCE, Client, now, summary
 
 BUSIEST = ("SELECT t.id, t.assignee, coalesce(w.hours, 0) AS hours FROM tickets t LEFT JOIN (SELECT ticket, person, sum(hours) AS hours "
@@ -25,6 +26,10 @@ SCHEMA = [
     "CREATE TABLE invoices (id bigserial PRIMARY KEY)",
     "CREATE TABLE blobs (id int PRIMARY KEY, body text)",
     "CREATE TABLE amounts (trial int, amount numeric, id int, PRIMARY KEY (trial, amount))",
+    "CREATE TABLE seats (hall int, id int, u int, g int, n int, PRIMARY KEY (hall, id), UNIQUE (hall, u))",
+    "CREATE UNIQUE INDEX ON seats (hall, g) WHERE n <> 0",
+    "CREATE TABLE bookings (hall int, id int, seat int, PRIMARY KEY (hall, id), FOREIGN KEY (hall, seat) REFERENCES seats ON UPDATE CASCADE ON DELETE CASCADE)",
+    "CREATE MATERIALIZED VIEW halls WITH (key = 'hall') AS SELECT hall, count(*) AS seats, sum(id) AS ids FROM seats GROUP BY hall",
     "CREATE TABLE outbox (id int PRIMARY KEY)",
     "CREATE TABLE secrets (id int PRIMARY KEY, code text, hidden bool)",
     "INSERT INTO secrets SELECT i, CASE WHEN i % 2 = 0 THEN 'classified' ELSE i::text END, i % 2 = 0 FROM generate_series(1, 100) i",
@@ -211,6 +216,64 @@ class Chains(Trial):
         theirs, ours, due = self.rng.choice([("0", "'{}'::int[]", []), ("4607182418800017408", "1::float8", 1.0)])
         read = f"SELECT {{}} FROM story_totals WHERE id = {self.rng.randint(500, 1000)}"
         self.observe(8, f"{ours}, read after {theirs}", self.must(read.format(theirs), read.format(ours)), [[due]])
+
+
+class Rekeyer(Trial):
+    """Updates that move several rows among three unique keys at once. Keys need be unique only at the end of a statement."""
+    FORMS, PAUSE = {"moved-keys": 3, "racing-keys": 1}, 0.3
+    VALUES = {"id": ["id + 10", "id + 10", "id + 1", "5 - id", "u"], "u": ["1", "2", "u + 1", "5 - u", "id"],
+              "g": ["1", "g + 1", "3 - g"], "n": ["0", "9", "1 - n"]}  # Each is both SQL and Python.
+
+    def new_hall(self):
+        """Four rows, and the statements that make them."""
+        hall, us = self.number, self.rng.sample(range(1, 5), 4)
+        rows = [dict(id=id + 1, u=us[id], g=id // 2 + 1, n=n) for id, n in enumerate(self.rng.sample([0, 1], 2) + self.rng.sample([0, 1], 2))]
+        return rows, (f"DELETE FROM seats WHERE hall < {hall}; INSERT INTO seats VALUES " + ", ".join(str((hall, *row.values())) for row in rows)
+                      + f"; INSERT INTO bookings SELECT {hall}, i, i FROM generate_series(1, 4) i")
+
+    def new_update(self):
+        """The statement, and what it makes of rows."""
+        values = {column: self.rng.choice(self.VALUES[column]) for column in self.rng.sample(list(self.VALUES), self.rng.choice([1, 2, 2, 2, 3]))}
+        test = self.rng.choice(["id > 0", "id < 3", "id > 2", "u < 3", "n > 0", "n < 1"])
+        sql = f"UPDATE seats SET {', '.join(f'{column} = {value}' for column, value in values.items())} WHERE hall = {self.number} AND {test}"
+        return sql, lambda rows: [{**row, **{column: eval(value, {}, row) for column, value in values.items() if eval(test, {}, row)}} for row in rows]
+
+    def are_unique(self, rows):
+        keys = [(column, row[column]) for row in rows for column in ("id", "u", "g") if column != "g" or row["n"]]
+        return len(set(keys)) == len(keys)
+
+    def state(self, rows):
+        return [[*row.values(), len(rows), sum(other["id"] for other in rows)] for row in rows]
+
+    def seen(self):
+        return self.look("SELECT s.id, u, g, n, seats, ids FROM seats s JOIN halls USING (hall) LEFT JOIN bookings b ON b.hall = s.hall AND b.seat = s.id "
+                         f"WHERE s.hall = {self.number} ORDER BY b.id")
+
+    def moved_keys(self):
+        (rows, make), (sql, update) = self.new_hall(), self.new_update()
+        is_valid, is_block = self.are_unique(update(rows)), self.rng.random() < 0.3
+        is_block or self.must(make)
+        event = self.send(*["BEGIN", make, sql, "COMMIT"] if is_block else [sql], expected=["23505"] * (not is_valid), blame=16)
+        self.observe(14, f"whether this made a duplicate among {rows}: {sql}", event["code"] is None and not is_valid, False)
+        if is_valid or event["code"]:
+            self.account(16, [event], self.seen(), [] if is_block else self.state(rows), *[self.state(update(rows))] * is_valid)
+
+    def racing_keys(self):
+        """Two updates are sent at once, to any workers. What they leave must be what some order of those that took effect does."""
+        (rows, make), updates, events = self.new_hall(), [self.new_update(), self.new_update()], {}
+        self.must(make)
+        clients = [self.peer(), self.peer()]
+        for client in clients:
+            client.connect()
+        waits = [self.meanwhile(lambda n: events.update({n: clients[n].send(updates[n][0], expected=["23505"])}), n) for n in range(2)]
+        if all([wait() for wait in waits]):
+            allowed = []
+            for order in [(), (0,), (1,), (0, 1), (1, 0)]:
+                states = list(itertools.accumulate(order, lambda state, n: updates[n][1](state), initial=rows))
+                if all(map(self.are_unique, states)) and all(event["code"] in IN_DOUBT or (event["code"] is None) == (n in order)
+                                                             for n, event in events.items()):
+                    allowed.append(self.state(states[-1]))
+            self.observe(14, f"{rows}, after {[(event['sql'], event['code']) for event in events.values()]}", self.seen(), *allowed)
 
 
 class Expirer(Trial):
@@ -504,4 +567,4 @@ class Rules(Trial):
                   expected=["54000", "54001", "53200", "42601"], blame=43)
 
 
-CLIENTS = [Chains, Expirer, Rebuilder, Portals, Warden, Rules]
+CLIENTS = [Chains, Rekeyer, Expirer, Rebuilder, Portals, Warden, Rules]
