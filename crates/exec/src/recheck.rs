@@ -136,6 +136,8 @@ impl Transaction {
     ) -> Result<Option<Error>> {
         let (parent, index) = self.referent(key)?;
         let mut missing = keys(changed.iter().copied(), &key.columns);
+        // A written row must keep its key too: the leader may redo its update on a row that has another.
+        reads.extend(missing.keys().map(|key| Read::Presence(index.id, key.clone())));
         self.strike_written(index, &mut missing);
         let wanted = missing.clone();
         let strike = |row: &Row| {
@@ -143,7 +145,6 @@ impl Transaction {
             false
         };
         self.search(index, &wanted, strike).await?;
-        reads.extend(wanted.into_keys().map(|key| Read::Presence(index.id, key)));
         Ok(missing.values().next().map(|row| violation::orphan(child, key, parent, row)))
     }
 

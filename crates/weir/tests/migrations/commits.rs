@@ -55,6 +55,36 @@ fn an_update_is_not_redone_on_a_row_that_the_check_of_a_new_key_has_read() -> Re
 }
 
 #[test]
+fn nor_on_a_parent_that_has_lost_the_key_which_that_check_found_in_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut one, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for client in [&mut one, &mut other] {
+        client.batch_execute("SET weir.consistency = strict")?;
+    }
+    for (rival, code, expected) in [("n = 5", "ok", "1,6,1"), ("u = 2", "40001", "2,0,0")] {
+        other.batch_execute(
+            "DROP TABLE IF EXISTS parent, child, notes;
+             CREATE TABLE parent (id int PRIMARY KEY, u int UNIQUE, n int);
+             CREATE TABLE child (id int PRIMARY KEY, u int);
+             CREATE TABLE notes (id int PRIMARY KEY DEFAULT 1)",
+        )?;
+        one.batch_execute("INSERT INTO parent VALUES (1, 1, 0)")?;
+        one.batch_execute(
+            "BEGIN; UPDATE parent SET n = n + 1 WHERE id = 1; INSERT INTO child VALUES (1, 1)",
+        )?;
+        other.batch_execute("ALTER TABLE child ADD FOREIGN KEY (u) REFERENCES parent (u)")?;
+        // The new default makes the block move on, so that its commit meets only the rival.
+        other.batch_execute("ALTER TABLE notes ALTER id SET DEFAULT 2")?;
+        assert_eq!(rows(&mut one, "INSERT INTO notes DEFAULT VALUES RETURNING id")?, "2");
+        other.batch_execute(&format!("UPDATE parent SET {rival}"))?;
+        assert_eq!(codes(&mut one, "COMMIT"), code, "after {rival}");
+        let state = "SELECT u, n, (SELECT count(*) FROM child) FROM parent";
+        assert_eq!(rows(&mut one, state)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_view_of_whole_rows_and_a_new_column_do_not_both_commit() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
