@@ -234,6 +234,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work
 - [read-only-made-writable](new-read-only-made-writable.md): A transaction that had read as `READ ONLY` could be made to write
 - [read-write-after-a-constant](new-read-write-after-a-constant.md): A read-only block could be made writable after `SELECT 1`
+- [redone-parent-leaves-an-orphan](new-redone-parent-leaves-an-orphan.md): A block could commit an orphan under a foreign key that was added while it was open
 - [remote-apply-called-invalid](new-remote-apply-called-invalid.md): `synchronous_commit = remote_apply` was called an invalid value
 - [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
 - [replies-were-not-counted](new-replies-were-not-counted.md): Pages, answers and statements that waited for a client were not counted
@@ -275,7 +276,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [two-cut-off-workers-stop-migrations](new-two-cut-off-workers-stop-migrations.md): Two workers that were cut off together stopped all migrations
 - [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
 - [unsound-stores-need-an-operator](new-unsound-stores-need-an-operator.md) (**open**): Two damaged stores with no room, or three stale ones, wait for an operator
-- [update-evades-a-unique-index](new-update-evades-a-unique-index.md): An `UPDATE` could give two rows one key of a unique index
+- [update-evades-a-unique-index](new-update-evades-a-unique-index.md): An `UPDATE` could give two rows one key of a unique index, or lose one of them
 - [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md) (**open**): A replica that has used up its reserve can stay full after a `DELETE`
 - [using-compares-in-the-common-type](new-using-compares-in-the-common-type.md): A join with `USING` matched other rows than the same join with `ON`
 - [waiting-commit-loses-with-the-leader](new-waiting-commit-loses-with-the-leader.md) (**partly fixed**): A commit that was waiting for a migration lost its rows when the leader changed

@@ -17,5 +17,6 @@ mod random_views;
 mod recheck;
 mod reference;
 mod shapes;
+mod unique_keys;
 mod views;
 mod windows;
