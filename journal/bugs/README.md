@@ -217,6 +217,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
 - [outage-with-one-worker-away](new-outage-with-one-worker-away.md) (**partly fixed**): With the voters down, one worker that is down makes all others refuse, whatever their bound
 - [padding-after-widening](new-padding-after-widening.md): Making `text` of a `varchar` weakened a constraint that compares it with a `char`
+- [padding-of-an-array-lost](new-padding-of-an-array-lost.md): A window function or `nullif` dropped the padding of a `character` array
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
 - [parse-copies-its-types](new-parse-copies-its-types.md): A Parse of several statements took gigabytes
 - [parsed-statement-strands-a-rival](new-parsed-statement-strands-a-rival.md): A block got `40001` if a rival migration came between a statement's Parse and its run

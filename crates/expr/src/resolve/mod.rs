@@ -469,7 +469,7 @@ impl Resolver {
             _ => compared,
         };
         let ty = if ty == value.1.base() { value.1.clone() } else { ty };
-        if ty == Type::Bpchar(None) {
+        if *padding::scalar(&ty) == Type::Bpchar(None) {
             // What comes back keeps the padding that the comparison ignores.
             let kept = self.cast(value.clone(), &ty, CastContext::Implicit)?;
             if kept.children().next().is_some() {

@@ -15,7 +15,7 @@ use crate::{CastContext, Expr};
 /// Functions that PostgreSQL has for `character` itself, and which see the padding.
 const SEEING: [&str; 9] = ["~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "octet_length"];
 
-fn scalar(ty: &Type) -> &Type {
+pub(super) fn scalar(ty: &Type) -> &Type {
     ty.element().unwrap_or(ty)
 }
 

@@ -138,7 +138,9 @@ impl Binder<'_> {
         let (mut args, ty) = match &operands[..] {
             [] => (Vec::new(), Type::Int8),
             [value] => self.resolver.settle(value.clone()).map(|(e, ty)| {
-                (vec![e, Expr::NULL], if let Type::Bpchar(_) = ty { ty } else { ty.base() })
+                // The padding of a `character(n)` is in its type alone.
+                let is_padded = matches!(ty.element().unwrap_or(&ty), Type::Bpchar(_));
+                (vec![e, Expr::NULL], if is_padded { ty } else { ty.base() })
             })?,
             _ => self.resolver.unify(name, operands)?,
         };
