@@ -181,6 +181,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [gaps-in-the-heap-pass-memory](new-gaps-in-the-heap-pass-memory.md) (**open**): Minutes of mixed work take a small worker past `--memory`
 - [garbled-key-stops-a-blank-worker](new-garbled-key-stops-a-blank-worker.md): A lookup with a garbled key stopped a worker that had joined no cluster
 - [groups-of-a-match](new-groups-of-a-match.md): The groups of a regular expression took their first alternative
+- [http-password-outlives-its-role](new-http-password-outlives-its-role.md): An HTTP request got in by a password that had been changed while it waited
 - [identity-loses-its-sequence](new-identity-loses-its-sequence.md): `DROP SEQUENCE ... CASCADE` took an identity column's sequence
 - [idle-block-asks-too-late](new-idle-block-asks-too-late.md): A block that was idle for 10 s lost its snapshot while the schema kept changing
 - [idle-tables-keep-the-history](new-idle-tables-keep-the-history.md): A short transaction on a busy table got `40001` with no rival

@@ -157,11 +157,52 @@ impl Gate {
         let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
         let (user, password) = decoded.split_once(':')?;
         let Role::Worker(worker) = self.role.get()? else { return None };
-        let catalog = worker.fresh_catalog().await.ok()?;
-        let role = catalog.roles().named(user).filter(|role| role.superuser && role.login);
-        let verifier = role.and_then(|role| role.password.clone());
-        let verifier = verifier.unwrap_or_else(|| Verifier::decoy(user, None));
-        let (_turn, password) = (self.hashing.acquire().await, password.to_owned());
-        Some(worker.host().blocking(move || verifier.matches(&password)).await)
+        let look_up = || async {
+            let catalog = worker.fresh_catalog().await.ok()?;
+            let role = catalog.roles().named(user).filter(|role| role.superuser && role.login);
+            let verifier = role.and_then(|role| role.password.clone());
+            Some(verifier.unwrap_or_else(|| Verifier::decoy(user, None)))
+        };
+        let matches = |verifier: Verifier| async {
+            let (_turn, password) = (self.hashing.acquire().await, password.to_owned());
+            worker.host().blocking(move || verifier.matches(&password)).await
+        };
+        check_password(look_up, matches).await
+    }
+}
+
+/// Whether a password `matches` its role's verifier, unless that cannot be looked up. The match
+/// waits its turn and is slow, and the role may have been changed meanwhile.
+async fn check_password<L: Future<Output = Option<Verifier>>, M: Future<Output = bool>>(
+    look_up: impl Fn() -> L,
+    matches: impl FnOnce(Verifier) -> M,
+) -> Option<bool> {
+    let verifier = look_up().await?;
+    Some(matches(verifier.clone()).await && look_up().await? == verifier)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_password_is_refused_if_its_role_has_changed_while_it_waited_to_be_hashed() {
+        let old = Verifier::new("old", b"1");
+        for (later, expected) in [
+            (Some(old.clone()), Some(true)),
+            (Some(Verifier::new("new", b"2")), Some(false)),
+            (Some(Verifier::decoy("dropped", None)), Some(false)),
+            (None, None),
+        ] {
+            let current = RefCell::new(Some(old.clone()));
+            let matches = |verifier: Verifier| {
+                current.replace(later);
+                ready(verifier.matches("old"))
+            };
+            assert_eq!(check_password(|| ready(current.borrow().clone()), matches).await, expected);
+        }
     }
 }
