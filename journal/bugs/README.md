@@ -256,6 +256,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [sequence-named-by-text](new-sequence-named-by-text.md): `DEFAULT nextval('s'::text)` followed a rename of the sequence
 - [set-to-default-lost-across-a-rename](new-set-to-default-lost-across-a-rename.md): `SET c = DEFAULT` was lost across a rename of a column with no default
 - [simulated-crashes-do-not-replay](new-simulated-crashes-do-not-replay.md): The simulations of the log and the store ran differently each time
+- [skipped-close-takes-effect](new-skipped-close-takes-effect.md): A Close that its client took for skipped had closed its statement
 - [skipped-parse-takes-effect](new-skipped-parse-takes-effect.md): A client ran an unnamed statement that it had been told was skipped
 - [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md): A stale store was copied only after its peers had read everything, and two waited for each other
 - [slow-write-asks-too-late](new-slow-write-asks-too-late.md): A write of 5 s was run ten times before its rivals were held back

@@ -85,7 +85,7 @@ impl Connection {
     pub(crate) fn close(&mut self, target: Target) {
         match target {
             Target::Statement(name) => {
-                self.transcript.note_close();
+                self.note_closed(name);
                 self.session.close_statement(name);
             }
             Target::Portal(name) => self.session.close_portal(name),

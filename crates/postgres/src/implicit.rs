@@ -87,6 +87,8 @@ pub(crate) enum Told {
     Parsed(String),
     /// Its columns, in so many bytes.
     Described { formats: Formats, length: usize },
+    /// That it is no longer kept under this name. It lives on here, in case the Close is taken back.
+    Closed(String, Arc<Prepared>),
 }
 
 impl Transcript {
@@ -122,7 +124,7 @@ impl Transcript {
     }
 
     /// A prepared statement has been closed, so its name may come to mean another.
-    pub(crate) fn note_close(&mut self) {
+    fn note_close(&mut self) {
         self.incomplete |= self.uses_names;
     }
 
@@ -192,6 +194,7 @@ impl Transcript {
         let own = match &told {
             Told::Parsed(name) => size_of::<Prepared>() + name.len(),
             Told::Described { formats, .. } => formats.mixed.len(),
+            Told::Closed(name, statement) => name.len() + statement.uncounted_bytes(),
         };
         self.bytes += size_of::<Mention>() + own;
         if self.is_kept(session) {
@@ -262,6 +265,17 @@ impl Connection {
             && (statement.columns().is_some() || !name.is_empty())
         {
             let told = Told::Parsed(name.to_owned());
+            self.transcript.mention(statement, self.wire.written(), told, &self.session);
+        }
+    }
+
+    /// Notes that the client is about to be told that the statement which is kept as `name` is closed.
+    pub(crate) fn note_closed(&mut self, name: &str) {
+        self.transcript.note_close();
+        if let Ok(statement) = self.session.statement(name)
+            && self.session.in_batch()
+        {
+            let told = Told::Closed(name.to_owned(), statement.clone());
             self.transcript.mention(statement, self.wire.written(), told, &self.session);
         }
     }

@@ -55,7 +55,7 @@ impl Connection {
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => return Err(error),
                 Err(error) if !is_sent && index >= self.transcript.lasting_after => {
                     self.revise(revision).await;
-                    self.fail_at(self.transcript.steps[index].start);
+                    self.fail_at(self.transcript.steps[index].start).await;
                     return Err(error);
                 }
                 Err(error) if error.code == SqlState::QUERY_CANCELED => return Err(error),
@@ -153,6 +153,7 @@ impl Connection {
                     splices.push((*start..*start + *length, from..kept.bytes.len()));
                     *length = description.0.len();
                 }
+                Told::Closed(_, closed) => *closed = successor.clone(),
             }
             *statement = Arc::downgrade(successor);
         }
@@ -193,21 +194,24 @@ impl Connection {
     }
 
     /// Takes back all that the client would be told from the place `start` on, since a statement has failed there.
-    fn fail_at(&mut self, start: usize) {
+    async fn fail_at(&mut self, start: usize) {
         self.wire.take_back(start);
+        // The client takes it that its later messages were skipped. A name may have been used more than once.
+        for Mention { statement, told, .. } in
+            self.transcript.mentions.iter().rev().filter(|it| it.start >= start)
+        {
+            match told {
+                Told::Parsed(name) if is_kept_as(name, statement, &self.session) => {
+                    self.session.close_statement(name);
+                }
+                // It is still charged for, so there is room.
+                Told::Closed(name, closed) => _ = self.session.keep_as(name, closed.clone()).await,
+                Told::Parsed(_) | Told::Described { .. } => {}
+            }
+        }
         // To the client the unnamed statement is still an earlier one, which is gone.
         if self.transcript.unnamed_from.is_some_and(|from| from >= start) {
             self.session.close_statement("");
-        }
-        for Mention { statement, told, .. } in
-            self.transcript.mentions.iter().filter(|it| it.start >= start)
-        {
-            // The client takes it that its Parse was skipped, and may use the name again.
-            if let Told::Parsed(name) = told
-                && is_kept_as(name, statement, &self.session)
-            {
-                self.session.close_statement(name);
-            }
         }
     }
 }

@@ -244,3 +244,24 @@ fn an_unnamed_statement_that_its_client_takes_for_skipped_cannot_be_run() {
         assert_eq!(a.exchange(&[call("", &[]), sync()], 1), expected);
     }
 }
+
+#[test]
+fn a_close_that_its_client_takes_for_skipped_has_no_effect() {
+    let (_cluster, mut a, mut b) = counters();
+    let close = |name: &str| frame(b'C', &[b"S", name.as_bytes(), b"\0"]);
+    let divide =
+        run("UPDATE counters SET n = (SELECT 1 / (1 - n) FROM counters WHERE id = 1) WHERE id = 2");
+    for name in ["before", "after", "reused"] {
+        a.exchange(&[parse(name, "SELECT 1"), sync()], 1);
+    }
+    open_batch(&mut a);
+    b.must(INCREMENT);
+    let reuse = [close("reused"), parse("reused", "SELECT 2"), close("reused")].concat();
+    let brief = [parse("brief", "SELECT 3"), close("brief")].concat();
+    let reply = a.exchange(&[close("before"), divide, close("after"), reuse, brief, sync()], 1);
+    assert_eq!(reply, "3; 1; 2; ERROR 22012; ready I");
+    let (kept, gone) = ("2; (1); SELECT 1; ready I", "ERROR 26000; ready I");
+    for (name, expected) in [("before", gone), ("after", kept), ("reused", kept), ("brief", gone)] {
+        assert_eq!(a.exchange(&[call(name, &[]), sync()], 1), expected, "{name}");
+    }
+}
