@@ -9,8 +9,9 @@ And if a column was added instead, a portal of `SELECT *` got `55000` (seed 9107
 
 **Fix.** An error about a name or a grant is given at once (`Session::start_portals`, in `worker/session/cursor.rs`). Others, such as a division by zero, still wait for their turn.
 A statement that has only just been parsed is bound anew if its columns have changed, as it is for an Execute (`postgres/tentative.rs`). One that was prepared earlier gets `0A000` at once, as in PostgreSQL.
-If the Sync has come right behind the Bind, the error takes the place of BindComplete (`postgres/extended.rs`). An independent audit found that tokio-postgres reads no further, and so missed that its block had failed.
+The error takes the place of BindComplete. An independent audit found that tokio-postgres reads no further, and so missed that its block had failed.
+So in a block that answer is held back until the next message that is no Describe, which starts the portal unless it runs it (`confirm_bind` in `postgres/extended.rs`). Each of several fresh portals is thus bound anew in its turn.
 
-**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync` and the next two.
+**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync` and the next four.
 
-**Cost.** None.
+**Cost.** In a block, the answer to a query's Bind is not sent until the client has sent more. The protocol has it send a Flush or a Sync before it waits.

@@ -19,6 +19,7 @@ use weir_worker::{
 use crate::backend::Signal;
 use crate::cancel::{CancelKey, Sessions};
 use crate::copy::Copied;
+use crate::extended::Unconfirmed;
 use crate::frontend::{Message, violation};
 use crate::hit::Hit;
 use crate::implicit::Transcript;
@@ -36,6 +37,7 @@ pub(crate) struct Connection {
     pub wire: Wire,
     pub session: Session,
     pub tentative: Option<Box<Tentative>>,
+    pub unconfirmed: Option<Unconfirmed>,
     pub transcript: Transcript,
     /// The results of the next Executes, whose writes are done already.
     pub written_ahead: VecDeque<Result<Outcome>>,
@@ -101,6 +103,7 @@ impl Connection {
             wire,
             session: Session::new(worker.clone(), key.process),
             tentative: None,
+            unconfirmed: None,
             transcript: Transcript::default(),
             written_ahead: VecDeque::new(),
             skipping: false,
@@ -136,6 +139,7 @@ impl Connection {
         loop {
             if !self.skipping
                 && self.tentative.is_none()
+                && self.unconfirmed.is_none()
                 && let Some(hit) = self.take_hit()
             {
                 let Hit { statement, params, formats, rows, is_last } = hit;
@@ -168,8 +172,8 @@ impl Connection {
                 self.session.rest();
                 self.transcript.rest(&self.session);
                 self.wire.leave_room();
-                // A reply that has not been sent can still be replaced, if its batch must be run again.
-                if self.session.in_batch() {
+                // A reply that has not been sent can still be replaced, if its batch must be run again or its portal cannot start.
+                if self.session.in_batch() || self.unconfirmed.is_some() {
                     self.session.await_client(self.wire.flush_replies()).await?;
                 } else {
                     self.flush().await?;
@@ -234,8 +238,8 @@ impl Connection {
             Box::pin(self.wire.meanwhile(self.session.restore_unnamed())).await?;
             self.wire.note_trees(self.session.parsing_room());
         }
-        if self.tentative.is_some() && matches!(message, Message::Sync | Message::Flush) {
-            Box::pin(self.start_portals_tentatively()).await?;
+        if self.unconfirmed.is_some() {
+            self.confirm_bind(&message).await?;
         }
         if self.puts_off(&message)? {
             return Ok(());
@@ -273,6 +277,7 @@ impl Connection {
     fn fail(&mut self, tag: u8, error: Error) {
         // What came before it had succeeded. If that cannot be said any more, the error will do.
         _ = self.end_tentative();
+        self.unconfirmed = None;
         let error = self.session.abort(error);
         self.transcript.clear();
         self.send_notices();

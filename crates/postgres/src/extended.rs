@@ -11,8 +11,16 @@ use weir_worker::{Format, Formats, Outcome, Params, Portal, Prepared, Rows, Sess
 
 use crate::backend::Signal;
 use crate::connection::{Connection, Ran, Request};
-use crate::frontend::{BYTE_FUEL, Bind, Target, check_formats, violation};
+use crate::frontend::{BYTE_FUEL, Bind, Message, Target, check_formats, violation};
 use crate::tentative::Tentative;
+
+/// A block's Bind of a query, while nothing has followed but Describes. Its answer is held back, since the query may
+/// yet fail to start, and some drivers read no further.
+pub(crate) struct Unconfirmed {
+    portal: String,
+    /// Where the answer starts, among all the bytes of the connection.
+    start: usize,
+}
 
 impl Connection {
     pub(crate) async fn parse(&mut self, name: &str, text: &str, type_oids: &[u32]) -> Result<()> {
@@ -36,16 +44,34 @@ impl Connection {
         if let Some(tentative) = &mut self.tentative {
             tentative.note_bind(bind, frame, &statement);
         }
+        let is_blocks_query = self.session.in_block() && statement.is_query();
         self.session.open_portal(bind.portal, statement, (params, formats))?;
-        // Some drivers read no further than the answer to this, and would miss an error of the Sync.
-        if self.session.in_block() && self.is_sync_next() {
-            Box::pin(self.start_portals_tentatively()).await?;
-            self.start_portals().await?;
+        if is_blocks_query {
+            let (portal, start) = (bind.portal.to_owned(), self.wire.written());
+            self.unconfirmed = Some(Unconfirmed { portal, start });
         }
         if !self.tentative.as_mut().is_some_and(|tentative| tentative.puts_off_bind()) {
             self.wire.output.signal(Signal::BindComplete);
         }
         Ok(())
+    }
+
+    /// Starts the portal of an [`Unconfirmed`] Bind, unless `next` runs it. An error takes the place of the Bind's answer.
+    pub(crate) async fn confirm_bind(&mut self, next: &Message<'_>) -> Result<()> {
+        let is_due = |_: &mut Unconfirmed| !matches!(next, Message::Describe(_));
+        let Some(Unconfirmed { portal, start }) = self.unconfirmed.take_if(is_due) else {
+            return Ok(());
+        };
+        if matches!(next, Message::Execute { portal: run, .. } if *run == portal) {
+            return Ok(());
+        }
+        let started = Box::pin(self.start_portals_tentatively()).await;
+        // A very long description cannot be held back.
+        if started.is_err() && start >= self.wire.sent() {
+            self.wire.take_back(start);
+            self.tentative.iter_mut().for_each(|tentative| tentative.forget_bind());
+        }
+        started
     }
 
     pub(crate) async fn params_of(

@@ -53,6 +53,11 @@ impl Tentative {
         self.owes_bind = self.owed.is_some();
         self.owes_bind
     }
+
+    /// The Bind has failed after all, so only a Describe from before it is still answered.
+    pub(crate) fn forget_bind(&mut self) {
+        self.owed = std::mem::take(&mut self.owes_bind).then_some(Description::OfStatement);
+    }
 }
 
 impl Connection {
@@ -148,10 +153,10 @@ impl Connection {
         Err(Prepared::outdated())
     }
 
-    /// Starts a block's portals before a Flush or a Sync ends the tentative statement, whose own can still be bound anew.
+    /// Starts a block's portals before a message ends the tentative statement, whose own can still be bound anew.
     pub(crate) async fn start_portals_tentatively(&mut self) -> Result<()> {
         let Some(name) = self.tentative.as_ref().and_then(|it| it.portal.clone()) else {
-            return Ok(());
+            return self.start_portals().await;
         };
         for _ in 0..MAX_REBINDS {
             match self.start_portals().await {

@@ -83,6 +83,35 @@ fn a_bind_that_a_sync_follows_gets_the_error_of_its_portal_as_its_answer() {
 }
 
 #[test]
+fn so_does_a_bind_whose_sync_comes_late_or_after_other_messages() {
+    let (_cluster, _admin, mut client) = start();
+    assert_eq!(client.exchange(&[parse("s", "SELECT n FROM t"), sync()], 1), "1; ready I");
+    client.must("ALTER TABLE t RENAME n TO m");
+    for between in [vec![], describe(b'P', "p"), describe(b'S', "s"), run("SELECT 1"), flush()] {
+        client.must("BEGIN");
+        client.send(&[bind("p", "s", &[], 0), between]);
+        // The answer is the same however the messages are split.
+        sleep(Duration::from_millis(50));
+        assert_eq!(client.exchange(&[sync()], 1), "ERROR 42703; ready E");
+        client.must("ROLLBACK");
+    }
+}
+
+#[test]
+fn two_portals_that_are_left_open_have_the_same_columns_though_one_is_added_before_the_sync() {
+    let (_cluster, mut admin, mut client) = start();
+    client.must("BEGIN");
+    let open = |name| [parse("", "SELECT * FROM t WHERE id = 2"), bind(name, "", &[], 0)].concat();
+    client.send(&[open("p"), open("q")]);
+    sleep(Duration::from_millis(300));
+    admin.must("ALTER TABLE t ADD note text");
+    assert_eq!(client.exchange(&[sync()], 1), "1; 2; 1; 2; ready T");
+    let first = client.ask("FETCH 1 FROM p");
+    assert!(first.starts_with("(2, 100, NULL"), "{first}");
+    assert_eq!(client.ask("FETCH 1 FROM q"), first);
+}
+
+#[test]
 fn a_writer_of_what_a_migration_has_read_takes_its_new_columns_though_it_was_parsed_before() {
     let (_cluster, mut admin, mut client) = start();
     admin.must("CREATE TABLE other (id int PRIMARY KEY)");
