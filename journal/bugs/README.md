@@ -136,6 +136,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 ## Found while these were being fixed
 
 - [a-select-kept-other-rows-than-its-subquery](new-a-select-kept-other-rows-than-its-subquery.md): A `SELECT` with a `LIMIT` gave other rows than the same query in a `DELETE`
+- [added-arrays-block-backups](new-added-arrays-block-backups.md): Arrays as the defaults of added columns made every backup of a small cluster fail
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
 - [array-cast-skips-the-modifier](new-array-cast-skips-the-modifier.md): A cast from a string to an array skipped the modifier of its elements
 - [batch-outlived-its-steps](new-batch-outlived-its-steps.md): A pipelined batch of reads got `57P03`, "the snapshot of this batch is too old", with no fault

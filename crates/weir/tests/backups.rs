@@ -527,6 +527,19 @@ fn rows_that_a_check_on_the_clock_would_now_refuse_are_restored() -> Result<()> 
 }
 
 #[test]
+fn added_columns_do_not_take_rows_past_the_memory_that_a_backup_has() -> Result<()> {
+    let source = cluster(1)?;
+    let client = &mut source.workers[0].connect()?;
+    let elements = vec!["1"; 30_000].join(",");
+    let array = |name| format!("ALTER TABLE t ADD {name} int[] DEFAULT '{{{elements}}}'");
+    run_all(client, &["CREATE TABLE t (id int PRIMARY KEY)", &array("a")]);
+    assert_eq!(code(client, &array("b")), "54000");
+    assert_eq!(code(client, &format!("ALTER TABLE t ADD b jsonb DEFAULT '[{elements}]'")), "54000");
+    run_all(client, &["ALTER TABLE t DROP a", &array("b")]);
+    Ok(())
+}
+
+#[test]
 fn a_row_whose_copies_in_its_indexes_outgrow_a_message_is_restored() -> Result<()> {
     let roomy = Options { voters: 1, workers: 1, memory: "2GiB".into(), ..Options::new(WEIR) };
     let (source, dir) = (Cluster::start(roomy.clone())?, tempfile::tempdir()?);

@@ -7,7 +7,7 @@ use pg_query::protobuf::{
 };
 use weir_expr::Context;
 use weir_plan::{Catalog, Column, Edit, Index, Object, ObjectId, Sequence, Table, View};
-use weir_types::{Error, HashSet, MAX_MISSING_BYTES, Result, SqlState, TableId, fuel};
+use weir_types::{Error, HashSet, MAX_MISSING_BYTES, Result, SqlState, TableId, Value, fuel};
 
 use super::constraint::Declared;
 use super::dependents::views_on_column;
@@ -16,6 +16,9 @@ use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
 use super::table::check_width;
 use crate::ast::{self, cast, refuse};
 use crate::bind::{self, Text};
+
+/// What arrays and documents may add to a table's older rows in memory: about 43,000 elements.
+const MAX_DECODED_MISSING_BYTES: usize = 1 << 20;
 
 /// As in PostgreSQL, the parts of one statement run in this order, and as written only within a pass.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -342,14 +345,24 @@ fn spelling(action: AlterTableType) -> String {
     format!("ALTER TABLE ... {words}")
 }
 
-/// Old rows grow by the values of added columns without being written, and must still fit in a message.
+/// Old rows grow by the values of added columns without being written. They must still fit in a message, and in
+/// the memory of the smallest worker, where an array or a document takes many times what it does in the schema.
 fn check_missing_values(table: &Table) -> Result<()> {
-    let sizes = table.visible_columns().map(|(_, column)| column.missing.printed_size(&column.ty));
-    if sizes.sum::<usize>() <= MAX_MISSING_BYTES {
-        return Ok(());
+    let (mut printed, mut decoded) = (0, 0);
+    for (_, Column { missing, ty, .. }) in table.visible_columns() {
+        printed += missing.printed_size(ty);
+        if matches!(missing, Value::Array(_) | Value::Json(_)) {
+            decoded += missing.heap_size();
+        }
     }
-    let limit = MAX_MISSING_BYTES >> 20;
-    let message = format!("the defaults of a table's added columns may take at most {limit} MiB");
+    let (what, limit) = if printed > MAX_MISSING_BYTES {
+        ("defaults", MAX_MISSING_BYTES >> 20)
+    } else if decoded > MAX_DECODED_MISSING_BYTES {
+        ("arrays and documents that are defaults", MAX_DECODED_MISSING_BYTES >> 20)
+    } else {
+        return Ok(());
+    };
+    let message = format!("the {what} of a table's added columns may take at most {limit} MiB");
     Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
