@@ -244,6 +244,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [rerun-kept-parts-of-the-first-run](new-rerun-kept-parts-of-the-first-run.md): A batch that was run again kept the first run's notices, and hid its `PREPARE`
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
 - [restore-gives-up-on-a-line](new-restore-gives-up-on-a-line.md): A restore or a backup of the longest arrays gave up when memory was short for a moment
+- [restore-has-no-room-for-a-check](new-restore-has-no-room-for-a-check.md): A restore had no room to compute a `CHECK` or an index's condition that a row had passed
 - [retried-copy-passed-older-writers](new-retried-copy-passed-older-writers.md): The second try of a block that copies a column passed older writers
 - [role-holds-up-every-migration](new-role-holds-up-every-migration.md): A role with no privileges but to write could hold up every change of the schema
 - [rollback-brings-back-a-duplicate](new-rollback-brings-back-a-duplicate.md): A rollback to a savepoint could bring back a duplicate under a unique key that the transaction had moved past

@@ -527,6 +527,38 @@ fn rows_that_a_check_on_the_clock_would_now_refuse_are_restored() -> Result<()> 
 }
 
 #[test]
+fn a_row_is_restored_though_a_load_has_no_room_to_compute_its_check() -> Result<()> {
+    let sized = |memory: &str| {
+        Cluster::start(Options {
+            voters: 1,
+            workers: 1,
+            memory: memory.into(),
+            ..Options::new(WEIR)
+        })
+    };
+    let (source, dir) = (sized("1GiB")?, tempfile::tempdir()?);
+    let client = &mut source.workers[0].connect()?;
+    run_all(
+        client,
+        &[
+            "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (repeat('x', n) <> ''), name text)",
+            "CREATE UNIQUE INDEX ON t (name) WHERE length(name) > 1",
+            "INSERT INTO t VALUES (1, 20000000, 'ab'), (2, 1, 'a'), (3, 1, 'a')",
+        ],
+    );
+    let expected = contents(client)?;
+    succeeds(weir("backup", dir.path(), &addresses(&source)).output());
+    drop(source);
+    let target = sized("128MiB")?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    assert_holds(client, &expected)?;
+    assert_eq!(code(client, "INSERT INTO t VALUES (4, 0, NULL)"), "23514");
+    assert_eq!(code(client, "INSERT INTO t VALUES (4, 1, 'ab')"), "23505");
+    Ok(())
+}
+
+#[test]
 fn added_columns_do_not_take_rows_past_the_memory_that_a_backup_has() -> Result<()> {
     let source = cluster(1)?;
     let client = &mut source.workers[0].connect()?;

@@ -102,6 +102,28 @@ fn an_image_keeps_the_clauses_of_indexes() {
     assert_eq!(["DESC NULLS LAST", "pattern_ops", "INCLUDE", "hash"].map(count), [2, 2, 3, 2]);
 }
 
+/// A load has less memory for computing a condition than the build of an index has.
+#[test]
+fn a_unique_index_whose_condition_makes_values_comes_after_the_rows() {
+    let (mut made, mut restored) = (Database::default(), Database::default());
+    for statement in [
+        "CREATE TABLE t (id int PRIMARY KEY, a bool[])",
+        "CREATE UNIQUE INDEX plain ON t (id) WHERE a IS NOT NULL",
+        "CREATE UNIQUE INDEX costly ON t (id) WHERE to_jsonb(a)::text <> ''",
+    ] {
+        made.run(statement).unwrap();
+    }
+    let image = weir_sql::ddl::image(made.catalog()).unwrap();
+    for runs in ["1, 0", "2, 1"] {
+        restored.run(&format!("CALL weir_begin_restore('{image}', {runs})")).unwrap();
+        let is_there = |name| restored.catalog().index_named(name).is_some();
+        assert_eq!(["plain", "costly"].map(is_there), [true, false]);
+    }
+    restored.run(&format!("CALL weir_finish_restore('{image}', 2)")).unwrap();
+    let indexes = "SELECT indexdef FROM pg_indexes ORDER BY indexname";
+    assert_eq!(restored.run(indexes).unwrap(), made.run(indexes).unwrap());
+}
+
 #[test]
 fn an_image_that_is_nested_without_end_is_refused() {
     let bytes_with_check = |check: &str| {

@@ -4,7 +4,8 @@
 //! a name means today. Its ids are kept, which is why the cluster must never have used any.
 //!
 //! `weir_begin_restore` makes what rows need: tables, indexes and sequences. `weir_finish_restore`
-//! adds what needs the rows, or would let others at them: foreign keys, views and roles.
+//! adds what needs the rows, or would let others at them: foreign keys, views and roles. It also
+//! adds the checks and the partial unique indexes whose conditions are not [plain](is_plain).
 //!
 //! Each attempt is a *run*, with a number. A run owns an empty table, which is its fencing token: a
 //! later run drops it, and so does the finish. Every step of a run reads or names that table, so the
@@ -17,9 +18,10 @@ use std::sync::Arc;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use pg_query::protobuf::CallStmt;
 use serde::{Deserialize, Serialize};
+use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Check, Column, Edit, ForeignKey, Ids, Index, IndexClauses, Object, ObjectId, Reader,
-    Role, Sequence, Table, View,
+    Catalog, Column, Edit, ForeignKey, Ids, Index, IndexClauses, Object, ObjectId, Reader, Role,
+    Sequence, Table, View,
 };
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type, fuel};
 
@@ -130,10 +132,11 @@ impl Image {
             (old, new) => Some(old) == new,
         };
         let marker = catalog.sequence_named(MARKER);
+        let mut early = self.stored.iter().filter(|object| late_index(object).is_none());
         marker.is_some_and(|marker| marker.id.0 == self.ids.clone().allocate())
-            && catalog.objects().count() == self.stored.len() + OWN_OBJECTS
+            && catalog.objects().count() == early.clone().count() + OWN_OBJECTS
             && catalog.roles().iter().count() == Catalog::default().roles().iter().count()
-            && self.stored.iter().all(is_there)
+            && early.all(is_there)
     }
 }
 
@@ -181,7 +184,8 @@ impl Editor {
         if is_begun {
             self.remove_fence(previous)?;
         } else {
-            let stored = image.stored.into_iter().map(|object| match object {
+            let early = image.stored.into_iter().filter(|object| late_index(object).is_none());
+            let stored = early.map(|object| match object {
                 Object::Table(table) => loadable(&table).into(),
                 other => Edit::Put(other),
             });
@@ -240,8 +244,12 @@ impl Editor {
         self.catalog.apply(&Vec::from_iter(views.chain(roles)));
         for object in &image.stored {
             fuel::check_stop()?;
+            if let Some(index) = late_index(object) {
+                let id = IndexId(self.fresh_id());
+                self.put(Index { id, ..index.clone() });
+            }
             let Object::Table(table) = object else { continue };
-            if !table.checks.iter().all(is_repeatable) {
+            if !table.checks.iter().all(|check| is_plain(&check.expr)) {
                 self.edit_table(table.id, |loaded| loaded.checks.clone_from(&table.checks));
             }
             for key in &table.foreign_keys {
@@ -263,16 +271,24 @@ impl Editor {
     }
 }
 
-/// Without foreign keys, tables can be loaded in any order, and side by side. And a row that passed
-/// a check on the clock when it was written may not pass it today.
+/// Without foreign keys, tables can be loaded in any order, and side by side.
 fn loadable(table: &Table) -> Table {
-    let checks = table.checks.iter().filter(|check| is_repeatable(check)).cloned().collect();
+    let checks = table.checks.iter().filter(|check| is_plain(&check.expr)).cloned().collect();
     Table { foreign_keys: Vec::new(), checks, ..table.clone() }
 }
 
-/// Whether a row that has passed `check` always will.
-fn is_repeatable(check: &Check) -> bool {
-    !check.expr.uses_now() && !check.expr.is_volatile()
+/// `object`, if it is an index that is built once the rows are in.
+fn late_index(object: &Object) -> Option<&Index> {
+    let Object::Index(index) = object else { return None };
+    index.partial.as_ref().filter(|it| it.unique && !is_plain(&it.predicate)).map(|_| &**index)
+}
+
+/// Whether a load can apply `condition` to any row, with the outcome that it had before. One that reads the clock
+/// may be false today. One that makes a value may need more memory than a load leaves.
+fn is_plain(condition: &Expr) -> bool {
+    let makes_value =
+        |expr: &Expr| matches!(expr, Expr::Call(..) | Expr::Cast(..) | Expr::Array(_));
+    !condition.uses_now() && !condition.is_volatile() && !condition.contains(&makes_value)
 }
 
 fn out_of_turn(message: &str) -> Error {
