@@ -178,6 +178,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [filter-shields-too-little](new-filter-shields-too-little.md): `FILTER` did not shield all that its aggregate computes
 - [finished-portal-fails](new-finished-portal-fails.md): A portal that had given all its rows failed its transaction if it was asked for more
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
+- [foreign-key-of-unlike-types](new-foreign-key-of-unlike-types.md): A foreign key that PostgreSQL takes was refused as a mistake
 - [full-and-damaged-stores-wait](new-full-and-damaged-stores-wait.md): A full store and a damaged one waited for each other
 - [gaps-in-the-heap-pass-memory](new-gaps-in-the-heap-pass-memory.md) (**open**): Minutes of mixed work take a small worker past `--memory`
 - [garbled-key-stops-a-blank-worker](new-garbled-key-stops-a-blank-worker.md): A lookup with a garbled key stopped a worker that had joined no cluster

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pg_query::Node;
 use pg_query::protobuf::{ConstrType, Constraint};
+use weir_expr::CastContext;
 use weir_plan::{Check, ForeignKey, Index, IndexClauses, Object, ReferentialAction, Table, Timing};
 use weir_types::{Error, HashSet, IndexId, Notice, Result, SqlState, TableId, Type, fuel};
 
@@ -206,6 +207,10 @@ impl Editor {
             let (ours, theirs) = (&table.columns[ours], &parent.columns[theirs]);
             weir_expr::Resolver::refuse_unknown_length(&ours.ty)?;
             if !share_keys(&ours.ty, &theirs.ty) {
+                if postgres_compares(&ours.ty, &theirs.ty) {
+                    let what = format!("a foreign key from {} to {}", ours.ty, theirs.ty);
+                    return Err(Error::unsupported(what).with_hint("Give both columns one type."));
+                }
                 let message = format!("foreign key constraint \"{name}\" cannot be implemented");
                 return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_detail(format!(
                     "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",
@@ -322,6 +327,19 @@ fn key_columns(table: &Table, listed: &[Node]) -> Result<Vec<usize>> {
 fn share_keys(a: &Type, b: &Type) -> bool {
     let is_text = |ty: &Type| matches!(ty, Type::Text | Type::Varchar(_));
     a.base() == b.base() || (a.is_integer() && b.is_integer()) || (is_text(a) && is_text(b))
+}
+
+/// Whether PostgreSQL has a foreign key compare the two: by an implicit cast, or within one family of operators.
+fn postgres_compares(child: &Type, parent: &Type) -> bool {
+    use Type::{Date, Float4, Float8, Timestamp, TimestampTz};
+    let is_implicit = CastContext::required(child, parent) == Some(CastContext::Implicit);
+    (is_implicit && child.element().is_none())
+        || matches!(
+            (child, parent),
+            (Float8, Float4)
+                | (Timestamp | TimestampTz, Date | Timestamp)
+                | (Type::Name, Type::Varchar(_))
+        )
 }
 
 fn action(code: &str) -> ReferentialAction {
