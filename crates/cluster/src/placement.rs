@@ -289,9 +289,15 @@ impl Placement {
     }
 
     pub(crate) fn check_shrink(&self, address: &Address) -> Result<()> {
-        if self.worker_at(address).is_none() {
+        let Some(worker) = self.worker_at(address) else {
             let message = format!("there is no worker at {address}");
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        };
+        // The doubt does not wait for a member that is draining, and a forgotten roll may rest on this one.
+        if self.is_in_doubt() && !self.workers[&worker].draining {
+            let message = "the voters have restarted, and wait to hear from half of the workers";
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("Start them first, if need be with empty folders."));
         }
         if self.staying().all(|member| member.address == *address) {
             let message = format!("no other worker could take the shards of {address}");

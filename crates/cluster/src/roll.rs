@@ -24,6 +24,15 @@
 //! worker in the new epoch answers no call from an older one. So the doubt ends once no more than half have yet to
 //! hear of the epoch, or else after [`EXCUSE_LIFETIME`]. That does not cover a log which has also forgotten that members
 //! joined or were removed: it cannot know whom to wait for.
+//!
+//! A drained member may be stopped for good, so the doubt must end without it. That is safe, by two rules:
+//!
+//! - A member that is draining is not among those on whose strength another is excused. So a roll that was made by an
+//!   excuse has over half of the members *without counting those that were draining*.
+//! - No drain begins while the members are in doubt. So one that is draining now was so before whatever the log has forgotten.
+//!
+//! A forgotten roll then has over half of the members among those that are not draining now. Or else no excuse was
+//! forgotten, and it has all that are in doubt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -67,7 +76,8 @@ impl Roll {
         now: Duration,
     ) -> Vec<Adjustment> {
         let heard = Vec::from_iter(heard_by_introduced(placement, reports, now));
-        let may_excuse = heard.len() * 2 > placement.workers.len();
+        let staying = lively_introduced(placement, reports, now).filter(|it| !it.draining);
+        let may_excuse = staying.count() * 2 > placement.workers.len();
         let is_known = |since| heard.iter().any(|&version| version >= since);
         let earlier = std::mem::take(&mut self.returns);
         let mut has_waited = |since| {
@@ -102,23 +112,34 @@ impl Roll {
 
 /// Whether those that have not heard of `version` are too few to be a roll by themselves. One that has only
 /// joined may be of a later time than that roll, so it does not add to what the roll must be half of.
+/// One that is draining and has not heard is taken to have left, since the log may have forgotten that it did.
 fn half_have_heard(placement: &Placement, reports: &Reports, version: u64) -> bool {
-    let members = || placement.workers.values();
     let has_heard =
         |it: &&Member| reports.last(&it.address).is_some_and(|it| it.placement >= version);
+    let members = || placement.workers.values().filter(|it| !it.draining || has_heard(it));
     let settled = members().filter(|it| !matches!(it.attendance, Attendance::Joined(_)));
     members().filter(|it| !has_heard(it)).count() * 2 <= settled.count()
 }
 
-/// The version of the placement that each introduced member has heard of. Those that are about to count as silent
-/// are left out, so that of workers which fail together none is excused on the strength of the others.
+/// The members that are introduced and running. Those that are about to count as silent are left out,
+/// so that of workers which fail together none is excused on the strength of the others.
+fn lively_introduced<'a>(
+    placement: &'a Placement,
+    reports: &Reports,
+    now: Duration,
+) -> impl Iterator<Item = &'a Member> {
+    let introduced = placement.workers.values().filter(|it| it.is_introduced());
+    let reported = introduced.filter(|it| reports.last(&it.address).is_some());
+    reported.filter(move |it| reports.silence(&it.address, now) < SILENCE / 2)
+}
+
+/// The version of the placement that each of those has heard of.
 pub(crate) fn heard_by_introduced(
     placement: &Placement,
     reports: &Reports,
     now: Duration,
 ) -> impl Iterator<Item = u64> {
-    let introduced = placement.workers.values().filter(|it| it.is_introduced());
-    let lively = introduced.filter(move |it| reports.silence(&it.address, now) < SILENCE / 2);
+    let lively = lively_introduced(placement, reports, now);
     lively.filter_map(|it| Some(reports.last(&it.address)?.placement))
 }
 

@@ -124,7 +124,9 @@ impl Status {
         status.check_shards(placement, reports, cut, now);
         let is_awaited = |it: &&Member| {
             it.is_introduced()
-                || (placement.is_in_doubt() && reports.recent(&it.address, now).is_none())
+                || (placement.is_in_doubt()
+                    && !it.draining
+                    && reports.recent(&it.address, now).is_none())
         };
         if heard_by_introduced(placement, reports, now).next().is_none()
             && placement.up_workers().iter().any(|up| !placement.workers[up].is_introduced())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_cluster::{
     Adjustment, ClusterState, Command, Connectivity, Controller, Placement, Progress, Report,
-    Status,
+    Stamp, Status,
 };
 use weir_net::Address;
 use weir_types::{Position, ShardId};
@@ -87,6 +87,13 @@ impl Rig {
 
     pub fn elect(&mut self) {
         self.controller = Controller::new(self.now);
+    }
+
+    /// Has the voters restart together.
+    pub fn begin_epoch(&mut self) {
+        let term = self.state.lineage.term().in_new_epoch(0, 0);
+        self.state.apply_command(&Command::Lead(Stamp { term, position: self.committed }));
+        self.elect();
     }
 
     pub fn placement(&self) -> &Placement {

@@ -1,7 +1,9 @@
 //! Who is on the roll, and who may acknowledge a change of the schema.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use itertools::{Itertools, iproduct};
 use proptest::prelude::*;
 use weir_cluster::{Command, EXCUSE_LIFETIME, Placement, Setting};
 use weir_net::Address;
@@ -71,6 +73,72 @@ fn a_member_that_returns_to_silent_ones_is_introduced_once_their_roll_calls_coun
     assert!(problems.iter().any(|it| it.contains("such as w1: start it")), "{problems:?}");
     rig.settle();
     assert_eq!(introduced(&rig), [0, 3, 4].map(address));
+}
+
+#[test]
+fn a_new_epoch_does_not_wait_for_workers_that_were_drained_and_stopped() {
+    let mut rig = Rig::new(&["a"; 7]);
+    (3..7).for_each(|number| rig.commit(&Command::Drain(address(number))));
+    rig.settle();
+    (3..7).for_each(|number| rig.worker(number).silent = true);
+    rig.begin_epoch();
+    rig.run_ms(3000);
+    assert_eq!(introduced(&rig), [0, 1, 2].map(address));
+    assert_eq!(rig.status().problems, [""; 0]);
+}
+
+#[test]
+fn no_drain_begins_until_half_have_heard_of_a_new_epoch() {
+    let mut rig = Rig::new(&["a"; 4]);
+    rig.commit(&Command::Drain(address(0)));
+    [0, 1, 2].into_iter().for_each(|number| rig.worker(number).silent = true);
+    rig.begin_epoch();
+    rig.run_ms(3000);
+    let problems = rig.status().problems;
+    assert!(problems.iter().any(|it| it.contains("such as w1: start it")), "{problems:?}");
+    assert!(rig.state.check(&Command::Shrink(address(1))).is_err());
+    assert!(rig.state.check(&Command::Drain(address(0))).is_ok());
+    rig.worker(2).silent = false;
+    rig.run_ms(300);
+    assert!(rig.state.check(&Command::Shrink(address(1))).is_ok());
+}
+
+/// Every way for five workers to be drained before and after the log's backup, to be cut off in the history that
+/// is then forgotten, and to reach the new epoch.
+#[test]
+fn an_epoch_introduces_nobody_that_a_forgotten_roll_could_miss() {
+    const WORKERS: usize = 5;
+    let among = |set: u32| (0..WORKERS).filter(move |number| set >> number & 1 == 1);
+    let silence = |rig: &mut Rig, set| {
+        (0..WORKERS).for_each(|number| rig.worker(number).silent = among(set).contains(&number));
+    };
+    let drain = |rig: &mut Rig, numbers: Range<usize>| {
+        for command in numbers.map(|number| Command::Shrink(address(number))) {
+            rig.state.check(&command).inspect(|()| rig.commit(&command)).ok();
+        }
+    };
+    let sets = 0..1 << WORKERS;
+    for (known, forgotten, cut_off) in iproduct!(0..WORKERS, 0..3, sets.clone()) {
+        let mut rig = Rig::new(&["a"; WORKERS]);
+        drain(&mut rig, 0..known);
+        let backup = rig.state.clone();
+        drain(&mut rig, known..WORKERS.min(known + forgotten));
+        silence(&mut rig, cut_off);
+        rig.run_ms(1600);
+        let roll = roll(rig.placement());
+        // With those on the roll out of reach, it can still be called.
+        let on_roll = (0..WORKERS).filter(|&number| roll.contains(&address(number)));
+        let on_roll: u32 = on_roll.map(|number| 1 << number).sum();
+        for away in sets.clone().filter(|away| away & on_roll == on_roll) {
+            rig.state = backup.clone();
+            rig.begin_epoch();
+            drain(&mut rig, 0..WORKERS);
+            silence(&mut rig, away);
+            rig.run_ms(500);
+            let introduced = introduced(&rig);
+            assert!(introduced.iter().all(|it| roll.contains(it)), "{introduced:?} and {roll:?}");
+        }
+    }
 }
 
 proptest! {
