@@ -200,6 +200,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md) (**open**): One seed of the simulator did not end its last reading in time
 - [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
 - [late-action-fits-no-order](new-late-action-fits-no-order.md): A new foreign key deleted rows for an open transaction, where neither order of the two would have
+- [late-closing-of-a-gate](new-late-closing-of-a-gate.md): A late request closed a gate that had been opened
 - [late-opening-of-a-gate](new-late-opening-of-a-gate.md): A late request opened the gate of a later migration
 - [line-outlasts-a-timeout](new-line-outlasts-a-timeout.md): A write in the line for a hot row outlasted its `statement_timeout`
 - [log-forgets-an-excuse](new-log-forgets-an-excuse.md) (**partly fixed**): Workers missed a migration under a raised bound, after the log had forgotten whom it excused

@@ -43,6 +43,9 @@ use crate::statement::Binding;
 /// than this, it could make that too large for the log.
 const MAX_CARRIED_DEFAULT_BYTES: usize = 256;
 
+/// How long after a gate has opened a late request is kept from closing it. One that is later still only delays writers.
+const TURN_REMEMBERED: Duration = Duration::from_secs(10);
+
 /// That a new row of `table` gets whatever older rows do, in the columns that are added later.
 fn later_columns(table: TableId) -> Premise {
     Premise::Default(table, usize::MAX)
@@ -404,6 +407,8 @@ struct Register {
     next: u64,
     /// For each migration that is stopping newcomers.
     gates: BTreeMap<SubmissionId, Gate>,
+    /// For each gate, open or closed, the turn of the latest request, and until when that is remembered.
+    turns: BTreeMap<SubmissionId, (u64, Instant)>,
     /// For the versions of the catalog that transactions have, what has changed by the version `drifted_to`.
     drifts: BTreeMap<u64, Arc<Drift>>,
     drifted_to: u64,
@@ -412,8 +417,6 @@ struct Register {
 }
 
 struct Gate {
-    /// That of the request which closed it.
-    turn: u64,
     change: Change,
     until: Instant,
     /// The transactions that its last survey found. The change will ask again before it goes ahead.
@@ -496,7 +499,7 @@ impl Writers {
 
     /// The first and the last number of the transactions that `change` must wait for. While its gate
     /// is closed, no others come to be among them. That opens by itself, in case the worker that closed it dies.
-    /// A session's changes share a gate, so a request of an earlier `turn` than closed it leaves it alone.
+    /// A session's changes share a gate, so a request of an earlier `turn` than has been served leaves it alone.
     pub(super) fn survey(
         &self,
         (gate, turn): (SubmissionId, u64),
@@ -533,11 +536,13 @@ impl Writers {
         let awaited = BTreeSet::from_iter(awaited);
         let found = awaited.first().zip(awaited.last()).map(|(&first, &last)| first..=last);
         register.gates.retain(|_, gate| gate.until > now);
-        if register.gates.get(&gate).is_some_and(|gate| gate.turn > turn) {
+        register.turns.retain(|_, (_, until)| *until > now);
+        if register.turns.get(&gate).is_some_and(|&(latest, _)| latest > turn) {
             return found;
         }
+        register.turns.insert(gate, (turn, now + closed_for.unwrap_or_default() + TURN_REMEMBERED));
         if let Some(lease) = closed_for {
-            register.gates.insert(gate, Gate { turn, change, until: now + lease, awaited });
+            register.gates.insert(gate, Gate { change, until: now + lease, awaited });
         } else if register.gates.remove(&gate).is_some() {
             self.0.1.notify_waiters();
         }
@@ -747,6 +752,16 @@ mod tests {
         }
         writers.survey((GATE, 3), Change::default(), None);
         assert_eq!(new.admit(&write(1)).now_or_never(), Some(true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_request_does_not_close_the_gate_that_a_later_one_has_opened() {
+        let writers = Writers::default();
+        writers.survey((GATE, 2), Change::default(), None);
+        writers.survey((GATE, 1), rename(), Some(LEASE));
+        assert_eq!(writers.enroll(OTHER).admit(&write(1)).now_or_never(), Some(true));
+        writers.survey((GATE, 3), rename(), Some(LEASE));
+        assert_eq!(writers.enroll(OTHER).admit(&write(1)).now_or_never(), None);
     }
 
     #[tokio::test(start_paused = true)]
