@@ -197,7 +197,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [large-rows-still-pass-memory](new-large-rows-still-pass-memory.md) (**open**): Rows of megabytes can still take a worker past `--memory`
 - [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md): A write within the limit on a transaction took voters past `--memory`
 - [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
-- [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md) (**open**): One seed of the simulator did not end its last reading in time
+- [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md): One seed of the simulator did not end its last reading in time
 - [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
 - [late-action-fits-no-order](new-late-action-fits-no-order.md): A new foreign key deleted rows for an open transaction, where neither order of the two would have
 - [late-closing-of-a-gate](new-late-closing-of-a-gate.md): A late request closed a gate that had been opened

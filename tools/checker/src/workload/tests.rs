@@ -22,18 +22,26 @@ impl Connect for DownUntil {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         let (ours, theirs) = duplex(1 << 16);
-        tokio::spawn(serve_no_rows(theirs));
+        tokio::spawn(serve_no_rows(theirs, |_, _| Some(Duration::ZERO)));
         Ok(ours)
     }
 }
 
+/// How long a query takes, by its text and its number on its connection. `None` closes that instead.
+type Delay = fn(&[u8], usize) -> Option<Duration>;
+
 /// Answers every simple query with no rows. It refuses to prepare, so clients send only those.
-async fn serve_no_rows(mut socket: DuplexStream) -> io::Result<()> {
+async fn serve_no_rows(mut socket: DuplexStream, delay: Delay) -> io::Result<()> {
     // The startup message has no tag.
-    let mut tag = None;
+    let (mut tag, mut queries) = (None, 0);
     loop {
         let mut body = vec![0; socket.read_u32().await? as usize - 4];
         socket.read_exact(&mut body).await?;
+        if tag == Some(b'Q') {
+            let Some(delay) = delay(&body, queries) else { return Ok(()) };
+            sleep(delay).await;
+            queries += 1;
+        }
         let ready: (u8, &[u8]) = (b'Z', b"I");
         let replies: &[(u8, &[u8])] = match tag {
             None => &[(b'R', &[0; 4]), ready],
@@ -74,6 +82,46 @@ async fn a_worker_gains_no_time_by_being_surveyed_late() {
 #[tokio::test(start_paused = true)]
 async fn a_run_does_not_pass_unless_every_worker_is_asked_every_query_in_time() {
     assert_eq!(violations_of_late_survey(Duration::ZERO, true).await, [Kind::NoConvergence]);
+}
+
+/// A cluster of one worker, which is slow in this way.
+struct Slow(Delay);
+
+impl Connect for Slow {
+    type Stream = DuplexStream;
+
+    fn workers(&self) -> Vec<usize> {
+        vec![0]
+    }
+
+    async fn connect(&self, _: usize) -> io::Result<DuplexStream> {
+        let (ours, theirs) = duplex(1 << 16);
+        tokio::spawn(serve_no_rows(theirs, self.0));
+        Ok(ours)
+    }
+}
+
+async fn violations_of_survey(worker: Slow) -> Vec<Kind> {
+    let workload = Workload::new(worker, Config::new(0));
+    let mut client = Client::new(&workload.run, Some(0), workload.config.timeout);
+    workload.survey(&mut client, 1, Instant::now() + workload.config.patience).await;
+    workload.report().violations.iter().map(|violation| violation.kind).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_may_outlast_the_timeout_but_none_of_its_queries_may() {
+    assert_eq!(violations_of_survey(Slow(|_, _| Some(Duration::from_millis(200)))).await, []);
+    let one_is_too_slow = Slow(|text, _| {
+        let is_it = text.starts_with(b"SELECT id, a, b FROM whole_top ");
+        Some(Duration::from_millis(if is_it { 5001 } else { 0 }))
+    });
+    assert_eq!(violations_of_survey(one_is_too_slow).await, [Kind::NoConvergence]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_starts_over_if_its_connection_is_lost() {
+    let closes = Slow(|_, number| (number < 30).then_some(Duration::ZERO));
+    assert_eq!(violations_of_survey(closes).await, [Kind::NoConvergence]);
 }
 
 /// A cluster of one worker, which is calm from some time on, and has one answer to all but `SET`.
