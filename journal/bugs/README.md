@@ -140,6 +140,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
 - [array-cast-skips-the-modifier](new-array-cast-skips-the-modifier.md): A cast from a string to an array skipped the modifier of its elements
 - [batch-outlived-its-steps](new-batch-outlived-its-steps.md): A pipelined batch of reads got `57P03`, "the snapshot of this batch is too old", with no fault
+- [binary-name-is-cut](new-binary-name-is-cut.md): A `name` or a `"char"` that was too long was cut, in the binary format too
 - [blank-voters-wait-for-a-blank-worker](new-blank-voters-wait-for-a-blank-worker.md): Voters with empty disks never went on if one worker's was empty too
 - [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md): Without the voters, a raised staleness bound served lone reads but not blocks
 - [broken-link-stops-migrations](new-broken-link-stops-migrations.md): One broken link between two workers stopped builds and checks, in a healthy cluster

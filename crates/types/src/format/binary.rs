@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
-use super::{dimensions_unsupported, utf8};
+use super::{NAME_BYTES, dimensions_unsupported, utf8};
 use crate::datetime::{self, DAY};
 use crate::{Error, Interval, Numeric, Result, SqlState, Type, Value};
 
@@ -65,7 +65,11 @@ impl Value {
             )?,
             Type::Array(element) => parse_array(element, bytes)?.into(),
             Type::Int2Vector => parse_array(&Type::Int2, bytes)?.into(),
-            Type::Char if bytes == [0] => Self::text(""),
+            Type::Char if exactly(bytes)? == [0] => Self::text(""),
+            // Unlike the text format, this one cuts nothing.
+            Type::Name if bytes.len() > NAME_BYTES => {
+                return Err(Error::new(SqlState::NAME_TOO_LONG, "identifier too long"));
+            }
             Type::Unknown
             | Type::Numbered(_)
             | Type::Text
@@ -168,4 +172,18 @@ fn parse_array(ty: &Type, mut bytes: &[u8]) -> Result<Vec<Value>> {
         elements.push(element);
     }
     if bytes.is_empty() { Ok(elements) } else { Err(malformed()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_or_a_char_that_is_too_long_is_refused_and_not_cut() {
+        let code =
+            |ty, length| Value::parse_binary(&ty, &vec![b'x'; length]).err().map(|it| it.code);
+        assert_eq!([code(Type::Name, NAME_BYTES), code(Type::Char, 1)], [None, None]);
+        assert_eq!(code(Type::Name, NAME_BYTES + 1), Some(SqlState::NAME_TOO_LONG));
+        assert_eq!(code(Type::Char, 2), Some(SqlState::INVALID_BINARY_REPRESENTATION));
+    }
 }
