@@ -196,6 +196,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-row-passes-small-worker](new-large-row-passes-small-worker.md): Rows within the limit on a transaction took a small worker past `--memory`
 - [large-rows-still-pass-memory](new-large-rows-still-pass-memory.md) (**open**): Rows of megabytes can still take a worker past `--memory`
+- [large-worker-refills-slowly](new-large-worker-refills-slowly.md) (**open**): A worker that lost its disk was not healthy again within 30 s
 - [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md): A write within the limit on a transaction took voters past `--memory`
 - [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
 - [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md): One seed of the simulator did not end its last reading in time
