@@ -94,6 +94,12 @@ impl Shards {
         Self(shared)
     }
 
+    /// Waits until this worker's store has missed entries, and no peer can make up for that. The caller is then to
+    /// start the worker again, as after a crash, so that the store takes them from the log.
+    pub async fn until_stranded(&self) {
+        crate::repair::until_stranded(self.0.backfills.replica()).await;
+    }
+
     /// How far this worker's own store has followed the stream.
     pub fn applied(&self) -> Position {
         self.0.local.history.applied()

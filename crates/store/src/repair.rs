@@ -13,7 +13,8 @@
 //! That ends as long as each row can be read on some replica, even if all of them are damaged.
 //! A stale store cannot follow the stream, so an empty one does that, *provisionally*, and copies its shards
 //! from peers. The stale one stays on the disk until they are all whole. A provisional store that fails
-//! is replaced in the same two ways, and the first stale one stays throughout.
+//! is replaced in the same two ways, and the first stale one stays throughout. If no peer has a shard to give,
+//! the worker [starts again](until_stranded), from the stale store and the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -43,6 +44,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The wait after a replacement of the store has failed, or has got stuck.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long a stale store's shard has no source before the worker starts again. That cuts off its clients, and
+/// is done again and again while the fault lasts.
+const STRANDED_PATIENCE: Duration = Duration::from_secs(15);
 /// How often a page is asked for again before a peer is taken not to have it.
 const READ_RETRIES: u32 = 5;
 
@@ -306,6 +310,51 @@ async fn rewrite_part(
     Ok(None)
 }
 
+/// Waits until a shard can only be brought back by the log, from this worker's stale store. All that the
+/// worker has in memory is at a later position, so it has to start again. To others that is a crash.
+pub async fn until_stranded(replica: &Replica) {
+    let mut since = Instant::now();
+    while since.elapsed() < STRANDED_PATIENCE {
+        sleep(RETRY_AFTER).await;
+        if !is_stranded(replica).await {
+            since = Instant::now();
+        }
+    }
+}
+
+/// Whether no replica serves some shard of the stale store, and a start would lose no last copy.
+///
+/// It discards a provisional store, which the log has never counted on. Even so, each shard that is whole there must
+/// be on another disk. A stale one will do only together with this one: the log reaches back to one of any two.
+async fn is_stranded(replica: &Replica) -> bool {
+    let own = replica.writer.lock().await.stock();
+    if own.stale.is_empty() {
+        return false;
+    }
+    let head = replica.stream.head();
+    let placement = &head.state.placement;
+    let Some(me) = placement.worker_at(replica.endpoint.address()) else { return false };
+    let holders = Holders::from_iter(placement.shards_of(me).map(|it| (it, peers(replica, it))));
+    let stocks = inventories(replica, &holders).await;
+    let is_unserved = |(shard, peers): &(ShardId, Vec<Address>)| {
+        let may_serve = |peer| match stocks.get(peer) {
+            Some(stock) => stock.progress.serving.contains(shard),
+            None => placement.worker_at(peer).is_some_and(|it| placement.is_up(it)),
+        };
+        own.stale.contains(shard)
+            && !own.progress.serving.contains(shard)
+            && !peers.iter().any(may_serve)
+    };
+    let is_elsewhere = |shard| {
+        stocks.values().any(|it| {
+            it.progress.saved.contains(shard)
+                || it.damaged.contains(shard)
+                || it.stale.contains(shard) && own.stale.contains(shard)
+        })
+    };
+    holders.iter().any(is_unserved) && own.progress.serving.iter().all(is_elsewhere)
+}
+
 /// Whether some peer has saved each shard, and has all that this store was given before it went stale.
 async fn has_been_overtaken(replica: &Replica) -> bool {
     let Some((since, holders)) = at_stake(replica).await else { return false };
@@ -391,11 +440,7 @@ async fn vouching(
     since: Position,
     quorum: Quorum<'_>,
 ) -> Option<Holders> {
-    let all: BTreeSet<Address> = holders.iter().flat_map(|(_, peers)| peers).cloned().collect();
-    let ask =
-        async |peer| Some((peer, replica.endpoint.call(peer, Inventory, CALL_TIMEOUT).await.ok()?));
-    let inventories =
-        BTreeMap::from_iter(join_all(all.iter().map(ask)).await.into_iter().flatten());
+    let inventories = inventories(replica, &holders).await;
     let others = replica.stream.head().state.placement.replication() - 1;
     for (shard, peers) in &mut holders {
         let is_excused = |peer: &&Address| match (quorum, inventories.get(peer)) {
@@ -420,6 +465,16 @@ async fn vouching(
         }
     }
     Some(holders)
+}
+
+/// What those of the `holders` that answer say that they have.
+async fn inventories(replica: &Replica, holders: &Holders) -> BTreeMap<Address, Stock> {
+    let all: BTreeSet<Address> = holders.iter().flat_map(|(_, peers)| peers).cloned().collect();
+    let ask = async |peer: Address| {
+        let stock = replica.endpoint.call(&peer, Inventory, CALL_TIMEOUT).await.ok()?;
+        Some((peer, stock))
+    };
+    join_all(all.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn reads_through(

@@ -4,7 +4,7 @@
 //! any thread ends the whole process, so that no half of a node goes on answering.
 
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -32,6 +32,9 @@ const LOG_FOLDER: &str = "log";
 const STORE_FOLDER: &str = "store";
 /// A file that has the next start set the store aside, under the name that it holds.
 const SET_ASIDE: &str = "set-aside";
+/// Set in the environment of a worker that has run itself again.
+const RUN_AGAIN: &str = "WEIR_RUN_AGAIN";
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -136,9 +139,13 @@ impl Node {
         let run = async {
             let started = self.start(host, endpoint, folder, memory).await?;
             match role.get_or_init(|| started) {
-                Role::Worker(worker) => {
-                    start_over(folder, worker.stream().until_superseded().await.0)
-                }
+                Role::Worker(worker) => tokio::select! {
+                    head = worker.stream().until_superseded() => start_over(folder, head.0),
+                    () = worker.until_stranded() => {
+                        tracing::warn!("no peer has a shard of the stale store; starting again");
+                        run_again()
+                    }
+                },
                 Role::Voter(_) => std::future::pending().await,
             }
         };
@@ -180,7 +187,7 @@ impl Node {
         let sql = host.listen(&self.sql).await;
         let sql = sql.with_context(|| format!("cannot bind --sql {}", self.sql))?;
         set_store_aside(folder).context("cannot set the store aside")?;
-        let engine = RocksEngine::open(store, memory.engine).context("cannot open the store")?;
+        let engine = open_store(&store, memory.engine).await?;
         let config = Config {
             voters,
             zone: self.zone.clone(),
@@ -204,15 +211,35 @@ impl Node {
     }
 }
 
-/// Runs this program again in the same process, for a worker with entries up to `head` that the log has
+/// Starts again with an empty store, for a worker with entries up to `head` that the log has
 /// lost. Nothing in its memory can be trusted, since the log gives the same positions and versions to others.
 fn start_over(folder: &Folder, head: u64) -> Result<()> {
     let mut names = (0..).map(|n| format!("parted-at-{head}-{n}"));
     let name = names.find(|name| !folder.join(name).exists()).expect("there is no end of names");
     tracing::warn!("starting empty; the rows that the log has lost stay in {name}");
     folder.write(SET_ASIDE, name.as_bytes())?;
+    run_again()
+}
+
+/// Runs this program again in the same process. It returns only if that fails.
+fn run_again() -> Result<()> {
     let mut again = std::process::Command::new(std::env::current_exe()?);
-    Err(again.args(std::env::args_os().skip(1)).exec()).context("cannot start over")
+    again.args(std::env::args_os().skip(1)).env(RUN_AGAIN, "");
+    Err(again.exec()).context("cannot start over")
+}
+
+/// A worker that has run itself again may still have the fault that made it. Nobody is there to be told, and
+/// perhaps nobody to start it once more, so it waits.
+async fn open_store(path: &Path, memory_bytes: u64) -> Result<RocksEngine> {
+    loop {
+        match RocksEngine::open(path, memory_bytes) {
+            Err(error) if std::env::var_os(RUN_AGAIN).is_some() => {
+                tracing::error!(%error, "cannot open the store; trying again");
+                tokio::time::sleep(REOPEN_PAUSE).await;
+            }
+            opened => return opened.context("cannot open the store"),
+        }
+    }
 }
 
 fn set_store_aside(folder: &Folder) -> std::io::Result<()> {

@@ -510,3 +510,33 @@ fn a_disk_of_another_cluster_is_refused_and_left_alone() {
     theirs.workers[2].start().unwrap();
     assert_notes(&theirs.workers[2], 2);
 }
+
+#[test]
+fn a_lone_worker_whose_flush_has_failed_starts_again_by_itself() {
+    let Some((mut cluster, disks)) = cramped(1, 1) else { return };
+    let worker = &cluster.workers[0];
+    let mut client = worker.connect().unwrap();
+    client.batch_execute(&insert(1, 2000)).unwrap();
+    // This leaves no room for a second store.
+    for _ in 0..64 {
+        let mut noise = vec![0u8; 500_000];
+        rand::fill(&mut noise[..]);
+        wait_for("room", || Ok(client.execute("INSERT INTO noise (body) VALUES ($1)", &[&noise])?))
+            .unwrap();
+    }
+
+    // Folders take the names of its next files, and that of the lock, without which it cannot be opened.
+    let lock = fs::read_dir(disks[0].0.join("store")).unwrap().next().unwrap().unwrap().path();
+    let lock = lock.join("LOCK");
+    (0..5_000).for_each(|n| drop(fs::create_dir(lock.with_file_name(format!("{n:06}.sst")))));
+    fs::remove_file(&lock).and_then(|()| fs::create_dir(&lock)).unwrap();
+    // Something to flush. It does not matter if an earlier flush has failed already.
+    let _ = client
+        .batch_execute("SET statement_timeout = '10s'; CREATE TABLE spare (id int PRIMARY KEY)");
+    wait_for_log(worker, "cannot open the store; trying again");
+
+    fs::remove_dir(&lock).unwrap();
+    cluster.wait_healthy().unwrap();
+    cluster.check_alive().unwrap();
+    assert_notes(&cluster.workers[0], 2000);
+}

@@ -182,6 +182,11 @@ impl Worker {
         tokio::time::sleep(HAND_OVER_LINGER).await;
     }
 
+    /// Waits until it has to be started again for its store's sake: see [`Shards::until_stranded`].
+    pub async fn until_stranded(&self) {
+        self.shards().until_stranded().await;
+    }
+
     /// The machine that it runs on.
     pub fn host(&self) -> &Host {
         &self.0.host

@@ -92,6 +92,10 @@ impl Request for Survey {
 }
 
 impl Backfills {
+    pub(crate) fn replica(&self) -> &Replica {
+        &self.0.replica
+    }
+
     pub(crate) fn start(replica: Arc<Replica>, server: Arc<Server>) -> Self {
         let convoys = Convoys::new(
             server.clone(),

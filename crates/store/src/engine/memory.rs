@@ -91,6 +91,12 @@ impl MemoryEngine {
         self.0.lock().damage.lock().fails_writes = true;
     }
 
+    /// Ends that fault. A store that has fallen out of step stays so.
+    pub fn allow_writes(&self) {
+        let disk = self.0.lock();
+        disk.old_damage.iter().chain([&disk.damage]).for_each(|it| it.lock().fails_writes = false);
+    }
+
     /// Sets how full the disk says that it is.
     pub fn set_room(&self, room: Room) {
         self.0.lock().room = room;

@@ -1,7 +1,7 @@
 //! No copy is destroyed before its replacement exists.
 
 use std::num::NonZeroU32;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -268,22 +268,63 @@ fn two_damaged_stores_with_no_room_are_mended_from_the_third() {
     assert!(world.status().unwrap().problems.is_empty(), "they wait for each other");
 }
 
-/// The same known issue.
+/// Makes the stores of `workers` stale, and stops the writer, which would not outlive a restart of worker 0.
+fn make_stale(world: &mut World, workers: Range<usize>) {
+    workers.for_each(|worker| world.machines[worker].disk.borrow().fail_writes());
+    world.run_for(SECOND);
+    world.model.borrow_mut().pause = true;
+    world.until("the writer rests", |world| world.model.borrow().paused);
+}
+
+fn allow_writes(world: &World) {
+    world.machines.iter().for_each(|machine| machine.disk.borrow().allow_writes());
+}
+
+fn own_restarts(world: &World) -> Vec<u64> {
+    world.machines.iter().map(|machine| machine.own_restarts.get()).collect()
+}
+
 #[test]
-#[should_panic(expected = "they wait for a restart")]
 fn three_stale_stores_go_back_to_the_log() {
-    let mut world = World::new(3, 38);
-    world.run_for(15 * SECOND);
-    (0..3).for_each(|worker| world.machines[worker].disk.borrow().fail_writes());
-    world.run_for(60 * SECOND);
-    let went_on = world.status().unwrap().problems.is_empty();
-    for worker in 0..3 {
-        // The copy has the stale store, without its fault.
-        let disk = world.machines[worker].disk.borrow().copy_of_disk();
-        world.restart_with(worker, disk);
+    for room in [Room::Ample, Room::Tight] {
+        let mut world = World::new(3, 38);
+        world.run_for(15 * SECOND);
+        world.machines.iter().for_each(|machine| machine.disk.borrow().set_room(room));
+        make_stale(&mut world, 0..3);
+        allow_writes(&world);
+        world.run_for(55 * SECOND);
+        assert!(world.status().unwrap().problems.is_empty(), "they wait for a restart");
+        world.audit();
     }
-    world.until_healthy();
-    assert!(went_on, "they wait for a restart");
+}
+
+#[test]
+fn a_lone_stale_store_tries_the_log_until_its_fault_ends() {
+    let mut world = World::new(1, 39);
+    world.run_for(15 * SECOND);
+    make_stale(&mut world, 0..1);
+    world.run_for(50 * SECOND);
+    assert_eq!(own_restarts(&world), [3]);
+    allow_writes(&world);
+    world.audit();
+}
+
+#[test]
+fn stale_stores_start_again_only_once_their_source_is_lost() {
+    let mut world = World::new(3, 40);
+    world.run_for(15 * SECOND);
+    world.machines[2].disk.borrow().limit_pages(Some(1));
+    world.machines[2].thread_delay_ms.store(200, Relaxed);
+    make_stale(&mut world, 0..2);
+    allow_writes(&world);
+    world.run_for(30 * SECOND);
+    assert_eq!(own_restarts(&world), [0; 3]);
+
+    world.crash(2);
+    world.until("one starts again", |world| own_restarts(world) != [0; 3]);
+    world.machines[2].thread_delay_ms.store(0, Relaxed);
+    world.restart_with(2, MemoryEngine::default());
+    world.audit();
 }
 
 #[test]

@@ -85,6 +85,9 @@ pub struct Machine {
     pub thread_delay_ms: Arc<AtomicU64>,
     /// The speed of its links from its next start, if that is limited.
     pub bytes_per_second: Cell<Option<usize>>,
+    /// Whether its worker has asked to be started again, and how often that has been done.
+    is_stranded: Cell<bool>,
+    pub own_restarts: Cell<u64>,
     pub reads_checked: Cell<u64>,
     pub reads_failed: Cell<u64>,
 }
@@ -209,6 +212,10 @@ impl World {
         let end = self.sim.elapsed() + duration;
         while self.sim.elapsed() < end {
             self.sim.step().unwrap();
+            while let Some(worker) = self.machines.iter().position(|it| it.is_stranded.take()) {
+                self.machines[worker].own_restarts.update(|count| count + 1);
+                self.restart(worker);
+            }
         }
     }
 
@@ -339,6 +346,11 @@ async fn live(
     let shards = store.start(host.clone(), endpoint.clone(), stream.clone(), 1, memory.clone());
     let node = Node { host, endpoint, stream, shards, memory };
     spawn_local(read_for_ever(node.clone(), machine.clone(), model));
+    let (shards, own) = (node.shards.clone(), machine.clone());
+    spawn_local(async move {
+        shards.until_stranded().await;
+        own.is_stranded.set(true);
+    });
     loop {
         machine.jobs.take().into_iter().for_each(|job| drop(spawn_local(job(node.clone()))));
         sleep(Duration::from_millis(10)).await;
