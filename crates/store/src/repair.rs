@@ -11,6 +11,7 @@
 //! of its other rows, so it goes on following the stream and answering while it is *rewritten*: a
 //! successor is filled beside it, from itself where it can be read and from peers where it cannot.
 //! That ends as long as each row can be read on some replica, even if all of them are damaged.
+//! With no room for that it is emptied, or [rewritten in part](rewrite_in_part), as far as its peers can do without it.
 //! A stale store cannot follow the stream, so an empty one does that, *provisionally*, and copies its shards
 //! from peers. The stale one stays on the disk until they are all whole. A provisional store that fails
 //! is replaced in the same two ways, and the first stale one stays throughout. If no peer has a shard to give,
@@ -44,6 +45,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The wait after a replacement of the store has failed, or has got stuck.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long a damaged store with no room waits before each attempt to rewrite a part of itself. An attempt has
+/// peers read all its shards, and one that is damaged may be about to mend itself.
+const IN_PART_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a stale store's shard has no source before the worker starts again. That cuts off its clients, and
 /// is done again and again while the fault lasts.
 const STRANDED_PATIENCE: Duration = Duration::from_secs(15);
@@ -66,10 +70,13 @@ const LEAST_RATE: f32 = 8e6;
 /// Runs for the life of the node.
 pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfills) {
     let (mut rewrite, mut had_room) = (None, true);
+    let mut waiting_since = Instant::now();
     loop {
         copy_shards(&replica, &server, &backfills).await;
         note_damage(&replica, &server).await;
-        let replaced = replace_unsound_store(&replica, &mut rewrite, had_room, &backfills).await;
+        let replaced =
+            replace_unsound_store(&replica, &mut rewrite, had_room, &mut waiting_since, &backfills)
+                .await;
         had_room = !matches!(replaced, Err(EngineError::Full(_)));
         match replaced {
             Ok(false) => {}
@@ -209,11 +216,13 @@ type Rewrite = Vec<((IndexId, ShardId), Bytes)>;
 
 /// Does what can be done now towards replacing a store that is damaged or stale, and tells whether it
 /// has been replaced. After an error there is no `rewrite`. The room that one takes is only a guess, so
-/// unless the last `had_room`, it looks first whether the store may be emptied instead.
+/// unless the last `had_room`, it looks first whether the store may be emptied instead. A damaged one has been
+/// `waiting_since` it was last worked on.
 async fn replace_unsound_store(
     replica: &Replica,
     rewrite: &mut Option<Rewrite>,
     had_room: bool,
+    waiting_since: &mut Instant,
     backfills: &Backfills,
 ) -> Result<bool, EngineError> {
     let writer = replica.writer.lock().await;
@@ -222,6 +231,10 @@ async fn replace_unsound_store(
     let may_keep_both = had_room && rewrite.is_none() && !writer.is_left_behind();
     // A rewrite takes the place of the stale store too, so it needs every shard to have been copied.
     let may_rewrite = may_keep_both && (!is_provisional || is_whole);
+    if rewrite.is_some() || !writer.is_only_damaged() {
+        *waiting_since = Instant::now();
+    }
+    let is_overdue = waiting_since.elapsed() > IN_PART_PATIENCE;
     drop(writer);
     if condition == Condition::Sound && is_provisional {
         replica.write(Writer::confirm_if_whole).await?;
@@ -237,9 +250,7 @@ async fn replace_unsound_store(
         }
     }
     if condition == Condition::Damaged && may_rewrite {
-        let start = |(index, shard)| Bytes::copy_from_slice(&keys::shard_prefix(index, shard));
-        let parts = replica.write(Writer::begin_rewrite).await?;
-        *rewrite = parts.map(|parts| parts.into_iter().map(|part| (part, start(part))).collect());
+        *rewrite = begin_rewrite(replica, Vec::new()).await?;
     }
     if let Some(parts) = rewrite.take() {
         let mut left = Rewrite::new();
@@ -253,7 +264,7 @@ async fn replace_unsound_store(
             return Ok(false);
         }
         let _no_flush = replica.flushing.lock().await;
-        replica.write(Writer::finish_rewrite).await?;
+        replica.write(|writer| writer.finish_rewrite(&[])).await?;
         tracing::warn!("the damaged store has been rewritten");
         return Ok(true);
     }
@@ -263,12 +274,64 @@ async fn replace_unsound_store(
         true => !replica.is_short_of_room().await,
         false => condition == Condition::Sound,
     };
-    if is_well || !is_dispensable(replica, backfills).await {
+    if is_well {
         return Ok(false);
+    }
+    if !is_dispensable(replica, backfills).await {
+        if !is_overdue {
+            return Ok(false);
+        }
+        let replaced = rewrite_in_part(replica, backfills).await;
+        *waiting_since = Instant::now();
+        return replaced;
     }
     tracing::warn!("emptying the store, to copy its shards from peers");
     let _no_flush = replica.flushing.lock().await;
     replica.write(Writer::start_over).await.map(|()| true)
+}
+
+async fn begin_rewrite(
+    replica: &Replica,
+    without: Vec<ShardId>,
+) -> Result<Option<Rewrite>, EngineError> {
+    let start = |(index, shard)| Bytes::copy_from_slice(&keys::shard_prefix(index, shard));
+    let parts = replica.write(move |writer| writer.begin_rewrite(&without)).await?;
+    Ok(parts.map(|parts| parts.into_iter().map(|part| (part, start(part))).collect()))
+}
+
+/// Rewrites only the shards that some peer cannot read, and copies the others anew. Tells whether it did.
+/// Otherwise damaged stores with no room for a whole rewrite would wait for each other.
+///
+/// A shard goes on the terms on which a store is emptied: it lacks no replica but this one, and the others are up to date
+/// and have just read it through. They may be damaged elsewhere, but only if their addresses are higher. So no two stores
+/// rely on each other, and the next can go only when this one has saved those shards again.
+async fn rewrite_in_part(replica: &Replica, backfills: &Backfills) -> Result<bool, EngineError> {
+    let Some((since, holders)) = at_stake(replica).await else { return Ok(false) };
+    let vouchers = async |holders| vouching(replica, holders, since, Quorum::AllEvenDamaged).await;
+    let mut spare = Holders::new();
+    for (shard, peers) in vouchers(holders).await.unwrap_or_default() {
+        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard, backfills));
+        if !join_all(reads).await.contains(&false) {
+            spare.push((shard, peers));
+        }
+    }
+    let without = Vec::from_iter(spare.iter().map(|(shard, _)| *shard));
+    if without.is_empty() {
+        return Ok(false);
+    }
+    let Some(parts) = begin_rewrite(replica, without.clone()).await? else { return Ok(false) };
+    for (part, from) in parts {
+        if rewrite_part(replica, part, from, backfills).await?.is_some() {
+            return Err(EngineError::Failed("some of its rows are not to be had".into()));
+        }
+    }
+    let _no_flush = replica.flushing.lock().await;
+    if vouchers(spare).await.is_none() {
+        return Err(EngineError::Failed("its peers can no longer do without it".into()));
+    }
+    replica.write(move |writer| writer.finish_rewrite(&without)).await?;
+    tracing::warn!("a part of the damaged store has been rewritten; copying the rest from peers");
+    Ok(true)
 }
 
 /// Gives the successor one shard of one index, from this disk where that can be read and otherwise
@@ -429,7 +492,9 @@ enum Quorum<'a> {
     /// As many as it should have besides this one. A shard that is moving has more. To wait for them all could
     /// be to wait for ever, since one that is dead or unsound is removed only once this one is sound.
     All,
-    /// Likewise, less those that are damaged, and those with a stale store: any, or one that is to stay longer than this.
+    /// Likewise, but one that is damaged will do if its address is higher than this one's.
+    AllEvenDamaged,
+    /// As for `All`, less those that are damaged, and those with a stale store: any, or one that is to stay longer than this.
     AllButUnsound(Option<&'a Stock>),
 }
 
@@ -459,7 +524,15 @@ async fn vouching(
         let has_saved = |it: &Progress| it.applied >= since && it.saved.contains(shard);
         let is_full = |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
         let vouches = |it: &Progress| has_saved(it) && (one_will_do || is_full(it));
-        peers.retain(|peer| inventories.get(peer).is_some_and(|it| vouches(&it.progress)));
+        let stays = |peer: &Address, it: &Stock| {
+            matches!(quorum, Quorum::AllEvenDamaged)
+                && peer > replica.endpoint.address()
+                && it.damaged.contains(shard)
+                && is_full(&it.progress)
+        };
+        peers.retain(|peer| {
+            inventories.get(peer).is_some_and(|it| vouches(&it.progress) || stays(peer, it))
+        });
         if peers.len() < needed.max(1) {
             return None;
         }

@@ -34,7 +34,7 @@ pub enum Room {
     /// Anything.
     #[default]
     Ample,
-    /// More rows, but no second copy of those that it has.
+    /// More rows, but no second copy of even a quarter of those that it has.
     Tight,
     /// Only what its reserve is for.
     Reserve,
@@ -151,8 +151,9 @@ impl Engine for MemoryEngine {
     }
 
     fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {
-        let room = self.0.lock().room;
-        room == Room::Ample || (room == Room::Tight && prefixes.is_empty())
+        let Disk { room, written, .. } = &*self.0.lock();
+        let rows = || prefixes.iter().flat_map(|prefix| range(written, prefix, prefix)).count();
+        *room == Room::Ample || (*room == Room::Tight && rows() <= written.len() / 4)
     }
 
     fn begin_successor(&self) -> Result<(), EngineError> {

@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use weir_cluster::{Absorption, ClusterState, MigrationId};
 use weir_types::{Position, ShardId};
 
 use super::{Condition, Writer};
 use crate::engine::{Batch, EngineError, Parcel, Write};
-use crate::holdings::Holding;
 use crate::keys;
 use crate::runs::Runs;
 use crate::staging::{Inspection, Inspections, Manifest, Packed, Unstaged};
@@ -91,11 +89,7 @@ impl Writer {
             packed.inspect_err(|error| self.suffer(error, Condition::Stale)).ok()?;
         for shard in short {
             tracing::warn!(%shard, "a shard missed some of a load, and will be copied again");
-            self.inspections.void_all();
-            self.overtaken.remove(&shard);
-            self.intake.drop_shard(shard, self.position);
-            self.holdings.remove(shard);
-            self.holdings.set(shard, Holding::Copying(Bytes::new()));
+            self.copy_again(shard);
         }
         Some(parcel)
     }

@@ -2,7 +2,7 @@
 //!
 //! After every call, each whole shard equals the log up to the writer's position, and one batch
 //! has taken the rows and the records there together. A shard is deleted only when the log says
-//! that it has moved, or by [`Writer::start_over`], whose caller must know of other copies.
+//! that it has moved, or by [`Writer::start_over`] or [`Writer::finish_rewrite`], whose caller must know of other copies.
 
 mod changes;
 mod loads;
@@ -202,6 +202,17 @@ impl Writer {
         self.commit(batch);
         self.publish();
         self.history.forget();
+    }
+
+    /// Stops serving a shard, if it is here, until it has been copied over whatever is left of it.
+    fn copy_again(&mut self, shard: ShardId) {
+        if self.holdings.has(shard) {
+            self.inspections.void_all();
+            self.overtaken.remove(&shard);
+            self.intake.drop_shard(shard, self.position);
+            self.holdings.remove(shard);
+            self.holdings.set(shard, Holding::Copying(Bytes::new()));
+        }
     }
 
     /// Says at which position, and from which key, to read the next page of a shard being copied.

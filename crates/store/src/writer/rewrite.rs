@@ -27,6 +27,11 @@ impl Writer {
         self.predecessor.is_some()
     }
 
+    /// Whether it is damaged, and stands beside no stale store.
+    pub fn is_only_damaged(&self) -> bool {
+        self.condition == Condition::Damaged && !self.is_provisional()
+    }
+
     /// Whether no shard is still being copied.
     pub fn is_whole(&self) -> bool {
         self.holdings.whole().count() == self.holdings.all().len()
@@ -40,8 +45,7 @@ impl Writer {
             (None, _) => Vec::new(),
         };
         let missing = self.holdings.all().keys().copied().filter(|shard| !stale.contains(shard));
-        let is_damaged = self.condition == Condition::Damaged && !self.is_provisional();
-        let damaged = self.holdings.saved().filter(|_| is_damaged).collect();
+        let damaged = self.holdings.saved().filter(|_| self.is_only_damaged()).collect();
         Stock { progress: self.progress(), missing: missing.collect(), stale, damaged }
     }
 
@@ -74,15 +78,22 @@ impl Writer {
         Ok(())
     }
 
-    /// Gives what is to be rewritten, unless the disk has no room for a second copy of it. What is
-    /// stored under another index or shard from now on reaches the successor by itself.
-    pub fn begin_rewrite(&mut self) -> Result<Option<Vec<(IndexId, ShardId)>>, EngineError> {
-        if !self.has_room_for(self.schema.ids().iter().copied()) {
-            return Ok(None);
-        }
-        self.engine.begin_successor()?;
-        let of_index = |&index| self.holdings.all().keys().map(move |&shard| (index, shard));
-        Ok(Some(self.schema.ids().iter().flat_map(of_index).collect()))
+    /// Gives what is to be rewritten, which is all but the shards `without`, unless the disk has no room for a second
+    /// copy of it. What is stored under another index or shard from now on reaches the successor by itself.
+    pub fn begin_rewrite(
+        &mut self,
+        without: &[ShardId],
+    ) -> Result<Option<Vec<(IndexId, ShardId)>>, EngineError> {
+        let kept = || self.holdings.all().keys().filter(|shard| !without.contains(shard));
+        let of_index = |&index| kept().map(move |&shard| (index, shard));
+        let parts = Vec::from_iter(self.schema.ids().iter().flat_map(of_index));
+        let has_room = if without.is_empty() {
+            self.has_room_for(self.schema.ids().iter().copied())
+        } else {
+            let prefixes = Vec::from_iter(parts.iter().map(|it| keys::shard_prefix(it.0, it.1)));
+            self.engine.has_room_for(&Vec::from_iter(prefixes.iter().map(|prefix| &prefix[..])))
+        };
+        has_room.then(|| self.engine.begin_successor().map(|()| parts)).transpose()
     }
 
     /// Gives the position at which to read the next page of a part, and the store there, unless the
@@ -109,8 +120,14 @@ impl Writer {
     }
 
     /// Puts the successor, which has been given every part, in the place of the damaged store, and of
-    /// its predecessor if it has one.
-    pub fn finish_rewrite(&mut self) -> Result<(), EngineError> {
+    /// its predecessor if it has one. Of the shards `without` it has only what has been written since it began,
+    /// so those are copied again, and the caller must know of other copies.
+    pub fn finish_rewrite(&mut self, without: &[ShardId]) -> Result<(), EngineError> {
+        if !without.is_empty() {
+            self.check_rewrite()?;
+            without.iter().for_each(|&shard| self.copy_again(shard));
+            self.publish();
+        }
         // It has only the records that have changed since it began.
         self.written = None;
         self.commit(Batch::default());

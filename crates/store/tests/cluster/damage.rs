@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_cluster::{Command, Setting};
 use weir_plan::{Lookup, Target};
-use weir_store::engine::Room;
+use weir_store::engine::{Batch, Room};
 use weir_store::{Engine, MemoryEngine, Priority};
 use weir_types::ShardId;
 
@@ -15,14 +15,19 @@ use crate::SECOND;
 use crate::model::BY_ID;
 use crate::world::{GIVE_UP_AFTER, World, address, rows_on};
 
-/// Makes every third row of the table's first shard unreadable: other rows on each of three workers.
-fn damage(world: &mut World, workers: &[usize]) {
-    let (mut keys, prefix) = (Vec::new(), [&BY_ID.0.to_be_bytes()[..], &[0, 0]].concat());
+fn keys_under(world: &World, prefix: &[u8]) -> Vec<Vec<u8>> {
+    let mut keys = Vec::new();
     let mut note = |key: &[u8], _: &[u8]| {
         keys.push(key.to_vec());
         ControlFlow::Continue(())
     };
-    world.machines[0].disk.borrow().snapshot().scan(&prefix, &prefix, &mut note).unwrap();
+    world.machines[0].disk.borrow().snapshot().scan(prefix, prefix, &mut note).unwrap();
+    keys
+}
+
+/// Makes every third row of the table's first shard unreadable: other rows on each of three workers.
+fn damage(world: &mut World, workers: &[usize]) {
+    let keys = keys_under(world, &[&BY_ID.0.to_be_bytes()[..], &[0, 0]].concat());
     assert!(keys.len() > 20);
     for &worker in workers {
         let disk = world.machines[worker].disk.borrow();
@@ -256,15 +261,78 @@ fn a_stale_store_with_no_room_goes_before_a_damaged_one() {
     assert_emptied_one_by_one(&mut world);
 }
 
-/// A known issue: see `journal/bugs/new-unsound-stores-need-an-operator.md`.
+/// The fewest disks from which one of `keys` can be read.
+fn least_copies(world: &World, keys: &[Vec<u8>]) -> usize {
+    let disks = Vec::from_iter(world.machines.iter().map(|it| it.disk.borrow().snapshot()));
+    let copies = |key| disks.iter().filter(|it| it.get(key).is_ok_and(|it| it.is_some())).count();
+    keys.iter().map(|key| copies(key)).min().unwrap()
+}
+
+/// Stops the writer, damages the stores of `workers`, which have no room, and gives the keys of the table's rows.
+fn damage_at_rest(world: &mut World, workers: &[usize]) -> Vec<Vec<u8>> {
+    world.model.borrow_mut().pause = true;
+    world.until("the writer rests", |world| world.model.borrow().paused);
+    world.run_for(SECOND);
+    let keys = keys_under(world, &BY_ID.0.to_be_bytes());
+    workers.iter().for_each(|&worker| world.machines[worker].disk.borrow().set_room(Room::Tight));
+    damage(world, workers);
+    scan(world);
+    keys
+}
+
 #[test]
-#[should_panic(expected = "they wait for each other")]
 fn two_damaged_stores_with_no_room_are_mended_from_the_third() {
     let mut world = World::new(3, 37);
     (1..3).for_each(|worker| world.machines[worker].disk.borrow().set_room(Room::Tight));
     damage(&mut world, &[1, 2]);
     scan(&mut world);
     world.run_for(60 * SECOND);
+    assert!(world.status().unwrap().problems.is_empty(), "they wait for each other");
+    world.audit();
+}
+
+#[test]
+fn damaged_stores_with_no_room_leave_two_copies_of_each_row_throughout() {
+    for workers in [&[1, 2][..], &[0, 1, 2]] {
+        let mut world = World::new(3, 41);
+        let keys = damage_at_rest(&mut world, workers);
+        world.until("all are replaced", |world| {
+            assert!(least_copies(world, &keys) >= 2, "a single copy is left");
+            least_copies(world, &keys) == 3
+        });
+        world.audit();
+    }
+}
+
+#[test]
+fn a_store_is_not_rewritten_in_part_if_a_peer_is_lost_meanwhile() {
+    let mut world = World::new(3, 42);
+    damage_at_rest(&mut world, &[1, 2]);
+    // It takes long to read its own rows, when its peers have read theirs.
+    let disk = world.machines[1].disk.borrow().clone();
+    disk.limit_pages(Some(1));
+    world.machines[1].thread_delay_ms.store(20, Relaxed);
+    world.until("the rewrite begins", |_| disk.write_successor(&Batch::default()).is_ok());
+    world.crash(2);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.counter(1, "store_rebuilds"), 0, "it left a single copy");
+    disk.limit_pages(None);
+    world.machines[1].thread_delay_ms.store(0, Relaxed);
+    world.restart_with(2, MemoryEngine::default());
+    world.audit();
+}
+
+/// A known issue: see `journal/bugs/new-unsound-stores-need-an-operator.md`.
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn two_stores_with_no_room_that_are_damaged_in_every_shard_are_mended() {
+    let mut world = World::new(3, 43);
+    let keys = damage_at_rest(&mut world, &[1, 2]);
+    for worker in 1..3 {
+        let disk = world.machines[worker].disk.borrow();
+        keys.iter().skip(worker).step_by(3).for_each(|key| disk.corrupt_key(key));
+    }
+    world.run_for(120 * SECOND);
     assert!(world.status().unwrap().problems.is_empty(), "they wait for each other");
 }
 
