@@ -272,6 +272,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [small-read-shed-after-its-first-rows](new-small-read-shed-after-its-first-rows.md): A small read got `57P03` at once if memory was short after its first batch
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
+- [stale-stores-wait-for-a-restart](new-stale-stores-wait-for-a-restart.md): Shards whose replicas were all stale waited for a restart
 - [statement-prepared-again-differs](new-statement-prepared-again-differs.md): An unnamed statement that was prepared again could mean something else
 - [stopped-machine-keeps-old-promises](new-stopped-machine-keeps-old-promises.md): A virtual machine that had been stopped took an old vote, or an old farewell, for new
 - [stored-maximum-of-a-new-column](new-stored-maximum-of-a-new-column.md): A view's `min` or `max` missed what its own block wrote to a new column
@@ -284,7 +285,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [two-copies-of-xxhash](new-two-copies-of-xxhash.md): `weir` linked or not, by the order of its imports
 - [two-cut-off-workers-stop-migrations](new-two-cut-off-workers-stop-migrations.md): Two workers that were cut off together stopped all migrations
 - [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
-- [unsound-stores-need-an-operator](new-unsound-stores-need-an-operator.md) (**open**): Two damaged stores with no room, or three stale ones, wait for an operator
+- [unsound-stores-need-an-operator](new-unsound-stores-need-an-operator.md) (**partly fixed**): Damaged stores with no room wait for an operator
 - [update-evades-a-unique-index](new-update-evades-a-unique-index.md): An `UPDATE` could give two rows one key of a unique index, or lose one of them
 - [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md) (**open**): A replica that has used up its reserve can stay full after a `DELETE`
 - [using-compares-in-the-common-type](new-using-compares-in-the-common-type.md): A join with `USING` matched other rows than the same join with `ON`

@@ -1,13 +1,20 @@
-# Two damaged stores with no room, or three stale ones, wait for an operator
+# Damaged stores with no room wait for an operator
 
-**Status:** open
+**Status:** partly fixed. If neither store has room even for the shards that a peer cannot read, no safe fix exists.
 
-**How it showed.** In simulated clusters of three workers. With two stores damaged, and no room for a second store on either disk, the cluster serves but does not become healthy.
-With all three stale, their shards are not served until the workers are restarted. Nothing is lost in either case.
+**How it showed.** Two stores of three were damaged, and neither disk had room for a second store. The cluster served, but did not become healthy. Nothing was lost.
+Three stale stores waited too, which is [fixed](new-stale-stores-wait-for-a-restart.md).
 
-**Cause.** A damaged store is emptied only if all the other replicas are sound, so two wait for each other. Stale stores copy their shards from peers, and none of three has any to give. Only a start goes back to the stale store and tries the log again.
+**Cause.** A damaged store was emptied only if all the other replicas were sound, so two waited for each other. To empty one would leave a single copy of the rows that the other cannot read.
 
-**Fix.** None yet. Two damaged stores can together have every row, so to empty one could turn the loss of the third disk into a loss of rows. Room on either disk ends the wait, and so does a new worker to which one of the two is drained.
-A stale store cannot be taken back while its worker runs, since all that the worker has in memory is at a later position. The worker would have to restart itself.
+**Fix.** After 30 s, the store with the lower address has its peers read all its shards. It rewrites those that some peer cannot read, which takes little room, and gives up and copies anew only the others (`rewrite_in_part`, in `crates/store/src/repair.rs`).
+Then it is sound, and the next can go. This also mends three damaged stores. With real processes, disks of 128 MiB, 66 MB of rows and a flipped bit on two or three workers, the cluster was healthy after 71 and 111 s.
 
-**Test.** Expected to fail, in `crates/store/tests/cluster/damage.rs`: `two_damaged_stores_with_no_room_are_mended_from_the_third`, and `three_stale_stores_go_back_to_the_log`, which also checks that a restart ends it.
+**What is left.** If the first store has no room for those shards, as when a peer is damaged in all of them, they still wait. To make room it would have to give up rows that only one other disk can read, and the loss of that disk would then lose them.
+Only the first tries, even if the other has more room, since the fixed order is what keeps both from going at once.
+Nor can the bad rows be mended in place: RocksDB drops a file only by a compaction, which cannot read it, or from under the snapshots that reads are using. Room on either disk ends the wait, and so does a new worker to which one of the two is drained.
+
+**Test.** In `crates/store/tests/cluster/damage.rs`: `two_damaged_stores_with_no_room_are_mended_from_the_third`, `damaged_stores_with_no_room_leave_two_copies_of_each_row_throughout` and `a_store_is_not_rewritten_in_part_if_a_peer_is_lost_meanwhile`.
+Expected to fail: `two_stores_with_no_room_that_are_damaged_in_every_shard_are_mended`.
+
+**Cost.** While they wait, the peers read the store's shards through again, 30 s after each attempt. The shards that it gives up have two replicas until they are copied, as when a store is emptied.
