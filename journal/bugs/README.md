@@ -275,6 +275,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [stale-stores-wait-for-a-restart](new-stale-stores-wait-for-a-restart.md): Shards whose replicas were all stale waited for a restart
 - [statement-prepared-again-differs](new-statement-prepared-again-differs.md): An unnamed statement that was prepared again could mean something else
 - [stopped-machine-keeps-old-promises](new-stopped-machine-keeps-old-promises.md): A virtual machine that had been stopped took an old vote, or an old farewell, for new
+- [stopped-read-strands-its-block](new-stopped-read-strands-its-block.md): A read that a rebuild had stopped went by the old table, and its block got `40001`
 - [stored-maximum-of-a-new-column](new-stored-maximum-of-a-new-column.md): A view's `min` or `max` missed what its own block wrote to a new column
 - [stored-row-passes-the-limit](new-stored-row-passes-the-limit.md): A stored table could have rows that are too large for a small worker
 - [suspended-fetch-outlives-a-revoke](new-suspended-fetch-outlives-a-revoke.md): The suspended portal of a `FETCH` gave the rest of its rows after a `REVOKE`

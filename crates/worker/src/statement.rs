@@ -291,6 +291,7 @@ pub struct Prepared {
     /// The time zone that it was prepared in, if it depends on that.
     zone: Option<Zone>,
     are_params_open: AtomicBool,
+    are_columns_open: AtomicBool,
     columns: Option<Vec<OutputColumn>>,
     /// About what its source and its binding take, unless the binding has a lease of its own.
     bytes: usize,
@@ -307,8 +308,17 @@ impl Prepared {
         let params = binding.params.clone();
         let bytes = source.bytes + if binding.lease.is_some() { 0 } else { binding.bytes };
         let (binding, kept) = (Mutex::new(binding), OnceLock::new());
-        let are_params_open = AtomicBool::new(false);
-        Arc::new(Prepared { source, binding, params, zone, are_params_open, columns, bytes, kept })
+        Arc::new(Prepared {
+            source,
+            binding,
+            params,
+            zone,
+            are_params_open: AtomicBool::new(false),
+            are_columns_open: AtomicBool::new(false),
+            columns,
+            bytes,
+            kept,
+        })
     }
 
     /// The zone that its literals were read in, if they depend on one.
@@ -334,6 +344,16 @@ impl Prepared {
 
     pub(crate) fn are_params_open(&self) -> bool {
         self.are_params_open.load(Relaxed)
+    }
+
+    /// Says whether its caller has told no client its columns, and binds it anew if it is [outdated](Self::outdated).
+    /// A transaction then moves on for it as it would have before it was bound.
+    pub fn set_columns_open(&self, are_open: bool) {
+        self.are_columns_open.store(are_open, Relaxed);
+    }
+
+    pub(crate) fn are_columns_open(&self) -> bool {
+        self.are_columns_open.load(Relaxed)
     }
 
     /// Whether its client left the type of this parameter to be inferred.

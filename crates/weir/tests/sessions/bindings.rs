@@ -316,6 +316,22 @@ fn so_does_one_whose_portal_is_described_as_well() {
 
 /// The worker is paused so that it gets the statements before it hears of the migration. Should it hear
 /// first, the answers are the same.
+/// A read that a migration's gate has stopped is in the same place: bound, and not yet admitted.
+#[test]
+fn a_block_moves_on_for_a_read_that_was_bound_before_its_table_was_made_anew() {
+    let (_cluster, mut admin, mut client) = start();
+    admin.must("CREATE TABLE other (id int PRIMARY KEY)");
+    client.must("TABLE other FOR UPDATE");
+    client.must("BEGIN; INSERT INTO other VALUES (1)");
+    client.send(&[parse("", "SELECT * FROM t"), bind("", "", &[], 0), describe(b'P', "")]);
+    // If the migration comes first after all, the answers are the same.
+    sleep(Duration::from_millis(300));
+    admin.must("ALTER TABLE t RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, note text)");
+    let reply = client.exchange(&[execute("", 0), sync()], 1);
+    assert!(reply.contains("note") && reply.ends_with("SELECT 0; ready T"), "{reply}");
+    client.must("INSERT INTO t VALUES (7, 'new'); COMMIT");
+}
+
 #[test]
 fn literals_and_cursors_go_by_the_view_that_is_read() {
     let options = Options { voters: 1, workers: 3, ..Options::new(env!("CARGO_BIN_EXE_weir")) };

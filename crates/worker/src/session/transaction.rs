@@ -488,7 +488,7 @@ impl Session {
             let has_moved = match self.is_behind() {
                 true if is_first => Box::pin(self.move_to_latest()).await?,
                 true => {
-                    let columns = Some(statement.columns());
+                    let columns = (!statement.are_columns_open()).then(|| statement.columns());
                     Box::pin(self.keep_up(&statement.source, &binding, columns)).await?
                 }
                 false => false,
