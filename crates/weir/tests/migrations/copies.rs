@@ -283,7 +283,7 @@ fn a_block_that_is_tried_again_leaves_behind_no_writer_that_began_between_its_tr
     let (mut writer, mut rival) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     let block = format!("BEGIN; SELECT count(*) FROM orders; {ADD}");
     for second_try in [format!("{block}; {COPY}; COMMIT"), format!("{ADD}; {COPY}")] {
-        wait_for("a second try that still has its precedence", || {
+        let mut had_precedence = || -> Result<bool> {
             let mut admin = connect(&cluster, 1)?;
             admin.batch_execute(ORDERS)?;
             admin.batch_execute("BEGIN; SELECT count(*) FROM orders")?;
@@ -295,10 +295,18 @@ fn a_block_that_is_tried_again_leaves_behind_no_writer_that_began_between_its_tr
             let outcomes = [code(admin.batch_execute(&second_try)), codes(&mut writer, "COMMIT")];
             // On a slow machine that may have lapsed, and it waits after all.
             assert!(outcomes == ["ok", "40001"] || outcomes == ["55P03", "ok"], "{outcomes:?}");
-            ensure!(outcomes[0] == "ok", "it has lapsed");
+            if outcomes[0] != "ok" {
+                return Ok(false);
+            }
             assert_eq!(rows(&mut admin, SUMS)?, "1,11");
-            Ok(())
-        })?;
+            Ok(true)
+        };
+        // Only a lapse is tried again, and no error.
+        wait_for("a second try that still has its precedence", || {
+            let outcome = had_precedence();
+            ensure!(!matches!(outcome, Ok(false)), "it has lapsed");
+            Ok(outcome)
+        })??;
     }
     Ok(())
 }
