@@ -21,11 +21,23 @@ with a view that was dropped or renamed and then made again, and with an old def
 - A submission names its views, and the leader refuses it if one has been superseded since its snapshot. So a lone statement, or a batch whose replies have not been sent, is run again.
   From its second run on, a batch is waited for like a block. An independent audit had starved one by replacements that followed each other: their gates kept it from using its precedence.
 
+A block that had used nothing which had changed is not waited for. It could still come to the old query or default and fail to move on, and then committed by the old one. Each cause has its own answer:
+
+| What held it back | Now |
+|---|---|
+| A later migration changed something that it had used | It moves on to the last step before that, its *waypoint*. Its worker notes that whenever a migration asks for writers (`Writers::catch_up`). A further replacement of a view that it would find there waits for it |
+| Its statement would have other columns. So it was even with a plain `SELECT * FROM v WHERE key = 1` | A text is bound anew. A writer moves on whatever the columns, so a statement that it had prepared gets `0A000`, as in PostgreSQL |
+| A statement failed by the old schema, and it went on from a savepoint | A writer with a savepoint moves on at its first statement after the change |
+| Its rows, or a savepoint's, break a new constraint | Its `COMMIT` gets that constraint's error. It must come after the replacement, and there PostgreSQL would have refused those rows |
+| Anything else, such as an earlier migration if the change missed its worker | If it had written before the change, its `COMMIT` gets `40001` (`Data::is_left_behind`). That [fails a valid write](4.6-migration-fails-a-valid-write.md), which is the lesser fault |
+
+To have the later migration wait would have let any `ADD COLUMN` wait, and the waypoint needs no wait. To move on with rows that break a constraint is unsafe, since queries are planned as if it held.
+In 420 random scripts of one writer among such migrations, 14 had committed a row by an old query or default. Afterwards none of over 1,000 did.
+
 **What remains.** These commit, and their rows may be the old query's or the old default's:
 
-1. A block that had not written when the change returned, and has read the view or cannot move on. It has been waited for for 2 s. A batch whose read has been answered has not been waited for at all.
-2. A block that had used nothing which had changed, so that the change did not wait for it, and that cannot move on when it comes to the old query or default. Its own rows, savepoints, DDL or load hold it back,
-   or a later migration has changed something that it used, or its prepared statement would have other columns. So it is if an earlier one had, and its worker did not answer the change or it was passed to break a deadlock.
+1. A block that had not written when the change returned, and has read the view or cannot move on. If it was so by then, it has been waited for for 2 s. A batch whose read has been answered has not been waited for at all.
+2. A writer that cannot move on and was not waited for, if the default is that of a column which is newer than its snapshot. Its rows get the default that the column was added with.
 
 For the first, no fix is possible within promise 4. Take a block that has read the view and then says nothing. It has seen the old query, so it comes before the replacement.
 If the replacement waits for it without bound, a silent reader holds a migration for ever. And blocks that always overlap do too, unless new readers are stopped for as long as the old ones last, so that the view does not serve.
@@ -33,9 +45,8 @@ If the replacement returns, a reader may next find no row 7, and comes after it.
 If the block then inserts row 7, it comes after that reader, which closes a circle. The one way left is to refuse the insert, and that fails a valid write.
 The same holds of a block that cannot move on, since it comes before some earlier change, and of a reader of a view that is dropped or renamed.
 
-For the second, nothing tells such a block from any other when the change asks: it can make itself one afterwards. To wait for it is to wait for every open transaction, whatever it has used.
-PostgreSQL does not, so that would hang clients which work there, and one idle writer would hold up every change of a view. Once the change has returned, the circle is the same, and only a refusal of the valid write avoids it.
-A later migration could wait for the writers that it holds back. That has not been done: it would let any `ADD COLUMN` wait, and leave the other causes.
+For the second, the writer has only its own schema and the latest. They look the same if the column was added and given its other default in one migration, as tools do with `ADD ... DEFAULT 1` and `DROP DEFAULT`.
+That waits for nobody, so to refuse the writer would fail everyday blocks with no fault at all. The two could be told apart only by a history of each default in the stored catalog.
 
 The other premises were settled so:
 
@@ -47,12 +58,13 @@ The other premises were settled so:
 | A constraint or a key that is dropped | Commits. Its rows met the stricter schema, and so meet the laxer one. An action or an `ON CONFLICT` that it set off stands, as for a dropped view |
 
 **Test.** `crates/weir/tests/migrations/order.rs`: the tests of a replacement, `a_writer_that_a_new_query_or_default_has_missed_is_refused`, `a_change_waits_for_as_long_as_a_writer_is_open_that_could_not_move_past_it`
-and the seven after it. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
-Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py` and `writer_held_back_from_a_new_query.py`.
+and the seven after it. For a block that is held back: the first six tests there. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
+Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py` and `old_default_of_an_unknown_column.py`.
 
 **Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view. A replacement, a new default, or a new relation with a view's former name, also waits for one that could not move on.
 If a view is dropped and made again in two migrations, everyone finds it missing for that long. In one migration it goes on serving. So a client that holds such a block open,
 and waits for the change on another connection, waits until its `lock_timeout`. In PostgreSQL it would too, there or at the earlier change that holds the block back, unless that was a `REVOKE`.
 The change waits 2 s for an idle reader and, as before, 0.8 s for a silent worker. A new view that needs a backfill now asks the workers too. Blocks that may write are stopped for up to 250 ms at their first read of the view,
 and at their first write as for a rename. A writer on a worker that did not answer gets `40001`, and so does one whose own commit is waiting, if the change might deadlock with it. `Submission` and the request for writers have new fields, so all nodes must be of one version. Nothing stored has changed.
+A block that mends its rows only after it has come to the old query now gets the constraint's error. Each open block may keep one more catalog, and every change that asks for writers now compares the catalogs of those that are behind.
 Under replacements that never pause, a slow lone write runs about ten times before its precedence holds one back.

@@ -4,6 +4,7 @@
 
 **How it showed.** The test of histories found it (seed 911099). A block had inserted into one table. A migration read that table, and added a column to another.
 The block's `UPDATE ... RETURNING *` of the other was parsed just before that, and its `COMMIT` got `40001`.
+Seed 922671 showed the same for a plain read of a view that the migration had given other columns.
 
 **Cause.** A block moves on past a migration even if that changes a statement's columns, when it could not commit otherwise. That went by what the statement writes, and not by what the block had written before.
 

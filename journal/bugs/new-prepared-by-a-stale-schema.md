@@ -11,8 +11,9 @@ an `INSERT` that was prepared on a cut-off worker stored 1234567.875 for 1234567
 Any other statement, and any in a block, waits for up to 5 s, or until a read could be served without the log.
 
 A block whose snapshot was older than the change did the same on a healthy worker. It now moves on before it writes a column that has another type (`Drift::outdates`).
-One that [cannot move on](new-old-query-after-its-replacement.md) keeps its schema, and what it prepares keeps the old types, as if it had been prepared before the change.
+One that only reads, or [cannot move on](new-old-query-after-its-replacement.md), keeps its schema. What it prepared kept the old types too, and went on rounding after the block had ended.
+A statement with a name now takes its parameters from the latest schema, if the block's can bind it so (`Session::with_latest_params`). Its columns are the block's, so it may get `0A000` afterwards. The unnamed statement is bound like a text.
 
-**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_worker_that_has_missed_a_migration_prepares_nothing_by_the_old_types` and the next two.
+**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_worker_that_has_missed_a_migration_prepares_nothing_by_the_old_types` and the next two, and `a_cursor_with_a_parameter_outlasts_the_log_under_a_raised_bound`.
 
-**Cost.** On a worker that is cut off or behind, such a Parse waits, and may get `57P03`. On one that is marked down, it takes a round trip to the leader.
+**Cost.** On a worker that is cut off or behind, such a Parse waits, also in a block that has a snapshot, and may get `57P03`. On one that is marked down, it takes a round trip to the leader.

@@ -148,6 +148,17 @@ impl Premise {
         other.map(|(number, _)| Premise::Uncopied(old.id, Novelty::Definition(number)))
     }
 
+    /// Those of reading the column `old` of `table`, if it has become `new` and its values show other digits there.
+    pub fn of_reading(
+        table: TableId,
+        old: &Column,
+        new: &Column,
+    ) -> impl Iterator<Item = Premise> + use<> {
+        let reads_otherwise = old.ty == Type::Float4 && new.ty == Type::Float8;
+        let premises = || [Premise::column_name(table, &old.name), Premise::Columns(table)];
+        reads_otherwise.then(premises).into_iter().flatten()
+    }
+
     /// Whether it is of a view or a column's default that was `known`, and `latest` has replaced that, or has dropped or
     /// renamed the view. A row that was made by the old one must not appear once that change is complete.
     pub fn is_superseded(self, known: &Catalog, latest: &Catalog) -> bool {
@@ -310,7 +321,7 @@ pub fn is_replaced(old: &View, catalog: &Catalog) -> bool {
     (&was.sql, &was.vocabulary, &was.zone) != (&is.sql, &is.vocabulary, &is.zone)
 }
 
-/// What a row that is written to `new` gets otherwise than one that was written to `old`.
+/// What a row that is written to `new` gets otherwise than one that was written to `old`, or shows otherwise.
 fn altered_columns(old: &Table, new: &Table) -> Vec<Premise> {
     let mut altered = Vec::new();
     for (number, after) in new.columns.iter().enumerate() {
@@ -319,6 +330,7 @@ fn altered_columns(old: &Table, new: &Table) -> Vec<Premise> {
         if before.is_some_and(|before| after.dropped || rounds_otherwise(before, after)) {
             altered.push(Premise::Assigned(old.id, number));
         }
+        altered.extend(before.into_iter().flat_map(|it| Premise::of_reading(old.id, it, after)));
         if !after.dropped && has_other_default(before, after) {
             altered.push(Premise::Default(old.id, number));
         }

@@ -115,14 +115,14 @@ impl Workspace {
         }
     }
 
-    /// Whether the rows at each of `savepoints` would meet the constraints that are new to them, if it moved on to
-    /// `step`. They are in order, each with the catalog that it would have there.
-    pub(crate) async fn fits(
+    /// A constraint that the rows at one of `savepoints` would break if it moved on to `step`, with its error.
+    /// They are in order, each with the catalog that it would have there.
+    pub(crate) async fn misfit(
         &self,
         step: &Arc<Step>,
         savepoints: &[(&Savepoint, &Arc<Catalog>)],
         now: i64,
-    ) -> Result<bool> {
+    ) -> Result<Option<(Constraint, Error)>> {
         let StoreAt { worker, purpose, grant, .. } = &*self.snapshot;
         for alike in savepoints.chunk_by(|(_, a), (_, b)| Arc::ptr_eq(a, b)) {
             let (first, catalog) = alike[0];
@@ -140,13 +140,13 @@ impl Workspace {
                     Workspace::within(grant.clone(), worker, step.clone(), *purpose).transaction;
                 trial.imitate(&self.transaction, savepoint, catalog.clone());
                 for constraint in due {
-                    if let Recheck::Broken(_) = trial.recheck(constraint, now).await? {
-                        return Ok(false);
+                    if let Recheck::Broken(error) = trial.recheck(constraint, now).await? {
+                        return Ok(Some((constraint.clone(), error)));
                     }
                 }
             }
         }
-        Ok(true)
+        Ok(None)
     }
 
     /// Has the system tables go on showing the catalog `shown`, after a move from a snapshot where they have been read.

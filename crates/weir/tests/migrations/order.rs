@@ -27,13 +27,13 @@ fn a_transaction_does_not_move_past_a_constraint_that_a_savepoint_would_break() 
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     let (unique, refers) = ("ADD UNIQUE (n)", "ADD FOREIGN KEY (n) REFERENCES u");
-    for (value, constraint, default) in [
-        ("1", unique, "1"),
-        ("NULL", "ALTER n SET NOT NULL", "1"),
-        ("9", "ADD CHECK (n < 9)", "1"),
-        ("9", refers, "1"),
-        ("9", &format!("{refers} INITIALLY DEFERRED"), "1"),
-        ("2", unique, "2"),
+    for (value, constraint, default, outcome) in [
+        ("1", unique, "1", "23505"),
+        ("NULL", "ALTER n SET NOT NULL", "1", "23502"),
+        ("9", "ADD CHECK (n < 9)", "1", "23514"),
+        ("9", refers, "1", "23503"),
+        ("9", &format!("{refers} INITIALLY DEFERRED"), "1", "40001"),
+        ("2", unique, "2", "ok"),
     ] {
         admin.batch_execute(SCHEMA)?;
         writer.batch_execute(&format!(
@@ -44,7 +44,128 @@ fn a_transaction_does_not_move_past_a_constraint_that_a_savepoint_would_break() 
         admin.batch_execute(SET_DEFAULT)?;
         let taken = rows(&mut writer, &format!("{BY_DEFAULT} RETURNING x"))?;
         assert_eq!(taken, default, "{value}, then {constraint}");
-        assert_eq!(codes(&mut writer, "COMMIT"), "ok");
+        // The new default has not waited for it, so no row may appear with the old one.
+        assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{value}, then {constraint}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_writer_that_its_own_rows_hold_back_commits_nothing_by_an_old_query_or_default() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let later = ["ALTER TABLE t ADD y int DEFAULT 1", "ALTER TABLE t ALTER y SET DEFAULT 2"];
+    let (mend, undone) = ("DELETE FROM o WHERE id = 9", "ROLLBACK TO s; INSERT INTO o VALUES (1)");
+    for (steps, rest, outcome, written) in [
+        ([REPLACE, ""], format!("{FROM_VIEW}; {mend}"), "23514", ""),
+        ([SET_DEFAULT, ""], format!("{BY_DEFAULT}; {mend}"), "23514", ""),
+        (later, format!("{BY_DEFAULT}; {mend}"), "23514", ""),
+        ([REPLACE, ""], format!("{mend}; {FROM_VIEW}"), "ok", "1,2"),
+        ([REPLACE, ""], format!("{undone}; {FROM_VIEW}"), "ok", "1,2"),
+        ([REPLACE, SET_DEFAULT], format!("INSERT INTO t VALUES (1, 7); {mend}"), "ok", "1,7"),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute("BEGIN; SAVEPOINT s; INSERT INTO o VALUES (9)")?;
+        admin.batch_execute("ALTER TABLE o ADD CHECK (id < 9)")?;
+        steps.iter().try_for_each(|step| admin.batch_execute(step))?;
+        writer.batch_execute(&rest)?;
+        assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{steps:?}, then {rest}");
+        assert_eq!(rows(&mut admin, "TABLE t")?, written, "{steps:?}, then {rest}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_block_that_a_later_migration_strands_still_moves_past_the_earlier_ones() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let later = ["ALTER TABLE t ADD y int DEFAULT 1", "ALTER TABLE t ALTER y SET DEFAULT 2"];
+    let rebuild = ["ALTER TABLE t RENAME x TO old", "ALTER TABLE t ADD x int"];
+    for (steps, write, written) in [
+        ([REPLACE, ""], FROM_VIEW, "1,2"),
+        ([SET_DEFAULT, ""], BY_DEFAULT, "1,2"),
+        (later, BY_DEFAULT, "1,1,2"),
+        (rebuild, "INSERT INTO t (id, x) VALUES (1, 7)", "1,1,7"),
+    ] {
+        for work in [STRANDED, "BEGIN; TABLE o"] {
+            admin.batch_execute(SCHEMA)?;
+            writer.batch_execute(work)?;
+            steps.iter().chain([&STRAND]).try_for_each(|step| admin.batch_execute(step))?;
+            assert_eq!(codes(&mut writer, &format!("{write}; COMMIT")), "ok ok", "{steps:?}");
+            assert_eq!(rows(&mut admin, "TABLE t")?, written, "{work}, then {steps:?}");
+        }
+    }
+    // It is then waited for on account of the views that it would find there.
+    admin.batch_execute(SCHEMA)?;
+    writer.batch_execute(STRANDED)?;
+    let remake = "DROP VIEW v CASCADE; CREATE VIEW v AS TABLE next";
+    let migration = Migrating::start(&cluster, &[remake, STRAND, REPLACE])?;
+    assert_eq!(migration.conduct, "waits");
+    assert_eq!(
+        [codes(&mut writer, &format!("{FROM_VIEW}; COMMIT")), migration.end()],
+        ["ok ok", "ok"]
+    );
+    Ok(())
+}
+
+#[test]
+fn a_writer_moves_past_a_replacement_before_an_error_would_hold_it_back() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (failing, error) in [("SELECT 1 / 0", "22012"), ("TABLE nothing", "42P01")] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute("BEGIN; INSERT INTO o VALUES (1); SAVEPOINT s")?;
+        admin.batch_execute(REPLACE)?;
+        let rest = format!("{failing}; ROLLBACK TO s; {FROM_VIEW}; COMMIT");
+        assert_eq!(codes(&mut writer, &rest), format!("{error} ok ok ok"));
+        assert_eq!(rows(&mut admin, "TABLE t")?, "1,2", "{failing}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_block_takes_a_new_query_that_has_other_columns() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let view = |columns| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW k WITH (key = 'id') AS SELECT {columns} FROM u"
+        )
+    };
+    let (read, write) = ("SELECT * FROM k WHERE id = 1", "INSERT INTO o VALUES (1)");
+    for (work, is_prepared) in [("TABLE o", false), (write, false), (write, true)] {
+        admin.batch_execute(&format!("{SCHEMA}; {}", view("id, n")))?;
+        let prepared = writer.prepare(read)?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
+        admin.batch_execute(&view("id, n + 1 AS n, 3 AS more"))?;
+        match is_prepared {
+            // As in PostgreSQL.
+            true => assert_eq!(code(writer.query(&prepared, &[])), "0A000"),
+            false => assert_eq!(rows(&mut writer, read)?, "1,2,3", "{work}"),
+        }
+        writer.batch_execute("COMMIT")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stranded_writer_that_a_new_query_or_default_has_missed_is_refused_only_if_it_uses_the_old_one()
+-> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let remake = "DROP VIEW v CASCADE; CREATE VIEW v AS TABLE next";
+    for (change, write, outcome) in [
+        (REPLACE, FROM_VIEW, "40001"),
+        (remake, FROM_VIEW, "40001"),
+        (SET_DEFAULT, BY_DEFAULT, "40001"),
+        (REPLACE, BY_DEFAULT, "ok"),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(STRANDED)?;
+        admin.batch_execute(STRAND)?;
+        unheard(&cluster, &mut admin, &[change])?;
+        let rest = format!("{write}; COMMIT");
+        assert_eq!(codes(&mut writer, &rest), format!("ok {outcome}"), "{change}, then {write}");
     }
     Ok(())
 }

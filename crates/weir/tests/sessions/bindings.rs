@@ -164,6 +164,46 @@ fn nor_does_a_block_that_comes_to_the_table_after_the_migration() {
 }
 
 #[test]
+fn nor_does_a_block_that_keeps_its_schema() {
+    let (_cluster, mut admin, mut client) = start();
+    let own = "BEGIN; TABLE other; CREATE TABLE own (id int PRIMARY KEY)";
+    for begin in ["BEGIN; TABLE other", "BEGIN READ ONLY; SELECT id FROM other", own] {
+        admin.must("DROP TABLE IF EXISTS r, other; CREATE TABLE other (id int PRIMARY KEY)");
+        admin.must("CREATE TABLE r (id int PRIMARY KEY, x real)");
+        client.must(begin);
+        admin.must("ALTER TABLE other ADD y int; ALTER TABLE r ALTER x TYPE double precision");
+        client.must("PREPARE w AS INSERT INTO r VALUES ($1, $2)");
+        client.must("PREPARE q AS SELECT id FROM r WHERE x = $1");
+        client.must("ROLLBACK");
+        client.must("EXECUTE w (1, 1234567.891)");
+        assert_eq!(client.ask("SELECT x FROM r"), "(1234567.891); SELECT 1; ready I", "{begin}");
+        assert_eq!(client.ask("EXECUTE q (1234567.891)"), "(1); SELECT 1; ready I", "{begin}");
+        client.must("DEALLOCATE ALL");
+    }
+}
+
+#[test]
+fn a_block_reads_a_column_as_one_type_throughout() {
+    let (_cluster, mut admin, mut client) = start();
+    let (narrow, wide) = (("1.1", "1234567.875"), ("1.100000023841858", "1234567.891"));
+    for (first, (read, written)) in
+        [("SELECT x FROM r", narrow), ("TABLE r", narrow), ("TABLE t", wide)]
+    {
+        admin.must("DROP TABLE IF EXISTS r; CREATE TABLE r (id int PRIMARY KEY, x real)");
+        admin.must("INSERT INTO r VALUES (1, 1.1)");
+        client.must(&format!("BEGIN; {first}"));
+        admin.must("ALTER TABLE r ALTER x TYPE double precision");
+        for next in ["INSERT INTO r VALUES (2, 1234567.891)", "COMMIT"] {
+            let shown = client.ask("SELECT x FROM r WHERE id = 1");
+            assert_eq!(shown, format!("({read}); SELECT 1; ready T"), "{first}, before {next}");
+            client.must(next);
+        }
+        let stored = client.ask("SELECT x FROM r WHERE id = 2");
+        assert_eq!(stored, format!("({written}); SELECT 1; ready I"), "{first}");
+    }
+}
+
+#[test]
 fn a_cursor_with_a_parameter_outlasts_the_log_under_a_raised_bound() {
     let (mut cluster, _, mut client) = start();
     client.must("SET weir.max_staleness = '1h'; SELECT pg_sleep(1)");

@@ -80,6 +80,26 @@ impl Drift {
         self.change.superseded.contains(premise)
     }
 
+    /// Whether any has.
+    pub fn supersedes_any(&self) -> bool {
+        !self.change.superseded.is_empty()
+    }
+
+    /// Whether this default or query has another in its place, or this view's name no longer means it.
+    pub fn replaces(&self, premise: &Premise) -> bool {
+        match premise {
+            Premise::Default(..) => self.supersedes(premise),
+            Premise::Name(ObjectId::View(_)) => self.change.altered.contains(premise),
+            _ => self.change.replaced.contains(premise),
+        }
+    }
+
+    /// Whether a statement with this `usage` would take another default by now, if only in a column that it does not know.
+    pub fn changes_defaults_of(&self, usage: &Usage) -> bool {
+        let mut altered = usage.premises.intersection(&self.change.altered);
+        altered.any(|premise| matches!(premise, Premise::Default(..)))
+    }
+
     /// Whether the rows that `transaction` has inserted would have taken other defaults in the columns that `latest` adds.
     pub fn changes_rows_of(&self, transaction: &Transaction, latest: &Catalog) -> bool {
         transaction.later_defaults(latest).iter().any(|it| self.change.altered.contains(it))
@@ -103,15 +123,12 @@ impl Drift {
     /// Whether a statement with this `usage` had better be bound again, if it still makes sense.
     pub fn outdates(&self, usage: &Usage) -> bool {
         let is_altered = |premise: &Premise| self.change.altered.contains(premise);
-        let is_outdated = |premise: &Premise| match premise {
-            Premise::Default(..) => is_altered(premise),
-            Premise::Assigned(..) => self.retyped.contains(premise),
-            _ => self.supersedes(premise),
-        };
+        let is_outdated = |it: &Premise| self.supersedes(it) || self.retyped.contains(it);
         // One that was stranded now could no longer avoid what is fenced or superseded.
-        let must_stay_free = !self.fenced.is_empty() || !self.change.superseded.is_empty();
+        let must_stay_free = !self.fenced.is_empty() || self.supersedes_any();
         let mut changed = usage.written.iter().chain(&usage.reached);
         usage.premises.iter().any(is_outdated)
+            || self.changes_defaults_of(usage)
             || changed.any(|&table| is_altered(&Premise::Referrers(table)))
             || self.fenced.iter().any(|&table| usage.touches(table))
             || (must_stay_free && self.strands(usage))
@@ -126,13 +143,14 @@ fn replaced_columns(table: &Table, successor: &Table) -> impl Iterator<Item = Pr
     table.visible_columns().filter(is_replaced).map(|(it, _)| Premise::Assigned(table.id, it))
 }
 
-/// The assignments to the columns of `table` that have other types in `latest`.
+/// The uses of the columns of `table` that mean something else, because they have other types in `latest`.
 fn retyped_columns(table: &Table, latest: &Catalog) -> impl Iterator<Item = Premise> {
     let now = latest.table(table.id).map_or(&[][..], |it| &it.columns);
-    let is_retyped = move |(number, old): &(usize, &Column)| {
-        now.get(*number).is_some_and(|new| !new.dropped && new.ty != old.ty)
+    let uses = move |(number, old): (usize, &Column)| {
+        let new = now.get(number).filter(|new| !new.dropped && new.ty != old.ty)?;
+        Some(Premise::of_reading(table.id, old, new).chain([Premise::Assigned(table.id, number)]))
     };
-    table.visible_columns().filter(is_retyped).map(|(it, _)| Premise::Assigned(table.id, it))
+    table.visible_columns().filter_map(uses).flatten()
 }
 
 /// What the system tables show of a transaction's `catalog`, which its DDL has made of the one that it `moved` on to.

@@ -61,7 +61,7 @@ pub(crate) use self::progress::progress;
 pub(crate) use self::staging::Provisional;
 pub(crate) use self::windows::suspend_if_outrun;
 use self::writers::Writers;
-pub(crate) use self::writers::{Usage, Writer};
+pub(crate) use self::writers::{Usage, Writer, acts};
 use crate::grant::MemoryGrants;
 use crate::interrupt::{Guard, canceled};
 use crate::losses::Losses;

@@ -375,9 +375,7 @@ impl Migrations {
             let this = this.clone();
             async move {
                 let _ = this.reach(after).await;
-                if change.heeds_stranded() {
-                    this.0.writers.catch_up(&this.0.stream.head().state);
-                }
+                this.0.writers.catch_up(&this.0.stream.head(), &this.0.pins);
                 this.0.writers.survey((gate, turn), change, closed_for)
             }
         });

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use weir_cluster::{ClusterState, MigrationId, SubmissionId, WorkerId};
+use weir_log::Step;
 use weir_plan::{
     Catalog, Derivation, Object, ObjectId, Premise, Privilege, ReferentialAction, RoleId,
     changed_defaults, is_redefined, is_replaced, renamed_destinations,
@@ -37,6 +38,7 @@ use weir_types::TableId;
 use super::Draft;
 use super::drift::Drift;
 use super::wait::{FIRST_ROUND, LATECOMER_PATIENCE};
+use crate::pins::{Pin, Pins};
 use crate::statement::Binding;
 
 /// A new column's default is added to each row of a transaction that is carried over. If it is longer
@@ -52,7 +54,7 @@ fn later_columns(table: TableId) -> Premise {
 }
 
 /// Whether a foreign key with this action writes its own table.
-pub(super) fn acts(action: ReferentialAction) -> bool {
+pub(crate) fn acts(action: ReferentialAction) -> bool {
     !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict)
 }
 
@@ -73,6 +75,9 @@ pub(crate) struct Usage {
     pub began_by: Option<Arc<Catalog>>,
     /// Whether they have read a system table. Until their transaction writes, it then keeps to the schema that it was shown.
     pub reads_schema: bool,
+    /// The last step at which a survey found their transaction behind, but not stranded. The changes up to there have
+    /// relied on its moving past them, so it must be able to move on that far, whatever comes later.
+    pub waypoint: Option<Arc<(Arc<Step>, Pin)>>,
 }
 
 impl Usage {
@@ -143,6 +148,14 @@ impl Usage {
         self.written_by = self.written_by.take().or_else(|| more.written_by.clone());
     }
 
+    /// The same, if their transaction were to move on to its waypoint.
+    fn at_waypoint(&self) -> Option<Usage> {
+        let ((role, known), catalog) =
+            (self.snapshot.as_ref()?, &self.waypoint.as_ref()?.0.state.catalog);
+        let snapshot = Some((*role, catalog.clone()));
+        (known.version() < catalog.version()).then(|| Usage { snapshot, ..self.clone() })
+    }
+
     /// Whether they have named `table`, or may have written it.
     pub(super) fn touches(&self, table: TableId) -> bool {
         self.writes(table) || self.premises.contains(&Premise::Name(ObjectId::Table(table)))
@@ -195,7 +208,7 @@ pub(super) struct Change {
     /// The defaults that it changes, and the views that it replaces, drops or renames.
     pub superseded: BTreeSet<Premise>,
     /// Those of the views that remain, with another query.
-    replaced: BTreeSet<Premise>,
+    pub replaced: BTreeSet<Premise>,
     /// The names that it gives to tables and views. An open transaction may still know a view by one of them.
     names: BTreeMap<String, ObjectId>,
     /// Whether it still waits for latecomers.
@@ -485,16 +498,27 @@ impl Writers {
         drift
     }
 
-    /// Finds out what has changed by `head` for each transaction, so that a survey can tell which are stranded.
-    pub(super) fn catch_up(&self, head: &ClusterState) {
-        let mut register = self.0.0.lock();
+    /// Finds out what has changed by `step` for each transaction, so that a survey can tell which are stranded.
+    /// For the others it may be a waypoint.
+    pub(super) fn catch_up(&self, step: &Arc<Step>, pins: &Pins) {
+        let (mut register, head) = (self.0.0.lock(), &step.state);
         register.waiting =
             head.migrations.keys().copied().filter(|&id| head.is_waiting(id)).collect();
         let known = register.open.values().filter_map(|entry| entry.usage.snapshot.as_ref());
         let mut known = BTreeMap::from_iter(known.map(|(_, it)| (it.version(), it.clone())));
         drop(register);
         known.retain(|&version, _| version < head.catalog.version());
-        known.values().for_each(|known| _ = self.drift(known, head));
+        let mut drifts =
+            BTreeMap::from_iter(known.iter().map(|(at, it)| (at, self.drift(it, head))));
+        drifts.retain(|_, drift| drift.is_visible());
+        for Entry { usage, .. } in self.0.0.lock().open.values_mut() {
+            let drift = usage.snapshot.as_ref().and_then(|(_, known)| drifts.get(&known.version()));
+            let reached = usage.waypoint.as_ref().map(|it| it.0.state.catalog.version());
+            if reached < Some(head.catalog.version()) && drift.is_some_and(|it| !it.strands(usage))
+            {
+                usage.waypoint = Some(Arc::new((step.outline(), pins.pin(step.position))));
+            }
+        }
     }
 
     /// The first and the last number of the transactions that `change` must wait for. While its gate
@@ -615,6 +639,11 @@ impl Writer {
         register.open.get(&self.number).map(|entry| entry.held.clone()).unwrap_or_default()
     }
 
+    /// The step to move on to if it cannot reach the latest.
+    pub fn waypoint(&self) -> Option<Arc<Step>> {
+        Some(self.writers.0.0.lock().open.get(&self.number)?.usage.waypoint.as_ref()?.0.clone())
+    }
+
     /// Notes that it may wait for a migration from now on.
     pub fn may_wait(&self) {
         self.writers.0.0.lock().entry(self).may_wait = true;
@@ -683,7 +712,11 @@ fn standing(usage: &Usage, change: &Change, drifts: &BTreeMap<u64, Arc<Drift>>) 
     let has_drifted = drift.is_some_and(|drift| drift.strands(usage));
     // Its next read may strand it, since it would not move on for that.
     let stays = usage.reads_schema && usage.written.is_empty();
-    if change.could_fail(usage, has_drifted) {
+    // A view's name may lead it to its waypoint, and there to another view.
+    let may_move = has_drifted && drift.is_some_and(|drift| drift.supersedes_any());
+    if change.could_fail(usage, has_drifted)
+        || (may_move && usage.at_waypoint().is_some_and(|it| change.could_fail(&it, true)))
+    {
         Standing::InTheWay
     } else if change.may_be_outlived(usage, has_drifted || stays)
         || (stays && change.could_fail(usage, true))

@@ -102,8 +102,8 @@ impl Session {
     /// and their values. That saves parsing and binding it for every key. The values suit only the types
     /// that it has now, so if it turns out to be outdated, the text itself must be run.
     pub async fn parse_read(&mut self, text: &str) -> Option<(Arc<Prepared>, Vec<Value>)> {
-        // A batch that is run again would need the text.
-        (!self.in_batch()).then_some(())?;
+        // A batch that is run again would need the text. A block that is behind may have to take other columns.
+        (!self.in_batch() && !self.is_behind()).then_some(())?;
         let template = (text.len() <= SHORT_TEXT_BYTES).then(|| literals::lift(text))??;
         let script = self.parse(&template.text, &template.types).await.ok()?;
         let [source] = &*script else { return None };
@@ -131,6 +131,13 @@ impl Session {
                     self.pin(step);
                 }
                 binding?
+            }
+            Err(error) if self.is_behind() && self.must_not_fail_behind(source) => {
+                self.start_clock();
+                return match Box::pin(self.move_to_latest()).await? {
+                    true => Box::pin(self.bind(source)).await,
+                    false => Err(error),
+                };
             }
             binding => binding?,
         };
@@ -183,16 +190,42 @@ impl Session {
                 format!("a session can keep at most {MAX_STATEMENTS} statements prepared");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let is_current = self.pinned_catalog().is_some() || self.worker.stream().has_all_news();
+        let is_current = self.worker.stream().has_all_news();
         let mut statement = self.bind(source).await?;
         // Its types last as long as it does, so they must not be from before a migration that has returned.
-        let has_types = statement.columns().is_some() || !statement.params().is_empty();
+        let keeps_params = !name.is_empty() && !statement.params().is_empty();
+        let has_types = match self.pinned_catalog() {
+            Some(_) => keeps_params,
+            None => statement.columns().is_some() || !statement.params().is_empty(),
+        };
         if !is_current && has_types && statement.last_binding().needs.names_a_relation() {
             self.start_clock();
             Box::pin(self.catch_up_for(&statement)).await?;
             statement = self.bind(source).await?;
         }
+        if keeps_params && let Some(newer) = Box::pin(self.with_latest_params(&statement)).await {
+            statement = newer;
+        }
         self.keep_as(name, statement).await
+    }
+
+    /// `statement`, with the parameters that it would have by the latest schema, if its transaction keeps to an
+    /// older one that gives others. It outlives that transaction.
+    async fn with_latest_params(&mut self, statement: &Prepared) -> Option<Arc<Prepared>> {
+        let (known, source) = (self.snapshot_catalog()?.clone(), &statement.source);
+        let latest = self.worker.stream().head().state.catalog.clone();
+        (known.version() < latest.version()).then_some(())?;
+        let params = self.bind_source(source, &latest).await.ok()?.params.clone();
+        let mut params = Vec::from_iter(params.into_iter().zip(statement.params()));
+        if self.has_changed_catalog() {
+            // The types that its own DDL has changed are newer still.
+            let before = self.bind_source(source, &known).await.ok()?;
+            let own = params.iter_mut().zip(&before.params).filter(|((_, own), old)| own != old);
+            own.for_each(|((new, own), _)| new.clone_from(own));
+        }
+        params.iter().any(|(new, own)| new != *own).then_some(())?;
+        let params = params.into_iter().map(|(new, _)| new).collect();
+        self.bind(&Source::new(source.parsed.clone(), params)).await.ok()
     }
 
     /// Waits for every change of the schema that has completed, and as patiently as a run of `statement` would.

@@ -88,6 +88,12 @@ struct Data {
     laxer: Vec<Arc<Catalog>>,
     /// The version of the catalog that it has failed to [move on](moves) to.
     stuck_before: Option<u64>,
+    /// The error of the constraint that kept it from that, if PostgreSQL would have given that to one of its statements.
+    obstacle: Option<Error>,
+    /// What had changed before it first wrote rows. It is a latecomer to that.
+    drift_as_reader: Option<Arc<Drift>>,
+    /// What its commit gets, because it has gone by a query or a default that it should have moved past.
+    left_behind: Option<Error>,
     /// What it gets if it writes, because it has read a view that had gone by then.
     missing_view: Option<Error>,
     /// Whether a move was cut short, after which it can only end.
@@ -147,6 +153,9 @@ impl Data {
             queried: BTreeSet::new(),
             copied: Copied::default(),
             stuck_before: None,
+            obstacle: None,
+            drift_as_reader: None,
+            left_behind: None,
             missing_view: None,
             is_torn: false,
             workspace,
@@ -314,6 +323,11 @@ impl Session {
     /// The catalog of the transaction, once it has a snapshot.
     pub(super) fn pinned_catalog(&self) -> Option<&Arc<Catalog>> {
         Some(self.transaction.as_ref()?.data.as_ref()?.catalog())
+    }
+
+    /// The same without its own DDL.
+    pub(super) fn snapshot_catalog(&self) -> Option<&Arc<Catalog>> {
+        Some(&self.transaction.as_ref()?.data.as_ref()?.workspace.step().state.catalog)
     }
 
     fn data(&mut self) -> &mut Data {
@@ -496,6 +510,7 @@ impl Session {
             if is_admitted && !has_moved {
                 if self.is_behind() {
                     Box::pin(self.check_views_remain(&binding)).await?;
+                    self.note_staying(&binding);
                 }
                 return Ok(binding);
             }
@@ -911,6 +926,8 @@ impl Session {
 
     async fn commit_data(&mut self, mut data: Data) -> Result<Position> {
         data.missing_view.take().map_or(Ok(()), Err)?;
+        let has_rows = data.workspace.transaction.has_writes() || data.load.is_some();
+        data.left_behind.take().filter(|_| has_rows).map_or(Ok(()), Err)?;
         let guard = self.guard.clone();
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
         // It relies on its role's grants, unless it is a lone load, which cannot be told to try again.

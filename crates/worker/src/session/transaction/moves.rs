@@ -4,16 +4,19 @@
 //! mean the same, and the rows that it has read are unchanged. If those have changed it could not commit a
 //! write anyway. Its savepoints, cursors, deferred checks and own DDL come along. As in PostgreSQL, the system
 //! tables go on showing what they have shown.
+//!
+//! A new query or default does not wait for a writer that has not used the old one. So such a writer must move on
+//! when it comes to it, if only as far as its [waypoint](crate::migration::Writer::waypoint). If it cannot, it does not commit.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_log::Step;
-use weir_plan::{Amendment, Catalog, Constraint, ObjectId, OutputColumn, Premise, Read};
+use weir_plan::{Amendment, Catalog, Constraint, ObjectId, OutputColumn, Premise, Read, Timing};
 use weir_types::{Error, Result, SqlState, TableId};
 
 use super::{Data, Session, Transaction, expired};
-use crate::migration::{Draft, Drift, Usage};
+use crate::migration::{Draft, Drift, Usage, acts, concurrent_change};
 use crate::statement::{Binding, Source};
 
 /// The drafts of a transaction's savepoints at a later step, and last its own.
@@ -48,7 +51,10 @@ impl Session {
     ) -> Result<bool> {
         let Some(drift) = self.drift() else { return Ok(false) };
         let usage = self.with_grants(Usage::of(binding));
-        if !drift.refuses(&usage, &self.data().workspace.transaction) {
+        let data = self.data();
+        if !drift.refuses(&usage, &data.workspace.transaction)
+            && !data.is_left_behind(&usage, &drift)
+        {
             let latest = self.worker.stream().head().state.catalog.clone();
             // One that has read the system tables and only goes on reading must find the tables as those have shown them.
             let data = self.data();
@@ -56,7 +62,9 @@ impl Session {
             if only_reads && data.workspace.has_read_schema() {
                 return Ok(false);
             }
-            if !drift.outdates(&usage) || self.data().stuck_before == Some(latest.version()) {
+            if !(drift.outdates(&usage) || self.must_not_fail_behind(source))
+                || self.data().stuck_before == Some(latest.version())
+            {
                 return Ok(false);
             }
             let fits = |anew: Arc<Binding>| {
@@ -75,6 +83,28 @@ impl Session {
             }
         }
         self.move_to_latest().await
+    }
+
+    /// Whether a writer should move on in case this statement fails. It could go on from a savepoint, and the
+    /// error would keep it from a new query or default.
+    pub(in crate::session) fn must_not_fail_behind(&mut self, source: &Source) -> bool {
+        self.transaction.as_ref().is_some_and(|open| open.depth() > 0)
+            && !source.parsed.ends_failed_transaction()
+            && self.data().writes > 0
+            && self.drift().is_some_and(|drift| drift.supersedes_any())
+    }
+
+    /// Notes that a statement with this `binding` is run by the transaction's schema, though there is a newer one.
+    pub(super) fn note_staying(&mut self, binding: &Binding) {
+        let (Some(drift), is_block) = (self.drift(), self.in_block()) else { return };
+        let data = self.data();
+        if data.writes == 0 {
+            data.drift_as_reader = Some(drift);
+        } else if data.is_left_behind(&Usage::of(binding), &drift) {
+            // A batch is run again.
+            let obstacle = data.obstacle.clone().filter(|_| is_block);
+            data.left_behind.get_or_insert(obstacle.unwrap_or_else(concurrent_change));
+        }
     }
 
     /// Fails if a transaction that writes has come to a view only after that was dropped or renamed, since the change
@@ -97,23 +127,31 @@ impl Session {
     /// The error for a view that `binding` names and that has gone, unless the transaction has read it already.
     fn missing_view(&mut self, binding: &Binding) -> Option<Error> {
         let (drift, data) = (self.drift()?, self.data());
-        let has_read = |view: Premise| {
-            data.view_reads.premises().any(|it| *it == view)
-                || data.workspace.transaction.premises().contains(&view)
-        };
-        let (_, name) = drift.gone(&binding.premises).find(|it| !has_read(Premise::View(it.0)))?;
+        let mut gone = drift.gone(&binding.premises);
+        let (_, name) = gone.find(|it| !data.has_used(Premise::View(it.0)))?;
         let error =
             Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
         Some(error.with_detail("It was dropped or renamed before this transaction came to it."))
     }
 
-    pub(super) async fn move_to_latest(&mut self) -> Result<bool> {
+    /// Moves on to the latest step, or else to its waypoint. Says whether it has moved at all.
+    pub(in crate::session) async fn move_to_latest(&mut self) -> Result<bool> {
         let guard = self.guard.clone();
         let step = guard.run(self.worker.latest()).await?;
         let version = step.state.catalog.version();
+        self.data().obstacle = None;
         let has_moved = guard.run(self.move_on(step)).await?;
-        self.data().stuck_before = (!has_moved).then_some(version);
-        Ok(has_moved)
+        let data = self.data();
+        data.stuck_before = (!has_moved).then_some(version);
+        if has_moved {
+            data.drift_as_reader = None;
+            return Ok(true);
+        }
+        let between = data.workspace.step().state.catalog.version() + 1..version;
+        match data.writer.waypoint().filter(|it| between.contains(&it.state.catalog.version())) {
+            Some(waypoint) => guard.run(self.move_on(waypoint)).await,
+            None => Ok(false),
+        }
     }
 
     /// Moves the snapshot on to `step`, if the transaction would have done and seen the same there so far.
@@ -140,9 +178,12 @@ impl Session {
         let states = Vec::from_iter(states.zip(&drafts).filter_map(|(rows, draft)| {
             Some((rows?, draft.as_ref().map_or(&step.state.catalog, Draft::catalog)))
         }));
-        if !states.iter().all(|(rows, catalog)| transaction.keeps_deferred_in(rows, catalog))
-            || !data.workspace.fits(&step, &states, now).await.map_err(expired)?
-        {
+        if !states.iter().all(|(rows, catalog)| transaction.keeps_deferred_in(rows, catalog)) {
+            return Ok(false);
+        }
+        let misfit = data.workspace.misfit(&step, &states, now).await.map_err(expired)?;
+        if let Some((constraint, error)) = misfit {
+            data.obstacle = fails_at_once(&constraint).then_some(error);
             return Ok(false);
         }
 
@@ -171,6 +212,32 @@ impl Session {
         self.note_usage(Usage::default());
         Ok(true)
     }
+}
+
+impl Data {
+    fn has_used(&self, premise: Premise) -> bool {
+        self.view_reads.premises().any(|it| *it == premise)
+            || !self.workspace.transaction.premises_where(|it| *it == premise).is_empty()
+    }
+
+    /// Whether a statement with this `usage` is its first to use a query or a default that was replaced after it had written.
+    fn is_left_behind(&self, usage: &Usage, drift: &Drift) -> bool {
+        let is_new = |&premise: &Premise| match premise {
+            Premise::Name(ObjectId::View(id)) => !self.has_used(Premise::View(id)),
+            _ => !self.has_used(premise),
+        };
+        let is_late = |it| self.drift_as_reader.as_ref().is_some_and(|early| early.replaces(it));
+        let is_replaced = |it| drift.replaces(it) && !is_late(it) && is_new(it);
+        // Of a column that it does not know, nothing tells when the default was changed. But its rows are invalid anyway.
+        let is_invalid = self.obstacle.is_some() && drift.changes_defaults_of(usage);
+        self.writes > 0 && (is_invalid || usage.premises.iter().any(is_replaced))
+    }
+}
+
+/// Whether a statement fails whose rows break `constraint`. A foreign key may act instead, or be checked later.
+fn fails_at_once(constraint: &Constraint) -> bool {
+    let Constraint::ForeignKey(_, key) = constraint else { return true };
+    key.timing == Timing::NotDeferrable && !acts(key.on_delete) && !acts(key.on_update)
 }
 
 impl Transaction {
