@@ -169,6 +169,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [deletion-frees-nothing](new-deletion-frees-nothing.md): On a full disk, deleting a part of a table's rows could free no room
 - [described-before-bound](new-described-before-bound.md): A statement that was described before it was bound got `0A000` from a concurrent migration
 - [described-twice-called-outdated](new-described-twice-called-outdated.md): A statement that was described along with its portal did not follow a migration
+- [document-of-an-aliased-row](new-document-of-an-aliased-row.md): The document of a whole row had other keys than in PostgreSQL
 - [drained-workers-hold-up-an-epoch](new-drained-workers-hold-up-an-epoch.md): Workers that had been drained and stopped kept a new epoch from changing the schema
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
 - [dropped-constraint-still-holds](new-dropped-constraint-still-holds.md): A constraint that PostgreSQL's `DROP CONSTRAINT` removes went on refusing rows

@@ -353,7 +353,7 @@ impl<'a> Binder<'a> {
             let present = Vec::from_iter(present.map(|field| (field.column, field.ty.clone())));
             self.order_by_values(&mut plan, &mut order, present)?;
         }
-        Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order })
+        Ok(Source { plan, scope: Scope::of(relation.declared_as(alias)?), order })
     }
 
     /// The columns of `table`, as the text that is being bound knows them.

@@ -103,8 +103,10 @@ impl Binder<'_> {
     }
 
     fn column_reference(&self, reference: &ColumnRef) -> Result<Typed> {
-        ast::refuse(star_qualifier(reference).is_some(), "a reference to a whole row")?;
-        self.column(&ast::names(&reference.fields)?)
+        match star_qualifier(reference) {
+            Some(qualifier) => self.relation_as_value(&ast::names(qualifier)?),
+            None => self.column(&ast::names(&reference.fields)?),
+        }
     }
 
     fn param(&mut self, number: i32) -> Result<Typed> {

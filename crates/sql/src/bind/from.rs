@@ -192,7 +192,7 @@ impl<'a> Binder<'a> {
         let key = self.catalog.primary_key(table).columns.clone();
         let order = Order::arbitrary(key.iter().copied());
         let named =
-            Relation { key, ..self.table_relation(table) }.aliased(relation.alias.as_ref())?;
+            Relation { key, ..self.table_relation(table) }.declared_as(relation.alias.as_ref())?;
         let plan = Plan::Table { id: table.id, width: table.columns.len() };
         Ok(Source { plan, scope: Scope::of(named), order })
     }

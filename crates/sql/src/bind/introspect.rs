@@ -92,7 +92,7 @@ impl Binder<'_> {
             None => return Ok(None),
         };
         self.may_introspect(name)?;
-        let named = Relation::new(name, columns).aliased(relation.alias.as_ref())?;
+        let named = Relation::new(name, columns).declared_as(relation.alias.as_ref())?;
         Ok(Some(Source::new(plan, Scope::of(named))))
     }
 

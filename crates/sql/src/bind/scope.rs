@@ -38,6 +38,8 @@ pub(super) struct Relation {
     pub is_outdated: bool,
     /// The tables that its fields have their names from.
     pub tables: Vec<TableId>,
+    /// What a table or a view calls its columns, if an alias has renamed them. Its whole row keeps these names.
+    pub declared: Vec<String>,
 }
 
 impl Relation {
@@ -56,6 +58,14 @@ impl Relation {
         });
         let (name, tables) = (table.name.clone(), vec![table.id]);
         Relation { name, fields: fields.collect(), tables, ..Relation::default() }
+    }
+
+    /// Like [`aliased`](Self::aliased), for a table or a view, whose rows have a type of their own.
+    pub fn declared_as(mut self, alias: Option<&Alias>) -> Result<Relation> {
+        if alias.is_some_and(|alias| !alias.colnames.is_empty()) {
+            self.declared = self.fields.iter().map(|field| field.name.clone()).collect();
+        }
+        self.aliased(alias)
     }
 
     pub fn aliased(mut self, alias: Option<&Alias>) -> Result<Relation> {
@@ -195,13 +205,20 @@ impl Binder<'_> {
                 return Ok(self.reference(level, field));
             }
         }
-        match self.qualifier(parts) {
+        if self.qualifier(parts).is_err() {
+            bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
+        }
+        self.relation_as_value(parts)
+    }
+
+    /// What `t` or `t.*` is as one value: the result of a function that has only one column.
+    pub(super) fn relation_as_value(&self, name: &[&str]) -> Result<Typed> {
+        match self.qualifier(name) {
             Ok((level, relation)) if relation.scalar => {
                 Ok(self.reference(level, &relation.fields[0]))
             }
-            Ok(_) => Err(Error::unsupported("a reference to a whole row")
+            _ => Err(Error::unsupported("a reference to a whole row")
                 .with_hint("Name the columns, as in jsonb_build_object('id', t.id).")),
-            Err(_) => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
         }
     }
 
@@ -215,6 +232,9 @@ impl Binder<'_> {
         let (false, Ok((level, relation))) = (is_column, self.qualifier(&name)) else {
             return Ok(None);
         };
+        if relation.scalar {
+            return Ok(None);
+        }
         // In PostgreSQL the document would follow the change, whereas `*` would not.
         if relation.is_outdated {
             return Err(Error::unsupported(
@@ -229,7 +249,9 @@ impl Binder<'_> {
             None => return Ok(None),
         };
         self.budget.charge(relation.fields.len() * ROW_FIELD_NODES)?;
-        Ok(Some(WholeRow { fields: self.star(&name)?, exists }))
+        let mut fields = self.star(&name)?;
+        fields.iter_mut().zip(&relation.declared).for_each(|(field, own)| field.0.clone_from(own));
+        Ok(Some(WholeRow { fields, exists }))
     }
 
     /// The columns of `*` or `qualifier.*`.

@@ -14,3 +14,10 @@ SELECT json_agg(DISTINCT t), jsonb_agg(DISTINCT t) FROM (VALUES (10, 'a'), (2, '
 SELECT json_agg(DISTINCT doc) FROM docs;
 SELECT doc FROM docs UNION SELECT doc FROM docs;
 SELECT doc::jsonb, doc::text FROM docs WHERE id < 6;
+CREATE VIEW doc_ids AS SELECT id, -id AS negated FROM docs;
+SELECT to_jsonb(d), to_json(d.*), d.n FROM doc_ids d(n);
+SELECT row_to_json(d), d.n FROM docs d(n, m);
+SELECT to_json(s) FROM (SELECT * FROM doc_ids) s(n);
+SELECT to_json(x.*), to_jsonb(x.*), x.* + 1 FROM unnest(ARRAY[1, 2]) x;
+SELECT jsonb_agg(e.*) FROM jsonb_array_elements('[1, {"a": 2}]') e;
+SELECT to_json(x.*) FROM unnest(ARRAY[1, 2]) WITH ORDINALITY x;
