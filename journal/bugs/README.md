@@ -172,6 +172,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [document-of-an-aliased-row](new-document-of-an-aliased-row.md): The document of a whole row had other keys than in PostgreSQL
 - [drained-workers-hold-up-an-epoch](new-drained-workers-hold-up-an-epoch.md): Workers that had been drained and stopped kept a new epoch from changing the schema
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
+- [drop-index-drops-a-constraint](new-drop-index-drops-a-constraint.md): `DROP INDEX` silently removed a `UNIQUE` constraint
 - [dropped-constraint-still-holds](new-dropped-constraint-still-holds.md): A constraint that PostgreSQL's `DROP CONSTRAINT` removes went on refusing rows
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
 - [example-ordered-by-serial](new-example-ordered-by-serial.md): The example site could show a reply before the comment that it answered

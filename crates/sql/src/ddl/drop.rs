@@ -155,6 +155,14 @@ impl Editor {
                     format!("cannot drop index {} because {user} requires it", index.name);
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
             }
+            Object::Index(index) if index.constraint => {
+                let (name, table) = (&index.name, &self.table(index.table).name);
+                let message = format!(
+                    "cannot drop index {name} because constraint {name} on table {table} requires it"
+                );
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                    .with_hint("Use ALTER TABLE ... DROP CONSTRAINT instead."));
+            }
             Object::Index(index) => self.foreign_keys_to(index),
             Object::Sequence(sequence) => {
                 let defaults = self.defaults_from(sequence.id);
