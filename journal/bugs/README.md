@@ -203,6 +203,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
 - [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md): One seed of the simulator did not end its last reading in time
 - [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
+- [lastval-outlives-its-sequence](new-lastval-outlives-its-sequence.md): `lastval()` gave a value of a sequence that was gone
 - [late-action-fits-no-order](new-late-action-fits-no-order.md): A new foreign key deleted rows for an open transaction, where neither order of the two would have
 - [late-closing-of-a-gate](new-late-closing-of-a-gate.md): A late request closed a gate that had been opened
 - [late-opening-of-a-gate](new-late-opening-of-a-gate.md): A late request opened the gate of a later migration

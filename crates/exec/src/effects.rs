@@ -305,18 +305,17 @@ impl Effects for Scope {
 
     fn last_value(&self, sequence: Option<SequenceId>) -> Result<i64> {
         let latest = self.last_values.0.lock();
-        sequence.or(latest.sequence).and_then(|id| latest.values.get(&id).copied()).ok_or_else(
-            || {
-                let what = match sequence.and_then(|id| self.catalog.sequence(id)) {
-                    Some(sequence) => format!("currval of sequence \"{}\"", sequence.name),
-                    None => "lastval".to_owned(),
-                };
-                Error::new(
-                    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    format!("{what} is not yet defined in this session"),
-                )
-            },
-        )
+        let last = latest.sequence.filter(|&id| self.catalog.sequence(id).is_some());
+        sequence.or(last).and_then(|id| latest.values.get(&id).copied()).ok_or_else(|| {
+            let what = match sequence.and_then(|id| self.catalog.sequence(id)) {
+                Some(sequence) => format!("currval of sequence \"{}\"", sequence.name),
+                None => "lastval".to_owned(),
+            };
+            Error::new(
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                format!("{what} is not yet defined in this session"),
+            )
+        })
     }
 }
 
