@@ -334,6 +334,7 @@ fn a_block_that_has_come_to_a_view_after_it_had_gone_can_only_read() -> Result<(
         ("TABLE o", "TABLE u; COMMIT", "ok ok"),
         ("TABLE o", "INSERT INTO t VALUES (1, 1); COMMIT", "42P01 ok"),
         ("TABLE o", "ALTER TABLE t ADD y int; COMMIT", "ok 42P01"),
+        ("TABLE o", "ALTER TABLE t ADD y int; TABLE o; COMMIT", "ok ok 42P01"),
         // In PostgreSQL the drop would still be waiting for this one.
         ("TABLE v", "INSERT INTO t VALUES (1, 1); COMMIT", "ok ok"),
     ] {

@@ -117,7 +117,8 @@ impl Session {
             gone = self.missing_view(binding);
         }
         let data = self.data();
-        if data.has_written() || !Usage::of(binding).written.is_empty() {
+        // After DDL, a read of something else is not the one to fail. The commit is.
+        if (data.has_written() && gone.is_some()) || !Usage::of(binding).written.is_empty() {
             return gone.or(data.missing_view.clone()).map_or(Ok(()), Err);
         }
         data.missing_view = data.missing_view.take().or(gone);
