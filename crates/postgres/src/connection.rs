@@ -88,6 +88,15 @@ impl Ran {
     }
 }
 
+/// If `message` sets a statement going, the text that must be parsed for that.
+fn text_to_run<'a>(message: &Message<'a>) -> Option<&'a str> {
+    match *message {
+        Message::Query(text) | Message::Parse { text, .. } => Some(text),
+        Message::Bind(_) | Message::Execute { .. } => Some(""),
+        _ => None,
+    }
+}
+
 fn no_room() -> Error {
     Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients already")
         .with_detail("Connections and prepared statements have taken their share of this worker.")
@@ -234,6 +243,13 @@ impl Connection {
     }
 
     async fn handle(&mut self, message: Message<'_>, frame: &[u8]) -> Result<()> {
+        // Writes that are done already must not be refused.
+        if let Some(text) = text_to_run(&message).filter(|_| self.written_ahead.is_empty())
+            && !self.session.try_start_running(text)
+            && !self.ends_block(&message)
+        {
+            Box::pin(self.wire.meanwhile(self.session.start_running(text))).await?;
+        }
         if self.session.is_unnamed_shelved() && self.needs_unnamed(&message) {
             Box::pin(self.wire.meanwhile(self.session.restore_unnamed())).await?;
             self.wire.note_trees(self.session.parsing_room());
@@ -271,6 +287,20 @@ impl Connection {
             Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => Ok(()),
             Message::Terminate => unreachable!("the loop has ended"),
         }
+    }
+
+    /// Whether `message` is part of a `COMMIT` or a `ROLLBACK`, which running statements may be waiting for.
+    fn ends_block(&self, message: &Message) -> bool {
+        let session = &self.session;
+        let text = match message {
+            Message::Bind(bind) => session.statement(bind.statement).map_or("", |it| it.text()),
+            Message::Execute { portal, .. } => {
+                session.portal(portal).map_or("", |it| it.statement.text())
+            }
+            other => text_to_run(other).unwrap_or_default(),
+        };
+        let word = text.trim_matches(|c: char| c == ';' || c.is_ascii_whitespace());
+        ["COMMIT", "END", "ROLLBACK", "ABORT"].iter().any(|end| word.eq_ignore_ascii_case(end))
     }
 
     /// Reports the failure of the message with this tag.

@@ -50,6 +50,8 @@ struct Pool {
     leased: AtomicUsize,
     /// What leases may grow to. Less than the capacity only while the process is near its limit.
     ceiling: AtomicUsize,
+    /// What the process could last grow by, before leases are refused.
+    spare: AtomicUsize,
     cached: AtomicUsize,
     /// What the process was last seen to use that neither of those accounts for.
     unaccounted: AtomicUsize,
@@ -63,9 +65,10 @@ struct Pool {
 impl Memory {
     /// A pool of `bytes`.
     pub fn new(bytes: usize) -> Memory {
-        let [ceiling, most_cached] = [bytes; 2].map(AtomicUsize::new);
+        let [ceiling, spare, most_cached] = [bytes; 3].map(AtomicUsize::new);
         let cache_floor = AtomicUsize::new(bytes / CACHE_FLOOR_SHARE);
-        let pool = Pool { capacity: bytes, ceiling, most_cached, cache_floor, ..Pool::default() };
+        let pool =
+            Pool { capacity: bytes, ceiling, spare, most_cached, cache_floor, ..Pool::default() };
         Memory(Arc::new(pool))
     }
 
@@ -94,6 +97,7 @@ impl Memory {
         let leases_with = |room| leased.load(Relaxed).saturating_add_signed(room);
         let floor = leases_with(headroom.for_floor).min(capacity / LEASE_FLOOR_SHARE);
         ceiling.store(leases_with(headroom.for_leases).clamp(floor, *capacity), Relaxed);
+        self.0.spare.store(usize::try_from(headroom.for_leases).unwrap_or(0), Relaxed);
         let step = headroom.for_leases.signum() * (capacity / CACHE_FLOOR_STEP_SHARE) as isize;
         let spared = self.0.cache_floor.load(Relaxed).saturating_add_signed(step);
         let spared = spared.clamp(capacity / LEAST_CACHE_SHARE, capacity / CACHE_FLOOR_SHARE);
@@ -110,6 +114,11 @@ impl Memory {
     /// The bytes on lease.
     pub fn leased(&self) -> usize {
         self.0.leased.load(Relaxed)
+    }
+
+    /// The bytes that the process could grow by when it was last measured, before leases are refused.
+    pub fn spare(&self) -> usize {
+        self.0.spare.load(Relaxed)
     }
 
     fn room_for_caches(&self) -> usize {

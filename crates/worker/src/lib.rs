@@ -22,6 +22,7 @@ mod migration;
 mod outcome;
 mod pins;
 mod prefetch;
+mod running;
 mod sequences;
 mod session;
 mod settings;

@@ -13,6 +13,7 @@ use weir_types::{Budget, Error, Lease, Memory, Result, SqlState};
 
 use crate::grant::{MemoryGrants, crowded};
 use crate::outcome::QUEUED_ROW_BYTES;
+use crate::running::RunningStatements;
 
 /// How long a large message, or a large reply, waits for its turn.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -21,6 +22,8 @@ const POLL: Duration = Duration::from_millis(10);
 
 /// Only a simulated worker is so small that this is more than its share.
 const MIN_SESSION_BYTES: usize = 8 << 20;
+/// Likewise for running statements. It is enough for about 250 short ones.
+const MIN_RUNNING_BYTES: usize = 24 << 20;
 /// The largest answer that is cached, which must get its turn however full the pool is.
 const LARGEST_ANSWER_BYTES: usize = weir_views::MAX_ANSWER_BYTES;
 
@@ -35,6 +38,8 @@ pub(crate) struct Shares {
     pub pool: Memory,
     /// For the rows of running statements and open transactions.
     pub statements: MemoryGrants,
+    /// For all else that a running statement holds. It is entered after `messages`, and before all the rest.
+    pub running: Arc<RunningStatements>,
     /// For the checks and builds of migrations. Commits that wait for those may have filled `statements`.
     pub migrations: MemoryGrants,
     /// For connections and their prepared statements.
@@ -76,6 +81,7 @@ impl Shares {
             window_bytes,
             script_bytes,
             statements: MemoryGrants::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 8)),
+            running: RunningStatements::new(&pool, (pool_bytes / 4).max(MIN_RUNNING_BYTES)),
             migrations: MemoryGrants::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 16)),
             sessions: pool.assured_budget(session_bytes, session_bytes),
             small_unnamed_statements: pool.assured_budget(session_bytes, session_bytes / 4),

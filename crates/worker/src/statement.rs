@@ -416,6 +416,11 @@ impl Prepared {
         self.columns.as_deref()
     }
 
+    /// The text that it was parsed from.
+    pub fn text(&self) -> &str {
+        self.source.parsed.text()
+    }
+
     /// Whether it is a SELECT or the like.
     pub fn is_query(&self) -> bool {
         matches!(self.binding.lock().statement, Statement::Query { .. })

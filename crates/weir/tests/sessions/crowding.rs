@@ -272,3 +272,32 @@ fn an_unnamed_statement_means_the_same_however_often_it_is_prepared_again() {
         assert_eq!(client.exchange(&[call("", &[]), sync()], 1), "2; (0); SELECT 1; ready I");
     }
 }
+
+#[test]
+fn statements_wait_to_start_once_the_running_ones_fill_the_worker_but_a_commit_does_not() {
+    let (cluster, mut client) = small_worker();
+    let connect = || Client::connect(cluster.workers[0].sql());
+    let (mut writer, mut crowd) = (connect(), Vec::from_iter((0..300).map(|_| connect())));
+    writer.must("BEGIN; INSERT INTO t VALUES (1, 'one')");
+    client.must("SET statement_timeout = '3s'");
+    for (number, sleeper) in crowd.iter_mut().enumerate() {
+        let text = format!("SELECT pg_sleep(600) WHERE 1 NOT IN (-{number}{})", ", -1".repeat(300));
+        let long = if number % 2 == 0 { query(&text) } else { run(&text) };
+        // A short statement that has been let in must not bring a long one in behind it.
+        sleeper.send(&[query("SELECT pg_sleep(0.2)"), long, sync()]);
+    }
+    let mut is_told = |what, expected: &str| {
+        wait_for(what, || {
+            let peak_mib = cluster.workers[0].peak_resident_bytes().unwrap() >> 20;
+            assert!(peak_mib < 128, "{peak_mib} MiB");
+            let reply = client.ask("SELECT body FROM t");
+            anyhow::ensure!(reply == expected, "{reply}");
+            Ok(())
+        })
+        .unwrap()
+    };
+    is_told("the worker to be full", "ERROR 57014; ready I");
+    assert_eq!(writer.ask("COMMIT"), "COMMIT; ready I");
+    drop(crowd);
+    is_told("the crowd to be gone", "(one); SELECT 1; ready I");
+}

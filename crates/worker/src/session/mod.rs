@@ -47,6 +47,7 @@ use crate::interrupt::{Guard, Interrupt};
 use crate::losses::Losses;
 use crate::migration::Request;
 use crate::outcome::{CopyOut, Outcome, Rows};
+use crate::running::RunningStatement;
 use crate::settings::{Reported, Settings};
 use crate::statement::Prepared;
 use crate::{Admission, AdmissionQueue, Worker, explain, writes};
@@ -145,6 +146,8 @@ pub struct Session {
     has_lost_block: bool,
     /// Room for the last long text that was parsed, until the session rests.
     parsing: Option<Arc<Admission>>,
+    /// Its place among the running statements, likewise.
+    running: Option<RunningStatement>,
     answer_room: AnswerRoom,
     notices: Vec<Notice>,
 }
@@ -180,6 +183,7 @@ impl Session {
             last_values: LastValues::default(),
             guard: Guard::default(),
             parsing: None,
+            running: None,
             answer_room: AnswerRoom::default(),
             notices: Vec::new(),
         }
@@ -204,7 +208,7 @@ impl Session {
 
     /// Lets go of what only a busy session needs. To be called before waiting for the client.
     pub fn rest(&mut self) {
-        self.parsing = None;
+        (self.parsing, self.running) = (None, None);
         self.ahead.clear();
         self.horizon = None;
         self.count_unnamed();
@@ -471,7 +475,7 @@ impl Drop for Session {
     }
 }
 
-/// Thousands of statements may be running, and their futures are on no lease.
+/// Thousands of statements may be running, and each is counted at a fixed size.
 #[test]
 fn a_running_statement_is_small() {
     fn size_of_future<'a, F>(

@@ -31,6 +31,8 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 const ROOM_POLL: Duration = Duration::from_millis(5);
 /// A short text takes its turn like a long one if its trees may take more than this: about 750 words.
 const SMALL_TREE_BYTES: usize = 1 << 20;
+/// About what a running statement holds on no lease, apart from its trees. Measured: 50 KiB if it sleeps, and 95 if it sends rows.
+const RUNNING_BYTES: usize = 96 << 10;
 /// An unnamed statement of up to this size is not worth a lease.
 const FREE_UNNAMED_BYTES: usize = 32 << 10;
 /// One of more than this is large.
@@ -70,7 +72,33 @@ impl Shelved {
     }
 }
 
+/// What a statement holds on no lease while it runs, if `text` must be parsed for it.
+fn running_bytes(text: &str) -> usize {
+    // The trees of other texts wait for room of their own.
+    let trees = (text.len() <= SHORT_TEXT_BYTES).then(|| weir_sql::footprint(text));
+    RUNNING_BYTES + trees.filter(|bytes| *bytes <= SMALL_TREE_BYTES).unwrap_or(0)
+}
+
 impl Session {
+    /// Counts the session as running a statement until it [rests](Self::rest), unless it must [wait](Self::start_running) for
+    /// that. `text` is what it is about to parse, if anything. One that is running already waits only for a longer text.
+    pub fn try_start_running(&mut self, text: &str) -> bool {
+        let bytes = running_bytes(text);
+        if !self.running.as_ref().is_some_and(|running| running.covers(bytes)) {
+            // It keeps no place while it waits, or two could wait for each other.
+            self.running = None;
+            self.running = self.worker.shares().running.try_start(bytes);
+        }
+        self.running.is_some()
+    }
+
+    /// Waits until the worker has room for it to run a statement.
+    pub async fn start_running(&mut self, text: &str) -> Result<()> {
+        let turn = self.worker.shares().running.start(running_bytes(text));
+        self.running = Some(self.fresh_guard().run(turn).await?);
+        Ok(())
+    }
+
     /// Parses any number of statements. If there is one, `declared` gives types for its first parameters.
     pub async fn parse(&mut self, text: &str, declared: &[Type]) -> Result<Script> {
         if let Some(script) = self.worker.scripts().get(text, declared) {
