@@ -15,7 +15,7 @@ One run each on a busy machine, so the read rates of these runs say nothing.
 | mimalloc | mimalloc | at once | 139 to 158 |
 
 One allocator with 10 ms won: it is as small as returning pages at once, without a system call for every page that is freed and
-needed again (argued, not measured). jemalloc was not tried.
+needed again (argued, not measured). jemalloc was not tried then. It has since [replaced mimalloc](bugs/new-gaps-in-the-heap-pass-memory.md) in a node, since it leaves fewer gaps.
 
 That was still over the bound (see [one pool of memory](one-pool-of-memory.md) for the sequel). About 27 MiB is the program's own pages, which the division of `--memory` allows for, and 33 MiB
 was the state of whole views, which it does not: that state was not evictable, and grew with the data.

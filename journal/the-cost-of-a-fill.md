@@ -72,7 +72,7 @@ We first tried them on a drifting VM, got 1.22 and 0.97 times the rate, and **wr
 | Huge pages, kept likewise | 49,739; 53,694 | 123,772; 108,547 | 214,555; 224,319 |
 
 A feed looks at some sixty cells, scattered over a gigabyte, and in a virtual machine each miss of the TLB walks two sets of page tables. `count` was near the limit of the load generator.
-A node with at least 512 MiB now has them, and keeps freed ones for 100 ms. A smaller one could not afford their grain.
+A node with at least 512 MiB then had them, and kept freed ones for 100 ms. A smaller one could not afford their grain. They went with the [change of allocator](bugs/new-gaps-in-the-heap-pass-memory.md).
 
 ## What did not help
 

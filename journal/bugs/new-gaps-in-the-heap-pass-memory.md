@@ -1,18 +1,29 @@
-# Minutes of mixed work take a small worker past `--memory`
+# Minutes of mixed work took a small worker past `--memory`
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** Under an independent audit's ordinary load, workers of 128 MiB grew for minutes, to between 132 and 148 MiB, and refused statements for lack of memory. About 45 MiB of that was the program, built without LTO.
+**How it showed.** Under an independent audit's ordinary load, workers of 128 MiB grew for minutes, to between 126 and 148 MiB, and refused statements for lack of memory. About 40 MiB of that is the program. The load is
+`tools/audit/audit.py WEIR --rows 8000 --memory 128 --workers 3 --seconds 400 --without faults lasting scenes`.
 
-**Cause.** No leak was found: over five minutes live data stayed at about 35 MiB, while the heap grew to 90. One small block keeps a whole page of the allocator, and
+**Cause.** There was no leak. With 21 MiB of live blocks, mimalloc kept 56 MiB of pages, and the gaps were in every size of block up to 64 KiB. One live block keeps a whole page, of 64 or 512 KiB, and
 what outlives a burst is scattered over the pages that the burst took. No lease counts those gaps. The caches also kept an eighth of the pool however large the process was.
 
-**Fix.** In part. While the process is so large that leases are refused, the caches' floor sinks, in about 20 s, to a sixty-fourth of the pool. It moves slowly so that a burst still spares the hottest keys.
-That is not enough: with two idle blocks open, the same load still peaked at 130 to 137 MiB in 400 s. It is not known where the gaps stop growing. Other settings of the allocator have had only one short trial.
+**Fix.** A node uses jemalloc, with one arena for all threads (`weir/src/allocator.rs`). Its pages are of 4 KiB and up, and it fills the oldest first. The thread that measures the process gives free pages back before each look.
+And while leases are refused, the caches' floor sinks, in about 20 s, to a sixty-fourth of the pool. That alone had left the peak at 130 to 137 MiB.
 
-**Test.** For the floor, `crates/types/src/memory.rs`, `a_cache_loses_its_floor_to_a_lasting_excess_but_not_to_a_burst`. Expected to fail: `tests/known-bugs/gaps_in_the_heap_refuse_a_query.py`.
-It makes gaps on purpose, by keeping one prepared statement in each page. With under 1 MiB of their text kept, the worker stays at about 107 MiB and refuses a query that it had run, in under 30 s.
-If none is kept, the same work is never refused. The script shows the refusals, and does not take the worker past 128 MiB. For that, only the audit's load is known:
-`tools/audit/audit.py WEIR --rows 8000 --memory 128 --workers 3 --seconds 400 --without faults lasting scenes` comes close to the limit or passes it.
+One run each, of lightly optimized builds on a busy machine:
 
-**Cost.** More misses on a worker that stays near its limit.
+| Allocator | Seconds | Peaks of three workers, MiB |
+|---|--:|---|
+| mimalloc | 160 | 118 to 122 |
+| mimalloc, built with pages of 16 KiB | 240 | 115 to 121 |
+| The same, and the program's code is unmapped each second | 240 | 113 to 118 |
+| jemalloc | 400 | 99 to 102 |
+
+Fully optimized, mimalloc peaked at 126 to 131 MiB in 300 s, and jemalloc at 99 to 108 in 400 s. With jemalloc nothing was refused for lack of memory, and the size stayed near where the caches begin to yield. No allocator that cannot move blocks rules gaps out. The simulator still uses mimalloc.
+
+**Test.** `crates/weir/tests/sessions/crowding.rs`, `a_few_blocks_that_outlive_each_burst_leave_room_for_a_query`. For the floor, `crates/types/src/memory.rs`, `a_cache_loses_its_floor_to_a_lasting_excess_but_not_to_a_burst`.
+
+**Cost.** No node has [huge pages](../the-cost-of-a-fill.md#huge-pages) any more, which had made feeds over a large cache 10 to 40% faster: the system would fill in the gaps that jemalloc gives back. Threads share the locks of one arena.
+On the small site at scale 2, with this fix and [the count of running statements](new-crowd-of-statements-passes-memory.md), a read took 30 to 45 µs of the processor where it had taken 26 to 35: about 15% more, over four runs each on a busy machine.
+The build runs jemalloc's `configure` and `make`. A worker that stays near its limit has more misses.

@@ -11,6 +11,7 @@
 extern crate weir_store as _;
 
 mod admin;
+mod allocator;
 mod backup;
 mod certs;
 mod client;
@@ -35,10 +36,6 @@ use weir_worker::STACK_BYTES;
 use crate::output::err;
 
 const _: () = assert!(!weir_planted::ENABLED, "planted bugs are for the simulator alone");
-
-/// It replaces `malloc` too, so that RocksDB and the rest reuse what each other has freed.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A distributed SQL database whose views are always up to date.
 #[derive(Parser)]

@@ -21,7 +21,7 @@ use weir_worker::{Config, Worker};
 use crate::admin::Voters;
 use crate::folder::Folder;
 use crate::http::Pages;
-use crate::resources::{Connections, Limits, Memory, tune_allocator, watch_resident_size};
+use crate::resources::{Connections, Limits, Memory, watch_resident_size};
 use crate::security::resolve;
 
 /// If this is set, the node exits when its standard input closes, as it does when its parent dies.
@@ -99,7 +99,7 @@ impl Node {
         // Its files hold the rows and the passwords' verifiers.
         umask(Mode::RWXG | Mode::RWXO);
         folder.keep_private(&[LOG_FOLDER, STORE_FOLDER]);
-        prepare_process(&memory);
+        prepare_process();
         crate::block_on(self.limits.threads(1), self.serve(address, &folder, memory))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
         signal_hook::low_level::exit(0)
@@ -264,8 +264,8 @@ fn forced_keeping() -> Result<weir_worker::Keeping> {
 }
 
 /// Sets up what belongs to the whole process: its allocator, ways to end and open files.
-fn prepare_process(memory: &Memory) {
-    tune_allocator(memory.total);
+fn prepare_process() {
+    crate::allocator::refuse_huge_pages();
 
     if std::env::var_os(EXIT_WITH_STDIN).is_some() {
         std::thread::spawn(|| {

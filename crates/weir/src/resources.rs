@@ -11,9 +11,9 @@ use anyhow::{Result, ensure};
 use bytesize::{ByteSize, GIB, MIB};
 use weir_types::Headroom;
 
+use crate::allocator;
+
 const LEAST_MEMORY: u64 = 128 * MIB;
-/// A node with less does without huge pages.
-const HUGE_PAGES_MEMORY: u64 = 512 * MIB;
 /// The program itself, its stacks, and what the allocator holds on to. An idle node measures 38 to 43 MiB.
 /// Leases and caches go by the measured size, so they make up the difference.
 const FIXED_OVERHEAD: u64 = 32 * MIB;
@@ -109,28 +109,6 @@ impl Connections {
     }
 }
 
-/// Has the allocator keep little that is freed, and on a small node as little as it can. Only a large node has
-/// huge pages: they make a lookup in a large cache much quicker, but are taken and given back 2 MiB at a time.
-pub fn tune_allocator(total: u64) {
-    use mimalloc::{option_set, sys};
-    // With the default of a second, bursts add up past `--memory`.
-    option_set(sys::mi_option_purge_delay, if total < HUGE_PAGES_MEMORY { 10 } else { 100 });
-    // Larger blocks go back to the system as they are freed. Otherwise a few large entries, one after another,
-    // are all resident at once. The allocator's own pages, of up to 4 MiB, must stay within the limit to be reused.
-    let largest_kept_kib = if total < HUGE_PAGES_MEMORY { 4 << 10 } else { 16 << 10 };
-    option_set(sys::mi_option_arena_max_object_size, largest_kept_kib);
-    if total < HUGE_PAGES_MEMORY {
-        option_set(sys::mi_option_allow_thp, 0);
-        #[cfg(target_os = "linux")]
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
-    }
-    if total < 2 * LEAST_MEMORY {
-        option_set(sys::mi_option_page_full_retain, 0);
-        option_set(sys::mi_option_page_reclaim_on_free, -1);
-        option_set(sys::mi_option_generic_collect, 200);
-    }
-}
-
 /// Tells `pool`, for ever, how far the process's resident size is from where it should be.
 ///
 /// That is short of `total` by enough for what can be allocated before a cache has had its turn.
@@ -139,7 +117,10 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     let margin = (BURST_BYTES / 2 + (total - LEAST_MEMORY) / 32) as isize;
     let slack = (total / 8).min(MAX_SLACK_BYTES) as isize;
     let mut statm = File::open("/proc/self/statm")?;
-    let mut headroom = move || resident_bytes(&mut statm).map(|resident| target - resident);
+    let mut headroom = move || {
+        allocator::return_free_pages();
+        resident_bytes(&mut statm).map(|resident| target - resident)
+    };
     std::thread::Builder::new().name("memory".to_owned()).spawn(move || {
         while let Some(headroom) = headroom() {
             // A full cache keeps the process on either side of its target, but close to it.
@@ -164,14 +145,14 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     Ok(())
 }
 
-/// Returns the calling thread's freed pages, if the process has been too large since it last did.
+/// Returns the freed blocks that the calling thread keeps, if the process has been too large since it last did.
 ///
 /// The allocator does so by itself only while a thread allocates, and no thread can for another.
 pub fn tidy_thread() {
     thread_local!(static SEEN: Cell<u64> = const { Cell::new(0) });
     let excesses = EXCESSES.load(Ordering::Relaxed);
     if SEEN.replace(excesses) != excesses {
-        mimalloc::collect(true);
+        allocator::flush_thread_cache();
     }
 }
 

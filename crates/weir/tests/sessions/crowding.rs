@@ -301,3 +301,29 @@ fn statements_wait_to_start_once_the_running_ones_fill_the_worker_but_a_commit_d
     drop(crowd);
     is_told("the crowd to be gone", "(one); SELECT 1; ready I");
 }
+
+/// One client prepares texts of one size and leaves, while another keeps one in every 64 KiB of them. With pages
+/// of that size, none would be free for the next size.
+#[test]
+fn a_few_blocks_that_outlive_each_burst_leave_room_for_a_query() {
+    let (cluster, mut client) = small_worker();
+    client.must("INSERT INTO t SELECT n, repeat('x', 100) || n FROM generate_series(1, 20000) n");
+    let mut keeper = Client::connect(cluster.workers[0].sql());
+    let mut numbers = 0..;
+    let sizes = std::iter::successors(Some(1000), |size| Some(size + size / 8));
+    for size in sizes.take_while(|size| *size < 16_000) {
+        let mut prepares = |client: &mut Client, count| {
+            let one = |n| parse(&format!("s{n}"), &format!("SELECT '{n:0size$}'"));
+            let frames = Vec::from_iter(numbers.by_ref().take(count).map(one).chain([sync()]));
+            !client.exchange(&frames, 1).contains("ERROR")
+        };
+        let mut leaver = Client::connect(cluster.workers[0].sql());
+        while prepares(&mut leaver, (64 << 10) / size) && prepares(&mut keeper, 1) {}
+        leaver.must("DEALLOCATE ALL");
+        let groups = client.ask("SELECT count(*) FROM (SELECT DISTINCT body FROM t) d");
+        assert_eq!(groups, "(20000); SELECT 1; ready I", "after texts of {size} bytes");
+    }
+    let peak_mib = cluster.workers[0].peak_resident_bytes().unwrap() >> 20;
+    println!("{peak_mib} MiB");
+    assert!(peak_mib < 128, "{peak_mib} MiB");
+}

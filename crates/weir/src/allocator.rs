@@ -1,0 +1,44 @@
+//! The allocator: jemalloc, set up to keep the resident size close to what is in use.
+//!
+//! One live block keeps its whole page resident. jemalloc's pages can be as small as the system's, and it
+//! fills the oldest first, so the rest empty after a burst. See `journal/one-allocator.md`.
+
+use std::ffi::{CStr, c_char};
+use std::ptr::null_mut;
+
+/// It replaces `malloc` too, so that RocksDB and the rest reuse what each other has freed.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// With one arena, any thread can use what another has freed. Free ranges of 4 MiB go back to the system
+/// at once, or a few large entries, one after another, would all be resident together.
+const SETTINGS: &CStr = c"narenas:1,oversize_threshold:4194304";
+
+#[expect(unsafe_code, reason = "jemalloc reads its settings from this symbol, before `main`")]
+#[unsafe(export_name = "malloc_conf")]
+// SAFETY: the pointer is to a static string, which is never written.
+static SETTINGS_SYMBOL: &c_char = unsafe { &*SETTINGS.as_ptr() };
+
+/// Huge pages would keep 2 MiB resident for one live block, and the system fills their gaps in again.
+pub fn refuse_huge_pages() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
+/// Gives all free pages back to the system. Left to itself, the allocator takes ten seconds.
+pub fn return_free_pages() {
+    // That number stands for all arenas.
+    command(c"arena.4096.purge");
+}
+
+/// Frees the blocks that the calling thread keeps for its next allocations.
+pub fn flush_thread_cache() {
+    command(c"thread.tcache.flush");
+}
+
+/// Says whether the allocator knows the command, and has obeyed it.
+#[expect(unsafe_code, reason = "jemalloc has only a C interface for these")]
+fn command(name: &CStr) -> bool {
+    // SAFETY: the name ends in a zero byte, and no value is read or written.
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), null_mut(), 0) == 0 }
+}
