@@ -11,7 +11,8 @@ And if a column was added instead, a portal of `SELECT *` got `55000` (seed 9107
 A statement that has only just been parsed is bound anew if its columns have changed, as it is for an Execute (`postgres/tentative.rs`). One that was prepared earlier gets `0A000` at once, as in PostgreSQL.
 The error takes the place of BindComplete. An independent audit found that tokio-postgres reads no further, and so missed that its block had failed.
 So in a block that answer is held back until the next message that is no Describe, which starts the portal unless it runs it (`confirm_bind` in `postgres/extended.rs`). Each of several fresh portals is thus bound anew in its turn.
+If it cannot start, all is skipped up to the Sync, as after any Bind that fails. At first a simple query was answered instead, and what followed it was run.
 
-**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync` and the next four.
+**Test.** `crates/weir/tests/sessions/bindings.rs`: `a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync` and the next five.
 
 **Cost.** In a block, the answer to a query's Bind is not sent until the client has sent more. The protocol has it send a Flush or a Sync before it waits.

@@ -254,8 +254,15 @@ impl Connection {
             Box::pin(self.wire.meanwhile(self.session.restore_unnamed())).await?;
             self.wire.note_trees(self.session.parsing_room());
         }
-        if self.unconfirmed.is_some() {
-            self.confirm_bind(&message).await?;
+        if self.unconfirmed.is_some()
+            && let Err(error) = self.confirm_bind(&message).await
+        {
+            if matches!(message, Message::Sync) || self.wire.is_broken() {
+                return Err(error);
+            }
+            // It is the Bind that has failed, so even a simple query is skipped.
+            self.fail(b'B', error);
+            return Ok(());
         }
         if self.puts_off(&message)? {
             return Ok(());

@@ -98,6 +98,17 @@ fn so_does_a_bind_whose_sync_comes_late_or_after_other_messages() {
 }
 
 #[test]
+fn a_simple_query_behind_such_a_bind_is_skipped_with_all_up_to_the_sync() {
+    let (_cluster, _admin, mut client) = start();
+    assert_eq!(client.exchange(&[parse("s", "SELECT n FROM t"), sync()], 1), "1; ready I");
+    client.must("ALTER TABLE t RENAME n TO m");
+    client.must("BEGIN");
+    let messages = [bind("p", "s", &[], 0), query("FETCH p"), query("ROLLBACK"), sync()];
+    assert_eq!(client.exchange(&messages, 1), "ERROR 42703; ready E");
+    assert_eq!(client.ask("SELECT 1"), "ERROR 25P02; ready E");
+}
+
+#[test]
 fn two_portals_that_are_left_open_have_the_same_columns_though_one_is_added_before_the_sync() {
     let (_cluster, mut admin, mut client) = start();
     client.must("BEGIN");
