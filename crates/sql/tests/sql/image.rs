@@ -125,6 +125,26 @@ fn a_unique_index_whose_condition_makes_values_comes_after_the_rows() {
 }
 
 #[test]
+fn a_foreign_key_is_given_no_index_in_the_place_of_one_that_comes_after_the_rows() {
+    let (mut made, mut restored) = (Database::default(), Database::default());
+    for statement in [
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int)",
+        "CREATE UNIQUE INDEX t_a_auto ON t (b) WHERE b % 2 = 0",
+        "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES t, ADD FOREIGN KEY (b) REFERENCES t",
+    ] {
+        made.run(statement).unwrap();
+    }
+    let image = weir_sql::ddl::image(made.catalog()).unwrap();
+    restored.run(&format!("CALL weir_begin_restore('{image}', 1, 0)")).unwrap();
+    restored.run(&format!("CALL weir_finish_restore('{image}', 1)")).unwrap();
+    let indexes = |database: &Database| {
+        let indexes = database.catalog().indexes().map(|it| (it.name.clone(), it.columns.clone()));
+        std::collections::BTreeSet::from_iter(indexes)
+    };
+    assert_eq!(indexes(&restored), indexes(&made));
+}
+
+#[test]
 fn an_image_that_is_nested_without_end_is_refused() {
     let bytes_with_check = |check: &str| {
         let mut database = Database::default();

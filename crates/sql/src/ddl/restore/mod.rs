@@ -242,12 +242,14 @@ impl Editor {
         let views = image.views.iter().map(|(view, _)| Edit::from(view.clone()));
         let roles = image.roles.iter().cloned().map(Edit::PutRole);
         self.catalog.apply(&Vec::from_iter(views.chain(roles)));
+        // These come before the foreign keys, which may need them, and whose own indexes must not take their names.
+        for index in image.stored.iter().filter_map(late_index) {
+            fuel::check_stop()?;
+            let id = IndexId(self.fresh_id());
+            self.put(Index { id, ..index.clone() });
+        }
         for object in &image.stored {
             fuel::check_stop()?;
-            if let Some(index) = late_index(object) {
-                let id = IndexId(self.fresh_id());
-                self.put(Index { id, ..index.clone() });
-            }
             let Object::Table(table) = object else { continue };
             if !table.checks.iter().all(|check| is_plain(&check.expr)) {
                 self.edit_table(table.id, |loaded| loaded.checks.clone_from(&table.checks));
