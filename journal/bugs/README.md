@@ -216,6 +216,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [long-numbers-in-later-indexes](new-long-numbers-in-later-indexes.md): The limit on long numbers did not bind the build of an index
 - [materialized-and-offset-0-ignored](new-materialized-and-offset-0-ignored.md): `MATERIALIZED` and `OFFSET 0` were accepted and ignored
 - [missing-view-blamed-on-a-read](new-missing-view-blamed-on-a-read.md): A read of the catalog got `42P01` for a view that it did not name
+- [move-meets-a-duplicate](new-move-meets-a-duplicate.md): A block could move on to a snapshot where its rows broke a key
 - [name-leads-to-another-node](new-name-leads-to-another-node.md): A name that had once led to another node did so for good
 - [named-window-copied-for-free](new-named-window-copied-for-free.md): A named window was copied for each use, at no charge
 - [newer-settings-unknown](new-newer-settings-unknown.md): `SET transaction_timeout = 0` got `42704`

@@ -7,7 +7,7 @@ changed one of the two rows, and the block committed. The key holds and nothing 
 
 **Cause.** A move checked only the rows and the deferred checks that the transaction had at that moment, and not those that a savepoint could bring back.
 
-**Fix.** A move checks the rows of each savepoint against every kind of constraint that is new to it, and its deferred checks too (`Workspace::fits`). Otherwise the transaction stays on its snapshot.
+**Fix.** A move checks the rows of each savepoint against every kind of constraint that is new to it, and its deferred checks too (`Workspace::misfit`). Otherwise the transaction stays on its snapshot.
 If its commit both breaks a constraint and cannot follow a migration, it gets the constraint's error.
 
 **Test.** `crates/weir/tests/migrations/order.rs`: `a_transaction_does_not_move_past_a_constraint_that_a_savepoint_would_break`.

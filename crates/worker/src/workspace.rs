@@ -115,18 +115,33 @@ impl Workspace {
         }
     }
 
-    /// A constraint that the rows at one of `savepoints` would break if it moved on to `step`, with its error.
-    /// They are in order, each with the catalog that it would have there.
+    /// A constraint that the rows at one of `savepoints` would break if it moved on to `step` and redid `amendments`,
+    /// with its error. They are in order, each with the catalog that it would have there. The keys that one of its
+    /// `laxer` snapshots lacked are checked again, since its reads do not vouch for those.
     pub(crate) async fn misfit(
         &self,
         step: &Arc<Step>,
         savepoints: &[(&Savepoint, &Arc<Catalog>)],
+        laxer: &[Arc<Catalog>],
+        amendments: &[Amendment],
         now: i64,
     ) -> Result<Option<(Constraint, Error)>> {
         let StoreAt { worker, purpose, grant, .. } = &*self.snapshot;
         for alike in savepoints.chunk_by(|(_, a), (_, b)| Arc::ptr_eq(a, b)) {
             let (first, catalog) = alike[0];
-            let (added, mut checked) = (Constraint::added(first.catalog(), catalog), None);
+            let (mut added, mut checked) = (Constraint::added(first.catalog(), catalog), None);
+            for earlier in laxer {
+                // Its own DDL may have dropped one, and answers for those that it has added.
+                let kept = Constraint::added(earlier, catalog);
+                let kept = Constraint::requirements(&kept);
+                let mut keys = Constraint::added(earlier, &step.state.catalog);
+                keys.retain(|it| {
+                    matches!(it, Constraint::Unique(_) | Constraint::ForeignKey(..))
+                        && kept.contains(&it.requirement())
+                        && !added.contains(it)
+                });
+                added.append(&mut keys);
+            }
             for &(savepoint, _) in alike {
                 // What held at the last savepoint still does, unless one of its tables has been written since.
                 let between = (checked.replace(savepoint), savepoint);
@@ -139,6 +154,8 @@ impl Workspace {
                 let mut trial =
                     Workspace::within(grant.clone(), worker, step.clone(), *purpose).transaction;
                 trial.imitate(&self.transaction, savepoint, catalog.clone());
+                // If one cannot be redone, the move fails on that by itself.
+                trial.redo(amendments.to_vec()).await?;
                 for constraint in due {
                     if let Recheck::Broken(error) = trial.recheck(constraint, now).await? {
                         return Ok(Some((constraint.clone(), error)));

@@ -171,6 +171,66 @@ fn a_stranded_writer_that_a_new_query_or_default_has_missed_is_refused_only_if_i
 }
 
 #[test]
+fn nor_past_a_key_that_its_rows_would_break_once_an_update_is_redone() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for client in [&mut writer, &mut admin] {
+        client.batch_execute("SET weir.consistency = strict")?;
+    }
+    let (unique, refers) = ("u ADD UNIQUE (n)", "o ADD FOREIGN KEY (id) REFERENCES u (k)");
+    for (insert, constraint, rival, expected) in [
+        ("u VALUES (2, 2)", unique, "n = 2", ["1", "23505"]),
+        ("o VALUES (1)", refers, "k = 2", ["1", "23503"]),
+        ("u VALUES (2, 2)", unique, "edits = 5", ["2", "ok"]),
+        ("o VALUES (1)", refers, "edits = 5", ["2", "ok"]),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        admin.batch_execute("ALTER TABLE u ADD k int DEFAULT 1, ADD edits int DEFAULT 0")?;
+        // An insert would look such a key up, and then no update of its table is redone.
+        if constraint == refers {
+            admin.batch_execute("ALTER TABLE u ADD UNIQUE (k)")?;
+        }
+        writer.batch_execute(&format!(
+            "BEGIN; UPDATE u SET edits = edits + 1 WHERE id = 1; INSERT INTO {insert}"
+        ))?;
+        admin.batch_execute(&format!("ALTER TABLE {constraint}"))?;
+        admin.batch_execute(&format!("UPDATE u SET {rival}"))?;
+        admin.batch_execute(SET_DEFAULT)?;
+        let taken = rows(&mut writer, &format!("{BY_DEFAULT} RETURNING x"))?;
+        assert_eq!([taken, codes(&mut writer, "COMMIT")], expected, "{constraint}, then {rival}");
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_to_where_a_rival_has_broken_a_key_that_it_had_moved_past() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for client in [&mut writer, &mut admin] {
+        client.batch_execute("SET weir.consistency = strict")?;
+    }
+    let (unique, refers) = ("u ADD UNIQUE (n)", "o ADD FOREIGN KEY (id) REFERENCES u");
+    for (insert, constraint, rival, expected) in [
+        ("u VALUES (2, 2)", unique, "INSERT INTO u VALUES (3, 2)", ["1", "23505"]),
+        ("o VALUES (1)", refers, "DELETE FROM u", ["1", "23503"]),
+        ("u VALUES (2, 2)", unique, "INSERT INTO u VALUES (3, 3)", ["2", "ok"]),
+        ("o VALUES (1)", refers, "UPDATE u SET n = 3", ["2", "ok"]),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        admin.batch_execute("DROP TABLE IF EXISTS w; CREATE TABLE w (id int PRIMARY KEY)")?;
+        writer.batch_execute(&format!("BEGIN; INSERT INTO {insert}"))?;
+        admin.batch_execute(&format!("ALTER TABLE {constraint}"))?;
+        admin.batch_execute("ALTER TABLE w ALTER id SET DEFAULT 2")?;
+        assert_eq!(rows(&mut writer, "INSERT INTO w DEFAULT VALUES RETURNING id")?, "2");
+        admin.batch_execute(rival)?;
+        admin.batch_execute(SET_DEFAULT)?;
+        let taken = rows(&mut writer, &format!("{BY_DEFAULT} RETURNING x"))?;
+        assert_eq!([taken, codes(&mut writer, "COMMIT")], expected, "{constraint}, then {rival}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_replacement_waits_for_the_writers_that_have_read_the_view() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

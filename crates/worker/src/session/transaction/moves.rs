@@ -172,6 +172,11 @@ impl Session {
         let (transaction, known) =
             (&data.workspace.transaction, &data.workspace.step().state.catalog);
 
+        let mut amendments = transaction.amendments_valid_in(&step.state.catalog);
+        // A rollback could bring back a version of the row that was made from the older one.
+        amendments.retain(|it| open.savepoints.is_empty() || it.revisions.len() == 1);
+        amendments.retain(|_| data.draft.is_none());
+
         // Its next statements would be planned as if every constraint held. It may yet mend its rows, so that is for its commit to judge.
         // A rollback does not take it back to this snapshot, so the same goes for whatever a savepoint can bring back.
         let present = transaction.savepoint();
@@ -182,16 +187,12 @@ impl Session {
         if !states.iter().all(|(rows, catalog)| transaction.keeps_deferred_in(rows, catalog)) {
             return Ok(false);
         }
-        let misfit = data.workspace.misfit(&step, &states, now).await.map_err(expired)?;
-        if let Some((constraint, error)) = misfit {
+        let misfit = data.workspace.misfit(&step, &states, &data.laxer, &amendments, now);
+        if let Some((constraint, error)) = misfit.await.map_err(expired)? {
             data.obstacle = fails_at_once(&constraint).then_some(error);
             return Ok(false);
         }
 
-        let mut amendments = transaction.amendments_valid_in(&step.state.catalog);
-        // A rollback could bring back a version of the row that was made from the older one.
-        amendments.retain(|it| open.savepoints.is_empty() || it.revisions.len() == 1);
-        amendments.retain(|_| data.draft.is_none());
         // A cursor stays on its snapshot, so all that it may yet read must be the same on both.
         let cursors = self.portals.started().filter(|_| transaction.has_open_query());
         let unread = cursors.flat_map(tables_of).filter(|&table| known.table(table).is_some());
