@@ -8,6 +8,6 @@
 
 **Fix.** The pairs that PostgreSQL compares get `0A000` (`postgres_compares` in `crates/sql/src/ddl/constraint.rs`).
 
-**Test.** `tests/sql/constraints.slt`, the table `amounts`.
+**Test.** `tests/sql/constraints.slt`, the tables `amounts` and `short_codes`.
 
 **Cost.** None.

@@ -338,7 +338,7 @@ fn postgres_compares(child: &Type, parent: &Type) -> bool {
             (child, parent),
             (Float8, Float4)
                 | (Timestamp | TimestampTz, Date | Timestamp)
-                | (Type::Name, Type::Varchar(_))
+                | (Type::Name | Type::Char, Type::Varchar(_))
         )
 }
 
