@@ -201,7 +201,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [large-worker-refills-slowly](new-large-worker-refills-slowly.md) (**open**): A worker that lost its disk was not healthy again within 30 s
 - [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md): A write within the limit on a transaction took voters past `--memory`
 - [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
-- [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md): One seed of the simulator did not end its last reading in time
+- [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md) (**open**): One seed of the simulator did not end its last reading in time
 - [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
 - [lastval-outlives-its-sequence](new-lastval-outlives-its-sequence.md): `lastval()` gave a value of a sequence that was gone
 - [late-action-fits-no-order](new-late-action-fits-no-order.md): A new foreign key deleted rows for an open transaction, where neither order of the two would have

@@ -114,22 +114,13 @@ impl<'a, C: Connect> Client<'a, C> {
 
     /// Sends lone statements without waiting for replies between them. Tells whether all had one.
     pub async fn pipeline(&mut self, round: i64, statements: Vec<Statement>) -> bool {
-        Some(statements.len()) == self.pipeline_while_patient(round, statements).await
-    }
-
-    /// The same, but tells how many had a reply before the client's timeout. `None` if anything else went wrong.
-    pub async fn pipeline_while_patient(
-        &mut self,
-        round: i64,
-        statements: Vec<Statement>,
-    ) -> Option<usize> {
-        let mut connection = self.take_connection().await?;
+        let Some(mut connection) = self.take_connection().await else { return false };
         let (run, session) = (self.run, connection.session);
         let texts = statements.iter().map(|statement| Sql::of(round, statement)).collect_vec();
         // Half of the connections prepare. A failure here will show again when the text is sent.
         for sql in texts.iter().filter(|_| session.id % 2 == 0) {
             if connection.prepare(sql).await == Err(Failure::Unknown) {
-                return None;
+                return false;
             }
         }
         let sent = run.now();
@@ -141,10 +132,8 @@ impl<'a, C: Connect> Client<'a, C> {
             statements.iter().zip(&outcomes).any(|(it, (end, _))| it.writes() && is_such(end))
         };
         run.rivals.end(session.id, has_write(may_have_effect), has_write(is_in_doubt));
-        let (mut in_time, mut keep) = (Some(statements.len()), true);
-        for (number, (statement, (mut outcome, answered))) in
-            statements.into_iter().zip(outcomes).enumerate()
-        {
+        let (mut complete, mut keep) = (true, true);
+        for (statement, (mut outcome, answered)) in statements.into_iter().zip(outcomes) {
             if let Statement::Select(query) = &statement
                 && let Source::Migrated(number) = query.source
             {
@@ -155,16 +144,13 @@ impl<'a, C: Connect> Client<'a, C> {
                     continue;
                 }
             }
-            if outcome.is_err() {
-                let is_late = is_in_doubt(&outcome) && answered - sent >= connection.timeout;
-                in_time = in_time.filter(|_| is_late).map(|count| count.min(number));
-            }
             let answered = outcome.is_ok().then_some(answered);
             match &outcome {
                 Ok(_) if statement.writes() => run.count(|counts| &mut counts.writes),
                 Ok(_) => run.count(|counts| &mut counts.reads),
                 Err(failure) => keep &= self.survives(failure, session, &statement),
             }
+            complete &= outcome.is_ok();
             if outcome.is_ok() || statement.writes() && outcome == Err(Failure::Unknown) {
                 self.record(Event {
                     session,
@@ -175,7 +161,7 @@ impl<'a, C: Connect> Client<'a, C> {
             }
         }
         self.connection = keep.then_some(connection);
-        in_time
+        complete
     }
 
     pub async fn transact(&mut self, round: i64, transaction: Transaction) {

@@ -102,7 +102,7 @@ pub struct Connection {
     pub session: Session,
     link: Arc<Link>,
     prepared: BTreeMap<String, tokio_postgres::Statement>,
-    pub timeout: Duration,
+    timeout: Duration,
     mishaps: Mishaps,
     /// When the last statement that had a reply was sent. A fault since then may show only now.
     last_sound: Cell<Instant>,

@@ -403,17 +403,8 @@ impl<C: Connect> Workload<C> {
     }
 
     /// Sends every query until all are answered. A try that fails after the `deadline` is the last.
-    ///
-    /// A query's timeout includes its wait behind the others, so a try that runs out of time is taken up where
-    /// it stopped. After any other failure, all must be answered again.
     async fn survey(&self, client: &mut Client<'_, C>, round: i64, deadline: Instant) {
-        let mut left = self.every_query();
-        while !self.has_failed() {
-            match client.pipeline_while_patient(round, left.clone()).await {
-                Some(answered) if answered == left.len() => return,
-                Some(answered) => drop(left.drain(..answered)),
-                None => left = self.every_query(),
-            }
+        while !self.has_failed() && !client.pipeline(round, self.every_query()).await {
             if Instant::now() > deadline {
                 let detail = format!("a worker does not answer for round {round}");
                 return self.run.violated(Kind::NoConvergence, detail);

@@ -22,13 +22,13 @@ impl Connect for DownUntil {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         let (ours, theirs) = duplex(1 << 16);
-        tokio::spawn(serve_no_rows(theirs, |_, _| Some(Duration::ZERO)));
+        tokio::spawn(serve_no_rows(theirs, |_| Some(Duration::ZERO)));
         Ok(ours)
     }
 }
 
-/// How long a query takes, by its text and its number on its connection. `None` closes that instead.
-type Delay = fn(&[u8], usize) -> Option<Duration>;
+/// How long a query takes, by its number on its connection. `None` closes that instead.
+type Delay = fn(usize) -> Option<Duration>;
 
 /// Answers every simple query with no rows. It refuses to prepare, so clients send only those.
 async fn serve_no_rows(mut socket: DuplexStream, delay: Delay) -> io::Result<()> {
@@ -38,7 +38,7 @@ async fn serve_no_rows(mut socket: DuplexStream, delay: Delay) -> io::Result<()>
         let mut body = vec![0; socket.read_u32().await? as usize - 4];
         socket.read_exact(&mut body).await?;
         if tag == Some(b'Q') {
-            let Some(delay) = delay(&body, queries) else { return Ok(()) };
+            let Some(delay) = delay(queries) else { return Ok(()) };
             sleep(delay).await;
             queries += 1;
         }
@@ -109,18 +109,15 @@ async fn violations_of_survey(worker: Slow) -> Vec<Kind> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_survey_may_outlast_the_timeout_but_none_of_its_queries_may() {
-    assert_eq!(violations_of_survey(Slow(|_, _| Some(Duration::from_millis(200)))).await, []);
-    let one_is_too_slow = Slow(|text, _| {
-        let is_it = text.starts_with(b"SELECT id, a, b FROM whole_top ");
-        Some(Duration::from_millis(if is_it { 5001 } else { 0 }))
-    });
-    assert_eq!(violations_of_survey(one_is_too_slow).await, [Kind::NoConvergence]);
+async fn a_worker_that_stalls_in_every_long_pipeline_fails_its_survey() {
+    assert_eq!(violations_of_survey(Slow(|_| Some(Duration::from_millis(100)))).await, []);
+    let stalls = Slow(|number| Some(Duration::from_secs(if number < 30 { 0 } else { 10 })));
+    assert_eq!(violations_of_survey(stalls).await, [Kind::NoConvergence]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_survey_starts_over_if_its_connection_is_lost() {
-    let closes = Slow(|_, number| (number < 30).then_some(Duration::ZERO));
+    let closes = Slow(|number| (number < 30).then_some(Duration::ZERO));
     assert_eq!(violations_of_survey(closes).await, [Kind::NoConvergence]);
 }
 
