@@ -11,6 +11,7 @@ A view was replaced through it, and the other two went on serving the old view.
 
 **What remains, and why.** A log that has forgotten that workers joined or were removed does not know how many are half. The workers that went on without it may all be strangers to it, and
 it then sees the same as if nothing had been lost. To wait for every member that it knows would only narrow that, and one dead worker would stop every migration after a restart of the voters.
+A [drain](new-drained-workers-hold-up-an-epoch.md) counts as a removal here. If one restore forgets it, and a second brings it back, the log does not wait for workers that went on as full members in between.
 
 **Test.** The scene `change-after-lost-excuse` in `tools/simulator/src/scene/outages.rs`. Expected to fail: `tests/known-bugs/log_forgets_a_removal.py`.
 

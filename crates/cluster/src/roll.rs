@@ -32,7 +32,8 @@
 //! - No drain begins while the members are in doubt. So one that is draining now was so before whatever the log has forgotten.
 //!
 //! A forgotten roll then has over half of the members among those that are not draining now. Or else no excuse was
-//! forgotten, and it has all that are in doubt.
+//! forgotten, and it has all that are in doubt. Like a removal, a drain is not covered if one restore of the log forgets it
+//! and another brings it back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
