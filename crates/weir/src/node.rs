@@ -34,6 +34,8 @@ const STORE_FOLDER: &str = "store";
 const SET_ASIDE: &str = "set-aside";
 /// Set in the environment of a worker that has run itself again.
 const RUN_AGAIN: &str = "WEIR_RUN_AGAIN";
+/// On Linux, the program that this process runs, even if it has been deleted.
+const OWN_PROGRAM: &str = "/proc/self/exe";
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -94,12 +96,12 @@ impl Node {
             self.voters.security.check(flag, std::slice::from_ref(at))?;
         }
         let (address, memory) = (self.address()?, self.limits.memory()?);
-        let folder = Folder::lock(&self.dir)?;
         crate::logging::start()?;
+        prepare_process();
+        let folder = lock_folder(&self.dir)?;
         // Its files hold the rows and the passwords' verifiers.
         umask(Mode::RWXG | Mode::RWXO);
         folder.keep_private(&[LOG_FOLDER, STORE_FOLDER]);
-        prepare_process();
         crate::block_on(self.limits.threads(1), self.serve(address, &folder, memory))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
         signal_hook::low_level::exit(0)
@@ -223,13 +225,32 @@ fn start_over(folder: &Folder, head: u64) -> Result<()> {
 
 /// Runs this program again in the same process. It returns only if that fails.
 fn run_again() -> Result<()> {
-    let mut again = std::process::Command::new(std::env::current_exe()?);
-    again.args(std::env::args_os().skip(1)).env(RUN_AGAIN, "");
+    // Its file has no name any more if it has been replaced, as by an upgrade.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut again = std::process::Command::new(program.unwrap_or(OWN_PROGRAM.into()));
+    let mut args = std::env::args_os();
+    again.arg0(args.next().unwrap_or_default()).args(args).env(RUN_AGAIN, "");
     Err(again.exec()).context("cannot start over")
 }
 
-/// A worker that has run itself again may still have the fault that made it. Nobody is there to be told, and
-/// perhaps nobody to start it once more, so it waits.
+/// A worker that has run itself again may still have the fault that made it, such as a disk that has turned
+/// read-only. Nobody is there to be told, and perhaps nobody to start it once more, so it waits.
+fn lock_folder(path: &Path) -> Result<Folder> {
+    loop {
+        match Folder::lock(path) {
+            Err(error) if std::env::var_os(RUN_AGAIN).is_some() => {
+                tracing::error!(
+                    error = format!("{error:#}"),
+                    "cannot lock the folder; trying again"
+                );
+                std::thread::sleep(REOPEN_PAUSE);
+            }
+            locked => return locked,
+        }
+    }
+}
+
+/// It waits as [`lock_folder`] does.
 async fn open_store(path: &Path, memory_bytes: u64) -> Result<RocksEngine> {
     loop {
         match RocksEngine::open(path, memory_bytes) {

@@ -251,12 +251,16 @@ fn a_disk_that_inserts_have_filled_is_freed_by_dropping_the_table() {
 
 /// A cluster whose last `small` workers have 64 MiB free, with the notes and an empty table `noise`.
 fn cramped(workers: usize, small: usize) -> Option<(Cluster, Vec<SmallDisk>)> {
+    cramped_with(Options { workers, ..Options::new(WEIR) }, small)
+}
+
+fn cramped_with(options: Options, small: usize) -> Option<(Cluster, Vec<SmallDisk>)> {
     if !rustix::process::geteuid().is_root() {
         eprintln!("not run: only root can mount a small disk");
         return None;
     }
-    let mut cluster = Cluster::launch(Options { workers, ..Options::new(WEIR) }).unwrap();
-    let disks = Vec::from_iter(cluster.workers[workers - small..].iter_mut().map(SmallDisk::mount));
+    let (ample, mut cluster) = (options.workers - small, Cluster::launch(options).unwrap());
+    let disks = Vec::from_iter(cluster.workers[ample..].iter_mut().map(SmallDisk::mount));
     disks.iter().for_each(|disk| fs::write(disk.0.join("ballast"), vec![1; 64 << 20]).unwrap());
     cluster.init().unwrap();
     let mut client = cluster.workers[0].connect().unwrap();
@@ -511,10 +515,9 @@ fn a_disk_of_another_cluster_is_refused_and_left_alone() {
     assert_notes(&theirs.workers[2], 2);
 }
 
-#[test]
-fn a_lone_worker_whose_flush_has_failed_starts_again_by_itself() {
-    let Some((mut cluster, disks)) = cramped(1, 1) else { return };
-    let worker = &cluster.workers[0];
+/// Gives a lone, cramped worker 2000 notes and has its next flush fail. The file at `block`, given the
+/// folder of its database, cannot be opened until the folder that this returns is removed.
+fn strand(worker: &Node, block: impl Fn(&Path) -> PathBuf) -> PathBuf {
     let mut client = worker.connect().unwrap();
     client.batch_execute(&insert(1, 2000)).unwrap();
     // This leaves no room for a second store.
@@ -525,15 +528,41 @@ fn a_lone_worker_whose_flush_has_failed_starts_again_by_itself() {
             .unwrap();
     }
 
-    // Folders take the names of its next files, and that of the lock, without which it cannot be opened.
-    let lock = fs::read_dir(disks[0].0.join("store")).unwrap().next().unwrap().unwrap().path();
-    let lock = lock.join("LOCK");
-    (0..5_000).for_each(|n| drop(fs::create_dir(lock.with_file_name(format!("{n:06}.sst")))));
-    fs::remove_file(&lock).and_then(|()| fs::create_dir(&lock)).unwrap();
+    // Folders take the names of its next files.
+    let database =
+        fs::read_dir(worker.dir().join("store")).unwrap().next().unwrap().unwrap().path();
+    (0..5_000).for_each(|n| drop(fs::create_dir(database.join(format!("{n:06}.sst")))));
+    let blocked = block(&database);
+    fs::remove_file(&blocked).and_then(|()| fs::create_dir(&blocked)).unwrap();
     // Something to flush. It does not matter if an earlier flush has failed already.
     let _ = client
         .batch_execute("SET statement_timeout = '10s'; CREATE TABLE spare (id int PRIMARY KEY)");
-    wait_for_log(worker, "cannot open the store; trying again");
+    blocked
+}
+
+#[test]
+fn a_lone_worker_whose_flush_has_failed_starts_again_by_itself() {
+    let Some((mut cluster, _disks)) = cramped(1, 1) else { return };
+    let lock = strand(&cluster.workers[0], |database| database.join("LOCK"));
+    wait_for_log(&cluster.workers[0], "cannot open the store; trying again");
+
+    fs::remove_dir(&lock).unwrap();
+    cluster.wait_healthy().unwrap();
+    cluster.check_alive().unwrap();
+    assert_notes(&cluster.workers[0], 2000);
+}
+
+#[test]
+fn a_worker_starts_again_though_its_binary_is_replaced_and_its_folder_cannot_be_written() {
+    let folder = tempfile::tempdir_in(Path::new(WEIR).parent().unwrap()).unwrap();
+    let binary = folder.path().join("weir");
+    fs::hard_link(WEIR, &binary).unwrap();
+    let options = Options { workers: 1, ..Options::new(&binary) };
+    let Some((mut cluster, _disks)) = cramped_with(options, 1) else { return };
+    fs::remove_file(&binary).and_then(|()| fs::hard_link(WEIR, &binary)).unwrap();
+    let worker = &cluster.workers[0];
+    let lock = strand(worker, |_| worker.dir().join("lock"));
+    wait_for_log(worker, "cannot lock the folder; trying again");
 
     fs::remove_dir(&lock).unwrap();
     cluster.wait_healthy().unwrap();
