@@ -252,6 +252,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
 - [replies-were-not-counted](new-replies-were-not-counted.md): Pages, answers and statements that waited for a client were not counted
 - [rerun-kept-parts-of-the-first-run](new-rerun-kept-parts-of-the-first-run.md): A batch that was run again kept the first run's notices, and hid its `PREPARE`
+- [restart-ended-the-worker](new-restart-ended-the-worker.md): A worker that was to restart itself exited instead
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
 - [restore-gives-up-on-a-line](new-restore-gives-up-on-a-line.md): A restore or a backup of the longest arrays gave up when memory was short for a moment
 - [restore-has-no-room-for-a-check](new-restore-has-no-room-for-a-check.md): A restore had no room to compute a `CHECK` or an index's condition that a row had passed
@@ -278,6 +279,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [small-read-shed-after-its-first-rows](new-small-read-shed-after-its-first-rows.md): A small read got `57P03` at once if memory was short after its first batch
 - [snapshot-moved-past-a-revocation](new-snapshot-moved-past-a-revocation.md): A transaction moved its snapshot past a REVOKE that it had to come before, and not past a rebuild
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
+- [stale-store-restarted-in-vain](new-stale-store-restarted-in-vain.md): A worker with a stale store restarted when the log could not help it
 - [stale-stores-wait-for-a-restart](new-stale-stores-wait-for-a-restart.md): Shards whose replicas were all stale waited for a restart
 - [statement-prepared-again-differs](new-statement-prepared-again-differs.md): An unnamed statement that was prepared again could mean something else
 - [stopped-machine-keeps-old-promises](new-stopped-machine-keeps-old-promises.md): A virtual machine that had been stopped took an old vote, or an old farewell, for new

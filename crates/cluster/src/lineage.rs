@@ -91,6 +91,12 @@ impl Lineage {
         }
     }
 
+    /// The stamp of its entry at `position`. If that term is not remembered, one that gets the benefit of the doubt.
+    pub fn stamp_at(&self, position: Position) -> Stamp {
+        let start = self.starts.iter().find(|start| start.position <= position);
+        Stamp { term: start.map_or_else(Term::default, |start| start.term), position }
+    }
+
     /// Whether this log has been through `epoch`. Of two that each have an epoch which the other lacks, only
     /// the clocks say which is the newer. An epoch from before all that is remembered gets the benefit of the doubt.
     pub fn has_epoch(&self, epoch: u64) -> bool {

@@ -375,14 +375,25 @@ async fn rewrite_part(
 
 /// Waits until a shard can only be brought back by the log, from this worker's stale store. All that the
 /// worker has in memory is at a later position, so it has to start again. To others that is a crash.
+///
+/// That is of no use while the log is out of reach, or once it has been cut past the stale store. And it would
+/// discard what may then be the only copy that is up to date.
 pub async fn until_stranded(replica: &Replica) {
     let mut since = Instant::now();
-    while since.elapsed() < STRANDED_PATIENCE {
+    loop {
         sleep(RETRY_AFTER).await;
-        if !is_stranded(replica).await {
+        let is_due = since.elapsed() >= STRANDED_PATIENCE;
+        if (is_due && !could_catch_up(replica).await) || !is_stranded(replica).await {
             since = Instant::now();
+        } else if is_due {
+            return;
         }
     }
+}
+
+async fn could_catch_up(replica: &Replica) -> bool {
+    let durable = replica.writer.lock().await.progress().durable;
+    replica.stream.could_start_from(durable).await
 }
 
 /// Whether no replica serves some shard of the stale store, and a start would lose no last copy.

@@ -7,6 +7,7 @@
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Entry, Term};
 use weir_net::Address;
@@ -19,6 +20,8 @@ use crate::protocol::{Fetch, Fetched};
 
 /// Generous, for a very large entry. A dead parent is noticed sooner, by its missing proofs.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// Long enough for a large entry too, though a voter that is silent is waited for.
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A parent is left if it lacks an entry that was committed this long ago.
@@ -64,6 +67,16 @@ impl Shared {
                 self.receive(head, entries).await;
             }
         }
+    }
+
+    /// Whether some voter gives the entries that follow `position`, and none says that it has dropped them.
+    pub(super) async fn voters_have_all_after(&self, position: Position) -> bool {
+        let after = self.window.head().state.lineage.stamp_at(position);
+        let voters = self.route.lock().voters();
+        let ask = |voter| self.endpoint.call(voter, Fetch { after }, INQUIRY_TIMEOUT);
+        let replies = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
+        replies.iter().any(|it| matches!(it, Fetched::Entries { head, .. } if *head >= position))
+            && !replies.iter().any(|it| matches!(it, Fetched::Start { .. }))
     }
 
     /// Returns whether `parent` is worth asking again at once.

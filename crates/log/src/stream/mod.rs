@@ -297,6 +297,11 @@ impl Stream {
         Ok(proof.map_err(|_| Refusal::Unavailable)?.position)
     }
 
+    /// Whether a stream that was started at the earlier `position` could now be given all the entries after it.
+    pub async fn could_start_from(&self, position: Position) -> bool {
+        self.0.proofs.any_within(IN_TOUCH) && self.0.voters_have_all_after(position).await
+    }
+
     /// Waits until every worker has received the committed `position`, or could no longer serve a
     /// read without it. That takes a second at most. A worker that has been marked down for that long
     /// is not waited for: it either knows so, or has no proof that is fresh.
