@@ -14,7 +14,8 @@ Then it is sound, and the next can go. This also mends three damaged stores. Wit
 Only the first tries, even if the other has more room, since the fixed order is what keeps both from going at once.
 Nor can the bad rows be mended in place: RocksDB drops a file only by a compaction, which cannot read it, or from under the snapshots that reads are using. Room on either disk ends the wait, and so does a new worker to which one of the two is drained.
 
-**Test.** In `crates/store/tests/cluster/damage.rs`: `two_damaged_stores_with_no_room_are_mended_from_the_third`, `damaged_stores_with_no_room_leave_two_copies_of_each_row_throughout` and `a_store_is_not_rewritten_in_part_if_a_peer_is_lost_meanwhile`.
-Expected to fail: `two_stores_with_no_room_that_are_damaged_in_every_shard_are_mended`.
+**Test.** In `crates/store/tests/cluster/damage.rs`: `two_damaged_stores_with_little_room_are_mended_from_the_third`, `damaged_stores_with_no_room_leave_two_copies_of_each_row_throughout`,
+`a_crash_during_a_rewrite_in_part_leaves_two_copies_of_each_row` and `a_store_is_not_rewritten_in_part_if_a_peer_is_lost_meanwhile`.
+Expected to fail: `two_damaged_stores_with_no_room_are_mended_from_the_third`, whose disks have room for no shard at all, and `two_stores_with_no_room_that_are_damaged_in_every_shard_are_mended`.
 
 **Cost.** While they wait, the peers read the store's shards through again, 30 s after each attempt. The shards that it gives up have two replicas until they are copied, as when a store is emptied.

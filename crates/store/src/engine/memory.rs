@@ -34,7 +34,9 @@ pub enum Room {
     /// Anything.
     #[default]
     Ample,
-    /// More rows, but no second copy of even a quarter of those that it has.
+    /// More rows, and a second copy of a quarter of those that it has.
+    Little,
+    /// More rows, but no second copy of those that it has.
     Tight,
     /// Only what its reserve is for.
     Reserve,
@@ -153,7 +155,12 @@ impl Engine for MemoryEngine {
     fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {
         let Disk { room, written, .. } = &*self.0.lock();
         let rows = || prefixes.iter().flat_map(|prefix| range(written, prefix, prefix)).count();
-        *room == Room::Ample || (*room == Room::Tight && rows() <= written.len() / 4)
+        match room {
+            Room::Ample => true,
+            Room::Little => rows() <= written.len() / 4,
+            Room::Tight => prefixes.is_empty(),
+            Room::Reserve => false,
+        }
     }
 
     fn begin_successor(&self) -> Result<(), EngineError> {
