@@ -46,7 +46,7 @@ Expected to fail: `tests/known-bugs/retried_copy_fails_a_writer.py`.
 A block that a rename had passed, and that a later migration then stranded, got `40001` for writing the table. It now moves on to [a step between the two](new-old-query-after-its-replacement.md).
 
 Still open: a writer that comes to a replaced query or default and cannot move on gets `40001`, and loses nothing. It used to commit by the old one, which was worse. That is so if its rows break a new foreign key that is deferrable or has actions,
-if it has since used something by the old schema that the new one lacks, or if it was stranded and the change missed its worker. To spare it, the change would have to wait for every open writer.
+if it has since used something by the old schema that the new one lacks, if it has a savepoint and has twice updated a row that another writer then changed, or if it was stranded and the change missed its worker. To spare it, the change would have to wait for every open writer.
 Expected to fail: `tests/known-bugs/writer_held_back_from_a_new_query.py`.
 
 **Test.** `crates/weir/tests/migrations/moves.rs`, all but its last test. `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and

@@ -124,6 +124,42 @@ fn a_writer_moves_past_a_replacement_before_an_error_would_hold_it_back() -> Res
 }
 
 #[test]
+fn a_writer_with_an_open_cursor_does_not_move_on_merely_in_case_of_an_error() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(SCHEMA)?;
+    writer.batch_execute(
+        "BEGIN; INSERT INTO o VALUES (1); DECLARE c CURSOR FOR SELECT n FROM u WHERE id = 1; SAVEPOINT s",
+    )?;
+    admin.batch_execute(SET_DEFAULT)?;
+    writer.batch_execute("INSERT INTO o VALUES (2)")?;
+    admin.batch_execute("INSERT INTO u VALUES (2, 2)")?;
+    assert_eq!(codes(&mut writer, "COMMIT"), "ok");
+    Ok(())
+}
+
+#[test]
+fn a_reader_does_not_move_to_a_waypoint_that_lacks_what_it_reads() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut reader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (drop, restore, read) in [
+        ("DROP VIEW one", "CREATE VIEW one AS SELECT 2 AS n", "TABLE one"),
+        ("ALTER TABLE t DROP x", "ALTER TABLE t ADD x int", "SELECT x FROM t"),
+    ] {
+        admin.batch_execute(&format!("{SCHEMA}; {BY_DEFAULT}"))?;
+        reader.batch_execute("BEGIN; TABLE o")?;
+        [drop, STRAND, restore].iter().try_for_each(|step| admin.batch_execute(step))?;
+        for _ in 0..2 {
+            assert_eq!(rows(&mut reader, read)?, "1", "{drop}");
+            // Nor does it for a statement that only the later change has outdated.
+            reader.batch_execute("TABLE o")?;
+        }
+        reader.batch_execute("COMMIT")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_block_takes_a_new_query_that_has_other_columns() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

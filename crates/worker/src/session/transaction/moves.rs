@@ -62,7 +62,8 @@ impl Session {
             if only_reads && data.workspace.has_read_schema() {
                 return Ok(false);
             }
-            if !(drift.outdates(&usage) || self.must_not_fail_behind(source))
+            let is_wary = self.must_not_fail_behind(source);
+            if !(drift.outdates(&usage) || is_wary)
                 || self.data().stuck_before == Some(latest.version())
             {
                 return Ok(false);
@@ -75,9 +76,20 @@ impl Session {
             // A writer must not go by a view that is gone. It gets the error that it would in PostgreSQL.
             let is_gone = |it: &Premise| matches!(it, Premise::View(_)) && drift.supersedes(it);
             let is_invalid = !only_reads && usage.premises.iter().any(is_gone);
-            // What its own DDL has made is not in the latest catalog.
+            // One that is stranded gets no further than its waypoint, which may lie between a drop and its undoing.
+            let goal = match self.data().waypoint() {
+                Some(waypoint) if self.is_stranded(&drift) => {
+                    let known = &self.data().workspace.step().state.catalog;
+                    if !is_wary && !Drift::between(known, &waypoint.state).outdates(&usage) {
+                        return Ok(false);
+                    }
+                    waypoint.state.catalog.clone()
+                }
+                _ => latest,
+            };
+            // What its own DDL has made is not in that catalog.
             if !self.has_changed_catalog()
-                && !self.bind_source(source, &latest).await.map_or(is_invalid, fits)
+                && !self.bind_source(source, &goal).await.map_or(is_invalid, fits)
             {
                 return Ok(false);
             }
@@ -85,12 +97,20 @@ impl Session {
         self.move_to_latest().await
     }
 
+    /// Whether its statements so far would have meant something else after `drift`.
+    fn is_stranded(&mut self, drift: &Drift) -> bool {
+        let premises = self.data().view_reads.premises().copied().collect();
+        drift.strands(&self.with_earlier(Usage { premises, ..Usage::default() }))
+    }
+
     /// Whether a writer should move on in case this statement fails. It could go on from a savepoint, and the
-    /// error would keep it from a new query or default.
+    /// error would keep it from a new query or default. With an open cursor the move is the greater risk,
+    /// since it would then conflict with every write of that cursor's tables.
     pub(in crate::session) fn must_not_fail_behind(&mut self, source: &Source) -> bool {
         self.transaction.as_ref().is_some_and(|open| open.depth() > 0)
             && !source.parsed.ends_failed_transaction()
             && self.data().writes > 0
+            && !self.data().workspace.transaction.has_open_query()
             && self.drift().is_some_and(|drift| drift.supersedes_any())
     }
 
@@ -148,8 +168,7 @@ impl Session {
             data.drift_as_reader = None;
             return Ok(true);
         }
-        let between = data.workspace.step().state.catalog.version() + 1..version;
-        match data.writer.waypoint().filter(|it| between.contains(&it.state.catalog.version())) {
+        match data.waypoint().filter(|it| it.state.catalog.version() < version) {
             Some(waypoint) => guard.run(self.move_on(waypoint)).await,
             None => Ok(false),
         }
@@ -217,6 +236,12 @@ impl Session {
 }
 
 impl Data {
+    /// Its waypoint, unless it has come that far.
+    fn waypoint(&self) -> Option<Arc<Step>> {
+        let known = self.workspace.step().state.catalog.version();
+        self.writer.waypoint().filter(|it| known < it.state.catalog.version())
+    }
+
     fn has_used(&self, premise: Premise) -> bool {
         self.view_reads.premises().any(|it| *it == premise)
             || !self.workspace.transaction.premises_where(|it| *it == premise).is_empty()
