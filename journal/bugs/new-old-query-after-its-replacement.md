@@ -25,7 +25,7 @@ A block that had used nothing which had changed is not waited for. It could stil
 
 | What held it back | Now |
 |---|---|
-| A later migration changed something that it had used | It moves on to the last step before that, its *waypoint*. Its worker notes that whenever a migration asks for writers (`Writers::catch_up`). A further replacement of a view that it would find there waits for it |
+| A later migration changed something that it had used | It moves on to the last step before that, its *waypoint*. Its worker notes that whenever a migration asks for writers (`Writers::catch_up`). A further change of a view or [a default](new-old-default-at-a-waypoint.md) that it would find there waits for it |
 | Its statement would have other columns. So it was even with a plain `SELECT * FROM v WHERE key = 1` | A text is bound anew. A writer moves on whatever the columns, so a statement that it had prepared gets `0A000`, as in PostgreSQL |
 | A statement failed by the old schema, and it went on from a savepoint | A writer with a savepoint moves on at its first statement after the change, [unless it has a cursor open](new-needless-move-fails-a-block.md) |
 | Its rows, or a savepoint's, break a new constraint | Its `COMMIT` gets that constraint's error. It must come after the replacement, and there PostgreSQL would have refused those rows |
@@ -58,7 +58,7 @@ The other premises were settled so:
 | A constraint or a key that is dropped | Commits. Its rows met the stricter schema, and so meet the laxer one. An action or an `ON CONFLICT` that it set off stands, as for a dropped view |
 
 **Test.** `crates/weir/tests/migrations/order.rs`: the tests of a replacement, `a_writer_that_a_new_query_or_default_has_missed_is_refused`, `a_change_waits_for_as_long_as_a_writer_is_open_that_could_not_move_past_it`
-and the seven after it. For a block that is held back: the first eight tests there. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
+and the seven after it. For a block that is held back: the first nine tests there. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
 Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py` and `old_default_of_an_unknown_column.py`.
 
 **Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view. A replacement, a new default, or a new relation with a view's former name, also waits for one that could not move on.

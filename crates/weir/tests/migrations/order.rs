@@ -109,6 +109,25 @@ fn a_block_that_a_later_migration_strands_still_moves_past_the_earlier_ones() ->
 }
 
 #[test]
+fn a_new_default_waits_for_a_stranded_writer_that_would_find_its_table_at_a_waypoint() -> Result<()>
+{
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let rebuild = "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, x int DEFAULT 1)";
+    for change in ["ALTER TABLE t ALTER y SET DEFAULT 2", SET_DEFAULT] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(STRANDED)?;
+        let steps = [rebuild, STRAND, "ALTER TABLE t ADD y int DEFAULT 1", change];
+        let migration = Migrating::start(&cluster, &steps)?;
+        let outcome = codes(&mut writer, &format!("{BY_DEFAULT}; COMMIT"));
+        assert_eq!((migration.conduct, &*outcome), ("waits", "ok ok"), "{change}");
+        assert_eq!(migration.end(), "ok");
+        assert_eq!(rows(&mut admin, "TABLE t")?, "1,1,1", "{change}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_writer_moves_past_a_replacement_before_an_error_would_hold_it_back() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

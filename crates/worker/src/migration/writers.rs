@@ -712,10 +712,9 @@ fn standing(usage: &Usage, change: &Change, drifts: &BTreeMap<u64, Arc<Drift>>) 
     let has_drifted = drift.is_some_and(|drift| drift.strands(usage));
     // Its next read may strand it, since it would not move on for that.
     let stays = usage.reads_schema && usage.written.is_empty();
-    // A view's name may lead it to its waypoint, and there to another view.
-    let may_move = has_drifted && drift.is_some_and(|drift| drift.supersedes_any());
+    // It may yet move on to its waypoint, and find other tables and views there.
     if change.could_fail(usage, has_drifted)
-        || (may_move && usage.at_waypoint().is_some_and(|it| change.could_fail(&it, true)))
+        || (has_drifted && usage.at_waypoint().is_some_and(|it| change.could_fail(&it, true)))
     {
         Standing::InTheWay
     } else if change.may_be_outlived(usage, has_drifted || stays)
