@@ -304,6 +304,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md): A migration that is waiting for open writers was undone if its worker dies
 - [widening-with-using-refused](new-widening-with-using-refused.md): The widening that Django and Knex send was refused
 - [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders
+- [write-by-a-name-that-had-gone](new-write-by-a-name-that-had-gone.md): A block that came to a table after its rename got `40001` for writing it
 - [write-larger-than-the-disks](new-write-larger-than-the-disks.md): One write that is larger than the room on the disks froze the cluster until they were grown
 - [writers-that-a-copy-passed](new-writers-that-a-copy-passed.md): The copy of a column passed writers that PostgreSQL would have waited for
 - [writes-that-a-rename-missed](new-writes-that-a-rename-missed.md): A value that a default or a foreign key wrote was lost across a rename

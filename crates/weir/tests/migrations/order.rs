@@ -463,6 +463,29 @@ fn a_block_that_has_come_to_a_view_after_it_had_gone_can_only_read() -> Result<(
 }
 
 #[test]
+fn a_block_that_has_read_by_a_name_that_had_gone_gets_that_error_for_writing_the_table()
+-> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (of_table, of_column) = ("ALTER TABLE a RENAME TO b", "ALTER TABLE a RENAME n TO m");
+    for (rename, write, outcome) in [
+        (of_table, "INSERT INTO a VALUES (1, 1)", "ok 42P01 ok"),
+        (of_column, "INSERT INTO a (id, n) VALUES (1, 1)", "ok 42703 ok"),
+        (of_table, "INSERT INTO other VALUES (1)", "ok ok ok"),
+    ] {
+        admin.batch_execute(
+            "DROP TABLE IF EXISTS a, b, other;
+             CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE other (id int PRIMARY KEY)",
+        )?;
+        writer.batch_execute("BEGIN; TABLE other")?;
+        admin.batch_execute(rename)?;
+        let rest = format!("SELECT n FROM a; {write}; COMMIT");
+        assert_eq!(codes(&mut writer, &rest), outcome, "{rename}, then {write}");
+    }
+    Ok(())
+}
+
+#[test]
 fn writers_that_each_drop_the_view_that_the_other_has_read_do_not_deadlock() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

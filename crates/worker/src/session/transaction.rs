@@ -96,6 +96,8 @@ struct Data {
     left_behind: Option<Error>,
     /// What it gets if it writes, because it has read a view that had gone by then.
     missing_view: Option<Error>,
+    /// What a write gets that could not commit, because it has read a table or a column by a name that had gone by then.
+    missing_name: Option<Error>,
     /// Whether a move was cut short, after which it can only end.
     is_torn: bool,
     /// The workspace before any write.
@@ -157,6 +159,7 @@ impl Data {
             drift_as_reader: None,
             left_behind: None,
             missing_view: None,
+            missing_name: None,
             is_torn: false,
             workspace,
             pinned: Instant::now(),

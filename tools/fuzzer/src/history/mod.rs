@@ -22,8 +22,8 @@
 //! - A transaction that wrote rows and was open during a migration may come before it in the order, though
 //!   it committed later. Any transaction may also fail with the error that the two together give in PostgreSQL.
 //!   So may a lone `COPY`, if the error is a constraint's.
-//! - `42P01` in a block that writes, and first names a view after its drop or rename, there or at a later write.
-//!   PostgreSQL must lack the view at that place in the order.
+//! - `42P01` in a block that writes, and first names a view or a table after its drop or rename, there or at a later write.
+//!   PostgreSQL must lack it at that place in the order.
 //! - A new constraint may fail at `COMMIT`, and not at its statement. A staged `COPY` may fail a
 //!   deferred foreign key at its statement, and at `COMMIT` it may fail on rows written meanwhile.
 //!   It may also fail at its statement for a column that has been dropped since its snapshot.

@@ -86,24 +86,24 @@ impl Transaction<'_> {
         self.texts().any(|sql| sql.starts_with("DROP TABLE"))
     }
 
-    /// The view that its statement `at` did not find, and when the first statement that named it was answered.
-    /// It must have written by then, or be writing, and that statement must name the view, write or commit.
-    pub fn view_missed_as_a_writer(&self, at: usize) -> Option<(&str, Instant)> {
+    /// The view or table that its statement `at` did not find, and when the first statement that named it was answered.
+    /// It must have written by then, or be writing, and that statement must name it, write or commit.
+    pub fn name_missed_by_a_writer(&self, at: usize) -> Option<(&str, Instant)> {
         let (so_far, failed) = (&self.statements[..=at], &self.statements[at]);
         let Reply::Failed { code, message } = &failed.reply else { return None };
-        let (_, view, _) = message.split('"').collect_tuple()?;
-        let names = |it: &Exchange| relations_in(&it.sql).contains(&view);
+        let (_, name, _) = message.split('"').collect_tuple()?;
+        let names = |it: &Exchange| relations_in(&it.sql).contains(&name);
         let writes = |it: &Exchange| matches!(it.kind(), Kind::Write | Kind::Ddl);
         let first_use = so_far.iter().find(|it| names(it))?;
         let is_due = names(failed) || writes(failed) || failed.kind() == Kind::Commit;
-        (code == "42P01" && is_view(view) && is_due && so_far.iter().any(writes))
-            .then_some((view, first_use.answered))
+        (code == "42P01" && is_due && so_far.iter().any(writes))
+            .then_some((name, first_use.answered))
     }
 
-    /// Whether it may have dropped or renamed `view`.
-    pub fn may_remove(&self, view: &str) -> bool {
+    /// Whether it may have dropped or renamed the relation `name`.
+    pub fn may_remove(&self, name: &str) -> bool {
         self.lasting_texts().any(|sql| {
-            let is_subject = relations_in(sql).next() == Some(view);
+            let is_subject = relations_in(sql).next() == Some(name);
             (is_subject && (sql.starts_with("DROP") || sql.contains(" RENAME TO ")))
                 || (sql.contains("DROP ") && sql.contains(" CASCADE"))
         })

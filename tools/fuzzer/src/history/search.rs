@@ -405,12 +405,12 @@ impl Search<'_> {
             // PostgreSQL would find a new table of the same name.
             return Ok(None);
         }
-        if let Some((view, first_use)) = transaction.view_missed_as_a_writer(at)
-            && let Some(&last) = self.applied.iter().rfind(|&&it| all[it].may_remove(view))
+        if let Some((name, first_use)) = transaction.name_missed_by_a_writer(at)
+            && let Some(&last) = self.applied.iter().rfind(|&&it| all[it].may_remove(name))
             && all[last].migrates_during(&(time.start..first_use))
-            && !self.oracle.has_relation(view)?
+            && !self.oracle.has_relation(name)?
         {
-            // Its block's earlier statements may not be possible once the view has gone, so PostgreSQL cannot run them.
+            // Its block's earlier statements may not be possible once the name has gone, so PostgreSQL cannot run them.
             return Ok(None);
         }
         let succeeds = |_: &Exchange, theirs: &Reply| theirs.code().is_none();

@@ -52,9 +52,8 @@ impl Session {
         let Some(drift) = self.drift() else { return Ok(false) };
         let usage = self.with_grants(Usage::of(binding));
         let data = self.data();
-        if !drift.refuses(&usage, &data.workspace.transaction)
-            && !data.is_left_behind(&usage, &drift)
-        {
+        let must_move = drift.refuses(&usage, &data.workspace.transaction);
+        if !must_move && !data.is_left_behind(&usage, &drift) {
             let latest = self.worker.stream().head().state.catalog.clone();
             // One that has read the system tables and only goes on reading must find the tables as those have shown them.
             let data = self.data();
@@ -88,13 +87,27 @@ impl Session {
                 _ => latest,
             };
             // What its own DDL has made is not in that catalog.
-            if !self.has_changed_catalog()
-                && !self.bind_source(source, &goal).await.map_or(is_invalid, fits)
-            {
-                return Ok(false);
+            if !self.has_changed_catalog() {
+                let anew = self.bind_source(source, &goal).await;
+                if !anew.clone().map_or(is_invalid, fits) {
+                    anew.err().into_iter().for_each(|error| self.note_missing_name(error, &drift));
+                    return Ok(false);
+                }
             }
         }
-        self.move_to_latest().await
+        let has_moved = self.move_to_latest().await?;
+        let is_doomed = must_move && !has_moved && !usage.written.is_empty();
+        self.data().missing_name.clone().filter(|_| is_doomed).map_or(Ok(has_moved), Err)
+    }
+
+    /// Notes the `error` that a statement is spared by keeping to its block's schema. If that had used nothing which
+    /// has changed, no migration should have waited for it, and PostgreSQL would have given the error.
+    fn note_missing_name(&mut self, error: Error, drift: &Drift) {
+        let is_name = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN].contains(&error.code);
+        if is_name && self.in_block() && !self.is_stranded(drift) {
+            let detail = "It was dropped or renamed before this transaction came to it.";
+            self.data().missing_name = Some(error.with_detail(detail));
+        }
     }
 
     /// Whether its statements so far would have meant something else after `drift`.
@@ -314,6 +327,7 @@ impl Transaction {
             data.written_by.entry(table).or_insert_with(|| known.clone());
         }
         data.is_torn = true;
+        data.missing_name = None;
         data.draft = drafts.pop().expect("the last is its own");
         data.origin.move_to(catalog_of(&None));
         for (savepoint, draft) in self.savepoints.iter_mut().zip(drafts) {
