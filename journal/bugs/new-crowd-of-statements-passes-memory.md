@@ -12,9 +12,11 @@ It waits before it is parsed, so those that wait take almost nothing. A cached a
 
 The same crowds now peak at 106 to 109 MiB, and at up to 113 on a worker whose caches were full. So do 1,000 that scan a table, or read rows of 200 KB.
 
+One excess is not explained. With 800 clients that read a view and update rows, a worker of 128 MiB stays near 106 MiB, where it had stayed at 130 to 142. But it has bursts of under half a second, which reached 133 MiB in 2 of about 40 runs of 8 s.
+
 An earlier attempt went by the measured size alone, and reached 135 to 155 MiB, since statements grow after they start and those that waited had their futures already. A fixed budget would hold back statements for which there is room.
 
 **Test.** `crates/weir/tests/sessions/crowding.rs`, `statements_wait_to_start_once_the_running_ones_fill_the_worker_but_a_commit_does_not`, and the test in `running.rs`.
 
-**Cost.** A worker that is full of statements which do not end starts no other, whoever sends it: that waits, can be cancelled, and gets `57P03` after 30 s. At 128 MiB that takes about 900 short ones that sleep, 370 whose clients
+**Cost.** A worker that is full of statements which do not end starts only [a few more for each role](new-crowd-stops-other-roles.md). Any other waits, can be cancelled, and gets `57P03` after 30 s. At 128 MiB that takes about 900 short ones that sleep, 370 whose clients
 read nothing, or 100 of 300 words; and about 210 short ones if its caches are full. A crowd that would have stayed between 108 and 128 MiB used to run all at once. A text of up to 16 KiB is scanned once more, unless its answer is cached.

@@ -26,4 +26,5 @@ Fully optimized, mimalloc peaked at 126 to 131 MiB in 300 s, and jemalloc at 99 
 
 **Cost.** No node has [huge pages](../the-cost-of-a-fill.md#huge-pages) any more, which had made feeds over a large cache 10 to 40% faster: the system would fill in the gaps that jemalloc gives back. Threads share the locks of one arena.
 On the small site at scale 2, with this fix and [the count of running statements](new-crowd-of-statements-passes-memory.md), a read took 30 to 45 µs of the processor where it had taken 26 to 35: about 15% more, over four runs each on a busy machine.
-The build runs jemalloc's `configure` and `make`. A worker that stays near its limit has more misses.
+On a worker of 128 MiB, 300 or 800 clients that read and write ran 10 to 30% fewer transactions, in four pairs of runs. The build runs jemalloc's `configure` and `make`. All of this was measured on x86-64. On aarch64 jemalloc is built with pages of 64 KiB, to suit any kernel, and should leave more gaps.
+For a kernel with pages of 4 KiB, build with `JEMALLOC_SYS_WITH_LG_PAGE=12`. A worker that stays near its limit has more misses.

@@ -32,6 +32,8 @@ use crate::wire::{Delivery, Wire};
 pub(crate) const MAX_REBINDS: u32 = 32;
 /// About what an idle connection takes: its task, its session, and small buffers.
 const CONNECTION_BYTES: usize = 12 << 10;
+/// One that waits for a full worker reads no further once it holds this much input. There may be thousands.
+const WAITING_INPUT_BYTES: usize = 1 << 10;
 
 pub(crate) struct Connection {
     pub wire: Wire,
@@ -248,7 +250,7 @@ impl Connection {
             && !self.session.try_start_running(text)
             && !self.ends_block(&message)
         {
-            Box::pin(self.wire.meanwhile(self.session.start_running(text))).await?;
+            Box::pin(self.await_turn(text)).await?;
         }
         if self.session.is_unnamed_shelved() && self.needs_unnamed(&message) {
             Box::pin(self.wire.meanwhile(self.session.restore_unnamed())).await?;
@@ -294,6 +296,14 @@ impl Connection {
             Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => Ok(()),
             Message::Terminate => unreachable!("the loop has ended"),
         }
+    }
+
+    /// Waits until the worker has room to run `text`, or the client has left.
+    async fn await_turn(&mut self, text: &str) -> Result<()> {
+        let interrupt = self.session.interrupt().clone();
+        let turn = self.session.start_running(text);
+        let watched = self.wire.watching_within(turn, &interrupt, WAITING_INPUT_BYTES).await;
+        self.after_watch(watched)
     }
 
     /// Whether `message` is part of a `COMMIT` or a `ROLLBACK`, which running statements may be waiting for.

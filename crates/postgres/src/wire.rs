@@ -520,6 +520,16 @@ impl Wire {
         work: impl Future<Output = Result<T>>,
         interrupt: &Interrupt,
     ) -> (Result<T>, bool) {
+        self.watching_within(work, interrupt, KEPT_BYTES).await
+    }
+
+    /// Likewise, but stops watching once it holds `most_input` bytes of input.
+    pub(crate) async fn watching_within<T>(
+        &mut self,
+        work: impl Future<Output = Result<T>>,
+        interrupt: &Interrupt,
+        most_input: usize,
+    ) -> (Result<T>, bool) {
         let (mut work, known) = (pin!(maybe_done(work)), self.input.len());
         if futures::poll!(&mut work).is_pending() {
             let unwatched = Instant::now() + UNWATCHED;
@@ -537,7 +547,7 @@ impl Wire {
                     || tokio::select! {
                         biased;
                         () = &mut work => false,
-                        () = self.departure() => true,
+                        () = self.departure(most_input) => true,
                     };
                 if has_left {
                     interrupt.cancel();
@@ -550,9 +560,11 @@ impl Wire {
     }
 
     /// Waits until the client has left, which can be seen only by reading all that it sent before.
-    async fn departure(&mut self) {
+    async fn departure(&mut self, most_input: usize) {
         while !self.broken {
-            if self.input.len() >= if self.cramped { EARLY_BYTES } else { KEPT_BYTES } {
+            if self.input.len()
+                >= if self.cramped { most_input.min(EARLY_BYTES) } else { most_input }
+            {
                 return std::future::pending().await;
             }
             self.input.reserve(READ_BYTES);

@@ -148,11 +148,11 @@ impl Client {
         [&16u32.to_be_bytes(), &80877102u32.to_be_bytes(), &self.key[..]].concat()
     }
 
-    /// Stops sending, and waits for the server to do the same.
-    pub fn hang_up(mut self) {
+    /// Stops sending, and waits for the server to do the same. Gives what that still said.
+    pub fn hang_up(mut self) -> String {
         // The server may have hung up first.
         let _ = self.socket.get_ref().shutdown(std::net::Shutdown::Write);
-        self.receive(usize::MAX);
+        self.receive(usize::MAX)
     }
 
     /// Runs a simple query, leaving out the description of its columns.

@@ -302,6 +302,50 @@ fn statements_wait_to_start_once_the_running_ones_fill_the_worker_but_a_commit_d
     is_told("the crowd to be gone", "(one); SELECT 1; ready I");
 }
 
+/// Those that wait give up after 30 s, and a short statement may then find room.
+const BEFORE_THE_LINE_CLEARS: &str = "SET statement_timeout = '20s'";
+
+/// Fills the worker with statements of `role` that do not end, until no other of that role can start.
+fn fill_with_sleepers(cluster: &Cluster, role: &str) -> Vec<Client> {
+    let connect = || Client::connect_as(cluster.workers[0].sql(), role);
+    let (mut probe, mut crowd) = (connect(), Vec::from_iter((0..200).map(|_| connect())));
+    probe.must("SET statement_timeout = '3s'");
+    for (number, sleeper) in crowd.iter_mut().enumerate() {
+        let list = ", -1".repeat(600);
+        sleeper.send(&[query(&format!("SELECT pg_sleep(600) WHERE 1 NOT IN (-{number}{list})"))]);
+    }
+    wait_for("the worker to be full", || {
+        anyhow::ensure!(probe.ask("SELECT 1") == "ERROR 57014; ready I");
+        Ok(())
+    })
+    .unwrap();
+    crowd
+}
+
+#[test]
+fn a_role_that_fills_the_worker_stops_neither_another_role_nor_its_own_open_block() {
+    let (cluster, mut admin) = small_worker();
+    admin.must("CREATE ROLE web LOGIN; GRANT INSERT ON t TO web");
+    let mut writer = Client::connect_as(cluster.workers[0].sql(), "web");
+    [&mut admin, &mut writer].into_iter().for_each(|client| client.must(BEFORE_THE_LINE_CLEARS));
+    writer.must("BEGIN; INSERT INTO t VALUES (1, 'one')");
+    let _crowd = fill_with_sleepers(&cluster, "web");
+    assert_eq!(admin.ask("SELECT 1"), "(1); SELECT 1; ready I");
+    writer.must("INSERT INTO t VALUES (2, 'two')");
+    assert_eq!(writer.ask("COMMIT WORK"), "COMMIT; ready I");
+}
+
+#[test]
+fn a_statement_stops_waiting_to_start_once_its_client_has_left() {
+    let (cluster, _) = small_worker();
+    let mut leaver = Client::connect(cluster.workers[0].sql());
+    leaver.must(BEFORE_THE_LINE_CLEARS);
+    let _crowd = fill_with_sleepers(&cluster, "weir");
+    leaver.send(&[query("SELECT pg_sleep(600)")]);
+    let last_words = leaver.hang_up();
+    assert!(!last_words.contains("ready"), "{last_words}");
+}
+
 /// One client prepares texts of one size and leaves, while another keeps one in every 64 KiB of them. With pages
 /// of that size, none would be free for the next size.
 #[test]

@@ -15,6 +15,7 @@ use weir_types::{Error, HashMap, Result, SqlState, Type, Value, aside, fuel};
 use super::Session;
 use super::configure::show_columns;
 use crate::footprint::COLUMN_BYTES;
+use crate::running::Progress;
 use crate::statement::{Binding, Prepared, Script, Source, too_many_prepared};
 use crate::{explain, literals};
 
@@ -94,7 +95,12 @@ impl Session {
 
     /// Waits until the worker has room for it to run a statement.
     pub async fn start_running(&mut self, text: &str) -> Result<()> {
-        let turn = self.worker.shares().running.start(running_bytes(text));
+        let progress = match self.writer() {
+            None => Progress::NotBegun,
+            Some(_) if self.has_changed_anything() => Progress::HasWritten,
+            Some(_) => Progress::HasRead,
+        };
+        let turn = self.worker.shares().running.start(running_bytes(text), (self.role, progress));
         self.running = Some(self.fresh_guard().run(turn).await?);
         Ok(())
     }
