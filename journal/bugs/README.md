@@ -147,6 +147,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [bystander-refused-for-a-copy](new-bystander-refused-for-a-copy.md): With any worker down, an everyday statement could fail open writers on the others
 - [change-passes-a-worker-that-is-down](new-change-passes-a-worker-that-is-down.md) (**partly fixed**): A change failed the writers of a worker that was marked down, though it still served them
 - [commands-refused-verify-full](new-commands-refused-verify-full.md): `weir migrate`, `backup` and `restore` refused `sslmode=verify-full`
+- [conflict-blamed-on-a-migration](new-conflict-blamed-on-a-migration.md): A block that had lost to a rival was told of a change of the schema
 - [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**partly fixed**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
 - [constraint-added-again-never-commits](new-constraint-added-again-never-commits.md): A block that dropped a constraint and added it again lost to any write of its table
 - [constraint-fails-for-a-refused-row](new-constraint-fails-for-a-refused-row.md): A pending constraint fails for a row whose transaction is then refused

@@ -76,6 +76,21 @@ fn a_writer_that_its_own_rows_hold_back_commits_nothing_by_an_old_query_or_defau
 }
 
 #[test]
+fn a_writer_that_a_rival_holds_back_is_told_of_the_rival_and_not_of_the_new_default() -> Result<()>
+{
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(SCHEMA)?;
+    writer.batch_execute("BEGIN; TABLE u FOR UPDATE; INSERT INTO o VALUES (1)")?;
+    ["UPDATE u SET n = 2", SET_DEFAULT].iter().try_for_each(|step| admin.batch_execute(step))?;
+    writer.batch_execute(BY_DEFAULT)?;
+    let error = writer.batch_execute("COMMIT").unwrap_err();
+    let message = error.as_db_error().map(|it| it.message());
+    assert_eq!(message, Some("could not serialize access due to concurrent update"));
+    Ok(())
+}
+
+#[test]
 fn a_block_that_a_later_migration_strands_still_moves_past_the_earlier_ones() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

@@ -90,6 +90,8 @@ struct Data {
     stuck_before: Option<u64>,
     /// The error of the constraint that kept it from that, if PostgreSQL would have given that to one of its statements.
     obstacle: Option<Error>,
+    /// Or that of the conflict, if it was another's write of what it has read.
+    conflict: Option<Error>,
     /// What had changed before it first wrote rows. It is a latecomer to that.
     drift_as_reader: Option<Arc<Drift>>,
     /// What its commit gets, because it has gone by a query or a default that it should have moved past.
@@ -156,6 +158,7 @@ impl Data {
             copied: Copied::default(),
             stuck_before: None,
             obstacle: None,
+            conflict: None,
             drift_as_reader: None,
             left_behind: None,
             missing_view: None,

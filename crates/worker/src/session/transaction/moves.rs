@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_log::Step;
+use weir_log::{Refusal, Step};
 use weir_plan::{Amendment, Catalog, Constraint, ObjectId, OutputColumn, Premise, Read, Timing};
 use weir_types::{Error, Result, SqlState, TableId};
 
@@ -135,7 +135,7 @@ impl Session {
             data.drift_as_reader = Some(drift);
         } else if data.is_left_behind(&Usage::of(binding), &drift) {
             // A batch is run again.
-            let obstacle = data.obstacle.clone().filter(|_| is_block);
+            let obstacle = data.obstacle.clone().filter(|_| is_block).or(data.conflict.clone());
             data.left_behind.get_or_insert(obstacle.unwrap_or_else(concurrent_change));
         }
     }
@@ -173,7 +173,7 @@ impl Session {
         let guard = self.guard.clone();
         let step = guard.run(self.worker.latest()).await?;
         let version = step.state.catalog.version();
-        self.data().obstacle = None;
+        (self.data().obstacle, self.data().conflict) = (None, None);
         let has_moved = guard.run(self.move_on(step)).await?;
         let data = self.data();
         data.stuck_before = (!has_moved).then_some(version);
@@ -235,7 +235,10 @@ impl Session {
         let mut validation = data.workspace.validation_besides(&amendments);
         validation.reads.extend(whole.into_iter().map(Read::Table));
         // The verdict is from after `step`, which is committed.
-        if !validation.reads.is_empty() && self.worker.submit(validation).await.is_err() {
+        if !validation.reads.is_empty()
+            && let Err(refusal) = self.worker.submit(validation).await
+        {
+            data.conflict = matches!(refusal, Refusal::Conflict { .. }).then(|| refusal.into());
             return Ok(false);
         }
 
