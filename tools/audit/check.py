@@ -17,7 +17,8 @@ STALLS = {  # With no fault: the form of a request, the seconds that it may take
 MOST_WRONG = 8  # A wrong read costs a whole search. So each process then skips two seconds of reads, and stops after so many.
 WAITS = {"old answers": 22, "unreadiness": 23, "health": 24, "clients": 24, "service": 26, "termination": 28, "drain": 28,
          "replacement": 29, "a migration": 37, "migrations": 37, "stored tables": 39, "old answers in a block": 22,
-         "service after a write that does not fit": 6, "a shorter log": 41, "service beside a storm": 42, "replicas in three zones": 59}
+         "service after a write that does not fit": 6, "a shorter log": 41, "service beside a storm": 42, "replicas in three zones": 59,
+         "a new worker": 28, "a drained worker to leave": 28}
 
 
 def overlaps(spans, start, end):

@@ -173,6 +173,8 @@ def run(connection, *statements):
     """Runs statements that must succeed, and gives the rows of the last."""
     for statement in statements:
         cursor = connection.execute(statement)
+    while cursor.nextset():  # A text may have several statements.
+        pass
     return cursor.fetchall() if cursor.description else None
 
 

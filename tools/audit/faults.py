@@ -697,7 +697,20 @@ class Faults:
                             step(voter)
                 time.sleep(self.rng.random() * 4)
                 self.start(node)
+                self.rejoin(node)
             drain.kill()
+
+    def rejoin(self, node):
+        """A worker that is started before the drained member has left the list is that member, and takes no shards until it has left."""
+        def is_listed(*draining):
+            members = (self.cluster.status().get("cluster") or {}).get("workers", [])
+            return members and [member["draining"] for member in members if member["address"] == node.listen] == [*draining]
+        place = self.cluster.workers.index(node)
+        if self.wait("a new worker", lambda: self.succeeds(place, "SELECT count(*) FROM probes") and (is_listed(False) or is_listed(True))) and is_listed(True):
+            self.stop(node)
+            self.wait("a drained worker to leave", is_listed)
+            self.start(node)
+            self.wait("a new worker", lambda: is_listed(False))
 
     def troubled_replacement(self):
         return self.replace_voter("troubled-replacement")
