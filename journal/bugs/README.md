@@ -158,6 +158,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [copy-forgotten-with-its-scaffolding](new-copy-forgotten-with-its-scaffolding.md): A silent writer's default was lost if what marked a copy was dropped before it committed
 - [copy-takes-a-stray-end-marker](new-copy-takes-a-stray-end-marker.md): `COPY` took a stray end marker for a full stop
 - [counting-held-up-ordinary-clients](new-counting-held-up-ordinary-clients.md): Counting what waits for a client refused or held up ordinary ones
+- [crowd-of-commits-passes-memory](new-crowd-of-commits-passes-memory.md): A thousand commits at once took a small worker past `--memory`
 - [crowd-of-statements-passes-memory](new-crowd-of-statements-passes-memory.md): A thousand statements at once took a small worker past `--memory`
 - [crowd-stops-other-roles](new-crowd-stops-other-roles.md): A crowd of statements stopped other roles, and open blocks
 - [currval-in-returning-of-another-row](new-currval-in-returning-of-another-row.md): `currval` in `RETURNING` or `ON CONFLICT` could still be another row's

@@ -8,11 +8,9 @@
 
 **Fix.** A session is counted from its first Query, Parse, Bind or Execute until it next waits for its client, at 96 KiB and the estimate of its tree (`worker/src/running.rs`). Up to 24 MiB of them, or a quarter of the pool, just run.
 Further ones start in turn, while the process is short of the size at which leases are refused. A statement's estimate is taken off that room for its first second or two, until it shows in the measured size.
-It waits before it is parsed, so those that wait take almost nothing. A cached answer, a `COMMIT` and a `ROLLBACK` do not wait, and a pipeline waits again only for a longer text.
+It waits before it is parsed, so those that wait take almost nothing. A cached answer and a `ROLLBACK` do not wait, a `COMMIT` is [never refused](new-crowd-of-commits-passes-memory.md), and a pipeline waits again only for a longer text.
 
 The same crowds now peak at 106 to 109 MiB, and at up to 113 on a worker whose caches were full. So do 1,000 that scan a table, or read rows of 200 KB.
-
-One excess is not explained. With 800 clients that read a view and update rows, a worker of 128 MiB stays near 106 MiB, where it had stayed at 130 to 142. But it has bursts of under half a second, which reached 133 MiB in 2 of about 40 runs of 8 s.
 
 An earlier attempt went by the measured size alone, and reached 135 to 155 MiB, since statements grow after they start and those that waited had their futures already. A fixed budget would hold back statements for which there is room.
 

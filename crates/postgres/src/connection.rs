@@ -248,9 +248,13 @@ impl Connection {
         // Writes that are done already must not be refused.
         if let Some(text) = text_to_run(&message).filter(|_| self.written_ahead.is_empty())
             && !self.session.try_start_running(text)
-            && !self.ends_block(&message)
+            && !self.is_one_of(&["COMMIT", "END", "ROLLBACK", "ABORT"], &message)
         {
             Box::pin(self.await_turn(text)).await?;
+        }
+        // Others may be waiting for a commit, so it goes on once its wait has ended, for whatever reason.
+        if self.commits_changes(&message) && !self.session.try_start_running("") {
+            _ = Box::pin(self.await_turn("")).await;
         }
         if self.session.is_unnamed_shelved() && self.needs_unnamed(&message) {
             Box::pin(self.wire.meanwhile(self.session.restore_unnamed())).await?;
@@ -306,8 +310,20 @@ impl Connection {
         self.after_watch(watched)
     }
 
-    /// Whether `message` is part of a `COMMIT` or a `ROLLBACK`, which running statements may be waiting for.
-    fn ends_block(&self, message: &Message) -> bool {
+    /// Whether `message` commits a transaction that has changed something, and does nothing else.
+    fn commits_changes(&self, message: &Message) -> bool {
+        self.session.has_changed_anything()
+            && match message {
+                Message::Sync => self.session.in_implicit_transaction(),
+                Message::Query(_) | Message::Execute { .. } => {
+                    self.is_one_of(&["COMMIT", "END"], message)
+                }
+                _ => false,
+            }
+    }
+
+    /// Whether `message` is part of a statement that is just one of these `words`.
+    fn is_one_of(&self, words: &[&str], message: &Message) -> bool {
         let session = &self.session;
         let text = match message {
             Message::Bind(bind) => session.statement(bind.statement).map_or("", |it| it.text()),
@@ -317,7 +333,7 @@ impl Connection {
             other => text_to_run(other).unwrap_or_default(),
         };
         let word = text.trim_matches(|c: char| c == ';' || c.is_ascii_whitespace());
-        ["COMMIT", "END", "ROLLBACK", "ABORT"].iter().any(|end| word.eq_ignore_ascii_case(end))
+        words.iter().any(|other| word.eq_ignore_ascii_case(other))
     }
 
     /// Reports the failure of the message with this tag.

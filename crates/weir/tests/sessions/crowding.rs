@@ -2,6 +2,7 @@
 
 use std::thread;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_harness::{Cluster, Options, wait_for};
 
 use crate::client::*;
@@ -300,6 +301,34 @@ fn statements_wait_to_start_once_the_running_ones_fill_the_worker_but_a_commit_d
     assert_eq!(writer.ask("COMMIT"), "COMMIT; ready I");
     drop(crowd);
     is_told("the crowd to be gone", "(one); SELECT 1; ready I");
+}
+
+#[test]
+fn commits_that_wait_for_the_log_do_not_outgrow_the_worker() {
+    let usual = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: usual.maximum, ..usual }).unwrap();
+    let (cluster, mut client) = small_worker();
+    client.must("CREATE TABLE u (id int PRIMARY KEY, g int, n int, s text); CREATE INDEX ON u (g)");
+    client.must("CREATE VIEW v AS SELECT g, id, s FROM u");
+    for first in (0..100_000).step_by(5000) {
+        let rows = format!("generate_series({first}, {first} + 4999) i");
+        client.must(&format!(
+            "INSERT INTO u SELECT i, i / 20, 0, repeat(md5(i::text), 25) FROM {rows}"
+        ));
+    }
+    for group in 0..1500 {
+        client.must(&format!("SELECT id, s FROM v WHERE g = {group}"));
+    }
+    let mut crowd = Vec::from_iter((0..1000).map(|_| Client::connect(cluster.workers[0].sql())));
+    for (id, writer) in (0..).step_by(97).zip(&mut crowd) {
+        writer.must(&format!("BEGIN; UPDATE u SET n = n + 1 WHERE id = {id}"));
+    }
+    cluster.voters[0].pause().unwrap();
+    crowd.iter_mut().for_each(|writer| writer.send(&[query("COMMIT")]));
+    thread::sleep(std::time::Duration::from_millis(1500));
+    let peak_mib = cluster.workers[0].peak_resident_bytes().unwrap() >> 20;
+    println!("{peak_mib} MiB");
+    assert!(peak_mib < 128, "{peak_mib} MiB");
 }
 
 /// Those that wait give up after 30 s, and a short statement may then find room.

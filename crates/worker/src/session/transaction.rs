@@ -460,7 +460,7 @@ impl Session {
     }
 
     /// Whether an open transaction has changed rows or the schema.
-    pub(super) fn has_changed_anything(&self) -> bool {
+    pub fn has_changed_anything(&self) -> bool {
         let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
         data.is_some_and(|data| data.workspace.transaction.has_writes() || data.draft.is_some())
     }
