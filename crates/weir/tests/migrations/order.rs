@@ -501,6 +501,27 @@ fn a_block_that_has_read_by_a_name_that_had_gone_gets_that_error_for_writing_the
 }
 
 #[test]
+fn a_rollback_past_a_read_by_a_name_that_had_gone_takes_its_error_back() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (read, outcome) in
+        [("SAVEPOINT s; TABLE a", "ok ok ok ok ok"), ("TABLE a; SAVEPOINT s", "ok ok ok 42P01 ok")]
+    {
+        admin.batch_execute(
+            "DROP TABLE IF EXISTS a, b, parent, other;
+             CREATE TABLE other (id int PRIMARY KEY); CREATE TABLE parent (id int PRIMARY KEY);
+             CREATE TABLE a (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
+             INSERT INTO parent VALUES (1)",
+        )?;
+        writer.batch_execute("BEGIN; TABLE other")?;
+        admin.batch_execute("ALTER TABLE a RENAME TO b")?;
+        let rest = format!("{read}; ROLLBACK TO s; DELETE FROM parent; COMMIT");
+        assert_eq!(codes(&mut writer, &rest), outcome, "{read}");
+    }
+    Ok(())
+}
+
+#[test]
 fn writers_that_each_drop_the_view_that_the_other_has_read_do_not_deadlock() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

@@ -130,6 +130,7 @@ struct Savepoint {
     rows: Option<weir_exec::Savepoint>,
     draft: Option<Draft>,
     loaded: bool,
+    missed_a_name: bool,
     _lease: Option<weir_types::Lease>,
 }
 
@@ -1017,6 +1018,7 @@ impl Session {
             rows: open.data.as_ref().map(|data| data.workspace.transaction.savepoint()),
             draft: open.data.as_ref().and_then(|data| data.draft.clone()),
             loaded: open.data.as_ref().is_some_and(|data| data.load.is_some()),
+            missed_a_name: open.data.as_ref().is_some_and(|data| data.missing_name.is_some()),
         });
         Ok(())
     }
@@ -1047,6 +1049,8 @@ impl Session {
                 data.copied = Copied::default();
             }
             data.load.take_if(|_| !savepoint.loaded);
+            // The error that a read was spared would have been rolled back too.
+            data.missing_name.take_if(|_| !savepoint.missed_a_name);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
         }
         (open.failed, open.read_only) = (false, savepoint.read_only);
