@@ -38,6 +38,10 @@ It now does so only once somebody has waited for its own block (`Writers::is_awa
 But Weir does not follow the cycle, so such a block still passes a writer that is waiting for something else. To tell would take a graph of the waits on all workers.
 Expected to fail: `tests/known-bugs/writer_fails_to_break_a_deadlock.py`.
 
+Still open: a staged `COPY` queues behind a running migration of its table, which then cannot wait for it. If its block has read a view that the migration replaces, it cannot move on either. It gets `40001` if the migration has read
+the table (seed 931510 of the histories), and loses nothing. Seed 941846 also needs a replaced view and a staged `COPY`, but no such read; its cause was not isolated. To let the load go first, it would have to fill the indexes of a migration
+that is under way. That has not been tried. Expected to fail: `tests/known-bugs/queued_load_loses_to_a_rival.py`.
+
 Still open: a block that reads a table, adds a column and fills it may lose a conflict. If its client tries again at once, it has precedence and cannot wait for the table's open writers, so they get `40001`, and lose nothing.
 They [used to commit without the copy](new-retried-copy-passed-older-writers.md), which was worse. If it waited for them, it would lose to them again. A block that adds the column and fills it before it reads the table waits, and fails nobody.
 The second try could wait before its first read, and stop new writers meanwhile. But nothing tells then that it is a second try, and not the client's next transaction. That has not been tried.
