@@ -156,6 +156,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [copy-decodes-without-bounds](new-copy-decodes-without-bounds.md): A `COPY` ignored `statement_timeout` while it decoded, and counted a row only when it was whole
 - [copy-forgot-a-removed-worker](new-copy-forgot-a-removed-worker.md): A writer on a worker that had been given up on missed the copy of its column, and committed
 - [copy-forgotten-with-its-scaffolding](new-copy-forgotten-with-its-scaffolding.md): A silent writer's default was lost if what marked a copy was dropped before it committed
+- [copy-line-passes-memory](new-copy-line-passes-memory.md) (**open**): A very long line of a `COPY` takes a small worker past `--memory` before it is refused
 - [copy-takes-a-stray-end-marker](new-copy-takes-a-stray-end-marker.md): `COPY` took a stray end marker for a full stop
 - [counting-held-up-ordinary-clients](new-counting-held-up-ordinary-clients.md): Counting what waits for a client refused or held up ordinary ones
 - [crowd-of-commits-passes-memory](new-crowd-of-commits-passes-memory.md): A thousand commits at once took a small worker past `--memory`
@@ -195,6 +196,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [idle-tables-keep-the-history](new-idle-tables-keep-the-history.md): A short transaction on a busy table got `40001` with no rival
 - [index-of-whole-rows](new-index-of-whole-rows.md): An index whose predicate takes the whole row missed a column that was added while it was made
 - [init-shuts-the-workers-out](new-init-shuts-the-workers-out.md): `weir init`, run again, created a second cluster over the workers' own
+- [join-fetches-past-memory](new-join-fetches-past-memory.md) (**open**): Rows that joins fetch ahead take a small worker past `--memory`
 - [key-deferred-by-its-old-name](new-key-deferred-by-its-old-name.md): `SET CONSTRAINTS` forgot a key that was then renamed
 - [lagging-writer-passes-a-waiting-commit](new-lagging-writer-passes-a-waiting-commit.md): A write from a worker that lags defeated a commit that was waiting for a migration
 - [large-ddl-outlasts-its-timeout](new-large-ddl-outlasts-its-timeout.md): DDL with thousands of constraints outlasted `statement_timeout`

@@ -10,9 +10,7 @@ def attack(cluster):
     worker.command[worker.command.index("--memory") + 1] = "128MiB"
     worker.start()
     assert cluster.becomes_healthy(120)
-    with open(f"/proc/{worker.pid}/status") as status:
-        peak_mib = next(int(line.split()[1]) >> 10 for line in status if line.startswith("VmHWM"))
-    if peak_mib > 128:
+    if (peak_mib := worker.peak_mib()) > 128:
         yield f"a worker of 128 MiB took {peak_mib} MiB to copy rows of 60 MB"
 
 
