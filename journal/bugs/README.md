@@ -253,6 +253,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [read-write-after-a-constant](new-read-write-after-a-constant.md): A read-only block could be made writable after `SELECT 1`
 - [real-read-as-two-types](new-real-read-as-two-types.md): A block read one value as `1.1` and then as `1.100000023841858`
 - [old-default-at-a-waypoint](new-old-default-at-a-waypoint.md): A writer committed a replaced default, in a table that was newer than its snapshot
+- [old-default-of-an-unknown-column](new-old-default-of-an-unknown-column.md): A missed writer committed the old default of a column that it did not know
 - [needless-move-fails-a-block](new-needless-move-fails-a-block.md): A block moved on when it need not have, and then missed a view or lost a conflict
 - [redone-parent-leaves-an-orphan](new-redone-parent-leaves-an-orphan.md): A block could commit an orphan under a foreign key that was added while it was open
 - [remote-apply-called-invalid](new-remote-apply-called-invalid.md): `synchronous_commit = remote_apply` was called an invalid value

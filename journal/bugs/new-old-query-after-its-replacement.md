@@ -18,6 +18,7 @@ with a view that was dropped or renamed and then made again, and with an old def
 - A block that comes to the view afterwards moves on to the new query. If the view has gone, a writer gets `42P01`, as in PostgreSQL, even if it cannot move on.
   A block that has only read still finds the view, and gets that error if it goes on to write (`Session::check_views_remain`). A block also moves on before it uses anything else that has changed, which would hold it back.
 - A writer that it should have waited for and missed gets `40001`. Its own worker knows which those are: it had written, and had relied on the old one, before that worker saw the change (`Writer::hold`).
+  So it is [if the column is newer than its snapshot](new-old-default-of-an-unknown-column.md).
 - A submission names its views, and the leader refuses it if one has been superseded since its snapshot. So a lone statement, or a batch whose replies have not been sent, is run again.
   From its second run on, a batch is waited for like a block. An independent audit had starved one by replacements that followed each other: their gates kept it from using its precedence.
 
@@ -34,19 +35,14 @@ A block that had used nothing which had changed is not waited for. It could stil
 To have the later migration wait would have let any `ADD COLUMN` wait, and the waypoint needs no wait. To move on with rows that break a constraint is unsafe, since queries are planned as if it held.
 In 420 random scripts of one writer among such migrations, 14 had committed a row by an old query or default. Afterwards none of over 1,000 did.
 
-**What remains.** These commit, and their rows may be the old query's or the old default's:
+**What remains.** A block commits, and its rows may be the old query's or the old default's, if it had not written when the change returned, and has read the view or cannot move on.
+If it was so by then, it has been waited for for 2 s. A batch whose read has been answered has not been waited for at all.
 
-1. A block that had not written when the change returned, and has read the view or cannot move on. If it was so by then, it has been waited for for 2 s. A batch whose read has been answered has not been waited for at all.
-2. A writer that cannot move on and was not waited for, if the default is that of a column which is newer than its snapshot. Its rows get the default that the column was added with.
-
-For the first, no fix is possible within promise 4. Take a block that has read the view and then says nothing. It has seen the old query, so it comes before the replacement.
+No fix is possible within promise 4. Take a block that has read the view and then says nothing. It has seen the old query, so it comes before the replacement.
 If the replacement waits for it without bound, a silent reader holds a migration for ever. And blocks that always overlap do too, unless new readers are stopped for as long as the old ones last, so that the view does not serve.
 If the replacement returns, a reader may next find no row 7, and comes after it. Nobody knows yet what the block will write, so that reader could be delayed only by delaying every read of every table.
 If the block then inserts row 7, it comes after that reader, which closes a circle. The one way left is to refuse the insert, and that fails a valid write.
 The same holds of a block that cannot move on, since it comes before some earlier change, and of a reader of a view that is dropped or renamed.
-
-For the second, the writer has only its own schema and the latest. They look the same if the column was added and given its other default in one migration, as tools do with `ADD ... DEFAULT 1` and `DROP DEFAULT`.
-That waits for nobody, so to refuse the writer would fail everyday blocks with no fault at all. The two could be told apart only by a history of each default in the stored catalog.
 
 The other premises were settled so:
 
@@ -59,7 +55,7 @@ The other premises were settled so:
 
 **Test.** `crates/weir/tests/migrations/order.rs`: the tests of a replacement, `a_writer_that_a_new_query_or_default_has_missed_is_refused`, `a_change_waits_for_as_long_as_a_writer_is_open_that_could_not_move_past_it`
 and the seven after it. For a block that is held back: the first nine tests there. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
-Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py` and `old_default_of_an_unknown_column.py`.
+Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py`.
 
 **Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view. A replacement, a new default, or a new relation with a view's former name, also waits for one that could not move on.
 If a view is dropped and made again in two migrations, everyone finds it missing for that long. In one migration it goes on serving. So a client that holds such a block open,

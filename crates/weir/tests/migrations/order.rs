@@ -605,6 +605,37 @@ fn a_block_that_comes_to_a_view_after_its_replacement_takes_the_new_query() -> R
 }
 
 #[test]
+fn a_writer_is_refused_if_it_was_missed_by_the_new_default_of_a_column_that_it_does_not_know()
+-> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (add, change) =
+        ("ALTER TABLE t ADD y int DEFAULT 1", "ALTER TABLE t ALTER y SET DEFAULT 2");
+    let (at_once, inserted) = (format!("{add}; {change}"), format!("BEGIN; {BY_DEFAULT}"));
+    let insert = format!("{BY_DEFAULT}; COMMIT");
+    for (work, before, missing, rest, outcome) in [
+        (STRANDED, add, change, &*insert, "ok 40001"),
+        (&*inserted, add, change, "COMMIT", "40001"),
+        // These two would not have waited for it.
+        (&*inserted, "", &*at_once, "COMMIT", "ok"),
+        ("BEGIN; TABLE o", add, change, &*insert, "ok ok"),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute(work)?;
+        [STRAND, before].iter().try_for_each(|step| admin.batch_execute(step))?;
+        unheard(&cluster, &mut admin, &[missing])?;
+        // The writer's worker has now seen the change, and has been given more entries since than it keeps.
+        let mut other = connect(&cluster, 0)?;
+        other
+            .batch_execute("CREATE TABLE IF NOT EXISTS long (id serial PRIMARY KEY, body text)")?;
+        let fill = "INSERT INTO long (body) SELECT repeat('x', 1000000) FROM generate_series(1, 5)";
+        (0..8).try_for_each(|_| other.batch_execute(fill))?;
+        assert_eq!(codes(&mut writer, rest), outcome, "{work}, then {missing}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_writer_that_a_new_query_or_default_has_missed_is_refused() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

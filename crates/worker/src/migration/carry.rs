@@ -66,6 +66,8 @@ pub(crate) struct Committing {
     pub laxer: Vec<Arc<Catalog>>,
     /// The queries and defaults that must not have been superseded. Unless it says, those are all that it relied on.
     pub held: Option<BTreeSet<Premise>>,
+    /// How far its worker had come when it first wrote. The changes of defaults after that should have waited for it.
+    pub wrote_at: Position,
     /// The tables that its statements have used, once foreign keys have acted on their behalf.
     used: Option<BTreeSet<TableId>>,
     /// The value of `now()`.
@@ -106,6 +108,7 @@ impl Committing {
             laxer: Vec::new(),
             written_by: BTreeMap::new(),
             held: None,
+            wrote_at: Position::default(),
             used: None,
             workspace,
             now,
@@ -490,12 +493,22 @@ impl Committing {
         let mut written = transaction.tables_written().filter_map(|table| known.table(table));
         if state.rivals.forbid(&premises, |rows| transaction.changes(rows))
             || !self.held_where(|it| it.is_superseded(known, &state.catalog)).is_empty()
+            || self.has_outlived_a_later_default(&state.catalog)
             || written
                 .any(|it| !renamed_destinations(it, &state.catalog).is_disjoint(&premises.used))
         {
             return Err(concurrent_change());
         }
         Ok(())
+    }
+
+    /// Whether its rows take the default of a column that it does not know, and a [change](super::defaults) of that has missed it.
+    fn has_outlived_a_later_default(&self, latest: &Catalog) -> bool {
+        let (transaction, migrations) = (self.transaction(), self.workspace.worker().migrations());
+        let written = transaction.tables_written().filter_map(|table| self.known.table(table));
+        let later = Vec::from_iter(written.flat_map(|it| Premise::of_later_columns(it, latest)));
+        let taken = transaction.premises_where(|it| later.contains(it));
+        taken.iter().any(|it| migrations.default_changes().is_changed_after(it, self.wrote_at))
     }
 
     /// The premises that it [holds](Self::held) and that are `wanted`.

@@ -47,6 +47,8 @@ impl Migrations {
         let mut running: BTreeMap<Job, tokio::task::JoinHandle<()>> = BTreeMap::new();
         let mut step = self.0.stream.head();
         loop {
+            // Before the stream forgets their steps.
+            drop(self.default_changes());
             let jobs = jobs(&step.state, self.0.endpoint.address(), &self.0.held.lock());
             running.extract_if(.., |job, _| !jobs.contains(job)).for_each(|(_, task)| task.abort());
             for job in jobs {

@@ -16,6 +16,7 @@ mod check;
 mod commit;
 mod conclude;
 mod copies;
+mod defaults;
 mod draft;
 mod drift;
 mod driver;
@@ -39,7 +40,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use weir_cluster::{Command, MigrationId, Submission, SubmissionId, abridged};
@@ -52,6 +53,7 @@ use weir_views::AsideThreads;
 
 pub(crate) use self::carry::{Committing, Readiness};
 pub(crate) use self::copies::{Copied, is_missed_by_a_copy};
+use self::defaults::DefaultChanges;
 pub(crate) use self::draft::{Draft, Request};
 pub(crate) use self::drift::{Drift, shown_for};
 pub use self::load::Load;
@@ -91,6 +93,7 @@ struct Parts {
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
     writers: Writers,
+    default_changes: Mutex<DefaultChanges>,
     lone_writes: Mutex<copies::LoneWrites>,
     copied: Mutex<Copied>,
     rebuilds: Mutex<build::Rebuilds>,
@@ -111,6 +114,7 @@ impl Migrations {
     ) -> Migrations {
         let (turn, held, rebuilds, fan_out, learning) = Default::default();
         let parts = Parts {
+            default_changes: Mutex::new(DefaultChanges::from(&stream.head())),
             endpoint,
             stream,
             shards,
@@ -255,6 +259,13 @@ impl Migrations {
 
     async fn end_of(&self, id: MigrationId) -> Result<Arc<Step>> {
         self.until(|step| !step.state.migrations.contains_key(&id)).await
+    }
+
+    /// The changes of defaults, up to the stream's head.
+    fn default_changes(&self) -> MutexGuard<'_, DefaultChanges> {
+        let mut changes = self.0.default_changes.lock();
+        changes.follow(&self.0.stream);
+        changes
     }
 
     async fn until(&self, done: impl Fn(&Step) -> bool) -> Result<Arc<Step>> {

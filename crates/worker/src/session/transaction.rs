@@ -92,6 +92,8 @@ struct Data {
     obstacle: Option<Error>,
     /// Or that of the conflict, if it was another's write of what it has read.
     conflict: Option<Error>,
+    /// How far its worker had come when it first wrote rows.
+    wrote_at: Position,
     /// What had changed before it first wrote rows. It is a latecomer to that.
     drift_as_reader: Option<Arc<Drift>>,
     /// What its commit gets, because it has gone by a query or a default that it should have moved past.
@@ -160,6 +162,7 @@ impl Data {
             stuck_before: None,
             obstacle: None,
             conflict: None,
+            wrote_at: Position::default(),
             drift_as_reader: None,
             left_behind: None,
             missing_view: None,
@@ -692,6 +695,9 @@ impl Session {
         let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
+        if data.writes == 0 {
+            data.wrote_at = data.workspace.worker().stream().head().position;
+        }
         data.writes += 1;
         let mut start = self.start_of_migrating_write();
         let data = self.data();
@@ -957,7 +963,7 @@ impl Session {
             // A latecomer commits by what has been superseded, unless it can simply be run again.
             let is_unseen = self.transaction.as_ref().is_some_and(|open| open.is_unseen);
             transaction.held = (!is_unseen).then(|| data.writer.held());
-            transaction.member = data.writer.member;
+            (transaction.member, transaction.wrote_at) = (data.writer.member, data.wrote_at);
             (transaction.writer, transaction.laxer) = (Some(data.writer), data.laxer);
             (transaction.first_version, transaction.written_by) =
                 (data.first_version, data.written_by);
