@@ -248,6 +248,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [prepared-by-a-stale-schema](new-prepared-by-a-stale-schema.md): A worker that had missed a migration prepared statements by the old types, and stored a rounded value
 - [provisional-store-fails-again](new-provisional-store-fails-again.md): Two stores of three that failed again while they were being replaced waited for each other
 - [queued-load-kept-old-names](new-queued-load-kept-old-names.md): A staged `COPY` that had queued behind a rename got `40001`
+- [queued-load-meets-a-narrower-column](new-queued-load-meets-a-narrower-column.md) (**open**): A queued load failed when its column was made anew with a narrower type
 - [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work
 - [read-only-made-writable](new-read-only-made-writable.md): A transaction that had read as `READ ONLY` could be made to write
 - [read-write-after-a-constant](new-read-write-after-a-constant.md): A read-only block could be made writable after `SELECT 1`
