@@ -9,7 +9,11 @@ A `strict` read then found no row, and a later one found the block's, with the o
 with `ADD ... DEFAULT 1` and `DROP DEFAULT`. That waits for nobody, and must fail nobody.
 
 **Fix.** Each worker notes when each default was last changed, from every catalog that its stream brings (`worker/src/migration/defaults.rs`). A commit is refused if its rows take one that was changed after its first write.
+If it has moved on to that column since its insert, it holds that default like any other (`Writer::hold_later`).
 
-**Test.** `crates/weir/tests/migrations/order.rs`: `a_writer_is_refused_if_it_was_missed_by_the_new_default_of_a_column_that_it_does_not_know`. For a stream that has skipped entries, the test in `defaults.rs`.
+An attack on the first version found that it failed blocks with no fault: one that had only changed a primary key, one whose default had been changed back, and one that a `SELECT *` had kept from moving on. Those commit.
 
-**Cost.** That writer gets `40001`, like any other that a change has missed. If its worker has had to skip entries, so may one that a single migration would have spared. Every worker looks through the tables after each change of the catalog.
+**Test.** `crates/weir/tests/migrations/order.rs`: `a_writer_is_refused_if_it_was_missed_by_the_new_default_of_a_column_that_it_does_not_know` and the next two. For a stream that has skipped entries, the test in `defaults.rs`.
+
+**Cost.** That writer gets `40001`, like any other that a change has missed. So, with no fault, does one that comes to the default later and cannot move on, where it used to commit the old one: after a prepared `RETURNING *`, DDL that it has rolled back, or a new primary key in that table ([4.6](4.6-migration-fails-a-valid-write.md)).
+If its worker has had to skip entries, so may one that a single migration would have spared. Every worker looks through the tables after each change of the catalog.

@@ -36,6 +36,7 @@ use weir_types::{Position, Result, SqlState, TableId};
 use super::commit::{MAX_ATTEMPTS, harmless};
 use super::copies::is_older;
 use super::size::{check_restorable, check_rows, fits};
+use super::writers::later_columns;
 use super::writers::{Change, acts};
 use super::{Draft, Writer, concurrent_change};
 use crate::Keeping;
@@ -506,15 +507,24 @@ impl Committing {
     fn has_outlived_a_later_default(&self, latest: &Catalog) -> bool {
         let (transaction, migrations) = (self.transaction(), self.workspace.worker().migrations());
         let written = transaction.tables_written().filter_map(|table| self.known.table(table));
-        let later = Vec::from_iter(written.flat_map(|it| Premise::of_later_columns(it, latest)));
+        // A row that has only moved to another key is not waited for, and takes no default.
+        let inserted = written.filter(|it| self.holds(&later_columns(it.id)));
+        let later = Vec::from_iter(inserted.flat_map(|it| Premise::of_later_columns(it, latest)));
         let taken = transaction.premises_where(|it| later.contains(it));
-        taken.iter().any(|it| migrations.default_changes().is_changed_after(it, self.wrote_at))
+        taken.iter().any(|it| {
+            let is_changed = migrations.default_changes().is_changed_after(it, self.wrote_at);
+            // It may have been changed back.
+            is_changed && Premise::altered(&self.known, latest).contains(it)
+        })
     }
 
     /// The premises that it [holds](Self::held) and that are `wanted`.
     fn held_where(&self, wanted: impl Fn(&Premise) -> bool) -> Vec<Premise> {
-        let is_held = |premise: &Premise| self.held.as_ref().is_none_or(|it| it.contains(premise));
-        self.transaction().premises_where(|premise| is_held(premise) && wanted(premise))
+        self.transaction().premises_where(|premise| self.holds(premise) && wanted(premise))
+    }
+
+    fn holds(&self, premise: &Premise) -> bool {
+        self.held.as_ref().is_none_or(|it| it.contains(premise))
     }
 
     /// Fails if a column has been [copied](super::copies) without its writes, even if it has moved on since.

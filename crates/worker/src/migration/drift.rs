@@ -125,7 +125,9 @@ impl Drift {
         let is_altered = |premise: &Premise| self.change.altered.contains(premise);
         let is_outdated = |it: &Premise| self.supersedes(it) || self.retyped.contains(it);
         // One that was stranded now could no longer avoid what is fenced or superseded.
-        let must_stay_free = !self.fenced.is_empty() || self.supersedes_any();
+        let has_new_default =
+            self.change.altered.iter().any(|it| matches!(it, Premise::Default(..)));
+        let must_stay_free = !self.fenced.is_empty() || self.supersedes_any() || has_new_default;
         let mut changed = usage.written.iter().chain(&usage.reached);
         usage.premises.iter().any(is_outdated)
             || self.changes_defaults_of(usage)

@@ -49,7 +49,7 @@ const MAX_CARRIED_DEFAULT_BYTES: usize = 256;
 const TURN_REMEMBERED: Duration = Duration::from_secs(10);
 
 /// That a new row of `table` gets whatever older rows do, in the columns that are added later.
-fn later_columns(table: TableId) -> Premise {
+pub(super) fn later_columns(table: TableId) -> Premise {
     Premise::Default(table, usize::MAX)
 }
 
@@ -631,6 +631,16 @@ impl Writer {
         let defaults = usage.premises.iter().filter(|it| matches!(it, Premise::Default(..)));
         let is_current = |premise: &&Premise| !drift.is_some_and(|it| it.supersedes(premise));
         entry.held.extend(views.chain(defaults).filter(is_current));
+    }
+
+    /// Notes the `defaults` that its rows take in the new columns of a catalog that it moves on to, if it has inserted those rows.
+    pub fn hold_later(&self, mut defaults: Vec<Premise>) {
+        let mut register = self.writers.0.0.lock();
+        let held = &mut register.entry(self).held;
+        defaults.retain(
+            |it| matches!(it, Premise::Default(table, _) if held.contains(&later_columns(*table))),
+        );
+        held.extend(defaults);
     }
 
     /// The queries and defaults that must not have been superseded by its commit.

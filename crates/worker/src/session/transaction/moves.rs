@@ -329,6 +329,7 @@ impl Transaction {
         for table in data.workspace.transaction.tables_written() {
             data.written_by.entry(table).or_insert_with(|| known.clone());
         }
+        data.writer.hold_later(data.workspace.transaction.later_defaults(&step.state.catalog));
         data.is_torn = true;
         data.missing_name = None;
         data.draft = drafts.pop().expect("the last is its own");
