@@ -15,5 +15,5 @@ An attack on the first version found that it failed blocks with no fault: one th
 
 **Test.** `crates/weir/tests/migrations/order.rs`: `a_writer_is_refused_if_it_was_missed_by_the_new_default_of_a_column_that_it_does_not_know` and the next two. For a stream that has skipped entries, the test in `defaults.rs`.
 
-**Cost.** That writer gets `40001`, like any other that a change has missed. So, with no fault, does one that comes to the default later and cannot move on, where it used to commit the old one: after a prepared `RETURNING *`, DDL that it has rolled back, or a new primary key in that table ([4.6](4.6-migration-fails-a-valid-write.md)).
+**Cost.** That writer gets `40001`, like any other that a change has missed. So, with no fault, does one that comes to the default later and cannot move on, where it used to commit the old one: after a prepared `RETURNING *`, or DDL that it has rolled back ([4.6](4.6-migration-fails-a-valid-write.md)).
 If its worker has had to skip entries, so may one that a single migration would have spared. Every worker looks through the tables after each change of the catalog.

@@ -210,7 +210,7 @@ impl Transaction {
     /// The defaults that the rows which it has inserted would take, because `catalog` has more columns.
     pub fn later_defaults(&self, catalog: &Catalog) -> Vec<Premise> {
         let Scope { overlay, catalog: known, .. } = &self.scope;
-        let inserts = |table: &TableId| overlay.versions(*table).any(|it| it.before.is_none());
+        let inserts = |table: &TableId| overlay.versions(*table).any(|it| it.origin().is_none());
         let tables = overlay.tables().filter(inserts).filter_map(|table| known.table(table));
         tables.flat_map(|table| Premise::of_later_columns(table, catalog)).collect()
     }

@@ -636,17 +636,23 @@ fn a_writer_is_refused_if_it_was_missed_by_the_new_default_of_a_column_that_it_d
 }
 
 #[test]
-fn so_is_one_that_has_moved_on_to_that_column_since_its_insert() -> Result<()> {
+fn so_is_one_that_has_moved_on_to_that_column_or_has_put_its_row_in_the_place_of_another()
+-> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    admin.batch_execute(SCHEMA)?;
-    writer.batch_execute(&format!("BEGIN; {BY_DEFAULT}"))?;
-    admin.batch_execute("ALTER TABLE t ADD y int DEFAULT 1")?;
-    admin.batch_execute("ALTER TABLE o ALTER id TYPE bigint")?;
-    writer.batch_execute("INSERT INTO o VALUES (1)")?;
-    assert_eq!(rows(&mut writer, "SELECT y FROM t")?, "1");
-    unheard(&cluster, &mut admin, &["ALTER TABLE t ALTER y SET DEFAULT 2"])?;
-    assert_eq!(codes(&mut writer, "COMMIT"), "40001");
+    let again = "DELETE FROM t; INSERT INTO t VALUES (9)";
+    for (work, moves) in [(BY_DEFAULT, true), (again, true), (again, false)] {
+        admin.batch_execute(&format!("{SCHEMA}; INSERT INTO t VALUES (9)"))?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
+        admin.batch_execute("ALTER TABLE t ADD y int DEFAULT 1")?;
+        if moves {
+            admin.batch_execute("ALTER TABLE o ALTER id TYPE bigint")?;
+            writer.batch_execute("INSERT INTO o VALUES (1)")?;
+            assert_eq!(rows(&mut writer, "SELECT y FROM t WHERE id = 9")?, "1");
+        }
+        unheard(&cluster, &mut admin, &["ALTER TABLE t ALTER y SET DEFAULT 2"])?;
+        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{work}, {moves}");
+    }
     Ok(())
 }
 
@@ -657,6 +663,7 @@ fn with_no_fault_the_new_default_of_a_new_column_fails_no_writer() -> Result<()>
     let (other, dropped) = ("INSERT INTO o VALUES (1)", &["DROP DEFAULT"][..]);
     for (work, changes, rest, written) in [
         ("UPDATE t SET id = 5", dropped, "", "5,1"),
+        ("UPDATE t SET id = 5", &["SET DEFAULT 2"], BY_DEFAULT, "1,2 5,1"),
         (other, &["SET DEFAULT 2", "SET DEFAULT 1"], BY_DEFAULT, "1,1 9,1"),
         (other, &["SET DEFAULT 2"], &*format!("TABLE t; {BY_DEFAULT}"), "1,2 9,1"),
     ] {

@@ -507,14 +507,15 @@ impl Committing {
     fn has_outlived_a_later_default(&self, latest: &Catalog) -> bool {
         let (transaction, migrations) = (self.transaction(), self.workspace.worker().migrations());
         let written = transaction.tables_written().filter_map(|table| self.known.table(table));
-        // A row that has only moved to another key is not waited for, and takes no default.
         let inserted = written.filter(|it| self.holds(&later_columns(it.id)));
-        let later = Vec::from_iter(inserted.flat_map(|it| Premise::of_later_columns(it, latest)));
-        let taken = transaction.premises_where(|it| later.contains(it));
-        taken.iter().any(|it| {
-            let is_changed = migrations.default_changes().is_changed_after(it, self.wrote_at);
+        let later = inserted.flat_map(|it| Premise::of_later_columns(it, latest));
+        // One that can be run again holds everything, so only its rows tell whether it has inserted.
+        let mut taken =
+            later.filter(|it| self.held.is_some() || transaction.premises().contains(it));
+        taken.any(|it| {
+            let is_changed = migrations.default_changes().is_changed_after(&it, self.wrote_at);
             // It may have been changed back.
-            is_changed && Premise::altered(&self.known, latest).contains(it)
+            is_changed && Premise::altered(&self.known, latest).contains(&it)
         })
     }
 

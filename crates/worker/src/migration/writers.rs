@@ -633,14 +633,18 @@ impl Writer {
         entry.held.extend(views.chain(defaults).filter(is_current));
     }
 
-    /// Notes the `defaults` that its rows take in the new columns of a catalog that it moves on to, if it has inserted those rows.
-    pub fn hold_later(&self, mut defaults: Vec<Premise>) {
+    /// Notes and gives the defaults that its inserts into `tables` take, in the new columns of a `catalog` that it moves on to.
+    pub fn hold_later<'a>(
+        &self,
+        tables: impl Iterator<Item = &'a Arc<weir_plan::Table>>,
+        catalog: &Catalog,
+    ) -> Vec<Premise> {
         let mut register = self.writers.0.0.lock();
         let held = &mut register.entry(self).held;
-        defaults.retain(
-            |it| matches!(it, Premise::Default(table, _) if held.contains(&later_columns(*table))),
-        );
-        held.extend(defaults);
+        let inserted = tables.filter(|it| held.contains(&later_columns(it.id)));
+        let later = Vec::from_iter(inserted.flat_map(|it| Premise::of_later_columns(it, catalog)));
+        held.extend(&later);
+        later
     }
 
     /// The queries and defaults that must not have been superseded by its commit.

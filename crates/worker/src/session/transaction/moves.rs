@@ -329,7 +329,9 @@ impl Transaction {
         for table in data.workspace.transaction.tables_written() {
             data.written_by.entry(table).or_insert_with(|| known.clone());
         }
-        data.writer.hold_later(data.workspace.transaction.later_defaults(&step.state.catalog));
+        let transaction = &data.workspace.transaction;
+        let written = transaction.tables_written().filter_map(|table| known.table(table));
+        transaction.rely_on(data.writer.hold_later(written, &step.state.catalog));
         data.is_torn = true;
         data.missing_name = None;
         data.draft = drafts.pop().expect("the last is its own");
