@@ -640,7 +640,7 @@ fn so_is_one_that_has_moved_on_to_that_column_or_has_put_its_row_in_the_place_of
 -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let again = "DELETE FROM t; INSERT INTO t VALUES (9)";
+    let again = "DELETE FROM t; INSERT INTO t VALUES (9, 5)";
     for (work, moves) in [(BY_DEFAULT, true), (again, true), (again, false)] {
         admin.batch_execute(&format!("{SCHEMA}; INSERT INTO t VALUES (9)"))?;
         writer.batch_execute(&format!("BEGIN; {work}"))?;
