@@ -179,6 +179,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [drop-index-drops-a-constraint](new-drop-index-drops-a-constraint.md): `DROP INDEX` silently removed a `UNIQUE` constraint
 - [dropped-constraint-still-holds](new-dropped-constraint-still-holds.md): A constraint that PostgreSQL's `DROP CONSTRAINT` removes went on refusing rows
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
+- [error-strands-a-rivals-writer](new-error-strands-a-rivals-writer.md): A block got `40001` for an error that it had rolled back, after a rival migration
 - [example-ordered-by-serial](new-example-ordered-by-serial.md): The example site could show a reply before the comment that it answered
 - [farewell-outlives-a-forced-life](new-farewell-outlives-a-forced-life.md): A voter's farewell outlived a forced recovery on another folder
 - [filling-block-fails-its-first-try](new-filling-block-fails-its-first-try.md): A migration that fills a column failed its first try, and tools make no second

@@ -143,6 +143,21 @@ fn a_new_default_waits_for_a_stranded_writer_that_would_find_its_table_at_a_wayp
 }
 
 #[test]
+fn a_writer_moves_past_a_rival_before_an_error_would_hold_it_back() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (failing, error) in [("SELECT 1 / 0", "22012"), ("TABLE nothing", "42P01")] {
+        admin.batch_execute(SCHEMA)?;
+        writer.batch_execute("BEGIN; UPDATE u SET n = 5; SAVEPOINT s")?;
+        admin.batch_execute("BEGIN; TABLE u; ALTER TABLE t ADD y int; COMMIT")?;
+        let rest = format!("{failing}; ROLLBACK TO s; COMMIT");
+        assert_eq!(codes(&mut writer, &rest), format!("{error} ok ok"));
+        assert_eq!(rows(&mut admin, "TABLE u")?, "1,5");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_writer_moves_past_a_replacement_before_an_error_would_hold_it_back() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

@@ -105,6 +105,11 @@ impl Drift {
         transaction.later_defaults(latest).iter().any(|it| self.change.altered.contains(it))
     }
 
+    /// Whether a migration has read a table that `transaction` has written, so that it may have to come after that.
+    pub fn has_rival_of(&self, transaction: &Transaction) -> bool {
+        self.read.iter().any(|&table| transaction.has_written(table))
+    }
+
     /// Whether a statement with this `usage` could not commit with `transaction` unless it is bound again.
     pub fn refuses(&self, usage: &Usage, transaction: &Transaction) -> bool {
         let is_written = |&table: &TableId| usage.writes(table) || transaction.has_written(table);

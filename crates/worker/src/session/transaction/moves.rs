@@ -117,14 +117,16 @@ impl Session {
     }
 
     /// Whether a writer should move on in case this statement fails. It could go on from a savepoint, and the
-    /// error would keep it from a new query or default. With an open cursor the move is the greater risk,
-    /// since it would then conflict with every write of that cursor's tables.
+    /// error would keep it from a new query or default, or from coming after a rival. With an open cursor the move
+    /// is the greater risk, since it would then conflict with every write of that cursor's tables.
     pub(in crate::session) fn must_not_fail_behind(&mut self, source: &Source) -> bool {
         self.transaction.as_ref().is_some_and(|open| open.depth() > 0)
             && !source.parsed.ends_failed_transaction()
             && self.data().writes > 0
             && !self.data().workspace.transaction.has_open_query()
-            && self.drift().is_some_and(|drift| drift.supersedes_any())
+            && self.drift().is_some_and(|drift| {
+                drift.supersedes_any() || drift.has_rival_of(&self.data().workspace.transaction)
+            })
     }
 
     /// Notes that a statement with this `binding` is run by the transaction's schema, though there is a newer one.
