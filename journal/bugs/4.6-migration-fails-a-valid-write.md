@@ -38,6 +38,9 @@ It now does so only once somebody has waited for its own block (`Writers::is_awa
 But Weir does not follow the cycle, so such a block still passes a writer that is waiting for something else. To tell would take a graph of the waits on all workers.
 Expected to fail: `tests/known-bugs/writer_fails_to_break_a_deadlock.py`.
 
+Still open: a cursor stays on its snapshot when its block moves on, and what it goes on to read is not recorded. So the block counts as having read its tables whole, and any write of them gives it `40001`.
+No fix has been tried. Expected to fail: `tests/known-bugs/move_fails_a_cursors_block.py`.
+
 Still open: a staged `COPY` queues behind a running migration of its table, which then cannot wait for it. If its block has read a view that the migration replaces, it cannot move on either. It gets `40001` if the migration has read
 the table (seed 931510 of the histories), and loses nothing. Seed 941846 also needs a replaced view and a staged `COPY`, but no such read; its cause was not isolated. To let the load go first, it would have to fill the indexes of a migration
 that is under way. That has not been tried. Expected to fail: `tests/known-bugs/queued_load_loses_to_a_rival.py`.

@@ -696,6 +696,32 @@ fn with_no_fault_the_new_default_of_a_new_column_fails_no_writer() -> Result<()>
 }
 
 #[test]
+fn a_computed_default_moves_no_writer_to_where_it_would_fail() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!("{SCHEMA}; INSERT INTO u VALUES (2, 2)"))?;
+    writer.batch_execute(
+        "BEGIN; INSERT INTO o VALUES (1); DECLARE c CURSOR FOR SELECT id FROM u WHERE id = 1",
+    )?;
+    admin.batch_execute("ALTER TABLE t ADD y timestamptz DEFAULT now()")?;
+    writer.batch_execute("TABLE t")?;
+    admin.batch_execute("UPDATE u SET n = 7 WHERE id = 2")?;
+    assert_eq!(codes(&mut writer, "COMMIT"), "ok");
+
+    let add = "ALTER TABLE t ADD CONSTRAINT k UNIQUE (x)";
+    admin.batch_execute(add)?;
+    writer.batch_execute("BEGIN; INSERT INTO o VALUES (2)")?;
+    for step in
+        ["ALTER TABLE t DROP CONSTRAINT k", "ALTER TABLE o ADD at timestamptz DEFAULT now()", add]
+    {
+        admin.batch_execute(step)?;
+    }
+    let upsert = "INSERT INTO t (id, x) VALUES (5, 1) ON CONFLICT (x) DO NOTHING; COMMIT";
+    assert_eq!(codes(&mut writer, upsert), "ok ok");
+    Ok(())
+}
+
+#[test]
 fn a_writer_that_a_new_query_or_default_has_missed_is_refused() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

@@ -126,12 +126,13 @@ impl Drift {
     }
 
     /// Whether a statement with this `usage` had better be bound again, if it still makes sense.
-    pub fn outdates(&self, usage: &Usage) -> bool {
+    pub fn outdates(&self, usage: &Usage, transaction: &Transaction) -> bool {
         let is_altered = |premise: &Premise| self.change.altered.contains(premise);
         let is_outdated = |it: &Premise| self.supersedes(it) || self.retyped.contains(it);
         // One that was stranded now could no longer avoid what is fenced or superseded.
-        let has_new_default =
-            self.change.altered.iter().any(|it| matches!(it, Premise::Default(..)));
+        // A move would have an open cursor conflict with every write of its tables.
+        let has_new_default = !transaction.has_open_query()
+            && self.change.altered.iter().any(|it| matches!(it, Premise::Default(..)));
         let must_stay_free = !self.fenced.is_empty() || self.supersedes_any() || has_new_default;
         let mut changed = usage.written.iter().chain(&usage.reached);
         usage.premises.iter().any(is_outdated)

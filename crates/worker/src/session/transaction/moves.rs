@@ -62,7 +62,7 @@ impl Session {
                 return Ok(false);
             }
             let is_wary = self.must_not_fail_behind(source);
-            if !(drift.outdates(&usage) || is_wary)
+            if !(drift.outdates(&usage, &self.data().workspace.transaction) || is_wary)
                 || self.data().stuck_before == Some(latest.version())
             {
                 return Ok(false);
@@ -77,9 +77,13 @@ impl Session {
             let is_invalid = !only_reads && usage.premises.iter().any(is_gone);
             // One that is stranded gets no further than its waypoint, which may lie between a drop and its undoing.
             let goal = match self.data().waypoint() {
-                Some(waypoint) if self.is_stranded(&drift) => {
-                    let known = &self.data().workspace.step().state.catalog;
-                    if !is_wary && !Drift::between(known, &waypoint.state).outdates(&usage) {
+                Some(waypoint)
+                    if self.is_stranded(&drift)
+                        || drift.changes_rows_of(&self.data().workspace.transaction, &latest) =>
+                {
+                    let workspace = &self.data().workspace;
+                    let drift = Drift::between(&workspace.step().state.catalog, &waypoint.state);
+                    if !is_wary && !drift.outdates(&usage, &workspace.transaction) {
                         return Ok(false);
                     }
                     waypoint.state.catalog.clone()
