@@ -146,6 +146,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [broken-link-stops-migrations](new-broken-link-stops-migrations.md): One broken link between two workers stopped builds and checks, in a healthy cluster
 - [bystander-refused-for-a-copy](new-bystander-refused-for-a-copy.md): With any worker down, an everyday statement could fail open writers on the others
 - [change-passes-a-worker-that-is-down](new-change-passes-a-worker-that-is-down.md) (**partly fixed**): A change failed the writers of a worker that was marked down, though it still served them
+- [close-waits-on-a-full-disk](new-close-waits-on-a-full-disk.md): A store on a full disk could never be closed
 - [commands-refused-verify-full](new-commands-refused-verify-full.md): `weir migrate`, `backup` and `restore` refused `sslmode=verify-full`
 - [conflict-blamed-on-a-migration](new-conflict-blamed-on-a-migration.md): A block that had lost to a rival was told of a change of the schema
 - [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**partly fixed**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster

@@ -208,3 +208,18 @@ fn deleting_frees_a_store_that_has_used_up_its_reserve() {
     };
     assert!(SmallDisk::mount().is_some_and(|disk| disk.with_engine(is_freed)), "it stays full");
 }
+
+/// A flush waits for compactions, which may fail for ever on a full disk. Nobody tends a store that is being closed.
+#[test]
+fn a_store_is_closed_without_a_flush() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || RocksEngine::open(folder.path().join("store"), 512 * MIB).unwrap();
+    apply(&open(), &Keys::from([ascending(1)]), Some(10), false);
+    let mut found = 0;
+    let mut note = |_: &[u8], _: &[u8]| {
+        found += 1;
+        ControlFlow::Continue(())
+    };
+    open().snapshot().scan(&[1], &[1], &mut note).unwrap();
+    assert_eq!(found, 0);
+}

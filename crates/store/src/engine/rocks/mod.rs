@@ -153,6 +153,8 @@ fn options(memory_bytes: u64, sizes: Sizes) -> Options {
 
     let mut options = Options::default();
     options.create_if_missing(true);
+    // To close is to crash. A flush would wait for compactions, and on a full disk those may fail for ever.
+    options.set_avoid_flush_during_shutdown(true);
     options.set_block_based_table_factory(&table);
     options.set_prefix_extractor(SliceTransform::create(
         "weir.first-column",
