@@ -232,6 +232,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [old-query-after-its-replacement](new-old-query-after-its-replacement.md) (**partly fixed**): A transaction could commit what it made of a view's old query after the replacement had returned
 - [open-portal-lost-its-column](new-open-portal-lost-its-column.md): A portal that was said to be open failed at its first `FETCH`, for a column that had been renamed
 - [order-through-outer-joins](new-order-through-outer-joins.md): Several outer joins lost the order of an array, a series or `VALUES`
+- [outage-fails-an-uncontended-writer](new-outage-fails-an-uncontended-writer.md) (**open**): A block with no rival got `40001` just after an outage of its shards
 - [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
 - [outage-with-one-worker-away](new-outage-with-one-worker-away.md) (**partly fixed**): With the voters down, one worker that is down makes all others refuse, whatever their bound
 - [padding-after-widening](new-padding-after-widening.md): Making `text` of a `varchar` weakened a constraint that compares it with a `char`

@@ -1,0 +1,12 @@
+# A block with no rival got `40001` just after an outage of its shards
+
+**Status:** open
+
+**How it showed.** Of seeds 130000 to 130999 at `01dc8b2`, 999 passed. In seed 130997 a block was open across a new foreign key, while a zone was lost and six workers were cut off. It got `40001`, with the detail that a shard's replicas were down. Nothing was lost.
+
+**Cause.** It is not known. The checker lets an outage excuse that error only if a second block on the same worker fails or is held up too, and that one was not. So either the block gave up too soon, or the excuse is too narrow.
+The seed passes at `7e533e2`, where its run takes another course.
+
+**Fix.** None has been tried.
+
+**Test.** Expected to fail: `tests/known-bugs/outage_fails_an_uncontended_writer.py`, which runs that seed.
