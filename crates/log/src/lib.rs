@@ -10,7 +10,6 @@
 mod admin;
 mod advice;
 mod clock;
-mod conflict;
 mod disk;
 mod encoded;
 mod freshness;

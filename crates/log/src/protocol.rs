@@ -6,11 +6,11 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp, Submission, SubmissionId};
+use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp};
+use weir_commit::Encoded;
+pub use weir_commit::{Envelope, Refusal, Verdict};
 use weir_net::{Address, Request};
-use weir_types::{Error, Position, SqlState};
-
-use crate::encoded::Encoded;
+use weir_types::Position;
 
 /// A message or an entry is closed once it holds this much.
 pub const BATCH_BYTES: usize = 1 << 20;
@@ -21,56 +21,6 @@ pub const HOLD: Duration = Duration::from_millis(150);
 
 /// Generous, because verdicts wait out an overload. A dead peer is noticed sooner.
 pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Why a submission has no position.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Refusal {
-    /// Something that it read has changed. It had no effect.
-    Conflict {
-        /// A retry needs a snapshot at least this new.
-        at: Position,
-    },
-    /// It is too large, or one of its commands cannot be applied. It had no effect.
-    Rejected(Error),
-    /// No leader could be reached. It had no effect.
-    Unavailable,
-    /// It may have taken effect, or may yet.
-    Unknown,
-    /// It has no verdict yet, since another has precedence, or the room on the disks is in doubt. A
-    /// [`Stream`](crate::Stream) never gives this out, but sends the submission again.
-    Deferred,
-}
-
-impl Refusal {
-    /// That of a submission which its sender has withdrawn.
-    pub(crate) fn withdrawn() -> Refusal {
-        Refusal::Rejected(Error::new(SqlState::QUERY_CANCELED, "the write was withdrawn"))
-    }
-}
-
-impl From<Refusal> for Error {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::Conflict { .. } => Error::new(
-                SqlState::SERIALIZATION_FAILURE,
-                "could not serialize access due to concurrent update",
-            )
-            .with_hint("The transaction might succeed if retried."),
-            Refusal::Rejected(error) => error,
-            Refusal::Unavailable => {
-                Error::new(SqlState::CANNOT_CONNECT_NOW, "this worker cannot reach the log")
-                    .with_hint("Retry, on another worker if possible.")
-            }
-            Refusal::Unknown | Refusal::Deferred => Error::new(
-                SqlState::STATEMENT_COMPLETION_UNKNOWN,
-                "lost contact with the log: the write may or may not have taken effect",
-            ),
-        }
-    }
-}
-
-/// What became of a submission.
-pub type Verdict = Result<Position, Refusal>;
 
 /// Asks for the entries that follow one, waiting a little if there are none. This is the only way
 /// into another epoch.
@@ -211,32 +161,6 @@ impl Request for Submit {
     const METHOD: &'static str = "log.submit";
     const ANY_NODE: bool = true;
     type Reply = Vec<Option<Verdict>>;
-}
-
-/// A submission, with what must be known about it without decoding it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Envelope {
-    pub id: SubmissionId,
-    /// A position committed before the first copy was sent.
-    pub born: Position,
-    /// Any verdict on it comes later than this. It moves on from `born` with each deferral, so that
-    /// a long wait does not outlast what the leader remembers.
-    pub unjudged: Position,
-    /// The head of the worker that made it, which is the history that it has read.
-    pub head: Option<Stamp>,
-    pub has_commands: bool,
-    /// Whether it is to be refused, unless an earlier copy has been judged. The refusal is recorded like
-    /// any other, so that no copy which is still on its way can take effect afterwards.
-    pub is_withdrawn: bool,
-    pub submission: Encoded,
-}
-
-impl Envelope {
-    pub fn new(submission: &Submission, born: Position) -> Self {
-        let has_commands = !submission.commands.is_empty();
-        let (id, submission) = (submission.id, Encoded::of(submission));
-        Self { id, born, unjudged: born, head: None, has_commands, is_withdrawn: false, submission }
-    }
 }
 
 /// A submission in a queue. Dropping it tells whoever sent it to ask again.

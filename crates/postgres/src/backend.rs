@@ -9,9 +9,9 @@ use pgwire::messages::Message;
 use pgwire::messages::data::ParameterDescription;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
+use weir_session::{Format, Formats, Prepared, Tag, TransactionStatus};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Field, Notice, PackedRow, Severity, Type, Value};
-use weir_worker::{Format, Formats, Prepared, Tag, TransactionStatus};
 
 /// Errors quote what the client sent, which may be huge.
 const FIELD_BYTES: usize = 4096;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use weir_session::Interrupt;
 use weir_types::{Error, HashMap, Result, SqlState};
-use weir_worker::Interrupt;
 
 /// What names a session in a cancel request.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

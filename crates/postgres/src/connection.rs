@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use weir_net::Pending;
-use weir_types::{Error, Result, SqlState, Value, aside};
-use weir_worker::{
+use weir_session::{
     Company, Formats, Input, Outcome, Portal, Prepared, Rows, Session, Source, TransactionStatus,
     Worker, pace,
 };
+use weir_types::{Error, Result, SqlState, Value, aside};
 
 use crate::backend::Signal;
 use crate::cancel::{CancelKey, Sessions};

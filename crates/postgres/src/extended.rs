@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
+use weir_session::{Format, Formats, Outcome, Params, Portal, Prepared, Rows, Session};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Type, Value, aside, fuel, utf8};
-use weir_worker::{Format, Formats, Outcome, Params, Portal, Prepared, Rows, Session};
 
 use crate::backend::Signal;
 use crate::connection::{Connection, Ran, Request};

@@ -3,8 +3,8 @@
 //! Messages borrow from their frame, so decoding allocates nothing. A body that is short, has bytes
 //! left over or is not UTF-8 where it should be is an error, and never a panic or a repaired string.
 
+use weir_session::{Format, Formats};
 use weir_types::{Error, Result, SqlState, utf8};
-use weir_worker::{Format, Formats};
 
 /// About what it costs to make values of a byte that a client has sent.
 pub(crate) const BYTE_FUEL: u64 = 32;

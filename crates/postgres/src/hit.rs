@@ -7,8 +7,8 @@
 
 use std::sync::Arc;
 
+use weir_session::{Company, Formats, Params, Prepared, Rows};
 use weir_types::Result;
-use weir_worker::{Company, Formats, Params, Prepared, Rows};
 
 use crate::backend::Signal;
 use crate::connection::Connection;

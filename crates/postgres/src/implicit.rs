@@ -11,8 +11,8 @@
 use std::sync::{Arc, Weak};
 
 use tokio::time::Instant;
+use weir_session::{Formats, Input, Lease, Params, Prepared, Recording, Repetition, Session};
 use weir_types::{Error, Result, SqlState, Value};
-use weir_worker::{Formats, Input, Lease, Params, Prepared, Recording, Repetition, Session};
 
 use crate::connection::{Connection, Request};
 use crate::reply::Digest;

@@ -1,7 +1,7 @@
 //! The PostgreSQL wire protocol, version 3.0, on top of a worker's sessions.
 //!
 //! Each connection is one future. Whatever a client sends, the worst that follows is an error and the
-//! end of that client's connection. What statements mean is for [`weir_worker::Session`] to know.
+//! end of that client's connection. What statements mean is for [`weir_session::Session`] to know.
 
 mod backend;
 mod cancel;
@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
 use weir_net::{Listener, PendingConnections};
-use weir_worker::Worker;
+use weir_session::Worker;
 
 use crate::cancel::Sessions;
 use crate::connection::Connection;

@@ -12,8 +12,8 @@ use pgwire::messages::startup::Authentication;
 use weir_net::Trust;
 use weir_plan::{Role, RoleId};
 use weir_scram::{Exchange, MECHANISM, Verifier};
+use weir_session::Worker;
 use weir_types::{Error, Result, SqlState};
-use weir_worker::Worker;
 
 use crate::frontend::{Fields, violation};
 use crate::startup::packet;

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
+use weir_session::{Company, Input, Params, Prepared};
 use weir_types::Result;
-use weir_worker::{Company, Input, Params, Prepared};
 
 use crate::connection::{Connection, Ran, Request};
 use crate::extended::{decode_params, parameter_types};

@@ -3,8 +3,8 @@
 //! One that is longer than the output may grow leaves it in parts. Those go to the client, unless its batch is
 //! being [run again](crate::rerun). Either way a digest of the whole remains.
 
+use weir_session::Lease;
 use weir_types::Result;
-use weir_worker::Lease;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use crate::connection::Connection;

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::BytesMut;
+use weir_session::{Input, Outcome, Prepared, Session};
 use weir_types::{HashMap, Result, SqlState};
-use weir_worker::{Input, Outcome, Prepared, Session};
 
 use crate::backend::Output;
 use crate::connection::{Connection, Request};

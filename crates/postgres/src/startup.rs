@@ -6,8 +6,8 @@
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
 use weir_net::{Pending, Trust};
+use weir_session::{Session, Worker};
 use weir_types::{Error, Result, SqlState};
-use weir_worker::{Session, Worker};
 
 use crate::cancel::CancelKey;
 use crate::frontend::{Fields, violation};

@@ -5,8 +5,8 @@
 //! the answer to its Describe is held back until it has run, and until then it may be bound anew.
 //! No client can tell, since none may wait for an answer before it has sent a Flush or a Sync.
 
+use weir_session::{Format, Outcome, Portal, Prepared};
 use weir_types::Result;
-use weir_worker::{Format, Outcome, Portal, Prepared};
 
 use crate::backend::Signal;
 use crate::connection::{Connection, MAX_REBINDS, Ran};

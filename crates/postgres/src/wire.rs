@@ -20,11 +20,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 use weir_net::{Socket, Tls, Trust};
 use weir_plan::OutputColumn;
-use weir_types::{Budget, Error, Result, SqlState};
-use weir_worker::{
+use weir_session::{
     Admission, AdmissionQueue, AnswerRoom, Interrupt, Lease, QUEUED_ROW_BYTES, Rows, Session,
     TransactionStatus, UNCOUNTED_REPLY_BYTES,
 };
+use weir_types::{Budget, Error, Result, SqlState};
 
 use crate::backend::Output;
 use crate::frontend::{announced_length, frame_length, violation};
@@ -94,7 +94,7 @@ impl Delivery {
         columns: &[OutputColumn],
         session: &mut Session,
     ) -> Result<u64> {
-        let bytes = weir_worker::encoded_bytes(row, columns)?;
+        let bytes = weir_session::encoded_bytes(row, columns)?;
         self.leave_room();
         if bytes > QUEUED_ROW_BYTES && !self.is_secured {
             self.row = Some(match self.is_patient {

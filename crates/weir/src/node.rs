@@ -199,7 +199,7 @@ impl Node {
             threads,
             keeping: forced_keeping()?,
         };
-        let worker = Worker::start(host, endpoint, Arc::new(engine), config);
+        let worker = weir_worker::start(host, endpoint, Arc::new(engine), config);
         let worker = worker.context("cannot start the worker")?;
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");

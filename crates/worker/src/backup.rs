@@ -10,10 +10,9 @@ use weir_cluster::Settings;
 use weir_expr::quote_ident;
 use weir_log::Step;
 use weir_plan::Sequence;
+use weir_session::settings::{GIVE_UP_AFTER, MAX_BACKFILL_RATE, MAX_STALENESS, show_duration};
+use weir_txn::schema::draft::Draft;
 use weir_types::{Result, Row, Value};
-
-use crate::migration::Draft;
-use crate::settings::{GIVE_UP_AFTER, MAX_BACKFILL_RATE, MAX_STALENESS, show_duration};
 
 /// The position, the schema's image, the tables' names as SQL, and statements for all the rest.
 pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {

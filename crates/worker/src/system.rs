@@ -2,41 +2,50 @@
 
 use std::sync::Arc;
 
+use weir_jobs::{MigrationFacts, progress};
 use weir_log::Step;
 use weir_plan::Catalog;
 use weir_sql::SystemTable;
+use weir_txn::Gateway;
 use weir_types::{Result, Row, TableId, Value};
 
-use crate::migration::{MigrationFacts, progress};
-use crate::{Worker, backup, survey};
+use crate::{backup, survey};
 
-/// The rows of `table`, for a statement that reads at `step` and sees `catalog`.
-pub(crate) async fn rows(
-    worker: &Worker,
-    table: TableId,
-    step: &Arc<Step>,
-    catalog: &Catalog,
-) -> Result<Vec<Row>> {
-    let table = SystemTable::with_id(table).expect("the binder found the table");
-    if let Some(rows) = table.rows(catalog) {
-        return Ok(rows);
+/// Every system table.
+pub(crate) struct Tables;
+
+#[async_trait::async_trait]
+impl weir_txn::SystemTables for Tables {
+    async fn rows(
+        &self,
+        worker: &Gateway,
+        table: TableId,
+        step: &Arc<Step>,
+        catalog: &Catalog,
+    ) -> Result<Vec<Row>> {
+        let table = SystemTable::with_id(table).expect("the binder found the table");
+        if let Some(rows) = table.rows(catalog) {
+            return Ok(rows);
+        }
+        Ok(match table.name() {
+            "weir_backup" => vec![backup::row(step)?],
+            "weir_health" => survey::health(worker, step).await,
+            "weir_homes" => homes(worker, step),
+            "weir_hot_keys" => survey::hot_keys(worker, step).await,
+            "weir_migrations" => {
+                progress(&step.state).into_iter().map(MigrationFacts::row).collect()
+            }
+            "weir_operators" => survey::operators(step),
+            "weir_views" => survey::views(worker, step).await,
+            "weir_worker_activity" => survey::worker_activity(worker, step).await,
+            "weir_workers" => workers(step),
+            name => unreachable!("no rows are made for {name}"),
+        })
     }
-    Ok(match table.name() {
-        "weir_backup" => vec![backup::row(step)?],
-        "weir_health" => survey::health(worker, step).await,
-        "weir_homes" => homes(worker, step),
-        "weir_hot_keys" => survey::hot_keys(worker, step).await,
-        "weir_migrations" => progress(&step.state).into_iter().map(MigrationFacts::row).collect(),
-        "weir_operators" => survey::operators(step),
-        "weir_views" => survey::views(worker, step).await,
-        "weir_worker_activity" => survey::worker_activity(worker, step).await,
-        "weir_workers" => workers(step),
-        name => unreachable!("no rows are made for {name}"),
-    })
 }
 
 /// All that a client needs to work out [`weir_cluster::Placement::home`] for itself.
-fn homes(worker: &Worker, step: &Step) -> Vec<Row> {
+fn homes(worker: &Gateway, step: &Step) -> Vec<Row> {
     let placement = &step.state.placement;
     let (me, shards) = (placement.worker_at(worker.endpoint().address()), placement.shard_count());
     let rows = placement.shards().flat_map(|(shard, _)| {

@@ -128,7 +128,7 @@ impl Cluster {
     }
 
     pub async fn ready(&self) {
-        while !self.workers.iter().all(Worker::is_ready) {
+        while !self.workers.iter().all(|worker| worker.is_ready()) {
             sleep(Duration::from_millis(5)).await;
         }
     }
@@ -182,7 +182,8 @@ async fn start_worker(
     let host = endpoint.host().clone();
     let clients = host.listen(&sql_address(number)).await?;
     let engine = Arc::new(engine.clone());
-    let worker = Worker::start(host, endpoint.clone(), engine, config).map_err(io::Error::other)?;
+    let worker =
+        weir_worker::start(host, endpoint.clone(), engine, config).map_err(io::Error::other)?;
     tokio::spawn(weir_postgres::serve(clients, worker.clone(), weir_postgres::MAX_CONNECTIONS));
     Ok(worker)
 }

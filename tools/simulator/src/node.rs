@@ -192,7 +192,7 @@ async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Resul
             };
             engine.limit_pages(shape.rows_per_page);
             let sql = host.listen(&name.sql_address()).await?;
-            let worker = Worker::start(host, endpoint, Arc::new(engine), config)?;
+            let worker = weir_worker::start(host, endpoint, Arc::new(engine), config)?;
             tokio::spawn(weir_postgres::serve(sql, worker.clone(), weir_postgres::MAX_CONNECTIONS));
             Ok(Role::Worker(worker))
         }

@@ -8,7 +8,6 @@ mod simulated;
 use std::{io, ops::Range};
 
 use async_trait::async_trait;
-
 pub use files::FileDisk;
 pub use simulated::SimulatedDisk;
 

@@ -17,6 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use route::Route;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{
@@ -25,6 +26,8 @@ use weir_cluster::{
 };
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
+use window::Window;
+pub use window::{Follower, Gap, Step};
 
 use crate::clock::MAX_LEAD_MICROS;
 use crate::encoded::process;
@@ -35,9 +38,6 @@ use crate::protocol::{
 };
 use crate::size::{SubmissionSize, capacity_of};
 use crate::voter::intake::Intake;
-use route::Route;
-use window::Window;
-pub use window::{Follower, Gap, Step};
 
 const QUEUED_SUBMISSIONS: usize = 4096;
 /// One part in this many of the memory is for the large submissions of the workers below, and as much for large

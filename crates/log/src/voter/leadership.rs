@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::{Controller, Room, Roster, Status, Submission, SubmissionId};
+use weir_commit::Rooms;
 use weir_net::{Address, Endpoint, Host};
 use weir_types::Position;
 
@@ -20,7 +21,6 @@ use super::peers::TellTime;
 use super::sequencer::{Queues, Sequencer};
 use super::types::{LeaderId, term};
 use crate::clock::{ClusterClock, Reading};
-use crate::conflict::Rooms;
 use crate::freshness::{Moment, Proof, Proofs, SPREAD};
 use crate::pace;
 use crate::protocol::{

@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::time::{Instant, timeout};
 use weir_cluster::{Command, Entry, Stamp};
+use weir_commit::{History, Proposal};
 use weir_net::Host;
 use weir_types::Position;
 
 use super::storage::Storage;
 use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types, stamp};
-use crate::conflict::{History, Proposal};
 use crate::encoded::{Encoded, process};
 use crate::protocol::{Fetched, HOLD};
 

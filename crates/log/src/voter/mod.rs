@@ -28,26 +28,26 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{io, time::Duration};
 
+use farewell::Tokens;
+use intake::Intake;
+use leadership::Leadership;
+use ledger::Ledger;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
+use peers::Peers;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use rollback::Heads;
+pub(crate) use rollback::{LOG_IS_GONE, NEEDS_WORKERS, TWO_HISTORIES};
+use storage::Storage;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+use types::{LeaderId, Raft, Runtime};
 use weir_cluster::Roster;
 use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
 use crate::LogDisk;
 use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict};
-use farewell::Tokens;
-use intake::Intake;
-use leadership::Leadership;
-use ledger::Ledger;
-use peers::Peers;
-use rollback::Heads;
-pub(crate) use rollback::{LOG_IS_GONE, NEEDS_WORKERS, TWO_HISTORIES};
-use storage::Storage;
-use types::{LeaderId, Raft, Runtime};
 
 /// Workers are sent to a leader only if it was heard from this lately, about two heartbeats.
 const LEADER_ALIVE: Duration = Duration::from_millis(120);

@@ -12,11 +12,11 @@ use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
+use weir_commit::{Checker, Proposal};
 use weir_types::Position;
 
 use super::leadership::Leadership;
 use super::types::LogId;
-use crate::conflict::{Checker, Proposal};
 use crate::encoded::{Encoded, process};
 use crate::pace::MIN_INTERVAL;
 use crate::protocol::{Refusal, Ticket, Verdict};

@@ -6,6 +6,7 @@ use futures::{FutureExt, StreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{RaftLogReader, RaftStateMachine};
 use weir_cluster::Roster;
+use weir_commit::Proposal;
 use weir_net::{Address, Host};
 use weir_types::Position;
 
@@ -15,7 +16,6 @@ use super::recovery::suffices;
 use super::standing::Standing;
 use super::storage::Storage;
 use super::types::{Checkpoint, LeaderId, LogId, RaftEntry, Vote};
-use crate::conflict::Proposal;
 use crate::encoded::Encoded;
 use crate::protocol::BATCH_BYTES;
 use crate::{FileDisk, LogDisk, SimulatedDisk};

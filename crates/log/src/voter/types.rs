@@ -10,9 +10,8 @@ use openraft::{Config, Membership, SnapshotPolicy, StoredMembership};
 use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Roster, Stamp, Term};
+use weir_commit::Proposal;
 use weir_types::Position;
-
-use crate::conflict::Proposal;
 
 /// Tokio, with election timeouts drawn from a seed.
 pub type Runtime = DeterministicRng<TokioRuntime>;

@@ -2,10 +2,10 @@
 
 use bytes::{Buf, BytesMut};
 use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
+use weir_session::{Gathered, Lease};
 use weir_types::datetime::Zone;
 use weir_types::fuel::{self, Meter};
 use weir_types::{Error, Result, Row, SqlState, Value, utf8};
-use weir_worker::{Gathered, Lease};
 
 use super::{COMPACT_MARKER, SIGNATURE};
 
@@ -448,7 +448,7 @@ mod tests {
 
     fn decode(format: &CopyFormat, data: &[u8], piece: usize) -> Result<Vec<Row>> {
         let columns = columns();
-        let mut lease = weir_worker::Budget::new(1 << 16).lease();
+        let mut lease = weir_session::Budget::new(1 << 16).lease();
         let mut decoder = Decoder::new(format, &columns, Zone::default(), &mut lease);
         data.chunks(piece).try_for_each(|piece| decoder.push(piece))?;
         decoder.finish()
@@ -487,7 +487,7 @@ mod tests {
             let mut encoder = Encoder::new(&format, &columns, Zone::default());
             rows.iter().for_each(|row| encoder.row(row.iter(), &mut data));
             for piece in [100, 30_000, data.len()] {
-                let budget = weir_worker::Budget::new(BUDGET);
+                let budget = weir_session::Budget::new(BUDGET);
                 let (mut lease, mut taken, mut refusals) = (budget.lease(), Vec::new(), 0);
                 let mut decoder = Decoder::new(&format, &columns, Zone::default(), &mut lease);
                 for mut piece in data.chunks(piece) {

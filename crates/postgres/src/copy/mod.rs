@@ -6,8 +6,8 @@ mod encode;
 
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat};
+use weir_session::{CopyOut, Copying, Lease, Load, Tag, pace};
 use weir_types::{Error, Result, Row, SqlState, aside, compact_row};
-use weir_worker::{CopyOut, Copying, Lease, Load, Tag, pace};
 
 use self::decode::Decoder;
 use self::encode::Encoder;

@@ -10,16 +10,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_exec::{Vertex, diagram};
+use weir_jobs::{MigrationFacts, progress};
 use weir_log::Step;
 use weir_net::{Address, CallError, Endpoint, Request};
 use weir_plan::{Catalog, Reader, Staleness, View};
+use weir_txn::Gateway;
 use weir_types::{Key, ReaderId};
 use weir_views::Usage;
 
 pub(crate) use self::tables::{health, hot_keys, operators, views, worker_activity};
 pub use self::tally::WorkerFacts;
-use crate::Worker;
-use crate::migration::{MigrationFacts, progress};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -104,7 +104,7 @@ impl Survey {
         endpoint.call(worker, TakeSurvey, CALL_TIMEOUT).await
     }
 
-    async fn take(worker: &Worker, step: &Step) -> Survey {
+    async fn take(worker: &Gateway, step: &Step) -> Survey {
         let mut tally = tally::gather(worker).await;
         let views = readers(step).map(|(view, reader)| {
             ViewFacts::new(
@@ -156,7 +156,7 @@ impl ViewFacts {
 }
 
 /// Answers those who ask `worker` for a survey, or for its part in one.
-pub(crate) fn serve(worker: &Worker) {
+pub(crate) fn serve(worker: &Gateway) {
     tally::serve(worker);
     let surveyor = worker.clone();
     worker.endpoint().serve(move |TakeSurvey| {

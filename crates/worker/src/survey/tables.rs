@@ -1,12 +1,12 @@
 //! A survey as the rows of system tables. Unlike all other rows, these are of the moment, not of a position.
 
 use weir_log::Step;
+use weir_txn::Gateway;
 use weir_types::{Row, Value};
 
 use super::{Survey, key_columns, readers};
-use crate::Worker;
 
-pub(crate) async fn views(worker: &Worker, step: &Step) -> Vec<Row> {
+pub(crate) async fn views(worker: &Gateway, step: &Step) -> Vec<Row> {
     let rows = Survey::take(worker, step).await.views.into_iter().map(|view| {
         Row::from([
             view.name.into(),
@@ -23,7 +23,7 @@ pub(crate) async fn views(worker: &Worker, step: &Step) -> Vec<Row> {
     rows.collect()
 }
 
-pub(crate) async fn hot_keys(worker: &Worker, step: &Step) -> Vec<Row> {
+pub(crate) async fn hot_keys(worker: &Gateway, step: &Step) -> Vec<Row> {
     let mut rows = Vec::new();
     for view in Survey::take(worker, step).await.views {
         rows.extend(view.hot_keys.into_iter().map(|(value, rate)| {
@@ -33,7 +33,7 @@ pub(crate) async fn hot_keys(worker: &Worker, step: &Step) -> Vec<Row> {
     rows
 }
 
-pub(crate) async fn worker_activity(worker: &Worker, step: &Step) -> Vec<Row> {
+pub(crate) async fn worker_activity(worker: &Gateway, step: &Step) -> Vec<Row> {
     let rows = Survey::take(worker, step).await.workers.into_iter().map(|worker| {
         let [reads, writes, bytes] =
             [worker.reads, worker.writes, worker.view_bytes].map(|n| Value::Int(n as i64));
@@ -62,7 +62,7 @@ pub(crate) fn operators(step: &Step) -> Vec<Row> {
     rows
 }
 
-pub(crate) async fn health(worker: &Worker, step: &Step) -> Vec<Row> {
+pub(crate) async fn health(worker: &Gateway, step: &Step) -> Vec<Row> {
     let status = weir_log::status(worker.endpoint(), step.state.voters.seats()).await;
     let count = |n: usize| Value::Int(n as i64);
     let cluster = status.cluster.as_ref();

@@ -11,10 +11,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use weir_cluster::{Placement, WorkerId};
 use weir_net::{Address, Request};
+use weir_txn::Gateway;
 use weir_types::ReaderId;
 use weir_views::Usage;
-
-use crate::Worker;
 
 const MIN_LEVELS: u32 = 4;
 /// It ends a loop among workers that disagree about the tree.
@@ -65,7 +64,7 @@ impl Tally {
 }
 
 /// The tally of every worker that is up and answers in time.
-pub(super) async fn gather(worker: &Worker) -> Tally {
+pub(super) async fn gather(worker: &Gateway) -> Tally {
     let head = worker.stream().head();
     let (placement, now) = (&head.state.placement, head.entry.time);
     let top = placement.top_workers();
@@ -74,12 +73,12 @@ pub(super) async fn gather(worker: &Worker) -> Tally {
     ask(worker, placement, top, Count { now, levels }).await
 }
 
-pub(super) fn serve(worker: &Worker) {
+pub(super) fn serve(worker: &Gateway) {
     let counter = worker.clone();
     worker.endpoint().serve(move |request| count(counter.clone(), request));
 }
 
-async fn count(worker: Worker, Count { now, levels }: Count) -> Tally {
+async fn count(worker: Gateway, Count { now, levels }: Count) -> Tally {
     let (address, views) = (worker.endpoint().address(), worker.views().usage(now).await);
     let facts = WorkerFacts {
         address: address.clone(),
@@ -97,7 +96,7 @@ async fn count(worker: Worker, Count { now, levels }: Count) -> Tally {
     tally
 }
 
-async fn ask(worker: &Worker, placement: &Placement, peers: &[WorkerId], request: Count) -> Tally {
+async fn ask(worker: &Gateway, placement: &Placement, peers: &[WorkerId], request: Count) -> Tally {
     let patience = PATIENCE_PER_LEVEL * request.levels;
     let call = |&peer| worker.endpoint().call(placement.address(peer), request, patience);
     let mut tally = Tally::default();

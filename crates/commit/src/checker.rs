@@ -1,0 +1,443 @@
+//! Turns batches of submissions into entries, for one unbroken run of one leader.
+//!
+//! A checker assumes that everything it proposed commits, each at the position that it chose. So
+//! its verdicts may be given out only once their entry has committed there. Refusals wait too, and
+//! are written in the log beside the entry: they are then backed by a majority, and a delayed copy
+//! of a refused submission is refused again by any later leader.
+
+use std::borrow::Borrow;
+use std::collections::{BTreeSet, VecDeque};
+use std::{fmt, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use weir_cluster::{ClusterState, Command, Entry, Roster, Submission, SubmissionId};
+use weir_plan::{Read, Staleness};
+use weir_planted::Bug;
+use weir_types::{Change, Error, IndexId, Key, Position, SqlState, TableId};
+
+use super::History;
+use super::dropped::Dropped;
+use super::latest::LatestRows;
+use super::reservations::Reservations;
+use super::space::{Rooms, Space};
+use super::span::{Span, Token};
+use super::stored::{Builds, Coalesced, Known, with_all_above};
+use super::windows::Recent;
+use crate::encoded::Encoded;
+use crate::verdict::{Envelope, Refusal, Verdict};
+
+/// What the voters agree on at one position. Only `entry` goes down the stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The position that it was checked for. At any other it is void.
+    pub position: Position,
+    /// The entry, as the log stores it.
+    pub entry: Encoded,
+    /// The submissions that had no effect, with the reasons.
+    pub refused: Vec<(SubmissionId, Refusal)>,
+    /// The last position that the workers can do without.
+    pub floor: Position,
+    /// The voters from here on, if the entry changes them.
+    pub voters: Option<Arc<Roster>>,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes for position {}", self.entry.size(), self.position)
+    }
+}
+
+/// The leader's judge of submissions, for one term.
+pub struct Checker {
+    /// The state and position after the last proposal.
+    state: Arc<ClusterState>,
+    position: Position,
+    /// One span for each proposal that the history lacks, oldest first.
+    proposed: VecDeque<Span>,
+    reservations: Reservations,
+    latest: LatestRows,
+    builds: Builds,
+    recent: Recent,
+    space: Space,
+    last_work: u64,
+}
+
+/// An entry being filled.
+struct Batch<'a> {
+    checker: &'a mut Checker,
+    history: &'a History,
+    wall_clock_micros: i64,
+    entry: Entry,
+    changes: Vec<Change>,
+    stored: Coalesced,
+    span: Span,
+    /// The indexes that were dropped within the memory of the history.
+    dropped: Vec<Arc<Dropped>>,
+    refused: Vec<(SubmissionId, Refusal)>,
+}
+
+impl Checker {
+    /// A checker for the entries after `position`, which must be the end of the log.
+    pub fn new(position: Position, state: Arc<ClusterState>) -> Self {
+        Self {
+            state,
+            position,
+            proposed: VecDeque::new(),
+            reservations: Reservations::default(),
+            latest: LatestRows::default(),
+            builds: Builds::new(position),
+            recent: Recent::new(position),
+            space: Space::new(position),
+            last_work: 0,
+        }
+    }
+
+    /// Takes in what the workers say of their disks.
+    pub fn observe(&mut self, rooms: Rooms) {
+        self.space.observe(rooms, &self.state.placement);
+    }
+
+    /// The [work](Entry::work) of the entry that was proposed last.
+    pub fn last_work(&self) -> u64 {
+        self.last_work
+    }
+
+    /// Makes the next entry, and a verdict for each envelope that is not damaged. One with commands
+    /// must come alone. Envelopes that are given up are freed before the entry is encoded.
+    pub fn propose(
+        &mut self,
+        history: &History,
+        envelopes: impl IntoIterator<Item = impl Borrow<Envelope>>,
+        wall_clock_micros: i64,
+        floor: Position,
+    ) -> (Proposal, Vec<Option<Verdict>>) {
+        self.proposed.retain(|span| span.last > history.last());
+        self.position = self.position.next();
+        self.reservations.expire(wall_clock_micros);
+        let voters_before = self.state.voters.clone();
+        let spans = self.proposed.iter().chain(history.newest_first());
+        let mut batch = Batch {
+            dropped: spans.flat_map(|span| &span.dropped).cloned().collect(),
+            entry: Entry { time: wall_clock_micros, ..Entry::default() },
+            changes: Vec::new(),
+            stored: Coalesced::default(),
+            span: Span::new(self.position),
+            refused: Vec::new(),
+            checker: self,
+            history,
+            wall_clock_micros,
+        };
+        let verdicts =
+            envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
+        let Batch { mut entry, changes, stored, span, refused, .. } = batch;
+        entry.changes = changes.into_iter().chain(stored.finish()).collect();
+        self.proposed.push_back(span);
+        self.last_work = entry.work(&self.state.catalog);
+        let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
+        let (position, entry) = (self.position, Encoded::of(&entry));
+        (Proposal { position, entry, refused, floor, voters }, verdicts)
+    }
+}
+
+impl Batch<'_> {
+    /// The spans that hold anything after `position`, newest first.
+    fn after(&self, position: Position) -> impl Iterator<Item = &Span> + Clone {
+        let proposed = [&self.span].into_iter().chain(self.checker.proposed.iter().rev());
+        proposed.chain(self.history.newest_first()).take_while(move |span| span.last > position)
+    }
+
+    /// The tables that `submission` has read by key, and of which some later write that bears on that is known only
+    /// by the table.
+    fn tables_with_keys_forgotten(&self, submission: &Submission) -> Vec<TableId> {
+        let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
+        let tables = submission.reads.iter().filter_map(|read| match read {
+            Read::Key(index, _) => Some((catalog.index(*index)?.table, false)),
+            Read::Presence(index, _) => Some((catalog.index(*index)?.table, true)),
+            Read::Schema(_) | Read::Table(_) => None,
+        });
+        let is_forgotten = |&(table, is_presence): &(TableId, bool)| {
+            self.after(snapshot).any(|span| {
+                let writes = if is_presence { &span.losses } else { &span.tables };
+                writes.get(&table) > Some(&snapshot) && !span.tokens.contains_key(&table)
+            })
+        };
+        BTreeSet::from_iter(tables).into_iter().filter(is_forgotten).map(|it| it.0).collect()
+    }
+
+    fn judge(&mut self, envelope: &Envelope) -> Option<Verdict> {
+        let id = envelope.id;
+        // It has seen entries that the log has lost, so neither its reads nor its fate can be checked.
+        if envelope.head.is_some_and(|head| !self.checker.state.lineage.has(head))
+            || envelope.unjudged >= self.span.last
+        {
+            return Some(Err(Refusal::Unknown));
+        }
+        if let Some(earlier) = self.after(envelope.unjudged).find_map(|span| span.verdicts.get(&id))
+        {
+            return Some(earlier.clone());
+        }
+        if envelope.unjudged < self.history.verdicts_known_after() {
+            return Some(Err(Refusal::Unknown));
+        }
+        let verdict = match envelope.is_withdrawn {
+            true => Err(Refusal::withdrawn()),
+            false => {
+                self.admit(envelope.submission.decode()?, envelope.born).map(|()| self.span.last)
+            }
+        };
+        match &verdict {
+            Ok(_) => self.entry.ids.push(id),
+            Err(Refusal::Deferred) => return Some(verdict),
+            Err(refusal) => self.refused.push((id, refusal.clone())),
+        }
+        self.span.verdicts.insert(id, verdict.clone());
+        Some(verdict)
+    }
+
+    /// Adds a submission to the entry, or leaves everything as it was.
+    fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
+        let Checker { reservations, state, position, .. } = &mut *self.checker;
+        reservations.requeue(&submission, *position, &state.catalog, self.history.max_tokens());
+        if submission.is_waiting {
+            return self.keep_waiting(submission);
+        }
+        let mut conflict =
+            self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
+        let mut is_amended = false;
+        if conflict.is_some()
+            && let Some(amended) =
+                self.checker.latest.amend(&submission, &self.checker.state.catalog)
+            && self.conflict(&amended).is_none()
+        {
+            // Should it be deferred, what it reserves is still what it read.
+            (submission.changes, conflict, is_amended) = (amended.changes, None, true);
+        }
+        if conflict.is_none() {
+            conflict = self.rederive(&mut submission, is_amended).err();
+        }
+        if conflict.is_some() && submission.precedence.is_some() {
+            // To reserve only its keys would let it lose to the same writes each time.
+            let forgotten = self.tables_with_keys_forgotten(&submission);
+            submission.reads.extend(forgotten.into_iter().map(Read::Table));
+        }
+        let Checker { reservations, state, position, space, .. } = &mut *self.checker;
+        if conflict.is_some()
+            || reservations.obstruct(&submission, born, &state.catalog, self.history.max_tokens())
+        {
+            reservations.reserve(&submission, &state.catalog, *position, self.wall_clock_micros);
+            return Err(conflict.map_or(Refusal::Deferred, |at| Refusal::Conflict { at }));
+        }
+        let (before, mut state) = (&state.catalog, state.clone());
+        // Rows that abort a migration need only that it is never published. Refused, they would lose their precedence.
+        if !submission.changes.is_empty() {
+            submission.commands.retain(|command| {
+                !matches!(command, Command::Abort(id, _)
+                    if !state.migrations.contains_key(id) && state.abort_reason(*id).is_some())
+            });
+        }
+        for command in &submission.commands {
+            if let Err(error) = state.check(command) {
+                match submission.base() {
+                    Some(_) => {
+                        reservations.reserve(&submission, before, *position, self.wall_clock_micros)
+                    }
+                    None => reservations.settle(&submission, self.wall_clock_micros),
+                }
+                return Err(Refusal::Rejected(error));
+            }
+            Arc::make_mut(&mut state).apply_command(command);
+        }
+        let room = space.admit(&submission, &state, (born, *position));
+        if room != Err(Refusal::Deferred) {
+            reservations.settle(&submission, self.wall_clock_micros);
+        }
+        room?;
+        self.span.migrate(&submission.commands, &state);
+        // No one else dropped a table that is missing here, or there would have been a conflict.
+        let mut derived = submission.derived;
+        submission.changes.retain(|change| state.catalog.table(change.table).is_some());
+        derived.changes.retain(|change| state.catalog.table(change.table).is_some());
+        self.span.edit(&self.checker.state.catalog, &state.catalog);
+        self.dropped.extend(self.span.dropped.iter().cloned());
+        let indexes = (&*state.catalog, &self.dropped[..]);
+        self.span.write(&submission.changes, indexes, self.history.max_tokens());
+        self.span.write(&derived.changes, indexes, self.history.max_tokens());
+        // A new catalog may give a table other columns, or other rows.
+        if state.catalog.version() != self.checker.state.catalog.version() {
+            self.checker.latest = LatestRows::default();
+        }
+        self.checker.latest.record(&submission.changes, &state.catalog);
+        self.checker.latest.record(&derived.changes, &state.catalog);
+        self.checker.recent.record(&submission.changes, self.span.last, &state.catalog);
+        self.checker.recent.record(&derived.changes, self.span.last, &state.catalog);
+        self.checker.builds.record(derived.corrections.as_ref(), self.span.last, &state.catalog);
+        self.stored.extend(derived.changes, &state.catalog);
+        self.checker.state = state;
+        self.entry.commands.append(&mut submission.commands);
+        self.changes.append(&mut submission.changes);
+        Ok(())
+    }
+
+    /// The verdict on a transaction that is [waiting](Submission::is_waiting). None of it takes effect.
+    fn keep_waiting(&mut self, mut waiter: Submission) -> Result<(), Refusal> {
+        // Only its reads are judged. What it would write matters to the reservations alone.
+        let changes = std::mem::take(&mut waiter.changes);
+        let conflict = self.conflict(&waiter).map_or(Ok(()), |at| Err(Refusal::Conflict { at }));
+        waiter.changes = changes;
+        let Checker { reservations, state, position, .. } = &mut *self.checker;
+        if !waiter.changes.is_empty() {
+            // A batch takes its place in line even if it has lost, since it is run again at once.
+            reservations.keep(&waiter, &state.catalog, *position, self.wall_clock_micros);
+            conflict?;
+            // Its commit will be younger than every reservation that is ahead of it now.
+            let max_tokens = self.history.max_tokens();
+            let is_behind = reservations.obstruct(&waiter, *position, &state.catalog, max_tokens);
+            return if is_behind { Err(Refusal::Deferred) } else { Ok(()) };
+        }
+        conflict?;
+        if reservations.keep(&waiter, &state.catalog, *position, self.wall_clock_micros) {
+            return Ok(());
+        }
+        let message = "the rows that a waiting commit has read are wanted";
+        Err(Refusal::Rejected(Error::new(SqlState::LOCK_NOT_AVAILABLE, message)))
+    }
+
+    /// Makes sure that the submission's changes to stored tables follow from their latest rows. If they
+    /// cannot be worked out again here, gives the position to retry from.
+    fn rederive(&self, submission: &mut Submission, is_amended: bool) -> Result<(), Position> {
+        let Checker { state, latest, builds, recent, .. } = &*self.checker;
+        let (catalog, snapshot) = (&*state.catalog, submission.snapshot);
+        let is_source = |change: &Change| !catalog.derived_from(change.table).is_empty();
+        let corrections = submission.derived.corrections.as_ref();
+        let is_move = submission.derived.time.is_move();
+        if corrections.is_none() && !is_move && !submission.changes.iter().any(is_source) {
+            submission.derived.changes.clear();
+            return Ok(());
+        }
+        let is_outdated =
+            snapshot < self.history.writes_known_after() || self.is_kept_otherwise(submission);
+        let now = Position(self.span.last.0 - 1);
+        if let Some(corrections) = corrections
+            && (catalog.stale().get(&corrections.table)
+                != Some(&Staleness::Building(corrections.began))
+                || builds.has_rival(corrections))
+        {
+            return Err(now);
+        }
+        // A move has listed rows only for the windows that its snapshot had.
+        if is_move && is_outdated {
+            return Err(now);
+        }
+        let has_crossed = recent.catch_up(submission, state).ok_or(now)?;
+        let written = |table, token| {
+            let last = |token| self.after(snapshot).find_map(|span| span.written(table, token));
+            // `TRUNCATE` and bulk loads replace every row without a change for each.
+            let last = last(token).max(last(Token::of_renewal(table)));
+            last.max(Some(self.history.writes_known_after())).filter(|&at| at > snapshot)
+        };
+        let known = Known { catalog, latest, written: &written, is_amended };
+        known.redo(submission, is_amended || is_outdated || has_crossed).ok_or(now)
+    }
+
+    /// Whether the catalog has changed since the snapshot in a way that bears on the submission's changes to stored tables.
+    fn is_kept_otherwise(&self, submission: &Submission) -> bool {
+        let (Submission { snapshot, changes, derived, .. }, catalog) =
+            (submission, &self.checker.state.catalog);
+        if self.after(*snapshot).all(|span| span.catalog <= *snapshot) {
+            return false;
+        }
+        let mut inputs =
+            BTreeSet::from_iter(changes.iter().chain(&derived.changes).map(|c| c.table));
+        inputs.extend(derived.corrections.as_ref().map(|corrections| corrections.table));
+        inputs.extend(catalog.windows().map(|(id, ..)| id).filter(|_| derived.time.is_move()));
+        // A table that is gone is missing here, but the sources that it had are not.
+        let above = with_all_above(catalog, Vec::from_iter(inputs));
+        BTreeSet::from_iter(above.into_iter().flat_map(|id| catalog.beneath(id))).iter().any(|id| {
+            catalog.table(*id).is_none()
+                || self.after(*snapshot).any(|span| span.upkeep.get(id) > Some(snapshot))
+        })
+    }
+
+    /// The last write after the snapshot to anything that the submission depends on. That includes
+    /// the definition of every table that it writes, and as a rule of those that it reads.
+    fn conflict(&self, submission: &Submission) -> Option<Position> {
+        let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
+        if submission.reads.is_empty()
+            && submission.changes.is_empty()
+            && submission.views.is_empty()
+        {
+            return None;
+        }
+        if snapshot < self.history.writes_known_after() {
+            return Some(self.history.writes_known_after());
+        }
+        let spans = || self.after(snapshot);
+        // An object that is missing was dropped since, unless it is the submission's own creation.
+        let missing = || spans().map(|span| span.catalog).max();
+        let schema = |table: TableId| match catalog.table(table) {
+            Some(_) => spans().find_map(|span| span.schemas.get(&table).copied()),
+            None => missing(),
+        };
+        let any_row = |table: TableId| spans().find_map(|span| span.tables.get(&table).copied());
+
+        let mut tables: Vec<TableId> = submission.changes.iter().map(|c| c.table).collect();
+        let replaced = |view| spans().find_map(|span| span.views.get(view).copied());
+        let mut last = submission.views.iter().filter_map(replaced).max();
+        let mut depend = |table: TableId, written: Option<Position>| {
+            let is_users = || catalog.table(table).is_some_and(|t| t.derivation.is_none());
+            tables.extend((!submission.reads_any_schema || !is_users()).then_some(table));
+            last = last.max(written);
+        };
+        for read in &submission.reads {
+            match read {
+                Read::Schema(table) => depend(*table, None),
+                Read::Table(table) => depend(*table, any_row(*table)),
+                Read::Key(id, key) | Read::Presence(id, key) => match catalog.index(*id) {
+                    Some(index) if key.is_empty() => depend(index.table, any_row(index.table)),
+                    Some(index) => {
+                        let token = Token::of_read(read, *id, key);
+                        let altered = |span: &Span| span.altered(index.table, read, token);
+                        depend(index.table, spans().find_map(altered));
+                    }
+                    None => match self.written_beneath_dropped(read, (*id, key), snapshot) {
+                        Some(sources) => sources.for_each(|(table, at)| depend(table, at)),
+                        None => return Some(self.span.last),
+                    },
+                },
+            }
+        }
+        tables.dedup();
+        tables.into_iter().filter_map(schema).chain(last).max().filter(|&at| at > snapshot)
+    }
+
+    /// For a `read` of `key` in an index that is [gone](super::dropped): each table that it rests on, with the
+    /// last write there that may have altered it. `None` if the index is unknown.
+    fn written_beneath_dropped(
+        &self,
+        read: &Read,
+        (index, key): (IndexId, &Key),
+        snapshot: Position,
+    ) -> Option<impl Iterator<Item = (TableId, Option<Position>)>> {
+        let recent = self.dropped.iter().find(|dropped| dropped.index.id == index);
+        let dropped = recent.or_else(|| self.history.faded_index(index))?;
+        let (spans, owner) = (self.after(snapshot), dropped.index.table);
+        // A stored table that was stale for a while wrote no tokens then. Of faded spans that is not known.
+        let has_lapsed = dropped.sources.iter().any(|source| source.table != owner)
+            && (snapshot < self.history.verdicts_known_after()
+                || spans.clone().any(|span| span.schemas.get(&owner) > Some(&snapshot)));
+        let has_tokens = recent.is_some() && !has_lapsed;
+        Some(dropped.sources.iter().map(move |source| {
+            let table = source.table;
+            let key = key.prefix(if has_tokens { source.columns.len() } else { 0 });
+            if key.is_empty() {
+                return (table, spans.clone().find_map(|span| span.tables.get(&table).copied()));
+            }
+            let (before, after) =
+                (Token::of_read(read, index, &key), Token::of_read(read, source, &key));
+            let written = |(of, token)| spans.clone().find_map(|span| span.written(of, token));
+            // A renewal replaces the table's indexes, but not those that it had lost.
+            let tokens = [(owner, before), (table, after), (table, Token::of_renewal(table))];
+            (table, tokens.into_iter().filter_map(written).max())
+        }))
+    }
+}

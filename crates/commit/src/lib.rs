@@ -1,0 +1,28 @@
+//! The conflict check: a plain state machine, with no I/O and no clock.
+//!
+//! A transaction is accepted only if nothing that it read was written after its snapshot, so it
+//! could as well have run alone at its position. When the check cannot be sure, it refuses. An update
+//! of a row that has changed is redone on the [`latest`] one, if its client could not tell.
+//!
+//! Every voter keeps a [`History`] of the committed entries, so a new leader has it ready. The
+//! leader's [`Checker`] adds the entries that it has proposed since, and is thrown away with them.
+
+mod checker;
+mod dropped;
+mod encoded;
+mod history;
+mod latest;
+mod reservations;
+mod space;
+mod span;
+mod stored;
+#[cfg(test)]
+mod tests;
+mod verdict;
+mod windows;
+
+pub use checker::{Checker, Proposal};
+pub use encoded::Encoded;
+pub use history::History;
+pub use space::Rooms;
+pub use verdict::{Envelope, Refusal, Verdict};

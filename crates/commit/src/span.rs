@@ -1,0 +1,294 @@
+//! What a stretch of the log wrote, and the verdicts that it gave.
+//!
+//! A change writes a token for each leading-column prefix of each index of its table, for the row
+//! before and the row after. A keyed read is one such token, so it meets exactly the changes that
+//! would have altered its result, inserts included. A row that gives up its key in a unique index writes
+//! one more, which is all that a read of the key's presence meets. A span may shed a table's tokens to save
+//! memory, and then any write to that table meets every read of it, and any loss of a key every read of a presence.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
+use weir_plan::{Catalog, Constraint, Premise, Read, Table};
+use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId, ViewId};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+use super::dropped::{Dropped, Source};
+use crate::verdict::Verdict;
+
+/// Stands for the rows with certain values in the leading columns of an index.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Token([u64; 2]);
+
+/// Tells the tokens of one index from those of the others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Salt(u64);
+
+impl From<IndexId> for Salt {
+    fn from(index: IndexId) -> Self {
+        Self(u64::from(index.0))
+    }
+}
+
+impl From<&Source> for Salt {
+    /// Dropped indexes that rest on the same columns have the same tokens, so a write pays for them once.
+    fn from(source: &Source) -> Self {
+        let mix = |salt, column: &usize| xxh3_64_with_seed(&column.to_le_bytes(), salt);
+        Self(source.columns.iter().fold(u64::from(source.table.0), mix))
+    }
+}
+
+impl Token {
+    pub fn new(salt: impl Into<Salt>, prefix: &[u8]) -> Self {
+        Self::hash(prefix, salt.into().0)
+    }
+
+    /// Stands for a row's giving up `key`.
+    fn of_loss(salt: Salt, key: &[u8]) -> Self {
+        Self::hash(key, !salt.0)
+    }
+
+    /// Stands for all the rows of `table` being replaced at once, with no change for each.
+    pub fn of_renewal(table: TableId) -> Self {
+        Self::hash(&[], u64::from(table.0))
+    }
+
+    /// The token that `read`, which is of `key` in some index, depends on.
+    pub fn of_read(read: &Read, index: impl Into<Salt>, key: &Key) -> Self {
+        match read {
+            Read::Presence(..) => Self::of_loss(index.into(), key.as_bytes()),
+            _ => Self::new(index, key.as_bytes()),
+        }
+    }
+
+    fn hash(bytes: &[u8], seed: u64) -> Self {
+        let hash = xxh3_128_with_seed(bytes, seed);
+        Self([hash as u64, (hash >> 64) as u64])
+    }
+}
+
+/// The key that a row of `table` has in `columns`.
+fn key_of(row: &PackedRow, table: &Table, columns: &[usize]) -> Key {
+    row.key_or(columns, |column| table.columns[column].missing.clone())
+}
+
+/// Whether `change` has a row of `table` give up its key in a unique index.
+fn loses_a_key(change: &Change, table: &Table, catalog: &Catalog) -> bool {
+    let (Some(before), Some(after)) = (&change.before, &change.after) else {
+        return change.before.is_some();
+    };
+    let mut unique = catalog.indexes_of(table.id).iter().filter(|index| index.unique);
+    unique.any(|it| key_of(before, table, &it.columns) != key_of(after, table, &it.columns))
+}
+
+/// Each map gives the last position at which its key was written.
+#[derive(Default)]
+pub struct Span {
+    /// The last position that this span covers.
+    pub last: Position,
+    /// The last position at which the catalog changed in any way.
+    pub catalog: Position,
+    pub schemas: HashMap<TableId, Position>,
+    /// The views that were replaced, dropped or renamed.
+    pub views: HashMap<ViewId, Position>,
+    pub tables: HashMap<TableId, Position>,
+    /// The tables in which a row has given up its key in a unique index.
+    pub losses: HashMap<TableId, Position>,
+    /// The tables that changed in a way that deriving goes by: in their definitions, their indexes, whether they are
+    /// stale, or which stored tables read them.
+    pub upkeep: HashMap<TableId, Position>,
+    /// The indexes that were dropped here, from tables that kept their rows or with stored tables.
+    pub dropped: Vec<Arc<Dropped>>,
+    /// For each of `tables`, unless they have been shed.
+    pub tokens: HashMap<TableId, HashMap<Token, Position>>,
+    pub verdicts: HashMap<SubmissionId, Verdict>,
+}
+
+impl Span {
+    pub fn new(position: Position) -> Self {
+        Self { last: position, ..Self::default() }
+    }
+
+    pub fn token_count(&self) -> usize {
+        self.tokens.values().map(HashMap::len).sum()
+    }
+
+    pub fn has_shed_tokens(&self) -> bool {
+        self.tokens.len() < self.tables.len()
+    }
+
+    /// Records a write of `table` at the last position, and gives its tokens unless they have been shed.
+    fn touch(&mut self, table: TableId) -> Option<&mut HashMap<Token, Position>> {
+        if self.tables.insert(table, self.last).is_none() {
+            self.tokens.insert(table, HashMap::default());
+        }
+        self.tokens.get_mut(&table)
+    }
+
+    /// When `token` of `table` was last written, or may have been.
+    pub fn written(&self, table: TableId, token: Token) -> Option<Position> {
+        let any_row = *self.tables.get(&table)?;
+        self.tokens.get(&table).map_or(Some(any_row), |tokens| tokens.get(&token).copied())
+    }
+
+    /// When what `read` of `table` went by was last written, or may have been. `token` is the one that it depends on.
+    pub fn altered(&self, table: TableId, read: &Read, token: Token) -> Option<Position> {
+        match read {
+            Read::Presence(..) if !self.tokens.contains_key(&table) => {
+                self.losses.get(&table).copied()
+            }
+            _ => self.written(table, token),
+        }
+    }
+
+    /// Records changes at the last position, shedding a table's tokens rather than exceed `max_tokens`.
+    /// They write tokens for the indexes of `catalog`, and for those `dropped` from it.
+    pub fn write(
+        &mut self,
+        changes: &[Change],
+        (catalog, dropped): (&Catalog, &[Arc<Dropped>]),
+        max_tokens: usize,
+    ) {
+        for run in changes.chunk_by(|a, b| a.table == b.table) {
+            let table = catalog.table(run[0].table).expect("accepted changes have a table");
+            let dropped = dropped.iter().flat_map(|dropped| {
+                let sources = dropped.sources.iter().filter(|source| source.table == table.id);
+                sources.map(|source| (Salt::from(source), &source.columns, dropped.index.unique))
+            });
+            let dropped = BTreeSet::from_iter(dropped);
+            let indexes = catalog.indexes_of(table.id).iter();
+            let indexes = indexes.map(|index| (index.id.into(), &index.columns, index.unique));
+            let indexes = indexes.chain(dropped.iter().copied());
+            if run.iter().any(|change| loses_a_key(change, table, catalog)) {
+                self.losses.insert(table.id, self.last);
+            }
+            let own = self.touch(table.id).map_or(0, |tokens| tokens.len());
+            let room = max_tokens.saturating_sub(self.token_count() - own);
+            for change in run {
+                let Some(tokens) = self.tokens.get_mut(&table.id) else { break };
+                if tokens.len() > room {
+                    self.tokens.remove(&table.id);
+                    break;
+                }
+                for (salt, columns, is_unique) in indexes.clone() {
+                    let key = |row: &Option<PackedRow>| Some(key_of(row.as_ref()?, table, columns));
+                    let after = key(&change.after);
+                    let lost = key(&change.before).filter(|key| Some(key) != after.as_ref());
+                    if let Some(key) = lost.as_ref().filter(|_| is_unique) {
+                        tokens.insert(Token::of_loss(salt, key.as_bytes()), self.last);
+                    }
+                    for key in lost.iter().chain(&after) {
+                        let mut end = 0;
+                        for column in key.columns() {
+                            end += column.len();
+                            tokens.insert(Token::new(salt, &key.as_bytes()[..end]), self.last);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Records, at the last position, each table whose writers must now act differently.
+    ///
+    /// Plain indexes ask nothing of a writer, and a view only of those that have read it.
+    pub fn edit(&mut self, before: &Catalog, after: &Catalog) {
+        if before.version() == after.version() {
+            return;
+        }
+        self.catalog = self.last;
+        let views = before.views().map(|view| view.id);
+        let replaced = views.filter(|&id| Premise::View(id).is_superseded(before, after));
+        self.views.extend(replaced.map(|id| (id, self.last)));
+        for new in after.tables().chain(after.stored_tables()) {
+            let id = new.id;
+            if before.table(id) != Some(new)
+                || before.indexes_of(id) != after.indexes_of(id)
+                || before.stale().get(&id) != after.stale().get(&id)
+                || before.derived_from(id) != after.derived_from(id)
+            {
+                self.upkeep.insert(id, self.last);
+            }
+        }
+        for old in before.tables() {
+            let new = after.table(old.id);
+            if new != Some(old) {
+                self.schemas.insert(old.id, self.last);
+            }
+            // `TRUNCATE` and bulk loads write rows by giving a table a new primary index.
+            if new.is_none_or(|new| new.primary != old.primary) {
+                let last = self.last;
+                self.losses.insert(old.id, last);
+                if let Some(tokens) = self.touch(old.id) {
+                    tokens.insert(Token::of_renewal(old.id), last);
+                }
+                continue;
+            }
+            let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
+            self.dropped.extend(gone.map(Dropped::alone));
+        }
+        for old in before.stored_tables() {
+            let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
+            if after.table(old.id).is_none() {
+                self.dropped.extend(gone.map(|index| Dropped::with_table(index, before)));
+            } else if before.is_exact(old.id) != after.is_exact(old.id) {
+                // One that is stale misses changes, so what has been read from it proves nothing.
+                self.schemas.insert(old.id, self.last);
+            } else {
+                self.dropped.extend(gone.map(Dropped::alone));
+            }
+        }
+        let made = after.tables().filter(|table| before.table(table.id).is_none());
+        self.schemas.extend(made.map(|table| (table.id, self.last)));
+        self.constrain(&Constraint::added(before, after), after);
+    }
+
+    /// Records what `commands` ask of writers on behalf of migrations. They have been applied to `state`.
+    ///
+    /// A writer must have met the constraints that are being added. Old rows are checked once the
+    /// migration's indexes are complete, and a writer that looked in one before then may have missed a
+    /// row, so it must look again. A writer must also have met each rival that read its table.
+    pub fn migrate(&mut self, commands: &[Command], state: &ClusterState) {
+        for command in commands {
+            let running = match command {
+                Command::Declare { base, migration: Some(migration), .. } => {
+                    state.migrations.get(&migration.id(*base))
+                }
+                Command::Backfill(index, Backfill { done: true, .. }) => {
+                    state.migrations.values().find(|m| m.backfills.contains_key(index))
+                }
+                Command::Rival(rival) => {
+                    self.schemas.extend(rival.read.iter().map(|rows| (rows.table, self.last)));
+                    None
+                }
+                _ => None,
+            };
+            if let Some(running) = running {
+                self.constrain(&running.migration.constraints, &state.catalog);
+            }
+        }
+    }
+
+    fn constrain(&mut self, constraints: &[Constraint], catalog: &Catalog) {
+        let tables = constraints.iter().flat_map(|constraint| constraint.tables(catalog));
+        self.schemas.extend(tables.map(|table| (table, self.last)));
+    }
+
+    /// Extends this span, which has no tokens or verdicts, over the one that follows it.
+    pub fn absorb(&mut self, next: Self, catalog: &Catalog) {
+        self.last = next.last;
+        self.catalog = self.catalog.max(next.catalog);
+        self.views.extend(next.views);
+        self.views.retain(|&view, _| catalog.view(view).is_some());
+        for (ours, theirs) in [
+            (&mut self.schemas, next.schemas),
+            (&mut self.tables, next.tables),
+            (&mut self.losses, next.losses),
+            (&mut self.upkeep, next.upkeep),
+        ] {
+            ours.extend(theirs);
+            ours.retain(|&table, _| catalog.table(table).is_some());
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Which jobs a worker is to be doing, as a function of the cluster's state alone.
+//!
+//! No job is handed over. When the state gives it to another worker, one stops and the other starts
+//! from what the log says. If both run for a moment, the log refuses the loser's submission.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_cluster::{ClusterState, Command, MigrationId};
+use weir_net::Address;
+use weir_plan::Staleness;
+use weir_txn::follow::{concurrent_change, cut_off};
+use weir_txn::schema::footprint;
+use weir_types::{IndexId, Result, TableId};
+
+use crate::Migrations;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A load may have taken long, and a worker that is down may only have fallen behind.
+const LOAD_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    /// Records the progress of a backfill.
+    Watch(IndexId),
+    /// Runs a lone statement that has had to wait.
+    Run(MigrationId),
+    /// Checks, builds and publishes a migration that is backfilled.
+    Conclude(MigrationId),
+    /// Aborts a migration whose transaction is gone.
+    Abandon(MigrationId),
+    /// Aborts a load whose worker stays down.
+    GiveUp(MigrationId),
+    /// Frees the indexes that overlapping changes each left to the other, in this catalog version.
+    Sweep(u64),
+    /// Starts the build of a stored table that is new, or one that has been suspended.
+    Begin(TableId),
+    Resume(TableId),
+    /// Sees through the build that began at this version of the catalog.
+    Build(TableId, u64),
+    /// Keeps the window time close behind the log's.
+    MoveWindows,
+}
+
+impl Migrations {
+    pub(crate) async fn drive(self) {
+        let mut running: BTreeMap<Job, tokio::task::JoinHandle<()>> = BTreeMap::new();
+        let mut step = self.0.stream.head();
+        loop {
+            // Before the stream forgets their steps.
+            drop(self.0.gateway.default_changes());
+            let jobs = jobs(&step.state, self.0.endpoint.address(), &self.0.held.lock());
+            running.extract_if(.., |job, _| !jobs.contains(job)).for_each(|(_, task)| task.abort());
+            for job in jobs {
+                running.entry(job).or_insert_with(|| self.spawn(self.clone().persist(job)));
+            }
+            // While any migration runs every entry counts, because a hold can end without one.
+            let state = step.state.clone();
+            loop {
+                step = self.0.stream.wait_for(step.position.next()).await;
+                if !Arc::ptr_eq(&state, &step.state) || !state.migrations.is_empty() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Tries a job until it is done, or is no longer this worker's.
+    async fn persist(self, job: Job) {
+        loop {
+            let outcome = match job {
+                Job::Watch(index) => self.watch_backfill(index).await,
+                Job::Run(id) => self.run_waiting(id).await,
+                Job::Conclude(id) => self.conclude(id).await,
+                Job::Abandon(id) => self.submit(Command::Abort(id, concurrent_change())).await,
+                Job::GiveUp(id) => {
+                    sleep(LOAD_PATIENCE).await;
+                    self.submit(Command::Abort(id, cut_off())).await
+                }
+                Job::Sweep(_) => self.sweep().await,
+                Job::Begin(table) => self.begin(table).await,
+                Job::Resume(table) => self.resume(table).await,
+                Job::Build(table, began) => self.build(table, began).await,
+                Job::MoveWindows => self.move_windows().await,
+            };
+            let error = match outcome {
+                // The table may be stale again by the time that the driver looks, and the job then the same.
+                Ok(()) if matches!(job, Job::Begin(_) | Job::Resume(_)) => concurrent_change(),
+                Ok(()) => return,
+                Err(error) => error,
+            };
+            tracing::debug!(?job, %error, "a step of a migration will be tried again");
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn sweep(&self) -> Result<()> {
+        let state = self.0.stream.head().state.clone();
+        let (base, edits) = (state.catalog.version(), footprint::sweep(&state.catalog, &state));
+        if edits.is_empty() {
+            return Ok(());
+        }
+        self.submit(Command::Declare { base, edits, migration: None }).await
+    }
+}
+
+/// The jobs of the worker at `address`, whose open transactions hold the migrations `held`.
+fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeSet<Job> {
+    let placement = &state.placement;
+    let mut jobs = BTreeSet::new();
+    let Some(me) = placement.worker_at(address) else { return jobs };
+    let leads = placement.up_workers().iter().min() == Some(&me);
+    jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
+    jobs.extend((leads && state.catalog.windows().next().is_some()).then_some(Job::MoveWindows));
+    for (&table, staleness) in state.catalog.stale().iter().filter(|_| leads) {
+        // A table is built from sources that are exact, or it would have to follow their corrections.
+        let is_next = |id: &TableId| *id == table || !state.catalog.stale().contains_key(id);
+        let may_begin = state.can_build(table) && state.catalog.beneath(table).iter().all(is_next);
+        jobs.extend(match *staleness {
+            Staleness::Building(began) => Some(Job::Build(table, began)),
+            Staleness::Pending => may_begin.then_some(Job::Begin(table)),
+            Staleness::Suspended => may_begin.then_some(Job::Resume(table)),
+        });
+    }
+    for (&id, running) in &state.migrations {
+        let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
+        jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));
+        jobs.extend(match &running.migration.holder {
+            None if running.migration.waits.is_some() => leads.then_some(Job::Run(id)),
+            None => (leads && running.is_backfilled()).then_some(Job::Conclude(id)),
+            Some(holder) if holder == address => (!held.contains(&id)).then_some(Job::Abandon(id)),
+            Some(holder) => {
+                let is_up =
+                    placement.worker_at(holder).is_some_and(|worker| placement.is_up(worker));
+                let job = running.migration.loads.map_or(Job::Abandon(id), |_| Job::GiveUp(id));
+                (leads && !is_up).then_some(job)
+            }
+        });
+    }
+    jobs
+}

@@ -1,0 +1,51 @@
+//! Builds, in the background, what wasteful reads need.
+//!
+//! The views say which *lesson* is next. Each is a migration, and takes its turn among the worker's others.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_log::Step;
+use weir_txn::interrupt::Guard;
+use weir_txn::schema::draft::Draft;
+use weir_types::{Error, SqlState};
+use weir_views::Views;
+
+use crate::Migrations;
+
+/// How many lessons a worker learns at once. A few builds that end soon are of more use than many that end
+/// together.
+const MAX_LEARNING: usize = 2;
+/// The pause after one has failed, as it does if it is cancelled.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+impl Migrations {
+    /// Starts to learn the lessons of `views`.
+    pub fn learn_from(&self, views: &Views) {
+        (0..MAX_LEARNING).for_each(|_| _ = self.spawn(self.clone().learn(views.clone())));
+    }
+
+    async fn learn(self, views: Views) {
+        let nothing = Error::new(SqlState::DUPLICATE_OBJECT, "there is nothing to build");
+        loop {
+            let lesson = views.take_lesson().await;
+            let stage = |draft: &mut Draft, _: &Step| {
+                draft.learn(lesson.0, &lesson.1)?.then(Vec::new).ok_or_else(|| nothing.clone())
+            };
+            self.0.learning.fetch_add(1, Relaxed);
+            let outcome = self.run_alone(stage, None, &Guard::default()).await;
+            self.0.learning.fetch_sub(1, Relaxed);
+            match outcome {
+                Ok(_) => views.release_lesson(&lesson),
+                // To plan it again would only find that out again.
+                Err(error) if error == nothing => {}
+                Err(error) => {
+                    tracing::debug!(%error, "a view has not been provided for a wasteful read");
+                    sleep(RETRY_AFTER).await;
+                    views.release_lesson(&lesson);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Schema changes on a live cluster.
+//!
+//! A change that needs no work on old rows is one entry in the log. Any other is *declared*, which
+//! starts its indexes, constraints and stored tables where no statement can see them; then backfilled, checked
+//! and built; and then *published* or *aborted* by one more entry. All of its progress is in the
+//! log, so it outlives the statement and any worker.
+//!
+//! What publishing will do is fixed at the declaration. That is safe because a change waits for any
+//! running migration whose [`Footprint`] it meets, and for no other. It also [waits](wait) for the open
+//! transactions that it would fail.
+
+mod backfill;
+mod build;
+mod check;
+mod commit;
+mod conclude;
+mod copies;
+mod driver;
+mod lessons;
+mod load;
+mod pace;
+mod progress;
+mod renewal;
+mod staging;
+mod wait;
+mod windows;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use weir_cluster::{Command, MigrationId, Submission, SubmissionId, abridged};
+use weir_log::{Step, Stream};
+use weir_net::Endpoint;
+use weir_plan::Catalog;
+use weir_store::Shards;
+use weir_txn::carry::Committing;
+use weir_txn::follow::{self, in_doubt};
+use weir_txn::grant::MemoryGrants;
+use weir_txn::interrupt::{Guard, canceled};
+use weir_txn::losses::Losses;
+use weir_txn::outcome::after_effect;
+use weir_txn::pins::Pins;
+use weir_txn::schema::draft::{Draft, Request};
+use weir_txn::schema::drift::Drift;
+use weir_txn::schema::writers::{Writer, Writers};
+use weir_types::{Error, Notice, Position, Result, SqlState};
+use weir_views::AsideThreads;
+
+pub use self::copies::Copied;
+pub use self::load::Load;
+pub use self::pace::{Relief, pace_backfills};
+pub use self::progress::{MigrationFacts, progress};
+pub use self::staging::Provisional;
+
+/// A worker's part in migrations. Clones share everything.
+#[derive(Clone)]
+pub struct Migrations(Arc<Parts>);
+
+struct Parts {
+    gateway: weir_txn::Gateway,
+    endpoint: Endpoint,
+    stream: Stream,
+    shards: Shards,
+    pins: Pins,
+    grants: MemoryGrants,
+    /// The most memory that this worker has for parsing one statement.
+    parsing_bytes: usize,
+    aside: Arc<AsideThreads>,
+    /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
+    turn: tokio::sync::Mutex<()>,
+    /// The migrations that this worker's open transactions will publish.
+    held: Mutex<Vec<MigrationId>>,
+    writers: Writers,
+    lone_writes: Mutex<copies::LoneWrites>,
+    copied: Mutex<Copied>,
+    rebuilds: Mutex<build::Rebuilds>,
+    /// How many lessons are being learned.
+    learning: AtomicUsize,
+}
+
+impl Migrations {
+    /// Starts doing the share of the worker at `endpoint` in every migration.
+    pub fn start(gateway: &weir_txn::Gateway) -> Migrations {
+        let shares = gateway.shares();
+        let (turn, held, rebuilds, learning) = Default::default();
+        let parts = Parts {
+            gateway: gateway.clone(),
+            endpoint: gateway.endpoint().clone(),
+            stream: gateway.stream().clone(),
+            shards: gateway.shards().clone(),
+            pins: gateway.pins().clone(),
+            grants: shares.migrations.clone(),
+            parsing_bytes: shares.trees.capacity(),
+            aside: gateway.aside().clone(),
+            turn,
+            held,
+            writers: Writers::default(),
+            lone_writes: Mutex::default(),
+            copied: Mutex::default(),
+            rebuilds,
+            learning,
+        };
+        let migrations = Migrations(Arc::new(parts));
+        migrations.serve_checks();
+        migrations.serve_writers();
+        migrations.serve_older_writers();
+        tokio::spawn(migrations.clone().drive());
+        migrations
+    }
+
+    /// A place for a transaction that may write, so that migrations can wait for it.
+    pub fn enroll(&self, session: SubmissionId) -> Writer {
+        let mut writer = self.0.writers.enroll(session);
+        writer.member = self.0.stream.head().state.placement.worker_at(self.0.endpoint.address());
+        writer
+    }
+
+    /// What has changed since a transaction's snapshot, whose catalog is `known`.
+    pub fn drift(&self, known: &Catalog) -> Option<Arc<Drift>> {
+        let head = self.0.stream.head();
+        let is_behind = known.version() < head.state.catalog.version();
+        is_behind.then(|| self.0.writers.drift(known, &head.state))
+    }
+
+    /// Whether wasteful reads are waiting for what is being built: for what was learned, or for a rebuild.
+    pub fn are_relieving(&self) -> bool {
+        let state = &self.0.stream.head().state;
+        self.0.learning.load(Ordering::Relaxed) > 0
+            || state.migrations.is_empty() && !state.catalog.stale().is_empty()
+    }
+
+    /// Makes one change, and returns once every connection sees it. It goes on if it is dropped,
+    /// and is undone if `guard` stops it in time.
+    pub async fn run(&self, request: Request, guard: Guard) -> Result<(Position, Vec<Notice>)> {
+        let this = self.clone();
+        self.detached(async move {
+            let (request, doomed) = this.doomed_by(request, &guard).await?;
+            let stage = |draft: &mut Draft, step: &Step| {
+                request.authorize(&step.state.catalog)?;
+                draft.stage(&request.ddl, this.0.stream.now())
+            };
+            let mut has_cancelled = false;
+            let change = async {
+                for id in doomed {
+                    has_cancelled |= this.abort(id, canceled("a DROP")).await?;
+                }
+                this.run_alone(stage, request.statement.as_ref(), &guard).await
+            };
+            change.await.map_err(|error| if has_cancelled { after_effect(error) } else { error })
+        })
+        .await
+    }
+
+    /// Commits a transaction that has changed the schema, and took `run` to make. All of it appears at one position.
+    pub async fn commit(
+        &self,
+        draft: Draft,
+        mut transaction: Committing,
+        (run, losses): (Duration, &mut Losses),
+        guard: Guard,
+    ) -> Result<Position> {
+        let (this, mut own) = (self.clone(), std::mem::take(losses));
+        let commit = async move {
+            let (began, stream) = (Instant::now(), &this.0.stream);
+            own.hold_for_commit(stream).await;
+            let outcome =
+                this.run_transaction(&draft, &mut transaction, (run, &mut own), &guard).await;
+            match &outcome {
+                // It is too rare to be a burden, and its client may not try often.
+                Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {
+                    own.end_waiting(stream);
+                    own.hurry();
+                    own.worked += began.elapsed();
+                    transaction.reserve_reads(run + began.elapsed(), &mut own, &guard).await;
+                }
+                _ => own.release(stream),
+            }
+            Ok((outcome, own))
+        };
+        let outcome;
+        (outcome, *losses) = self.detached(commit).await?;
+        outcome
+    }
+
+    /// A `DROP` of something that a migration is still making cancels that migration, rather than
+    /// wait for it. Returns the statement that then remains to be run, and those migrations.
+    async fn doomed_by(
+        &self,
+        request: Request,
+        guard: &Guard,
+    ) -> Result<(Request, Vec<MigrationId>)> {
+        let Some(ddl) = request.ddl.drop_if_exists() else { return Ok((request, Vec::new())) };
+        let step = self.latest().await?;
+        request.authorize(&step.state.catalog)?;
+        let doomed = match step.state.migrations.is_empty() {
+            true => Vec::new(),
+            false => guard.run_aside(|| Ok(Draft::new(&step).cancelled_by(&request.ddl))).await?,
+        };
+        Ok((
+            if doomed.is_empty() { request } else { Request { ddl, statement: None, ..request } },
+            doomed,
+        ))
+    }
+
+    /// Undoes a running migration, whoever began it.
+    pub async fn cancel(&self, id: MigrationId) -> Result<()> {
+        if !self.abort(id, canceled("user request")).await? {
+            let message = format!("migration {} is not running", id.0);
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        // It is undone, whether or not this worker gets to see that.
+        let _ = self.latest().await;
+        Ok(())
+    }
+
+    /// Says whether it was this that ended the migration.
+    async fn abort(&self, id: MigrationId, reason: Error) -> Result<bool> {
+        match self.submit(Command::Abort(id, abridged(&reason))).await {
+            Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// Waits for the end of a migration that is in the way of something not yet done.
+    pub async fn outlast(&self, id: MigrationId) -> Result<()> {
+        follow::outlast(&self.0.stream, id).await
+    }
+
+    async fn end_of(&self, id: MigrationId) -> Result<Arc<Step>> {
+        follow::end_of(&self.0.stream, id).await
+    }
+
+    async fn until(&self, done: impl Fn(&Step) -> bool) -> Result<Arc<Step>> {
+        follow::until(&self.0.stream, done).await
+    }
+
+    async fn reach(&self, position: Position) -> Result<Arc<Step>> {
+        follow::reach(&self.0.stream, position).await
+    }
+
+    async fn latest(&self) -> Result<Arc<Step>> {
+        follow::latest(&self.0.stream).await
+    }
+
+    /// Submits a command that depends on no rows.
+    async fn submit(&self, command: Command) -> Result<()> {
+        let empty = self.empty_submission(self.0.stream.head().position);
+        self.0.stream.submit(Submission { commands: vec![command], ..empty }).await?;
+        Ok(())
+    }
+
+    /// Starts a task that may plan and run statements.
+    fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        tokio::spawn(self.0.aside.movable(None, Box::pin(work)))
+    }
+
+    /// Runs `work` to its end even if the caller stops waiting.
+    async fn detached<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        // If the worker stops meanwhile, there is no telling how far it had come.
+        self.spawn(work).await.map_err(|_| in_doubt())?
+    }
+}

@@ -1,0 +1,342 @@
+//! Pipelined reads that are started before their turn, so that their waits overlap.
+//!
+//! Nothing rests on these being the reads that are really asked for. An answer is used only for the
+//! same query and parameters, and only if it is true at or after the floor that holds when its turn comes.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use smallvec::SmallVec;
+use tokio::time::{Instant, timeout, timeout_at};
+use weir_txn::statement::Prepared;
+use weir_types::{Error, Lease, Position, Value};
+use weir_views::{Answer, ReadError, ViewQuery, Views};
+
+use super::{Company, Session};
+
+/// How many reads one connection may have started ahead, and how large the parameters of each may be.
+const MAX_READS_AHEAD: usize = 256;
+const MAX_PARAMS_BYTES: usize = 4 << 10;
+/// A larger answer is fetched only when its turn comes, so a window's answers are bounded too.
+const MAX_ANSWER_BYTES: usize = 128 << 10;
+/// About what a read takes while it waits, apart from its parameters.
+const READ_BYTES: usize = 1 << 10;
+/// Reads are given up behind one that has waited this long. They may be as slow, and each holds one of its
+/// view's places for fills, all of which a single connection could otherwise keep for ever.
+const MAX_HOLDUP: Duration = Duration::from_secs(3);
+
+/// The reads that have been started, in the order of their turns.
+#[derive(Default)]
+pub(super) struct ReadsAhead {
+    queue: VecDeque<Started>,
+    /// How many have left the queue, and so the number of its first.
+    served: usize,
+    /// Those that are waiting, with their numbers. An answer wakes its own read, not the whole window.
+    running: FuturesUnordered<BoxFuture<'static, (usize, State)>>,
+    /// Whether the last to have its turn was shed.
+    has_refused: bool,
+    /// For the reads and their answers, from when the first is started.
+    lease: Option<Lease>,
+}
+
+struct Started {
+    query: Arc<ViewQuery>,
+    params: SmallVec<[Value; 2]>,
+    state: State,
+    /// What it has of the lease.
+    bytes: usize,
+}
+
+impl Started {
+    fn is_for(&self, query: &Arc<ViewQuery>, params: &[Value]) -> bool {
+        Arc::ptr_eq(&self.query, query) && *self.params == *params
+    }
+}
+
+enum State {
+    Waiting(AbortHandle),
+    Done(Result<Answer, ReadError>),
+    /// It was given up, or there was no room to keep its answer. It is to be asked for again in its turn.
+    Dropped,
+}
+
+impl State {
+    fn answer_bytes(&self) -> usize {
+        match self {
+            State::Done(Ok(Answer { rows: Ok(rows), .. })) => rows.heap_size(),
+            _ => 0,
+        }
+    }
+
+    fn is_behind(&self, floor: Position) -> bool {
+        matches!(self, State::Done(Ok(answer)) if answer.upto < floor)
+    }
+}
+
+impl Session {
+    /// Starts a read that is expected to be run after those already started, [alone](Self::is_alone) or not.
+    /// Says whether it did; if not, there is no use in offering the ones behind it.
+    pub fn read_ahead(&mut self, statement: &Prepared, params: &[Value], is_alone: bool) -> bool {
+        let binding = statement.binding.lock();
+        let Some((query, floor)) = self.wanted(binding.form(is_alone)) else { return false };
+        let ahead = &mut self.ahead;
+        let params_bytes = params.iter().map(Value::heap_size).sum::<usize>();
+        let lease = ahead.lease.get_or_insert_with(|| self.worker.shares().reads_ahead.lease());
+        if ahead.queue.len() == MAX_READS_AHEAD
+            || params_bytes > MAX_PARAMS_BYTES
+            || lease.grow(READ_BYTES + params_bytes).is_err()
+        {
+            return false;
+        }
+        ahead.queue.push_back(Started {
+            query: query.clone(),
+            params: params.into(),
+            state: State::Dropped,
+            bytes: READ_BYTES + params_bytes,
+        });
+        ahead.start(ahead.queue.len() - 1, self.worker.views(), floor);
+        true
+    }
+
+    /// The error for a read, if it is next and was shed. It costs about what a hit does.
+    pub fn try_refuse(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+        company: Company,
+    ) -> Option<Error> {
+        matches!(self.ahead.queue.front()?.state, State::Done(Err(ReadError::Shed)))
+            .then_some(())?;
+        let binding = statement.binding.lock();
+        let (query, _) = self.wanted(binding.form(self.is_alone(company)))?;
+        self.ahead.queue[0].is_for(query, params).then_some(())?;
+        self.uncounted_reads += 1;
+        self.ahead.pop()?.err()?.refusal()
+    }
+
+    /// How many reads that were started ahead are still to be run.
+    pub fn reads_ahead(&self) -> usize {
+        self.ahead.queue.len()
+    }
+
+    /// Drives those until the next, whose turn came at `since`, is done, or is stopped as any
+    /// statement would be. Safe to cancel.
+    pub async fn await_next_read(&mut self, since: Instant) -> Result<(), Error> {
+        if matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting(_), .. })) {
+            self.guard.deadline = self.settings.current.statement_timeout.map(|t| since + t);
+            let wait = async {
+                if timeout_at(since + MAX_HOLDUP, self.ahead.wait_for_next()).await.is_err() {
+                    self.ahead.give_up_all_but_next();
+                    self.ahead.wait_for_next().await;
+                }
+                Ok(())
+            };
+            self.guard.run(wait).await?;
+            self.worker.traffic().reads.record(since.elapsed());
+        }
+        Ok(())
+    }
+
+    /// Awaits the sending of replies, and gives up the reads that were started ahead if the client is slow to take them.
+    /// The stores are then asked to keep a snapshot for the batch.
+    pub async fn await_client<T>(&mut self, sending: impl Future<Output = T>) -> T {
+        let mut sending = pin!(sending);
+        if !self.ahead.is_empty() || self.batch.is_some() {
+            if let Ok(sent) = timeout(MAX_HOLDUP, &mut sending).await {
+                return sent;
+            }
+            self.ahead.clear();
+            self.fix_batch_snapshot();
+        }
+        sending.await
+    }
+
+    /// Like [`input_arrived`](Self::input_arrived), for input behind reads that have been started.
+    /// They go on, since each answer is judged by the floor that holds when its turn comes.
+    pub fn input_arrived_early(&mut self) {
+        self.horizon = None;
+    }
+}
+
+impl ReadsAhead {
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.queue.clear();
+        self.lease = None;
+        if !self.running.is_empty() {
+            self.running.clear();
+        }
+    }
+
+    /// A statement has failed. If it was only shed the reads behind it go on: under overload most are,
+    /// and each would otherwise have the whole window start again.
+    pub(super) fn after_error(&mut self) {
+        if !std::mem::take(&mut self.has_refused) {
+            self.clear();
+        }
+    }
+
+    /// The answer to this read, if it is next, has come, and is true somewhere from `floor` to `ceiling`.
+    pub(super) fn ready(
+        &mut self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        (floor, ceiling): (Position, Position),
+    ) -> Option<Answer> {
+        let next = self.queue.front().filter(|next| next.is_for(query, params))?;
+        let fits = |answer: &Answer| answer.upto >= floor && answer.since <= ceiling;
+        if !matches!(&next.state, State::Done(Ok(answer)) if fits(answer)) {
+            return None;
+        }
+        self.pop()?.ok()
+    }
+
+    /// Waits for the answer to this read, if it is next and its answer is not too large to be kept.
+    pub(super) async fn take(
+        &mut self,
+        views: &Views,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> Option<Result<Answer, ReadError>> {
+        if !self.queue.front().is_some_and(|next| next.is_for(query, params)) {
+            self.clear();
+            return None;
+        }
+        self.wait_for_next().await;
+        // An earlier read has raised the floor. All that it has overtaken are asked again together.
+        if self.queue[0].state.is_behind(floor) {
+            for index in 0..self.queue.len() {
+                if self.queue[index].state.is_behind(floor) {
+                    self.start(index, views, floor);
+                }
+            }
+            self.wait_for_next().await;
+        }
+        self.pop()
+    }
+
+    /// Starts the read at `index` of the queue, which is not running.
+    fn start(&mut self, index: usize, views: &Views, floor: Position) {
+        let Started { query, params, state, .. } = &mut self.queue[index];
+        if let Some(answer) = views.try_read(query, params, floor) {
+            return self.finish(index, State::Done(Ok(answer)));
+        }
+        let (views, query, params, number) =
+            (views.clone(), query.clone(), params.clone(), self.served + index);
+        let (read, handle) = abortable(async move { views.read(&query, &params, floor).await });
+        *state = State::Waiting(handle);
+        self.running
+            .push(read.map(move |read| (number, read.map_or(State::Dropped, State::Done))).boxed());
+    }
+
+    /// Keeps what has come of the read at `index`, if there is room.
+    fn finish(&mut self, index: usize, state: State) {
+        let (started, bytes) = (&mut self.queue[index], state.answer_bytes());
+        let lease = self.lease.as_mut().expect("a read has been started");
+        if bytes <= MAX_ANSWER_BYTES && lease.grow(bytes).is_ok() {
+            (started.state, started.bytes) = (state, started.bytes + bytes);
+        } else {
+            started.state = State::Dropped;
+        }
+    }
+
+    fn give_up_all_but_next(&self) {
+        for started in self.queue.iter().skip(1) {
+            if let State::Waiting(handle) = &started.state {
+                handle.abort();
+            }
+        }
+    }
+
+    /// Drives every read until the next is done.
+    async fn wait_for_next(&mut self) {
+        std::future::poll_fn(|context| {
+            while let Poll::Ready(Some((number, state))) = self.running.poll_next_unpin(context) {
+                self.finish(number - self.served, state);
+            }
+            match self.queue[0].state {
+                State::Done(_) | State::Dropped => Poll::Ready(()),
+                State::Waiting(_) => Poll::Pending,
+            }
+        })
+        .await;
+    }
+
+    /// Takes the next read, which is done.
+    fn pop(&mut self) -> Option<Result<Answer, ReadError>> {
+        let Started { state, bytes, .. } = self.queue.pop_front()?;
+        if let Some(lease) = &mut self.lease {
+            lease.resize(lease.used() - bytes).expect("a lease can shrink");
+        }
+        self.served += 1;
+        self.has_refused = matches!(state, State::Done(Err(ReadError::Shed)));
+        if let State::Done(answer) = state { Some(answer) } else { None }
+    }
+}
+
+#[cfg(test)]
+fn any_query() -> Arc<ViewQuery> {
+    use weir_txn::testing::NoSettings;
+
+    let mut catalog = weir_plan::Catalog::default();
+    let bound = |sql: &str, catalog: &weir_plan::Catalog| {
+        weir_sql::bind(&weir_sql::parse(sql).unwrap()[0], catalog, &[], &NoSettings)
+            .unwrap()
+            .statement
+    };
+    if let weir_sql::Statement::Ddl(ddl) = bound("CREATE MATERIALIZED VIEW v AS SELECT 1", &catalog)
+    {
+        catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().0;
+    }
+    let weir_sql::Statement::Query { query, .. } = bound("TABLE v", &catalog) else {
+        unreachable!()
+    };
+    Arc::new(ViewQuery::of(&query, &Arc::new(catalog)).unwrap())
+}
+
+#[test]
+fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
+    let (mut ahead, query) = (ReadsAhead::default(), any_query());
+    for error in [ReadError::Shed, ReadError::Shed, ReadError::Outdated] {
+        let state = State::Done(Err(error));
+        ahead.queue.push_back(Started {
+            query: query.clone(),
+            params: SmallVec::new(),
+            state,
+            bytes: 0,
+        });
+    }
+    ahead.pop();
+    ahead.after_error();
+    assert_eq!(ahead.queue.len(), 2);
+    ahead.after_error();
+    assert!(ahead.is_empty());
+}
+
+#[test]
+fn answers_are_kept_only_while_there_is_room_which_each_gives_back_in_its_turn() {
+    const ANSWERS: usize = 16;
+    let budget = weir_types::Budget::new(4 * MAX_ANSWER_BYTES);
+    let mut ahead = ReadsAhead { lease: Some(budget.lease()), ..ReadsAhead::default() };
+    for index in 0..ANSWERS {
+        let (query, params) = (any_query(), SmallVec::new());
+        ahead.queue.push_back(Started { query, params, state: State::Dropped, bytes: 0 });
+        let mut rows = weir_types::Packer::with_capacity(0);
+        rows.push(&[0; MAX_ANSWER_BYTES / 2]);
+        let answer = Answer { rows: Ok(rows.finish()), since: Position(1), upto: Position(1) };
+        ahead.finish(index, State::Done(Ok(answer)));
+    }
+    let kept = (0..ANSWERS).filter_map(|_| ahead.pop()).count();
+    assert!((1..=9).contains(&kept), "{kept}");
+    assert_eq!(ahead.lease.as_ref().map(Lease::used), Some(0));
+}

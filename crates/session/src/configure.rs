@@ -1,0 +1,224 @@
+//! `SET` and `SHOW`, and what a client is told without asking.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use weir_cluster::{Command, Setting, Submission};
+use weir_log::Step;
+use weir_plan::{OutputColumn, Read};
+use weir_sql::ddl::{fence_of, superseded};
+use weir_sql::{Environment, Isolation, TransactionModes};
+use weir_txn::outcome::{Rows, Tag};
+use weir_types::datetime::Zone;
+use weir_types::{Error, Notice, Result, Row, Severity, SqlState, Type, Value};
+
+use super::Session;
+use crate::settings::{
+    self, GIVE_UP_AFTER, ISOLATION, MAX_BACKFILL_RATE, MAX_STALENESS, READ_ONLY, RESTORE_RUN,
+    Values, on_off,
+};
+
+/// With less, one election would refuse reads or give up on healthy workers.
+const LEAST_FOR_CLUSTER: Duration = Duration::from_secs(1);
+
+/// The settings as a statement sees them, with what the transaction and the cluster contribute.
+pub(super) struct VisibleSettings {
+    values: Values,
+    read_only: bool,
+    max_staleness: Duration,
+    give_up_after: Duration,
+    max_backfill_rate: u32,
+    role: weir_plan::RoleId,
+    process_id: i32,
+    statement_time: Option<i64>,
+    pub literal_zone: Option<Zone>,
+}
+
+impl Environment for VisibleSettings {
+    fn setting(&self, name: &str) -> Option<String> {
+        Some(match name.to_ascii_lowercase().as_str() {
+            ISOLATION => Isolation::Serializable.name().to_owned(),
+            READ_ONLY => on_off(self.read_only).to_owned(),
+            MAX_STALENESS => settings::show_duration(self.max_staleness),
+            GIVE_UP_AFTER => settings::show_duration(self.give_up_after),
+            MAX_BACKFILL_RATE => self.max_backfill_rate.to_string(),
+            name => self.values.get(name)?.to_owned(),
+        })
+    }
+
+    fn role(&self) -> weir_plan::RoleId {
+        self.role
+    }
+
+    fn process_id(&self) -> i32 {
+        self.process_id
+    }
+
+    fn statement_time(&self) -> Option<i64> {
+        self.statement_time
+    }
+
+    fn zone(&self) -> Zone {
+        self.values.zone.clone()
+    }
+
+    fn literal_zone(&self) -> Option<Zone> {
+        self.literal_zone.clone()
+    }
+
+    fn settings(&self) -> Vec<(&'static str, String)> {
+        settings::names().filter_map(|name| Some((name, self.setting(name)?))).collect()
+    }
+}
+
+pub(super) fn show_columns(name: Option<&str>) -> Vec<OutputColumn> {
+    let names = name.map_or(vec!["name", "setting"], |name| vec![settings::spelling(name)]);
+    names.into_iter().map(|name| OutputColumn { name: name.to_owned(), ty: Type::Text }).collect()
+}
+
+impl Session {
+    /// Applies a setting that the client gave on connecting.
+    pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        self.settings.set(&name, Some(value), false, self.worker.session_budget())?;
+        self.settings.keep_as_initial();
+        Ok(())
+    }
+
+    /// The time zone in which the client reads and writes times as text.
+    pub fn zone(&self) -> &Zone {
+        &self.settings.current.zone
+    }
+
+    /// The settings that drivers track, if they have changed since the last call.
+    pub fn take_reports(&mut self) -> Vec<(&'static str, String)> {
+        self.reported.catch_up(&self.settings.current)
+    }
+
+    /// The notices that the client wants, of those raised since the last call.
+    pub fn take_notices(&mut self) -> Vec<Notice> {
+        if !self.notices.is_empty() {
+            match self.settings.current.get("client_min_messages") {
+                Some("error") => self.notices.clear(),
+                Some("warning") => {
+                    self.notices.retain(|notice| notice.severity == Severity::Warning)
+                }
+                _ => {}
+            }
+        }
+        std::mem::take(&mut self.notices)
+    }
+
+    pub(super) fn max_staleness(&self, step: &Step) -> Duration {
+        self.settings.current.max_staleness.unwrap_or(step.state.settings.max_staleness)
+    }
+
+    pub(super) fn visible_settings(&self) -> VisibleSettings {
+        let values = self.settings.current.clone();
+        let (transaction, head) = (self.transaction.as_ref(), self.worker.stream().head());
+        VisibleSettings {
+            read_only: self.is_read_only(),
+            max_staleness: self.max_staleness(&head),
+            give_up_after: head.state.settings.give_up_after,
+            max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
+            role: self.role,
+            process_id: self.process_id,
+            statement_time: transaction.map(|_| self.worker.now()),
+            literal_zone: None,
+            values,
+        }
+    }
+
+    pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        if let ISOLATION | READ_ONLY = name {
+            let value = value.map(|value| settings::canonical(name, value)).transpose()?;
+            let defaults = &self.settings.current;
+            let mut modes = TransactionModes::default();
+            if name == READ_ONLY {
+                modes.read_only = Some(value.map_or(defaults.default_read_only(), |on| on == "on"));
+            }
+            return self.set_modes(modes);
+        }
+        self.settings.set(name, value, local, self.worker.session_budget())?;
+        self.horizon = None;
+        if local && self.transaction.is_none() {
+            self.warn_outside_block("SET LOCAL");
+            self.settings.end_transaction();
+        }
+        Ok(())
+    }
+
+    /// Changes a setting of the whole cluster, and returns once every worker follows it.
+    pub(super) async fn alter_system(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        if self.transaction.is_some() {
+            let message = "ALTER SYSTEM cannot run inside a transaction block";
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        let duration = |default| match value.map_or(Some(default), settings::parse_duration) {
+            Some(duration) if duration >= LEAST_FOR_CLUSTER => Ok(duration),
+            _ => {
+                let message = format!("{name} must be a duration of at least one second");
+                Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
+            }
+        };
+        let defaults = weir_cluster::Settings::default();
+        let setting = match name {
+            MAX_STALENESS => Setting::MaxStaleness(duration(defaults.max_staleness)?),
+            GIVE_UP_AFTER => Setting::GiveUpAfter(duration(defaults.give_up_after)?),
+            MAX_BACKFILL_RATE => {
+                let rate = value.map_or(Ok(0), str::parse).map_err(|_| {
+                    let message =
+                        format!("{name} must be a number of rows a second, or 0 for no limit");
+                    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                })?;
+                Setting::MaxBackfillRate(NonZeroU32::new(rate))
+            }
+            _ => return Err(Error::unsupported(format_args!("ALTER SYSTEM for {name}"))),
+        };
+        let submission = self.command(Command::Set(setting)).await?;
+        let stream = self.worker.stream();
+        stream.everywhere(stream.submit(submission).await?).await?;
+        self.horizon = None;
+        Ok(())
+    }
+
+    /// A submission of `command` alone. If the session works for a run of a restore, the log refuses
+    /// it unless that run is still the current one.
+    pub(super) async fn command(&mut self, command: Command) -> Result<Submission> {
+        let stream = self.worker.stream();
+        let mut submission = Submission::new(stream.next_id(), stream.head().position);
+        submission.commands.push(command);
+        if let Some(run) = self.settings.current.get(RESTORE_RUN).filter(|run| !run.is_empty()) {
+            let step = self.guard.run(self.worker.latest()).await?;
+            let fence = run.parse().ok().map(fence_of);
+            let fence = fence.and_then(|name| step.state.catalog.table_named(&name));
+            submission.reads.push(Read::Schema(fence.ok_or_else(superseded)?.id));
+            submission.snapshot = step.position;
+        }
+        Ok(submission)
+    }
+
+    pub(super) fn set_default_modes(&mut self, modes: TransactionModes) -> Result<()> {
+        if let Some(level) = modes.isolation {
+            self.set(settings::DEFAULT_ISOLATION, Some(level.name()), false)?;
+        }
+        if let Some(read_only) = modes.read_only {
+            self.set(settings::DEFAULT_READ_ONLY, Some(on_off(read_only)), false)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn show(&self, name: Option<&str>) -> Result<Rows> {
+        let visible = self.visible_settings();
+        let value = |name| {
+            visible.setting(name).map(Value::text).ok_or_else(|| weir_sql::unknown_setting(name))
+        };
+        let rows: Vec<Row> = match name {
+            Some(name) => vec![[value(name)?].into()],
+            None => settings::names()
+                .map(|name| Ok([Value::text(name), value(name)?].into()))
+                .collect::<Result<_>>()?,
+        };
+        Ok(Rows::selected(rows).tagged(Tag { verb: "SHOW", count: None }))
+    }
+}

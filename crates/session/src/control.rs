@@ -1,0 +1,150 @@
+//! The statements that act on the session rather than on data, with PostgreSQL's tags and warnings.
+
+use weir_cluster::MigrationId;
+use weir_sql::{Statement, TransactionModes};
+use weir_txn::outcome::Outcome;
+use weir_txn::statement::Source;
+use weir_types::{Error, Notice, Result, SqlState};
+
+use super::Session;
+
+impl Session {
+    pub(super) async fn control(&mut self, statement: &Statement) -> Result<Outcome> {
+        let (verb, result) = match statement {
+            Statement::Empty => return Ok(Outcome::Empty),
+            Statement::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
+            Statement::Commit { chain } => return self.end(true, *chain).await,
+            Statement::Rollback { chain } => return self.end(false, *chain).await,
+            Statement::Begin(modes) => ("BEGIN", self.begin(*modes)),
+            Statement::StartTransaction(modes) => ("START TRANSACTION", self.begin(*modes)),
+            Statement::Savepoint(name) => ("SAVEPOINT", self.savepoint(name)),
+            Statement::Release(name) => ("RELEASE", self.release(name)),
+            Statement::RollbackTo(name) => ("ROLLBACK", self.roll_back_to(name)),
+            Statement::SetTransaction(modes) => ("SET", self.set_modes(*modes)),
+            Statement::SetSessionCharacteristics(modes) => ("SET", self.set_default_modes(*modes)),
+            Statement::SetConstraints { names, deferred } => {
+                ("SET CONSTRAINTS", Box::pin(self.set_constraints(names, *deferred)).await)
+            }
+            Statement::Set { name, value, local } => {
+                ("SET", self.set(name, value.as_deref(), *local))
+            }
+            Statement::AlterSystem { name, value } => {
+                ("ALTER SYSTEM", self.alter_system(name, value.as_deref()).await)
+            }
+            Statement::CancelMigration(id) => {
+                self.check_writable("CALL")?;
+                ("CALL", self.worker.migrations().cancel(MigrationId(*id)).await)
+            }
+            Statement::Reset(Some(name)) => ("RESET", self.set(name, None, false)),
+            Statement::Reset(None) => {
+                self.reset_settings();
+                ("RESET", Ok(()))
+            }
+            Statement::DiscardAll => ("DISCARD ALL", self.discard_all()),
+            Statement::DiscardSequences => {
+                self.last_values.clear();
+                ("DISCARD SEQUENCES", Ok(()))
+            }
+            Statement::Nothing(verb @ "VACUUM") => (*verb, self.refuse_in_block(verb)),
+            Statement::Nothing(verb) => (*verb, Ok(())),
+            Statement::Close(Some(name)) => ("CLOSE CURSOR", self.close_cursor(Some(name))),
+            Statement::Close(None) => ("CLOSE CURSOR ALL", self.close_cursor(None)),
+            Statement::Prepare { name, statement, params } => {
+                ("PREPARE", self.keep(name, &Source::new(statement.clone(), params.clone())).await)
+            }
+            Statement::Deallocate(Some(name)) => {
+                self.statement(name)?;
+                self.close_statement(name);
+                ("DEALLOCATE", Ok(()))
+            }
+            Statement::Deallocate(None) => {
+                self.close_statements();
+                ("DEALLOCATE ALL", Ok(()))
+            }
+            other => unreachable!("{other:?} acts on data"),
+        };
+        result.map(|()| Outcome::done(verb))
+    }
+
+    /// Weir could run `what` in a block, but a script that did so would fail on PostgreSQL.
+    pub(super) fn refuse_in_block(&self, what: &str) -> Result<()> {
+        if self.in_block() {
+            let message = format!("{what} cannot run inside a transaction block");
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    /// Statements that came earlier in the same batch become part of the block.
+    fn begin(&mut self, modes: TransactionModes) -> Result<()> {
+        if self.in_block() {
+            let message = "there is already a transaction in progress";
+            self.notices.push(Notice::warning(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.open_implicit().explicit = true;
+        self.set_modes(modes)
+    }
+
+    async fn end(&mut self, commit: bool, chain: bool) -> Result<Outcome> {
+        if chain {
+            self.block(if commit { "COMMIT AND CHAIN" } else { "ROLLBACK AND CHAIN" })?;
+        } else if !self.in_block() {
+            let message = "there is no transaction in progress";
+            self.notices.push(Notice::warning(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+        }
+        let open = self.transaction.as_ref();
+        let commit = commit && !open.is_some_and(|open| open.failed);
+        let modes =
+            TransactionModes { isolation: None, read_only: open.map(|open| open.read_only) };
+        // How they were used is not forgotten yet: it says whether a batch that conflicts can be run again.
+        self.portals.close_from(0);
+        if commit {
+            self.commit().await?;
+        } else {
+            super::pace(self.fuel_to_end()).await;
+            self.roll_back();
+        }
+        self.portals.end_transaction();
+        if chain {
+            self.begin(modes)?;
+        }
+        Ok(Outcome::done(if commit { "COMMIT" } else { "ROLLBACK" }))
+    }
+
+    pub(super) fn set_modes(&mut self, modes: TransactionModes) -> Result<()> {
+        match &mut self.transaction {
+            // Whatever level it asks for, it is serializable.
+            Some(open) => open.set_read_only(modes.read_only.unwrap_or(open.read_only))?,
+            None => self.warn_outside_block("SET TRANSACTION"),
+        }
+        Ok(())
+    }
+
+    fn reset_settings(&mut self) {
+        self.settings.reset_all();
+        self.horizon = None;
+    }
+
+    /// The floor stays: a pooled connection's next user loses nothing by it.
+    fn discard_all(&mut self) -> Result<()> {
+        if self.transaction.is_some() {
+            let message = "DISCARD ALL cannot run inside a transaction block";
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.close_statements();
+        self.portals.close_from(0);
+        self.last_values.clear();
+        self.reset_settings();
+        Ok(())
+    }
+
+    pub(super) fn warn_outside_block(&mut self, what: &str) {
+        let error = outside_block(what);
+        self.notices.push(Notice::warning(error.code, error.message.clone()));
+    }
+}
+
+pub(super) fn outside_block(what: &str) -> Error {
+    let message = format!("{what} can only be used in transaction blocks");
+    Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)
+}

@@ -1,0 +1,98 @@
+//! `SELECT` of `setval`, `set_config` or `pg_sleep`, which act on the cluster or the session.
+//!
+//! An expression can neither wait nor reach the session. So a query computes the arguments, and the
+//! session makes the call, once for each of its rows.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::sleep;
+use weir_cluster::Command;
+use weir_sql::{Effect, Environment, Parsed};
+use weir_txn::outcome::{Outcome, Rows, after_effect};
+use weir_txn::statement::Prepared;
+use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
+
+use super::{Company, Session};
+
+/// A year, which is as good as for ever and fits any clock.
+const MAX_SLEEP_S: f64 = 365.0 * 86_400.0;
+
+impl Session {
+    pub(super) async fn perform(
+        &mut self,
+        effect: Effect,
+        arguments: &Parsed,
+        statement: &Prepared,
+        params: &[Value],
+    ) -> Result<Outcome> {
+        let is_write = matches!(effect, Effect::SetValue);
+        let query = self.bind_part(arguments, statement).await?;
+        // The arguments of a write must be as fresh as a locking read.
+        let mut rows = self.query(&query, params, is_write, Company::Alone).await?;
+        let width = query.columns().expect("it is a query").len();
+        // All are computed and have their memory first, so that neither can fail after a call has taken effect.
+        let (mut lease, mut calls) = (self.lease(), Vec::<Row>::new());
+        while let Some(call) = self.next_row(&mut rows, width).await? {
+            lease.hold(std::slice::from_ref(calls.push_mut(call)))?;
+        }
+        if is_write {
+            self.confirm_freshness().await?;
+        }
+        // Each call's result takes its place.
+        for (nth, call) in calls.iter_mut().enumerate() {
+            let result = self.call(effect, call).await;
+            let has_written = is_write && nth > 0;
+            *call = [result.map_err(|it| if has_written { after_effect(it) } else { it })?].into();
+        }
+        Ok(Outcome::Rows(Rows::selected(calls)))
+    }
+
+    async fn call(&mut self, effect: Effect, call: &Row) -> Result<Value> {
+        let flag = call.get(2).is_none_or(Value::is_true);
+        Ok(match (effect, &call[0], call.get(1).unwrap_or(&Value::Null)) {
+            (Effect::Sleep, &Value::Float(seconds), _) => {
+                let pause = Duration::try_from_secs_f64(seconds.clamp(0.0, MAX_SLEEP_S));
+                self.guard.run(sleep(pause.unwrap_or_default()).map(Ok)).await?;
+                Value::text("")
+            }
+            (Effect::SetConfig, Value::Text(name), value) => {
+                let name = name.to_ascii_lowercase();
+                // A local value lasts for the statement at least.
+                if flag {
+                    self.open_implicit();
+                }
+                self.set(&name, value.as_str(), flag)?;
+                self.visible_settings().setting(&name).into()
+            }
+            (Effect::SetValue, &Value::Int(oid), &Value::Int(value))
+                if !call.contains(&Value::Null) =>
+            {
+                self.set_value(SequenceId(oid as u32), value, flag).await?;
+                value.into()
+            }
+            _ => Value::Null,
+        })
+    }
+
+    /// As in PostgreSQL, no rollback undoes it.
+    async fn set_value(&mut self, id: SequenceId, value: i64, is_called: bool) -> Result<()> {
+        self.check_writable("setval()")?;
+        let catalog = self.catalog();
+        let Some(sequence) = catalog.sequence(id) else {
+            return Err(Error::new(
+                SqlState::WRONG_OBJECT_TYPE,
+                "the argument of setval is not a sequence",
+            ));
+        };
+        let next = sequence.draw_of(value)?.saturating_add(is_called.into());
+        if !self.executor().is_some_and(|transaction| transaction.restart_private(id, next)) {
+            let restart = self.command(Command::Restart { sequence: id, next }).await?;
+            self.worker.restart_sequence(restart).await?;
+        }
+        if is_called {
+            self.last_values.set(id, value);
+        }
+        Ok(())
+    }
+}

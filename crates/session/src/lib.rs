@@ -1,0 +1,476 @@
+//! One client's state, and the way each kind of statement is run.
+//!
+//! The caller drives a session one statement at a time, and must [`abort`](Session::abort) it after
+//! any error. A statement that is [alone](Company::Alone) outside a block is a transaction of its
+//! own, and never fails for a conflict.
+
+mod ahead;
+mod batch;
+mod configure;
+mod control;
+mod cursor;
+mod effect;
+mod explain;
+mod formats;
+mod identity;
+mod literals;
+mod load;
+mod prepare;
+mod read;
+mod recall;
+mod sending;
+pub mod settings;
+mod time;
+mod transaction;
+mod view_reads;
+mod worker;
+mod write;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+pub use formats::{Format, Formats};
+use tokio::time::Instant;
+use weir_cluster::SubmissionId;
+use weir_exec::LastValues;
+pub use weir_exec::{Budget, Lease, Recording};
+use weir_expr::Context;
+pub use weir_jobs::Load;
+use weir_plan::{Premise, RoleId};
+use weir_sql::{Arguments, Statement};
+use weir_txn::grant::MemoryGrant;
+pub use weir_txn::input::{Copying, Input};
+use weir_txn::interrupt::Guard;
+pub use weir_txn::interrupt::Interrupt;
+use weir_txn::losses::Losses;
+pub use weir_txn::memory::{Admission, AdmissionQueue};
+pub use weir_txn::outcome::{
+    CopyOut, Outcome, QUEUED_ROW_BYTES, Rows, Tag, UNCOUNTED_REPLY_BYTES, encoded_bytes,
+};
+pub use weir_txn::pace;
+use weir_txn::running::RunningStatement;
+use weir_txn::schema::draft::Request;
+pub use weir_txn::statement::{Prepared, Repetition, Script, Source};
+use weir_txn::writes;
+use weir_types::{Error, HashMap, Notice, Position, Result, SqlState, aside, fuel};
+use weir_views::Sampler;
+pub use worker::Worker;
+
+use self::ahead::ReadsAhead;
+use self::batch::ReadBatch;
+use self::cursor::Portals;
+pub use self::cursor::{Params, Portal};
+pub use self::load::Gathered;
+use self::read::Horizon;
+pub(crate) use self::recall::Recalled;
+pub use self::sending::AnswerRoom;
+use self::transaction::Transaction;
+use crate::settings::{Reported, Settings};
+
+/// About what the simplest statement costs, unless its answer is cached.
+const STATEMENT_FUEL: u64 = 8192;
+
+/// Whether a statement shares an implicit transaction with others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Company {
+    /// Nothing follows it in its batch. It joins a transaction that is open, but opens none.
+    Alone,
+    /// It opens one if need be, which lasts until [`Session::commit_implicit`].
+    Batch,
+    /// Like `Batch`, but for as long as the batch only reads, it is served as cheaply as lone reads
+    /// are, and is only as fresh as they are. Such a batch is ended by [`Session::end_batch`].
+    Pipeline,
+}
+
+/// Where a session stands between statements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    /// In no transaction.
+    Idle,
+    /// In a transaction.
+    Open,
+    /// In a block that has failed, and takes only its own end.
+    Failed,
+}
+
+/// One client's connection to a worker.
+pub struct Session {
+    worker: Worker,
+    process_id: i32,
+    role: RoleId,
+    settings: Settings,
+    reported: Reported,
+    statements: HashMap<String, Arc<Prepared>>,
+    unnamed: prepare::Unnamed,
+    portals: Portals,
+    transaction: Option<Box<Transaction>>,
+    /// A transaction that has only made [pipelined](Company::Pipeline) reads. It stands in place of `transaction`.
+    batch: Option<Box<ReadBatch>>,
+    /// The latest position that the client has written at or been shown.
+    floor: Position,
+    /// Likewise the latest time.
+    time_seen: i64,
+    /// How fresh the reads must be that have arrived so far.
+    horizon: Option<Horizon>,
+    ahead: ReadsAhead,
+    /// Reads that are not yet in the worker's counter, which every thread shares.
+    uncounted_reads: u64,
+    sampler: Sampler,
+    batching: write::Batching,
+    /// Those of its latest transactions, which are taken for runs of one.
+    losses: Losses,
+    /// What the writers rely on that its transaction's copies may have missed. A rerun may not ask for them again.
+    missed: BTreeSet<Premise>,
+    /// What migrations know it by.
+    id: SubmissionId,
+    /// When the statement of a batch that was the first to lose would have timed out.
+    first_deadline: Option<Instant>,
+    /// The `now()` of the batch that has just been rolled back.
+    lost_time: Option<i64>,
+    last_values: LastValues,
+    guard: Guard,
+    grant: MemoryGrant,
+    /// Whether the error that is about to be reported has ended a block.
+    has_lost_block: bool,
+    /// Room for the last long text that was parsed, until the session rests.
+    parsing: Option<Arc<Admission>>,
+    /// Its place among the running statements, likewise.
+    running: Option<RunningStatement>,
+    answer_room: AnswerRoom,
+    notices: Vec<Notice>,
+}
+
+impl Session {
+    /// A session with the default settings, which has seen nothing. Its client knows it as `process_id`.
+    pub fn new(worker: Worker, process_id: i32) -> Session {
+        Session {
+            grant: worker.shares().statements.grant(),
+            has_lost_block: false,
+            id: worker.stream().next_id(),
+            worker,
+            process_id,
+            role: RoleId::PUBLIC,
+            settings: Settings::default(),
+            reported: Reported::default(),
+            statements: HashMap::default(),
+            unnamed: prepare::Unnamed::Free,
+            portals: Portals::default(),
+            transaction: None,
+            batch: None,
+            floor: Position::default(),
+            time_seen: i64::MIN,
+            horizon: None,
+            ahead: ReadsAhead::default(),
+            uncounted_reads: 0,
+            sampler: Sampler::default(),
+            batching: write::Batching::default(),
+            losses: Losses::default(),
+            missed: BTreeSet::new(),
+            first_deadline: None,
+            lost_time: None,
+            last_values: LastValues::default(),
+            guard: Guard::default(),
+            parsing: None,
+            running: None,
+            answer_room: AnswerRoom::default(),
+            notices: Vec::new(),
+        }
+    }
+
+    /// The means to cancel this session's statements.
+    pub fn interrupt(&self) -> &Interrupt {
+        &self.guard.interrupt
+    }
+
+    /// Fails if the running statement has been cancelled, or has timed out.
+    pub fn check_guard(&self) -> Result<()> {
+        self.guard.check()
+    }
+
+    /// Must be called whenever more arrives from the client, before any of it is run. One proof of
+    /// freshness serves every read that had been sent when it was taken, and no other.
+    pub fn input_arrived(&mut self) {
+        self.horizon = None;
+        self.ahead.clear();
+    }
+
+    /// Lets go of what only a busy session needs. To be called before waiting for the client.
+    pub fn rest(&mut self) {
+        (self.parsing, self.running) = (None, None);
+        self.ahead.clear();
+        self.horizon = None;
+        self.count_unnamed();
+        self.count_unnamed_portal();
+        // The client may take its time over the rest of a batch.
+        self.fix_batch_snapshot();
+        if self.uncounted_reads > 0 {
+            self.worker.metrics().reads.inc_by(std::mem::take(&mut self.uncounted_reads));
+        }
+    }
+
+    /// Memory for the rows that a statement brings, out of what all statements share.
+    pub fn lease(&self) -> Lease {
+        self.grant.budget().lease()
+    }
+
+    /// What the session's statements, cursors and portals are charged to.
+    pub fn budget(&self) -> &weir_types::Budget {
+        self.grant.budget()
+    }
+
+    /// A lease of its budget for the running read, which waits its turn for that.
+    pub async fn charge_in_turn(&mut self, bytes: usize) -> Result<Lease> {
+        self.guard.run(self.grant.charge_in_turn(bytes)).await
+    }
+
+    /// The room that it holds for the last long text that was parsed, until it [rests](Self::rest).
+    pub fn parsing_room(&self) -> Weak<Admission> {
+        self.parsing.as_ref().map_or_else(Weak::new, Arc::downgrade)
+    }
+
+    /// What a large message must pass before it is read from the client.
+    pub fn admission_queue(&self) -> &AdmissionQueue {
+        &self.worker.shares().messages
+    }
+
+    /// Runs a statement.
+    pub async fn execute(
+        &mut self,
+        statement: &Arc<Prepared>,
+        input: &Input,
+        company: Company,
+    ) -> Result<Outcome> {
+        self.check_not_failed(&statement.source)?;
+        // A script or a pipeline of statements that never wait must not keep the thread either.
+        pace(STATEMENT_FUEL).await;
+        self.start_clock();
+        // The catalog can change what a statement does, but not what kind it is. So this binding tells
+        // the kind, and whatever depends on a catalog or a zone must come from the one that runs.
+        let binding = statement.last_binding();
+        if binding.view_read.is_none() || self.transaction.is_some() {
+            // Any that are left were bound and not run, and must not go on for as long as this does.
+            self.ahead.clear();
+        }
+        let only_reads = binding.reads_data
+            && matches!(binding.statement, Statement::Query { locking: false, .. });
+        if !only_reads || company == Company::Batch {
+            self.promote_batch();
+            if company != Company::Alone {
+                self.open_implicit();
+            }
+        }
+        if statement.may_change_what_queries_give() {
+            self.start_portals().await?;
+            self.start_clock();
+        }
+        self.check_role(&binding)?;
+        if binding.needs.is_administrative() {
+            self.await_news().await?;
+            self.check_still_allowed(&binding)?;
+        }
+        Ok(match &binding.statement {
+            Statement::Query { locking, .. } => {
+                Outcome::Rows(self.query(statement, input.params(), *locking, company).await?)
+            }
+            Statement::CopyOut { .. } => {
+                let rows = self.query(statement, input.params(), false, company).await?;
+                let ran = statement.last_binding();
+                let Statement::CopyOut { query, format, .. } = &ran.statement else {
+                    unreachable!()
+                };
+                let (format, columns) = (format.clone(), query.columns.clone());
+                Outcome::CopyOut(Box::new(CopyOut { format, columns, rows }))
+            }
+            Statement::Truncate(_) if self.transaction.is_none() => {
+                self.truncate(statement).await?
+            }
+            Statement::Insert(_)
+            | Statement::Update(_)
+            | Statement::Delete(_)
+            | Statement::Chain { .. }
+            | Statement::Truncate(_)
+            | Statement::CopyIn(_) => {
+                self.check_writable(writes::verb(&binding.statement))?;
+                match self.transaction {
+                    Some(_) => self.write_in_transaction(statement, input).await?,
+                    None => self.write_alone(statement, input).await?,
+                }
+            }
+            Statement::Ddl(_) => Box::pin(self.change_schema(statement)).await?,
+            Statement::Execute { name, arguments } => {
+                Box::pin(self.execute_named(statement, name, arguments, input)).await?
+            }
+            Statement::Declare { name, query } => {
+                Box::pin(self.declare(name, query, statement, input.params())).await?
+            }
+            Statement::Fetch { name, count, .. } => {
+                Box::pin(self.advance(name, *count, statement)).await?
+            }
+            Statement::Perform { effect, arguments, .. } => {
+                Box::pin(self.perform(*effect, arguments, statement, input.params())).await?
+            }
+            Statement::Explain(_) => Outcome::Rows(Box::pin(self.explain(statement)).await?),
+            other => self.control(other).await?,
+        })
+    }
+
+    /// Ends a batch, once any implicit transaction of it is over.
+    pub fn end_batch(&mut self) {
+        self.end_reads();
+        if self.transaction.is_none() {
+            self.portals.end_transaction();
+        }
+    }
+
+    /// The start of a batch, for [`give_way`](Self::give_way) to go back to.
+    pub fn record_batch(&mut self) -> Recording {
+        self.lost_time = None;
+        self.last_values.record()
+    }
+
+    /// Gets the next batch of a result that streams.
+    pub async fn fetch(&mut self, rows: &mut Rows) -> Result<()> {
+        let began = Instant::now();
+        let result = self.guard.run(rows.fetch()).await;
+        self.note_work(began);
+        if self.transaction.is_some() { result.map_err(transaction::expired) } else { result }
+    }
+
+    /// Takes note of an error, which fails any transaction, and gives it as it is to be reported.
+    pub fn abort(&mut self, error: Error) -> Error {
+        let mut error = self.grant.excuse(error);
+        self.conceal_values(&mut error);
+        let was_in_block = std::mem::take(&mut self.has_lost_block) || self.in_block();
+        // Only a client that said BEGIN expects 40001. All else that can be run again has been.
+        if error.code == SqlState::SERIALIZATION_FAILURE && !was_in_block {
+            error.code = SqlState::CANNOT_CONNECT_NOW;
+        }
+        // A lone statement loses its snapshot when this worker is behind replicas that restarted.
+        if error.code == SqlState::SNAPSHOT_TOO_OLD {
+            error.code = SqlState::CANNOT_CONNECT_NOW;
+        }
+        self.worker.metrics().count_error(&error);
+        self.ahead.after_error();
+        match &mut self.transaction {
+            Some(transaction) if transaction.explicit => transaction.fail(&error),
+            _ => self.roll_back(),
+        }
+        // A batch is not run again after this, so its rivals need wait no longer.
+        if !was_in_block {
+            self.losses.release(self.worker.stream());
+        }
+        error
+    }
+
+    async fn explain(&mut self, statement: &Prepared) -> Result<Rows> {
+        let binding = self.current_binding(statement).await?;
+        let Statement::Explain(subject) = &binding.statement else { unreachable!() };
+        let (readable, guard) = (self.readable(), &self.guard);
+        let may_read = |table| readable(Some(weir_plan::ObjectId::Table(table)));
+        guard.run(explain::explain(subject, &binding.catalog, &self.worker, guard, may_read)).await
+    }
+
+    async fn change_schema(&mut self, statement: &Prepared) -> Result<Outcome> {
+        // Its literals are read in the zone that the session has now.
+        let binding = self.current_binding(statement).await?;
+        let Statement::Ddl(ddl) = &binding.statement else { unreachable!() };
+        self.check_writable(ddl.tag())?;
+        if ddl.is_concurrent() {
+            self.refuse_in_block(&format!("{} CONCURRENTLY", ddl.tag()))?;
+        }
+        let (role, needs) = (self.role, binding.needs.clone());
+        let mut request = Request { ddl: ddl.clone(), role, needs, statement: None };
+        if self.transaction.is_none() {
+            request = request.alone(statement.source.parsed.text(), self.zone());
+        }
+        Box::pin(self.migrate(request)).await?;
+        Ok(Outcome::done(ddl.tag()))
+    }
+
+    async fn migrate(&mut self, request: Request) -> Result<()> {
+        if self.transaction.is_some() {
+            return self.stage(request).await;
+        }
+        let (position, notices) = self.worker.migrations().run(request, self.guard.clone()).await?;
+        self.floor = self.floor.max(position);
+        self.note_present();
+        self.horizon = None;
+        self.notices.extend(notices);
+        Ok(())
+    }
+
+    /// A `TRUNCATE` that is a transaction of its own, and so need not name any row.
+    async fn truncate(&mut self, statement: &Prepared) -> Result<Outcome> {
+        loop {
+            let step = self.guard.run(self.worker.latest()).await?;
+            let binding = self.rebind(statement, &step.state.catalog).await?;
+            let Statement::Truncate(tables) = &binding.statement else { unreachable!() };
+            let verb = writes::verb(&binding.statement);
+            self.check_writable(verb)?;
+            if let Some(at) = self.worker.migrations().truncate(tables, &step, &self.guard).await? {
+                (self.floor, self.horizon) = (self.floor.max(at), None);
+                return Ok(Outcome::done(verb));
+            }
+        }
+    }
+
+    /// `EXECUTE`.
+    async fn execute_named(
+        &mut self,
+        statement: &Prepared,
+        name: &str,
+        arguments: &Arguments,
+        input: &Input,
+    ) -> Result<Outcome> {
+        let target = self.statement(name)?.clone();
+        let binding = target.last_binding();
+        if matches!(binding.statement, Statement::Execute { .. } | Statement::CopyIn(_)) {
+            return Err(Error::unsupported("EXECUTE of EXECUTE or COPY"));
+        }
+        if target.columns() != statement.columns() {
+            return Err(Prepared::outdated());
+        }
+        let arguments = arguments.bind(target.params(), &self.catalog(), self.zone())?;
+        // Only a transaction gives the arguments and the statement the same `now()`.
+        if arguments.iter().any(|argument| argument.uses_now()) {
+            self.open_implicit();
+        }
+        let context = Context::new(input.params(), self.now());
+        let (budget, compute) = (self.budget(), || weir_expr::evaluate(&arguments, &[], &context));
+        let (params, mut lease) = aside::if_long(|| fuel::on_lease(budget, compute)).await?;
+        let params = params?;
+        lease.resize(params.heap_size())?;
+        let input = Input::Params(params[..].into());
+        self.execute(&target, &input, Company::Alone).await
+    }
+
+    fn start_clock(&mut self) {
+        let timeout = self.settings.current.statement_timeout;
+        self.guard.deadline = timeout.map(|timeout| Instant::now() + timeout);
+        self.guard.lock_timeout = self.settings.current.lock_timeout;
+    }
+
+    /// The value of `now()`.
+    fn now(&self) -> i64 {
+        self.transaction.as_ref().map_or_else(|| self.worker.now(), |transaction| transaction.began)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.end_reads();
+        self.rest();
+    }
+}
+
+/// Thousands of statements may be running, and each is counted at a fixed size.
+#[test]
+fn a_running_statement_is_small() {
+    fn size_of_future<'a, F>(
+        _: impl FnOnce(&'a mut Session, &'a Arc<Prepared>, &'a Input, Company) -> F,
+    ) -> usize {
+        size_of::<F>()
+    }
+    let bytes = size_of_future(Session::execute);
+    assert!(bytes <= 24 << 10, "{bytes}");
+}

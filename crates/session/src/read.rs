@@ -1,0 +1,372 @@
+//! Reads outside a transaction, and the position that each may come from.
+//!
+//! A read's floor is the latest of three positions: the one that proves it fresh, the one from which
+//! its catalog is in force, and (unless `bounded`) the session's own. An answer serves if it is true
+//! at or after the floor. It is taken to be read at the first such position, so that the session's
+//! floor rises no further than it must and the next read seldom has to wait. If the answer depends on the
+//! [time](super::time), that has a floor too.
+//!
+//! The reads at the start of a [batch](super::batch) come this way too, and must then share a position.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use weir_expr::{Context, Expr};
+use weir_log::Step;
+use weir_plan::{Catalog, Plan};
+use weir_planted::Bug;
+use weir_sql::Statement;
+use weir_txn::memory::Admission;
+use weir_txn::outcome::Rows;
+use weir_txn::statement::{Binding, Prepared, plan_of};
+use weir_txn::workspace::{Purpose, Workspace};
+use weir_types::{Position, Result, Value};
+use weir_views::{Answer, ReadError, ViewQuery};
+
+use super::{Company, Session};
+use crate::settings::Consistency;
+
+/// How often a read is planned again because the catalog has changed, before it is computed from a snapshot.
+const MAX_REPLANS: u32 = 8;
+
+/// What is known about the log since the client's input last arrived.
+pub(super) struct Horizon {
+    /// Whatever is true here or later is fresh enough for that input.
+    fresh: Position,
+    /// The latest step seen, which tells the catalog in force up to there.
+    step: Arc<Step>,
+    now: i64,
+}
+
+impl Horizon {
+    pub(super) fn step(&self) -> &Arc<Step> {
+        &self.step
+    }
+
+    pub(super) fn catalog(&self) -> &Arc<Catalog> {
+        &self.step.state.catalog
+    }
+}
+
+impl Session {
+    /// Runs a read of a view whose answer is in this worker's memory. This is the path that most
+    /// statements take: it never waits. Anything else, errors included, is left to
+    /// [`execute`](Self::execute).
+    pub fn try_execute(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+        company: Company,
+    ) -> Option<Rows> {
+        let bound = statement.binding.lock();
+        let binding = bound.form(self.is_alone(company));
+        if company == Company::Batch || !self.batch_admits(binding, company) {
+            return None;
+        }
+        let ((read, floor), ceiling) = (self.wanted(binding)?, self.ceiling());
+        let answer = match self.ahead.is_empty() {
+            true => self.worker.views().try_read(read, params, floor)?,
+            false => self.ahead.ready(read, params, (floor, ceiling))?,
+        };
+        let (position, room) = (floor.max(answer.since), self.room_for(&answer, None).ok()?);
+        if position > ceiling || !self.accept(binding, position) {
+            return None;
+        }
+        // Another read of the same input may have gone by a later time.
+        let now = self.horizon.as_ref()?.now.max(self.time_seen);
+        let rows = Rows::cached(answer.rows.ok()?, room);
+        if company == Company::Pipeline {
+            self.note_view_read((binding, params), (position, answer.upto), now).then_some(())?;
+        }
+        self.uncounted_reads += 1;
+        self.sampler.note(self.worker.views().meter(), read.reader, || read.key(params));
+        Some(rows)
+    }
+
+    /// Whether the statement that is about to run in this `company` is a transaction of its own.
+    pub fn is_alone(&self, company: Company) -> bool {
+        company == Company::Alone && self.batch.is_none() && self.transaction.is_none()
+    }
+
+    /// What a statement asks of the views, and its floor, if that can be told without waiting.
+    pub(super) fn wanted<'a>(
+        &mut self,
+        binding: &'a Binding,
+    ) -> Option<(&'a Arc<ViewQuery>, Position)> {
+        let read = binding.view_read.as_ref()?;
+        if !matches!(binding.statement, Statement::Query { locking: false, .. }) {
+            return None;
+        }
+        self.find_horizon()?;
+        let horizon = self
+            .horizon
+            .as_ref()
+            .filter(|horizon| binding.suits(horizon.catalog(), self.zone()))?;
+        let floor = self.floor_for(horizon.fresh).max(binding.since);
+        Some((read, self.raise_for_time(read, floor)?))
+    }
+
+    /// Finds the horizon, if a read could be served now, and outside a transaction.
+    pub(super) fn find_horizon(&mut self) -> Option<()> {
+        if self.transaction.is_none() && self.horizon.is_none() {
+            self.horizon = self.horizon_at_hand();
+        }
+        (self.transaction.is_none() && self.horizon.is_some()).then_some(())
+    }
+
+    fn horizon_at_hand(&self) -> Option<Horizon> {
+        if self.settings.current.consistency == Consistency::Strict {
+            return None;
+        }
+        let stream = self.worker.stream();
+        let fresh = stream.required(self.max_staleness(&stream.head()))?;
+        // An earlier head may be from while this worker was marked down.
+        Some(Horizon { fresh, step: stream.head().outline(), now: self.worker.now() })
+    }
+
+    pub(super) fn floor_for(&self, fresh: Position) -> Position {
+        match self.settings.current.consistency {
+            // As in any transaction, it is the first read that is fresh.
+            _ if let Some(batch) = &self.batch => batch.since,
+            _ if Bug::IgnoreSessionFloor.is_planted() => fresh,
+            Consistency::Session | Consistency::Strict => fresh.max(self.floor),
+            Consistency::Bounded => fresh,
+        }
+    }
+
+    /// Takes a read to have happened at `position`, if its catalog is known to be in force there.
+    fn accept(&mut self, binding: &Binding, position: Position) -> bool {
+        let Some(horizon) = &mut self.horizon else { return false };
+        if position > horizon.step.position {
+            horizon.step = self.worker.stream().head().outline();
+        }
+        let step = &horizon.step;
+        let known = position <= step.position && Arc::ptr_eq(&binding.catalog, &step.state.catalog);
+        if known {
+            self.floor = self.floor.max(position);
+            binding.view_read.iter().for_each(|read| self.note_time_of(read, position));
+        }
+        known
+    }
+
+    pub(super) async fn query(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+        locking: bool,
+        company: Company,
+    ) -> Result<Rows> {
+        let guard = self.guard.clone();
+        // A sequence may exist only in the transaction.
+        if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
+            self.transaction.iter_mut().for_each(|open| open.has_queried = true);
+            let binding = self.current_binding(statement).await?;
+            self.check_only_reads(&binding)?;
+            let context = Context::new(params, self.now());
+            self.note_present_of(&binding);
+            return guard.run(self.scratch().query(&binding, &context)).await.map(Rows::streamed);
+        }
+        self.uncounted_reads += 1;
+        if self.transaction.is_some() {
+            return guard.run(self.query_in_transaction(statement, params)).await;
+        }
+        let began = Instant::now();
+        let rows = guard.run(self.query_alone(statement, params, locking, company)).await;
+        self.worker.traffic().reads.record(began.elapsed());
+        rows
+    }
+
+    async fn query_alone(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+        locking: bool,
+        company: Company,
+    ) -> Result<Rows> {
+        let fresh = self.prove_freshness(locking).await?;
+        let floor = self.floor_for(fresh);
+        let mut replans = 0..MAX_REPLANS;
+        // Each turn but the last follows a change of the catalog.
+        loop {
+            let step = self.worker.reach(floor).await?;
+            let catalog = &step.state.catalog;
+            // Only an ordinary transaction can go on in a catalog that is no longer the latest.
+            if self.batch.as_ref().is_some_and(|batch| !Arc::ptr_eq(batch.catalog(), catalog)) {
+                self.promote_batch();
+                return Box::pin(self.query_in_transaction(statement, params)).await;
+            }
+            let is_alone = self.is_alone(company);
+            let binding = self.rebind(statement, catalog).await?.form(is_alone).clone();
+            self.check_only_reads(&binding)?;
+            // It is read after the step, so it is no earlier than that of any write there.
+            let now = self.worker.now();
+            self.horizon = Some(Horizon { fresh, step: step.outline(), now });
+            let (floor, context) = (floor.max(binding.since), Context::new(params, now));
+            let asked = match (&binding.view_read, &binding.timed_read) {
+                (Some(read), _) if self.batch_admits(&binding, company) => {
+                    self.await_time(read, floor).await.map(|floor| (read, params.into(), floor))
+                }
+                (_, Some(read)) if is_alone => {
+                    self.note_present();
+                    Some((read, Cow::Owned([params, &[Value::Timestamp(now)]].concat()), floor))
+                }
+                _ => None,
+            };
+            if let Some((read, given, floor)) = asked {
+                let (outcome, room) = self.ask_with_room(read, &given, floor).await;
+                // Were each reader to compute it alone, a migration would multiply the work of a costly key.
+                if outcome == Err(ReadError::Outdated)
+                    && self.batch.is_none()
+                    && replans.next().is_some()
+                {
+                    continue;
+                }
+                match answer_of(outcome)? {
+                    // It is too new to go with the earlier answers of its batch.
+                    Some(answer)
+                        if floor.max(answer.since) > self.ceiling()
+                            && !Box::pin(self.extend_batch(floor.max(answer.since))).await => {}
+                    Some(answer) => {
+                        let position = floor.max(answer.since);
+                        self.worker.reach(position).await?;
+                        if !self.accept(&binding, position) {
+                            continue;
+                        }
+                        let range = (position, answer.upto);
+                        if company != Company::Pipeline
+                            || self.note_view_read((&binding, params), range, self.worker.now())
+                        {
+                            return answer.rows.map(|rows| Rows::cached(rows, room));
+                        }
+                    }
+                    None => {}
+                }
+            }
+            self.worker.metrics().one_off_reads.inc();
+            self.note_present_of(&binding);
+            let rows = if company == Company::Pipeline || self.batch.is_some() {
+                self.open_batch(&step, step.position, now);
+                let (workspace, now) = self.batch_workspace();
+                workspace.query(&binding, &Context::new(params, now)).await?
+            } else {
+                self.floor = self.floor.max(step.position);
+                let mut workspace = self.workspace(step, Purpose::Reading);
+                workspace.transaction.will_not_write();
+                workspace.query(&binding, &context).await?
+            };
+            return Ok(Rows::streamed(rows));
+        }
+    }
+
+    /// Fails if the transaction is read-only, and the query that is about to run does more than read.
+    pub(super) fn check_only_reads(&self, binding: &Binding) -> Result<()> {
+        if !self.is_read_only() {
+            Ok(())
+        } else if draws_from_a_sequence(binding) {
+            self.check_writable("nextval()")
+        } else if binding.reads_data && binding.is_locking() {
+            self.check_writable("SELECT FOR UPDATE")
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) async fn prove_freshness(&mut self, locking: bool) -> Result<Position> {
+        if !locking && let Some(horizon) = self.horizon.take().or_else(|| self.horizon_at_hand()) {
+            return Ok(horizon.fresh);
+        }
+        if locking || self.settings.current.consistency == Consistency::Strict {
+            return self.worker.stream().latest().await;
+        }
+        let max_staleness = self.max_staleness(&self.worker.stream().head());
+        self.worker.await_proof(max_staleness).await
+    }
+
+    /// Waits, without limit, until the log is lost and the session's bound is met all the same. Gives a position
+    /// that is fresh enough for it. The head then has every change of the schema that has completed.
+    pub(super) fn fresh_without_log(&self) -> impl Future<Output = Position> + use<> {
+        let stream = self.worker.stream().clone();
+        let is_strict = self.settings.current.consistency == Consistency::Strict;
+        let max_staleness = self.max_staleness(&stream.head());
+        async move {
+            if is_strict {
+                return std::future::pending().await;
+            }
+            Box::pin(stream.required_without_log(max_staleness)).await
+        }
+    }
+
+    /// The answer to a read, with the room to send it, unless it must be computed from a snapshot instead.
+    pub(super) async fn read_view(
+        &mut self,
+        read: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> Result<Option<(Answer, Option<Arc<Admission>>)>> {
+        let (outcome, room) = self.ask_with_room(read, params, floor).await;
+        Ok(answer_of(outcome)?.map(|answer| (answer, room)))
+    }
+
+    /// Asks the views until there is room for their answer.
+    async fn ask_with_room(
+        &mut self,
+        read: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> (Result<Answer, ReadError>, Option<Arc<Admission>>) {
+        let (mut outcome, mut awaited) = (self.ask_views(read, params, floor).await, None);
+        // Each turn but the first follows a growth of the answer, which has a limit.
+        loop {
+            let Ok(answer) = &outcome else { return (outcome, None) };
+            match self.room_for(answer, awaited) {
+                Ok(room) => return (outcome, room),
+                Err(no_room) => {
+                    drop(outcome);
+                    awaited = self.await_room(no_room).await;
+                    if awaited.is_none() {
+                        return (Err(ReadError::TooLarge), None);
+                    }
+                    outcome = Box::pin(self.worker.views().read(read, params, floor)).await;
+                }
+            }
+        }
+    }
+
+    async fn ask_views(
+        &mut self,
+        read: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> Result<Answer, ReadError> {
+        let views = self.worker.views();
+        self.sampler.note(views.meter(), read.reader, || read.key(params));
+        match self.ahead.take(views, read, params, floor).await {
+            Some(result) => result,
+            None => views.read(read, params, floor).await,
+        }
+    }
+
+    /// A workspace for a query that reads no table.
+    fn scratch(&self) -> Workspace {
+        self.workspace(self.worker.stream().head(), Purpose::Reading)
+    }
+
+    pub(super) fn workspace(&self, step: Arc<Step>, purpose: Purpose) -> Workspace {
+        let mut workspace = Workspace::within(self.grant.clone(), &self.worker, step, purpose);
+        workspace.transaction.draw_for(&self.last_values);
+        workspace
+    }
+}
+
+/// The answer, unless it is to be computed from a snapshot. If the catalog has changed, it was still the
+/// query's at the step that the caller holds.
+fn answer_of(outcome: Result<Answer, ReadError>) -> Result<Option<Answer>> {
+    outcome.map(Some).or_else(|error| error.refusal().map_or(Ok(None), Err))
+}
+
+fn draws_from_a_sequence(binding: &Binding) -> bool {
+    let shared = binding.statement.shared().iter().map(|query| &query.plan);
+    let operators = shared.chain(plan_of(&binding.statement)).flat_map(Plan::operators);
+    operators.flat_map(Plan::exprs).any(Expr::draws)
+}

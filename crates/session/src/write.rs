@@ -1,0 +1,190 @@
+//! Writes outside a transaction.
+//!
+//! Each is a transaction of its own. Several that a client has pipelined may share one commit: they
+//! still run in order and fail one by one, so the client can tell only by the time that it saves.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use weir_exec::SavedValues;
+use weir_log::Step;
+use weir_sql::Statement;
+use weir_txn::losses::Losses;
+use weir_txn::outcome::{Outcome, Secured};
+use weir_txn::statement::{Binding, Prepared};
+use weir_txn::writes::{Job, Recency, Verdict};
+use weir_types::{Position, Result, SqlState};
+
+use super::{Input, Session};
+
+/// The most writes that go alone after others have failed to commit together.
+const MAX_WRITES_APART: u32 = 16;
+/// After a conflict, so many batches wait until they can see the session's own last writes.
+const WARY_BATCHES: u32 = 16;
+
+/// What a session has learned about committing its pipelined writes together.
+///
+/// Writes that keep losing may be of hot rows, and only one that is alone can wait in a row's line. But
+/// each of those takes a round trip while all the rest wait, so they grow many only by degrees.
+#[derive(Default)]
+pub(super) struct Batching {
+    /// How many writes are still to go alone.
+    apart: u32,
+    /// How many did after the last failure. Each success halves it.
+    penalty: u32,
+    /// How many batches are still to be wary.
+    wary: u32,
+}
+
+impl Batching {
+    fn note(&mut self, has_failed: bool) {
+        if has_failed {
+            self.penalty = (self.penalty * 2).clamp(1, MAX_WRITES_APART);
+            self.apart = self.penalty;
+        } else {
+            self.penalty /= 2;
+            self.wary = self.wary.saturating_sub(1);
+        }
+    }
+}
+
+impl Session {
+    pub(super) async fn write_alone(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+    ) -> Result<Outcome> {
+        self.batching.apart = self.batching.apart.saturating_sub(1);
+        self.await_news().await?;
+        let mut turn = self.grant.turn_to_write();
+        let saved = self.last_values.save();
+        loop {
+            match self.run_write(statement, input, &saved).await {
+                Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
+                    Box::pin(self.guard.run(turn.wait_after(error))).await?;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn run_write(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+        saved: &SavedValues,
+    ) -> Result<Outcome> {
+        let (mut losses, mut is_first) = (Losses::default(), true);
+        // It may have to be run again for a new column, and is still older than the copy to that.
+        let mut place = None;
+        loop {
+            self.guard.check()?;
+            // The catalog may change faster than a large statement can be bound. So after the first time, it
+            // runs on the snapshot that it was bound for, and the log decides whether the changes matter.
+            let pin = |step: Arc<Step>| {
+                (self.worker.pins().pin(step.position), step.outline(), Instant::now())
+            };
+            let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
+            let binding = self.binding_of_write(statement, input).await?;
+            let migrations = self.worker.migrations();
+            if let Some(copy) = migrations.copy_by(&binding, None) {
+                place = None;
+                Box::pin(migrations.outlast_older_writers(&copy, None, &self.guard)).await?;
+            }
+            place.get_or_insert_with(|| migrations.begin_lone_write(&binding));
+            let recency = match &bound {
+                Some((_, step, began)) if Arc::ptr_eq(&step.state.catalog, &binding.catalog) => {
+                    Recency::Bound(step.clone(), began.elapsed())
+                }
+                _ => Recency::Stored(self.floor),
+            };
+            let job = self.job(binding, input.clone(), saved);
+            let verdict = self.worker.write(job, recency, &mut losses).await;
+            if let Verdict::Awaits(id) = verdict {
+                place = None;
+                losses.release(self.worker.stream());
+                self.guard.wait(Instant::now(), self.worker.migrations().outlast(id)).await?;
+            } else if let Some(result) = self.conclude(verdict) {
+                losses.release(self.worker.stream());
+                return result;
+            }
+        }
+    }
+
+    /// Whether a statement could be given to [`write_together`](Self::write_together) now.
+    pub fn can_write_together(&self, statement: &Prepared) -> bool {
+        use Statement::{Delete, Insert, Update};
+        let binding = statement.binding.lock();
+        matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
+            && binding.suits(&binding.catalog, self.zone())
+            && self.transaction.is_none()
+            && self.batch.is_none()
+            && self.batching.apart == 0
+            && self.worker.migrations().copy_by(&binding, None).is_none()
+            && !self.is_read_only()
+    }
+
+    /// Runs consecutive lone writes, and returns the results of the first few, perhaps of none. The
+    /// rest have not been run.
+    pub async fn write_together(
+        &mut self,
+        writes: Vec<(Arc<Prepared>, Input)>,
+    ) -> Vec<Result<Outcome>> {
+        // Alone, the first of them will wait for the news.
+        if !self.worker.stream().has_all_news() {
+            return Vec::new();
+        }
+        self.start_clock();
+        let saved = self.last_values.save();
+        let job = |(statement, input): (Arc<Prepared>, Input)| {
+            self.job(statement.binding.lock().clone(), input, &saved)
+        };
+        let jobs: Vec<Job> = writes.into_iter().map(job).collect();
+        let migrations = self.worker.migrations();
+        let _places =
+            Vec::from_iter(jobs.iter().map(|it| migrations.begin_lone_write(&it.binding)));
+        let mut verdicts = None;
+        if self.batching.wary == 0 {
+            verdicts = self.worker.write_together(&jobs, Recency::Stored(Position(0))).await;
+            self.batching.wary = if verdicts.is_none() { WARY_BATCHES } else { 0 };
+        }
+        if verdicts.is_none() {
+            // They may be of the same rows as the session's own last writes.
+            self.worker.catch_up(self.floor).await;
+            verdicts = self.worker.write_together(&jobs, Recency::Newest).await;
+        }
+        let verdicts = verdicts.unwrap_or_default();
+        if verdicts.is_empty() {
+            self.last_values.restore(&saved);
+        }
+        self.batching.note(verdicts.is_empty());
+        verdicts.into_iter().map_while(|verdict| self.conclude(verdict)).collect()
+    }
+
+    fn job(&self, binding: Arc<Binding>, input: Input, saved: &SavedValues) -> Job {
+        let (guard, grant) = (self.guard.clone(), self.grant.clone());
+        let (last_values, values_before) = (self.last_values.clone(), saved.clone());
+        Job { binding, input, role: self.role, guard, grant, last_values, values_before }
+    }
+
+    /// The result of a job, unless it is to be run again.
+    fn conclude(&mut self, verdict: Verdict) -> Option<Result<Outcome>> {
+        let Verdict::Settled { at, result } = verdict else { return None };
+        self.floor = self.floor.max(at);
+        self.note_present();
+        Some(result.map(Secured::into_outcome))
+    }
+}
+
+#[test]
+fn few_writes_go_alone_unless_batches_keep_failing() {
+    let mut batching = Batching::default();
+    let mut apart_after = |outcomes: &[bool]| {
+        outcomes.iter().for_each(|&has_failed| batching.note(has_failed));
+        batching.apart
+    };
+    assert_eq!([apart_after(&[true]), apart_after(&[false, true])], [1, 1]);
+    assert_eq!(apart_after(&[true; 6]), MAX_WRITES_APART);
+    assert_eq!(apart_after(&[false, true]), MAX_WRITES_APART);
+    assert_eq!(apart_after(&[false, false, false, false, false, true]), 1);
+}

@@ -1,0 +1,419 @@
+//! A worker's parts, and the waits for the log that its sessions share. Every such wait is bounded.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{Instant, timeout};
+use weir_cluster::Submission;
+use weir_log::{Refusal, Step, Stream, StreamConfig};
+use weir_net::{Address, Endpoint, Host};
+use weir_plan::Catalog;
+use weir_store::{Engine, EngineError, Shards, Store};
+use weir_types::{Budget, Error, Memory, Position, Result, Row, SqlState, TableId};
+use weir_views::{AsideThreads, Views};
+
+use crate::fan_out::FanOut;
+use crate::interrupt::Guard;
+use crate::losses::{Losses, Retry};
+use crate::memory::Shares;
+use crate::metrics::Metrics;
+use crate::pins::Pins;
+use crate::schema::defaults::DefaultChanges;
+use crate::sequences::Sequences;
+use crate::statement::ScriptCache;
+use crate::traffic::Traffic;
+use crate::writes::Claims;
+
+/// How many more threads work aside than serve clients. Even on a small worker, a few costly statements
+/// then leave one for a commit that is merely large.
+const SPARE_THREADS: usize = 3;
+
+/// How long a read waits for a proof of freshness. An election fits well inside this.
+pub(crate) const PROOF_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a statement waits for the stream to bring a position.
+const STREAM_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Long enough for the others to hear that a worker is down, and to get its last replies.
+const HAND_OVER_LINGER: Duration = Duration::from_millis(250);
+
+/// How a worker is set up.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where the voters are.
+    pub voters: Vec<Address>,
+    /// The worker's zone.
+    pub zone: String,
+    /// The memory that the engine leaves, from which each buffer takes its share.
+    pub memory_bytes: u64,
+    /// The most of it for the views' caches.
+    pub view_memory_bytes: u64,
+    /// The memory, besides those, for cells: the rows and heads of lists that are in use.
+    pub row_cache_bytes: u64,
+    /// How many threads the node's runtime has.
+    pub threads: usize,
+    /// How the keys of views are kept. Only tests choose.
+    pub keeping: weir_views::Keeping,
+}
+
+/// Makes the rows of the system tables, which show much that this crate does not know.
+#[async_trait]
+pub trait SystemTables: Send + Sync {
+    /// The rows of `table`, for a statement that reads at `step` and sees `catalog`.
+    async fn rows(
+        &self,
+        gateway: &Gateway,
+        table: TableId,
+        step: &Arc<Step>,
+        catalog: &Catalog,
+    ) -> Result<Vec<Row>>;
+}
+
+/// The parts of a worker through which statements read and commit. Clones share everything.
+#[derive(Clone)]
+pub struct Gateway(Arc<Parts>);
+
+struct Parts {
+    host: Host,
+    endpoint: Endpoint,
+    stream: Stream,
+    shards: Shards,
+    views: Views,
+    aside: Arc<AsideThreads>,
+    system: Box<dyn SystemTables>,
+    default_changes: Mutex<DefaultChanges>,
+    fan_out: Mutex<FanOut>,
+    sequences: Sequences,
+    shares: Shares,
+    scripts: ScriptCache,
+    claims: Claims,
+    pins: Pins,
+    threads: usize,
+    metrics: Metrics,
+    traffic: Arc<Traffic>,
+    /// The newest version of the catalog that a session has used, and where it was first seen.
+    catalog_seen: Mutex<(u64, Position)>,
+}
+
+impl Gateway {
+    /// Starts a worker on what `engine` holds. It joins its cluster in the background.
+    pub fn start(
+        host: Host,
+        endpoint: Endpoint,
+        engine: Arc<dyn Engine>,
+        config: Config,
+        system: Box<dyn SystemTables>,
+    ) -> Result<Gateway, EngineError> {
+        let Config {
+            voters,
+            zone,
+            memory_bytes,
+            view_memory_bytes,
+            row_cache_bytes,
+            threads,
+            keeping,
+        } = config;
+        let shares = Shares::of(memory_bytes as usize);
+        let store = Store::open(engine)?;
+        // The store has a third as much again.
+        let (window_bytes, whole_bytes) = (shares.window_bytes, memory_bytes / 3 * 4);
+        let following = StreamConfig { voters, zone, window_bytes, memory_bytes: whole_bytes };
+        let stream = Stream::start(host.clone(), endpoint.clone(), following, store.recovered());
+        let shards = store.start(
+            host.clone(),
+            endpoint.clone(),
+            stream.clone(),
+            threads,
+            shares.selections.clone(),
+        );
+        let (pins, keeper) = (Pins::default(), shards.clone());
+        tokio::spawn(pins.clone().renew(move |position| keeper.keep(position)));
+        let aside = AsideThreads::new(&host, threads + SPARE_THREADS);
+        let serving = weir_views::Config {
+            view_memory: view_memory_bytes as usize,
+            pool: shares.pool.clone(),
+            cell_bytes: row_cache_bytes as usize,
+            keeping,
+            threads,
+            aside: aside.clone(),
+            fills: shares.fills.clone(),
+        };
+        let views = Views::start(&host, stream.clone(), shards.clone(), serving);
+        let metrics = Metrics::new(&host);
+        Ok(Gateway(Arc::new(Parts {
+            traffic: Arc::default(),
+            default_changes: Mutex::new(DefaultChanges::from(&stream.head())),
+            fan_out: Mutex::default(),
+            system,
+            sequences: Sequences::default(),
+            scripts: ScriptCache::new(shares.script_bytes),
+            shares,
+            threads,
+            claims: Claims::default(),
+            pins,
+            metrics,
+            catalog_seen: Mutex::default(),
+            host,
+            endpoint,
+            stream,
+            shards,
+            views,
+            aside,
+        })))
+    }
+
+    /// Whether it can serve a read within the cluster's staleness bound now.
+    pub fn is_fresh(&self) -> bool {
+        let head = self.stream().head();
+        let required = self.stream().proved(head.state.settings.max_staleness);
+        head.state.placement.is_placed()
+            && required.is_some_and(|position| position <= head.position)
+    }
+
+    /// Whether clients should be sent here.
+    pub fn is_ready(&self) -> bool {
+        self.is_fresh() && !self.stream().is_cut_off()
+    }
+
+    /// Prepares to stop: passes its lookups and its place in the tree to others, and goes on
+    /// answering for what they had asked of it already.
+    pub async fn hand_over(&self) {
+        self.stream().withdraw().await;
+        tokio::time::sleep(HAND_OVER_LINGER).await;
+    }
+
+    /// Waits until it has to be started again for its store's sake: see [`Shards::until_stranded`].
+    pub async fn until_stranded(&self) {
+        self.shards().until_stranded().await;
+    }
+
+    /// The machine that it runs on.
+    pub fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    /// How many threads its runtime has.
+    pub fn threads(&self) -> usize {
+        self.0.threads
+    }
+
+    /// Its connection to the log.
+    pub fn stream(&self) -> &Stream {
+        &self.0.stream
+    }
+
+    /// The threads for work that is long and cannot pause.
+    pub fn aside(&self) -> &Arc<AsideThreads> {
+        &self.0.aside
+    }
+
+    /// Its views.
+    pub fn views(&self) -> &Views {
+        &self.0.views
+    }
+
+    /// How it calls other nodes.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.0.endpoint
+    }
+
+    /// Every shard of the cluster.
+    pub fn shards(&self) -> &Shards {
+        &self.0.shards
+    }
+
+    pub(crate) fn system_tables(&self) -> &dyn SystemTables {
+        &*self.0.system
+    }
+
+    pub(crate) fn fan_out(&self) -> &Mutex<FanOut> {
+        &self.0.fan_out
+    }
+
+    /// The changes of defaults, up to the stream's head.
+    pub fn default_changes(&self) -> MutexGuard<'_, DefaultChanges> {
+        let mut changes = self.0.default_changes.lock();
+        changes.follow(&self.0.stream);
+        changes
+    }
+
+    pub(crate) fn sequences(&self) -> &Sequences {
+        &self.0.sequences
+    }
+
+    /// The statements that its sessions have parsed lately.
+    pub fn scripts(&self) -> &ScriptCache {
+        &self.0.scripts
+    }
+
+    pub(crate) fn claims(&self) -> &Claims {
+        &self.0.claims
+    }
+
+    /// The positions whose snapshots are in use.
+    pub fn pins(&self) -> &Pins {
+        &self.0.pins
+    }
+
+    /// What it counts.
+    pub fn metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    /// How long its clients wait.
+    pub fn traffic(&self) -> &Arc<Traffic> {
+        &self.0.traffic
+    }
+
+    /// The memory that running statements share.
+    pub fn budget(&self) -> &Budget {
+        &self.0.shares.statements.budget
+    }
+
+    /// How its memory is divided.
+    pub fn shares(&self) -> &Shares {
+        &self.0.shares
+    }
+
+    /// What the buffers of connections may take, beyond the least that each needs.
+    pub fn buffer_budget(&self) -> &Budget {
+        &self.0.shares.buffers
+    }
+
+    /// What connections may take, with their prepared statements.
+    pub fn session_budget(&self) -> &Budget {
+        &self.0.shares.sessions
+    }
+
+    /// The pool that its statements and its views draw on.
+    pub fn memory(&self) -> &Memory {
+        &self.0.shares.pool
+    }
+
+    /// The time for `now()`. It is the cluster's, however wrong this machine's clock is.
+    pub fn now(&self) -> i64 {
+        self.stream().now()
+    }
+
+    /// A random duration up to `limit`.
+    pub fn jitter(&self, limit: Duration) -> Duration {
+        limit * (self.host().random() % 1024) as u32 / 1024
+    }
+
+    /// A position from which the latest catalog is in force: the earliest that is known.
+    pub fn catalog_since(&self) -> Position {
+        let mut seen = self.0.catalog_seen.lock();
+        let head = self.stream().head();
+        if head.state.catalog.version() != seen.0 {
+            *seen = (head.state.catalog.version(), head.position);
+        }
+        seen.1
+    }
+
+    /// The latest step, once that is at or after `position`.
+    pub async fn reach(&self, position: Position) -> Result<Arc<Step>> {
+        let reached = timeout(STREAM_PATIENCE, self.stream().wait_for(position)).await;
+        reached.map_err(|_| unavailable("this worker is behind the log"))
+    }
+
+    /// Gives the stream a chance to bring `position`, for a caller that can do without.
+    pub async fn catch_up(&self, position: Position) {
+        let _ = timeout(PROOF_PATIENCE, self.stream().wait_for(position)).await;
+    }
+
+    /// The step at exactly `position`, unless it has been forgotten.
+    pub async fn step_at(&self, position: Position) -> Result<Option<Arc<Step>>> {
+        self.reach(position).await?;
+        Ok(self.stream().at(position))
+    }
+
+    /// A step that covers everything acknowledged or seen before the call.
+    pub async fn latest(&self) -> Result<Arc<Step>> {
+        self.reach(self.stream().latest().await?).await
+    }
+
+    /// A step that covers every schema change and `setval` that had returned before the call.
+    pub async fn announced(&self) -> Result<Arc<Step>> {
+        self.reach(self.stream().announced().await?).await
+    }
+
+    /// A position that is fresh enough for a read that was sent before the call.
+    pub async fn await_proof(&self, max_staleness: Duration) -> Result<Position> {
+        tokio::select! {
+            biased;
+            position = self.await_proof_from_log(max_staleness) => position,
+            position = Box::pin(self.stream().required_without_log(max_staleness)) => Ok(position),
+        }
+    }
+
+    async fn await_proof_from_log(&self, max_staleness: Duration) -> Result<Position> {
+        if let Some((news, writes)) = self.stream().proved_apart(max_staleness) {
+            self.reach(news).await?;
+            if self.stream().may_rely_on(news) {
+                return Ok(writes);
+            }
+        }
+        let periodic = async {
+            loop {
+                match self.stream().required(max_staleness) {
+                    Some(position) => return position,
+                    None => self.stream().next_proof().await,
+                }
+            }
+        };
+        // A bound below the interval between proofs is met only by asking for one.
+        let proof = async {
+            tokio::select! {
+                biased;
+                position = periodic => position,
+                Ok(position) = self.stream().latest() => position,
+            }
+        };
+        let proof = timeout(PROOF_PATIENCE, proof).await;
+        proof.map_err(|_| unavailable("this worker cannot prove that its data is fresh"))
+    }
+
+    /// Submits a transaction that took `run` to make and has had `losses`. After a conflict, the head
+    /// is fit for running it again. `guard` can stop it while it waits for a rival that has precedence.
+    pub async fn contend(
+        &self,
+        submission: Submission,
+        (run, retry): (Duration, Retry),
+        losses: &mut Losses,
+        guard: &Guard,
+    ) -> Result<Position, Refusal> {
+        let submit = |submission| self.submit_until(submission, guard.stopped());
+        losses.contend(submission, (run, retry), self.stream(), submit).await
+    }
+
+    /// Takes a submission to the log. It is in doubt after a loss of contact, unless it could have no effect.
+    pub async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
+        self.submit_until(submission, std::future::pending()).await
+    }
+
+    /// Like [`submit`](Self::submit), but withdraws the submission if `stop` comes first.
+    pub async fn submit_until(
+        &self,
+        submission: Submission,
+        stop: impl Future<Output = Error>,
+    ) -> Result<Position, Refusal> {
+        let changes_nothing = submission.only_validates();
+        let sent = Instant::now();
+        let verdict = self.stream().submit_until(submission, stop).await;
+        self.traffic().commits.record(sent.elapsed());
+        match verdict {
+            Err(Refusal::Unknown) if changes_nothing => Err(Refusal::Unavailable),
+            Err(conflict @ Refusal::Conflict { .. }) => {
+                self.metrics().conflicts.inc();
+                Err(conflict)
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+fn unavailable(message: &str) -> Error {
+    Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+        .with_hint("Retry, on another worker if possible.")
+}

@@ -1,0 +1,145 @@
+//! Ways to stop a statement: a client's cancel request, `statement_timeout` and `lock_timeout`.
+//!
+//! A statement is stopped only where that is known to leave no effect. A write that has gone to the
+//! log is always seen through to its outcome, which may be that the log has let it be withdrawn.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use weir_types::{Error, Result, SqlState, aside, fuel};
+
+/// Cancels a session's statement from outside. Clones share their state.
+#[derive(Clone, Default)]
+pub struct Interrupt(Arc<Flag>);
+
+#[derive(Default)]
+struct Flag {
+    raised: AtomicBool,
+    changed: Notify,
+}
+
+impl Interrupt {
+    /// Stops the running statement.
+    pub fn cancel(&self) {
+        self.0.raised.store(true, Ordering::SeqCst);
+        self.0.changed.notify_waiters();
+    }
+
+    /// Whether the two are of one session.
+    pub fn is_same(&self, other: &Interrupt) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Forgets a request that found nothing to stop.
+    pub fn reset(&self) {
+        self.0.raised.store(false, Ordering::Relaxed);
+    }
+
+    /// Fails if there is a request to stop, which is thereby used up.
+    pub fn check(&self) -> Result<()> {
+        if self.0.raised.swap(false, Ordering::SeqCst) {
+            Err(canceled("user request"))
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn canceled(&self) -> Error {
+        loop {
+            let changed = self.0.changed.notified();
+            match self.check() {
+                Ok(()) => changed.await,
+                Err(error) => return error,
+            }
+        }
+    }
+}
+
+/// All that can stop one statement.
+#[derive(Clone, Default)]
+pub struct Guard {
+    /// Set by a cancel request.
+    pub interrupt: Interrupt,
+    /// When `statement_timeout` ends it.
+    pub deadline: Option<Instant>,
+    /// How long it may wait for others.
+    pub lock_timeout: Option<Duration>,
+}
+
+impl Guard {
+    /// Fails if the statement should stop.
+    pub fn check(&self) -> Result<()> {
+        match self.deadline {
+            Some(deadline) if Instant::now() >= deadline => Err(canceled("statement timeout")),
+            _ => self.interrupt.check(),
+        }
+    }
+
+    /// Ends when the statement should stop, with its error.
+    pub async fn stopped(&self) -> Error {
+        let Err(error) = self.run(std::future::pending::<Result<std::convert::Infallible>>()).await;
+        error
+    }
+
+    /// Leaves a request to cancel, which has just been used up, for somebody else to find.
+    pub(crate) fn pass_on_stop(&self) {
+        if self.deadline.is_none_or(|deadline| Instant::now() < deadline) {
+            self.interrupt.cancel();
+        }
+    }
+
+    /// Like [`run`](Self::run), for a wait for other clients that has lasted `since` then.
+    pub async fn wait<T>(
+        &self,
+        since: Instant,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(limit) = self.lock_timeout else { return self.run(wait).await };
+        tokio::time::timeout_at(since + limit, self.run(wait)).await.unwrap_or_else(|_| {
+            Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"))
+        })
+    }
+
+    /// Does `work`, which cannot pause, [aside]. It is [ended](fuel::until) if the statement should stop.
+    pub async fn run_aside<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let guard = self.clone();
+        self.run(aside::run(|| fuel::until(move || guard.check(), work))).await
+    }
+
+    /// Awaits `work`, or drops it if the statement should stop.
+    pub async fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check()?;
+        let timeout = async {
+            match self.deadline {
+                Some(deadline) => tokio::time::sleep_until(deadline).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            error = self.interrupt.canceled() => Err(error),
+            () = timeout => Err(canceled("statement timeout")),
+        }
+    }
+}
+
+/// PostgreSQL's error for a statement that `cause` has stopped.
+pub fn canceled(cause: &str) -> Error {
+    Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
+}
+
+#[tokio::test]
+async fn work_aside_learns_of_a_cancel_request_while_it_runs() {
+    let guard = Guard::default();
+    let work = || {
+        assert!(fuel::check_stop().is_ok());
+        guard.interrupt.cancel();
+        assert!(fuel::check_stop().is_err());
+        Ok(())
+    };
+    assert_eq!(guard.run_aside(work).await.unwrap_err().code, SqlState::QUERY_CANCELED);
+}

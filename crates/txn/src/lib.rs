@@ -1,0 +1,43 @@
+//! Transactions at a worker: from a bound statement to the log's verdict on its commit.
+//!
+//! A [`Workspace`](workspace::Workspace) runs statements on one snapshot, and a [`Gateway`] takes what they
+//! read and wrote to the log. Once something that can take effect has been sent there, the answer is its real
+//! outcome or `40003`. This crate knows nothing of sessions, or of how a migration is carried out.
+
+pub mod carry;
+mod fan_out;
+pub mod follow;
+pub mod footprint;
+mod gateway;
+pub mod grant;
+pub mod input;
+pub mod interrupt;
+pub mod losses;
+pub mod memory;
+pub mod metrics;
+pub mod outcome;
+pub mod pins;
+mod prefetch;
+pub mod running;
+pub mod schema;
+mod sequences;
+pub mod size;
+pub mod statement;
+#[doc(hidden)]
+pub mod testing;
+pub mod traffic;
+pub mod upkeep;
+pub mod workspace;
+pub mod writes;
+
+pub use gateway::{Config, Gateway, SystemTables};
+use weir_types::{aside, fuel};
+
+/// Counts `fuel` for work that is about to be done, and first lets others run if the task has spent a slice.
+/// If that makes its statement [long](aside::once_long), the work is done aside.
+pub async fn pace(fuel: u64) {
+    fuel::count(fuel);
+    if aside::is_slice_spent() {
+        tokio::task::yield_now().await;
+    }
+}

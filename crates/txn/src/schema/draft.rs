@@ -1,0 +1,375 @@
+//! Schema changes that have been staged, and that nobody else sees yet.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_cluster::{ClusterState, MigrationId, WaitingStatement};
+use weir_exec::advise;
+use weir_log::Step;
+use weir_plan::{
+    Catalog, Constraint, Edit, Ids, Index, Object, ObjectId, Premise, Reader, RoleId, Staleness,
+    View,
+};
+use weir_sql::ddl::{Ddl, OldRows};
+use weir_sql::{Bound, Environment, Needs, Statement};
+use weir_types::datetime::Zone;
+use weir_types::{Error, Notice, ReaderId, Result, TableId};
+
+use crate::follow::concurrent_change;
+use crate::schema::footprint::Footprint;
+use crate::schema::phases::{difference, with_places_of, written};
+
+/// A DDL statement, and who asks for it.
+#[derive(Clone)]
+pub struct Request {
+    /// The statement.
+    pub ddl: Ddl,
+    /// Who sent it.
+    pub role: RoleId,
+    /// The privileges that it takes.
+    pub needs: Needs,
+    /// What another worker can make it from, if it is a lone statement that may be left to the cluster.
+    pub statement: Option<WaitingStatement>,
+}
+
+/// The longest statement that every node keeps while it waits.
+const MAX_WAITING_BYTES: usize = 256 << 10;
+
+impl Environment for WaitingSession<'_> {
+    fn setting(&self, _: &str) -> Option<String> {
+        None
+    }
+
+    fn role(&self) -> RoleId {
+        self.0.role
+    }
+
+    fn zone(&self) -> Zone {
+        self.0.zone.clone()
+    }
+}
+
+/// As much of its session as a DDL statement goes by.
+struct WaitingSession<'a>(&'a WaitingStatement);
+
+impl Request {
+    /// The same, as a lone statement with this `text`, from a session in `zone`.
+    pub fn alone(self, text: &str, zone: &Zone) -> Request {
+        // The text of one about a role may have a password.
+        let is_kept = text.len() <= MAX_WAITING_BYTES
+            && !self.ddl.tag().ends_with("ROLE")
+            && !self.ddl.is_restore();
+        let statement =
+            || WaitingStatement { text: text.to_owned(), zone: zone.clone(), role: self.role };
+        Request { statement: is_kept.then(statement), ..self }
+    }
+
+    /// The request that a `statement` in the log stands for.
+    pub fn of(statement: &WaitingStatement, catalog: &Catalog) -> Result<Request> {
+        let parsed = weir_sql::parse(&statement.text)?.pop().unwrap_or_default();
+        match weir_sql::bind(&parsed, catalog, &[], &WaitingSession(statement))? {
+            Bound { statement: Statement::Ddl(ddl), needs, .. } => {
+                Ok(Request { ddl, role: statement.role, needs, statement: None })
+            }
+            _ => Err(Error::unsupported("waiting for a statement that changes no schema")),
+        }
+    }
+
+    /// Fails unless `catalog` allows it.
+    pub fn authorize(&self, catalog: &Catalog) -> Result<()> {
+        self.needs.check(self.role, catalog)
+    }
+}
+
+/// The catalog that some DDL statements lead to.
+#[derive(Clone)]
+pub struct Draft {
+    origin: Arc<Step>,
+    base: Arc<Catalog>,
+    catalog: Arc<Catalog>,
+    /// Where the ids end that nobody else will use.
+    reserved: Ids,
+    /// The new constraints that its transaction has checked itself, or that a backup vouches for.
+    settled: Vec<Constraint>,
+    /// The tables that it has read for those and not recorded as reads, since it had not written to them.
+    pub scanned: Vec<TableId>,
+    /// Its transaction's statements, which must still be allowed at the commit.
+    requests: Vec<Request>,
+    /// What those statements have done and relied on, each in its turn.
+    footprint: Footprint,
+    /// Those of them that were skipped, as by `IF EXISTS`, each with the edits that came before it.
+    skipped: Vec<Arc<(Ddl, Vec<Edit>)>>,
+}
+
+/// Whether `ddl` did nothing when it made `after` of `before`.
+fn is_skipped(ddl: &Ddl, before: &Catalog, after: &Catalog) -> bool {
+    // The edit of a grant shows which object it was about only if it made a difference.
+    let is_grant = matches!(ddl.tag(), "GRANT" | "REVOKE");
+    written(before, after).is_empty() || (is_grant && before.roles() == after.roles())
+}
+
+/// The catalog without what running migrations have declared.
+pub fn published(state: &ClusterState) -> Arc<Catalog> {
+    let mut catalog = state.catalog.clone();
+    let undos = state.migrations.values().map(|running| &running.migration.undo);
+    for undo in undos.filter(|undo| !undo.is_empty()) {
+        Arc::make_mut(&mut catalog).apply(undo);
+    }
+    catalog
+}
+
+impl Draft {
+    /// No changes yet to the catalog at `origin`.
+    pub fn new(origin: &Arc<Step>) -> Draft {
+        let base = published(&origin.state);
+        let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.outline());
+        let (settled, scanned, requests, footprint, skipped) = Default::default();
+        Draft { origin, base, catalog, reserved, settled, scanned, requests, footprint, skipped }
+    }
+
+    /// What is left to do of a running migration at `origin`.
+    pub fn publication(origin: &Arc<Step>, id: MigrationId) -> Option<Draft> {
+        let mut draft = Draft::new(origin);
+        Arc::make_mut(&mut draft.catalog)
+            .apply(&origin.state.migrations.get(&id)?.migration.publish);
+        Some(draft)
+    }
+
+    /// Adds a statement that runs at the time `now`, unless it fails.
+    pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
+        let (catalog, notices) = ddl.apply(&self.catalog, now, advise)?;
+        if ddl.is_restore() {
+            let added = Constraint::added(&self.catalog, &catalog).into_iter();
+            self.settled.extend(added.filter(|added| matches!(added, Constraint::Check(..))));
+        }
+        self.catalog = Arc::new(catalog);
+        Ok(notices)
+    }
+
+    /// Whether the log has set aside every id that it uses.
+    pub fn has_reserved_its_ids(&self) -> bool {
+        self.catalog.ids() <= self.reserved
+    }
+
+    /// Has later statements take their ids from `ids`, of which `count` are reserved.
+    pub fn use_ids(&mut self, ids: Ids, count: u32) {
+        self.reserved = ids.skip(count);
+        Arc::make_mut(&mut self.catalog).apply(&[Edit::Take(ids)]);
+    }
+
+    /// The same, but with no ids left. Those that came next may have been used by statements that are
+    /// now rolled back, and what the session knows of those objects must not pass to others.
+    pub fn without_spare_ids(&self) -> Draft {
+        Draft { reserved: self.catalog.ids(), ..self.clone() }
+    }
+
+    /// Notes a statement of its transaction, which has just been staged on the catalog `before`.
+    pub fn remember(&mut self, request: Request, before: &Catalog) {
+        self.footprint.add(&written(before, &self.catalog), &self.base);
+        if is_skipped(&request.ddl, before, &self.catalog) {
+            self.skipped.push(Arc::new((request.ddl.clone(), written(&self.base, before))));
+        }
+        self.requests.push(request);
+    }
+
+    /// Whether its edits show all that its statements relied on. They do not if one was skipped, or did
+    /// something that a later one undid.
+    pub(crate) fn shows_its_premises(&self) -> bool {
+        let shown = Footprint::of(&written(&self.base, &self.catalog), &self.base);
+        self.skipped.is_empty() && shown.covers(&self.footprint, &self.base)
+    }
+
+    /// Whether to carry it over another change, some of its statements may have to be bound again.
+    pub fn has_skipped(&self) -> bool {
+        !self.skipped.is_empty()
+    }
+
+    /// Fails unless the statements that its edits do not show would come to the same at `step`.
+    pub(crate) fn check_unshown(&self, step: &Step) -> Result<()> {
+        if self.shows_its_premises() {
+            return Ok(());
+        }
+        let latest = published(&step.state);
+        if !Premise::altered(&self.base, &latest).contains(&Premise::Everything) {
+            return Ok(());
+        }
+        let is_still_skipped = |(ddl, earlier): &(Ddl, Vec<Edit>)| {
+            let mut before = Catalog::clone(&latest);
+            before.apply(earlier);
+            ddl.apply(&before, 0, advise).is_ok_and(|(after, _)| is_skipped(ddl, &before, &after))
+        };
+        let theirs = Footprint::of(&difference(&self.base, &latest), &self.base);
+        let holds =
+            self.footprint.follows(&theirs) && self.skipped.iter().all(|it| is_still_skipped(it));
+        if holds { Ok(()) } else { Err(concurrent_change()) }
+    }
+
+    /// Whether the changes that others have made by `step` would have come out the same after these.
+    pub(crate) fn can_precede(&self, step: &Step) -> bool {
+        let theirs = difference(&self.base, &published(&step.state));
+        Footprint::can_follow(&theirs, &written(&self.base, &self.catalog), &self.base)
+    }
+
+    /// The objects that were there before it, and that it alters or drops.
+    pub fn edited(&self) -> BTreeSet<ObjectId> {
+        let is_edited = |old: &&Object| {
+            self.catalog.object(old.id()).is_none_or(|new| !new.is_shared_with(old))
+        };
+        self.base.objects().filter(is_edited).map(Object::id).collect()
+    }
+
+    /// Whether it makes a sequence.
+    pub fn makes_a_sequence(&self) -> bool {
+        let mut objects = self.catalog.objects().map(Object::id);
+        objects.any(|id| matches!(id, ObjectId::Sequence(_)) && self.base.object(id).is_none())
+    }
+
+    /// Notes that the old rows have been found to meet `constraint`.
+    pub fn settle(&mut self, constraint: Constraint) {
+        self.settled.push(constraint);
+    }
+
+    /// The same changes to the catalog at a later `step`. Fails if others have since made a change that
+    /// would not have come out the same in the other order, or have taken away the right to make these.
+    pub fn merged_into(&self, step: &Arc<Step>) -> Result<Draft> {
+        assert!(self.has_reserved_its_ids());
+        self.requests.iter().try_for_each(|request| request.authorize(&step.state.catalog))?;
+        let mut merged = Draft { settled: self.settled.clone(), ..Draft::new(step) };
+        let mut ours = written(&self.base, &self.catalog);
+        let theirs = difference(&self.base, &merged.base);
+        if !Footprint::can_follow(&ours, &theirs, &self.base) {
+            if !theirs.iter().all(|edit| is_learned(edit, &self.base)) {
+                return Err(concurrent_change());
+            }
+            // What Weir has made for itself gives way. It will be learned again if it is still of use.
+            ours.splice(0..0, difference(&merged.base, &self.base));
+        }
+        // A migration that has failed meanwhile may have left places, and plans count on a table never getting narrower.
+        for edit in &mut ours {
+            if let Edit::Put(Object::Table(table)) = edit
+                && let Some(latest) = merged.base.table(table.id)
+            {
+                *table = Arc::new(with_places_of(table, latest));
+            }
+        }
+        Arc::make_mut(&mut merged.catalog).apply(&ours);
+        Ok(merged)
+    }
+
+    /// What its statements would have made at a later `step`, for their transaction to go on from. `None` if
+    /// that is not sure to be the same.
+    pub fn moved_to(&self, step: &Arc<Step>) -> Option<Draft> {
+        // Its next ids must come after those that it has.
+        (self.catalog.ids() <= step.state.catalog.ids()).then_some(())?;
+        self.check_unshown(step).ok()?;
+        let Draft { origin, base, catalog, reserved, .. } = self.merged_into(step).ok()?;
+        Some(Draft { origin, base, catalog, reserved, ..self.clone() })
+    }
+
+    /// Whether the schema at `step` is just as at its origin, though ids may have been taken.
+    pub fn has_same_origin_at(&self, step: &Step) -> bool {
+        let (then, now) = (&self.origin.state, &step.state);
+        difference(&then.catalog, &now.catalog).is_empty()
+            && then.catalog.stale() == now.catalog.stale()
+            && then.migrations.keys().eq(now.migrations.keys())
+    }
+
+    /// Gives `tables` new indexes.
+    pub fn renew(&mut self, tables: &[TableId], rows: OldRows) {
+        self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows));
+    }
+
+    /// Gives `reader` what it needs for `read`, and says whether there was anything to give.
+    pub fn learn(&mut self, reader: ReaderId, read: &weir_plan::LearnedRead) -> Result<bool> {
+        let learned = weir_sql::ddl::learn(&self.catalog, reader, read, advise)?;
+        Ok(learned.map(|catalog| self.catalog = Arc::new(catalog)).is_some())
+    }
+
+    /// The stored tables that will have to be built because of it.
+    pub fn unbuilt(&self) -> Vec<TableId> {
+        let is_pending =
+            |catalog: &Catalog, id| catalog.stale().get(&id) == Some(&Staleness::Pending);
+        let stale = self.catalog.stale().keys().copied();
+        stale.filter(|&id| is_pending(&self.catalog, id) && !is_pending(&self.base, id)).collect()
+    }
+
+    /// The catalog as it will be. Its version means nothing.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    /// What committing it would take, for `EXPLAIN`: the indexes to backfill and the new readers.
+    pub fn work(&self) -> (Vec<&Index>, Vec<&Reader>) {
+        let indexes = self.catalog.indexes().filter(|index| self.base.index(index.id).is_none());
+        (indexes.map(Arc::as_ref).collect(), self.new_readers().collect())
+    }
+
+    /// The running migrations that are making something which `drop` would remove.
+    pub fn cancelled_by(&self, drop: &Ddl) -> Vec<MigrationId> {
+        let cancels = |publish: &[Edit]| {
+            let mut future = Catalog::clone(&self.base);
+            future.apply(publish);
+            let Ok((after, _)) = drop.apply(&future, 0, advise) else { return false };
+            let others: BTreeSet<&str> = names(&self.base).chain(names(&after)).collect();
+            names(&future).any(|name| !others.contains(name))
+        };
+        let running = self.origin.state.migrations.iter();
+        running.filter(|(_, m)| cancels(&m.migration.publish)).map(|(&id, _)| id).collect()
+    }
+
+    /// The step at which it was begun.
+    pub fn origin(&self) -> &Step {
+        &self.origin
+    }
+
+    /// The catalog as it was, without what running migrations have declared.
+    pub fn base(&self) -> &Catalog {
+        &self.base
+    }
+
+    /// The id that it gets if it is declared on its origin.
+    pub fn migration_id(&self) -> MigrationId {
+        MigrationId::declared_on(self.origin.state.catalog.version())
+    }
+
+    /// The constraints that it adds, and that old rows have yet to be checked against.
+    pub(crate) fn unchecked_constraints(&self) -> Vec<Constraint> {
+        let mut added = self.unsettled_constraints();
+        added.retain(|constraint| !constraint.holds_by_default(&self.base, &self.catalog));
+        added
+    }
+
+    /// The constraints that it adds, but for those that its transaction has checked itself.
+    pub fn unsettled_constraints(&self) -> Vec<Constraint> {
+        let mut added = Constraint::added(&self.base, &self.catalog);
+        let settled = Constraint::requirements(&self.settled);
+        added.retain(|new| !settled.contains(&new.requirement()));
+        added
+    }
+
+    pub(crate) fn new_readers(&self) -> impl Iterator<Item = &Reader> {
+        let readers = self.catalog.views().flat_map(|view| &view.readers);
+        readers.filter(|reader| self.base.reader(reader.id).is_none())
+    }
+}
+
+/// Whether `edit` only adds to `base` what a [learned read](Draft::learn) needs.
+fn is_learned(edit: &Edit, base: &Catalog) -> bool {
+    let Edit::Put(object) = edit else { return false };
+    let unlearned = |view: &View| {
+        let plain = |reader: &Reader| Reader { learned: vec![], indexes: vec![], ..reader.clone() };
+        View { readers: view.readers.iter().map(plain).collect(), ..view.clone() }
+    };
+    match (base.object(object.id()), object) {
+        (None, Object::Index(index)) => index.implicit || base.table(index.table).is_none(),
+        (None, Object::Table(table)) => table.derivation.is_some(),
+        (Some(Object::View(old)), Object::View(new)) => unlearned(old) == unlearned(new),
+        _ => false,
+    }
+}
+
+/// The name of every relation, indexes on views included.
+fn names(catalog: &Catalog) -> impl Iterator<Item = &str> {
+    let readers = catalog.views().flat_map(|view| &view.readers);
+    catalog.objects().map(Object::name).chain(readers.filter_map(|reader| reader.name.as_deref()))
+}

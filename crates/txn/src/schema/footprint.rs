@@ -1,0 +1,306 @@
+//! Whether two schema changes, made to the same catalog, can both take effect in either order.
+
+use std::collections::BTreeSet;
+
+use weir_cluster::{ClusterState, MigrationId};
+use weir_expr::Expr;
+use weir_plan::{
+    Catalog, Definition, Edit, ForeignKey, Index, Object, ObjectId, Plan, Premise, RoleId, Table,
+    View,
+};
+use weir_sql::ddl::unused;
+use weir_types::{HashMap, TableId};
+
+use crate::schema::draft::Draft;
+use crate::schema::phases::Phases;
+
+/// What a change does to a catalog, and what it relies on.
+#[derive(Clone, Default)]
+pub struct Footprint {
+    /// What no other change may take as well.
+    claims: BTreeSet<Claim>,
+    /// The objects that it alters in a way that their users would notice.
+    breaks: BTreeSet<ObjectId>,
+    /// The objects that it uses.
+    needs: BTreeSet<ObjectId>,
+    /// The names that its statements were resolved by.
+    names: BTreeSet<Premise>,
+    /// The names to which it gives another meaning.
+    renames: BTreeSet<Premise>,
+    /// The lists of columns of the rows that it may take whole. Unlike those of a `*`, they cannot change later either.
+    whole_rows: BTreeSet<Premise>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    Object(ObjectId),
+    Name(String),
+    /// The name of a table's constraint. Checks and foreign keys are not objects, and keys are.
+    ConstraintName(TableId, String),
+    Role(RoleId),
+    RoleName(String),
+    /// A new index. Waiting for a twin of it is quicker than building both.
+    Columns(TableId, Vec<usize>),
+}
+
+impl Footprint {
+    /// A running migration that must end before the draft can be declared.
+    pub fn blocker(draft: &Draft, phases: &Phases) -> Option<MigrationId> {
+        let mut loads = draft.origin().state.loads();
+        let load = loads.find(|&(_, table)| reshapes(phases.result(), draft.base(), table));
+        load.map(|(id, _)| id).or_else(|| Footprint::rival(draft, phases.result()))
+    }
+
+    /// A running migration that cannot be ordered freely with `edits`. Loads are not considered.
+    pub fn rival(draft: &Draft, edits: &[Edit]) -> Option<MigrationId> {
+        let ours = Footprint::of(edits, draft.base());
+        let mut running = draft.origin().state.migrations.iter();
+        let meets = |edits: &[Edit]| {
+            let theirs = Footprint::of(edits, draft.base());
+            !ours.follows(&theirs) || !theirs.follows(&ours)
+        };
+        running.find(|(_, running)| meets(&running.migration.publish)).map(|(id, _)| *id)
+    }
+
+    /// Whether `ours` come out the same after `theirs` as before, both being edits to `base`.
+    pub fn can_follow(ours: &[Edit], theirs: &[Edit], base: &Catalog) -> bool {
+        Footprint::of(ours, base).follows(&Footprint::of(theirs, base))
+    }
+
+    /// Whether it comes out the same if `other` takes effect first.
+    pub fn follows(&self, other: &Footprint) -> bool {
+        self.claims.is_disjoint(&other.claims)
+            && self.breaks.is_disjoint(&other.needs)
+            && self.needs.is_disjoint(&other.breaks)
+            && self.names.is_disjoint(&other.renames)
+            && self.whole_rows.is_disjoint(&other.renames)
+            && self.renames.is_disjoint(&other.whole_rows)
+    }
+
+    /// Whether it has all that `other` has. Needs of objects that `base` lacks do not count.
+    pub fn covers(&self, other: &Footprint, base: &Catalog) -> bool {
+        self.claims.is_superset(&other.claims)
+            && self.breaks.is_superset(&other.breaks)
+            && self.names.is_superset(&other.names)
+            && self.whole_rows.is_superset(&other.whole_rows)
+            && other.needs.difference(&self.needs).all(|&id| base.object(id).is_none())
+    }
+
+    /// That of `edits` to `base`.
+    pub fn of(edits: &[Edit], base: &Catalog) -> Footprint {
+        let mut footprint = Footprint::default();
+        footprint.add(edits, base);
+        footprint
+    }
+
+    /// Adds that of `edits` to `base`.
+    pub fn add(&mut self, edits: &[Edit], base: &Catalog) {
+        for edit in edits {
+            match edit {
+                Edit::Put(object) => self.put(object, base),
+                Edit::Remove(id) if base.object(*id).is_some() => {
+                    self.claims.insert(Claim::Object(*id));
+                    self.breaks.insert(*id);
+                    self.renames.insert(Premise::Name(*id));
+                    if let Some(Object::Index(index)) = base.object(*id) {
+                        self.name_columns_of(index, base);
+                        // A foreign key that loses this index is left to the others.
+                        let keys =
+                            base.table(index.table).into_iter().flat_map(|t| &t.foreign_keys);
+                        for key in keys.filter(|key| index.leads_with(&key.columns)) {
+                            self.need_indexes_for(index.table, key, base);
+                        }
+                    }
+                }
+                Edit::PutRole(role) => {
+                    let claims = [Claim::Role(role.id), Claim::RoleName(role.name.clone())];
+                    self.claims.extend(claims);
+                    let none = BTreeSet::new();
+                    let before = base.roles().get(role.id).map_or(&none, |old| &old.grants);
+                    let changed = role.grants.symmetric_difference(before);
+                    self.names.extend(changed.map(|&(object, _)| Premise::Name(object)));
+                }
+                Edit::RemoveRole(id) => drop(self.claims.insert(Claim::Role(*id))),
+                Edit::Remove(_) | Edit::Take(_) => {}
+            }
+        }
+    }
+
+    fn put(&mut self, object: &Object, base: &Catalog) {
+        self.claims.insert(Claim::Name(object.name().to_owned()));
+        match base.object(object.id()) {
+            Some(old) => {
+                self.claims.insert(Claim::Object(object.id()));
+                self.breaks.extend((!extends(object, old)).then(|| object.id()));
+                self.renames.append(&mut Premise::renamed(old, object));
+                if let Object::Index(old) = old {
+                    self.name_columns_of(old, base);
+                }
+            }
+            None if let Object::Index(index) = object => {
+                self.claims.insert(Claim::Columns(index.table, index.columns.clone()));
+            }
+            None => {}
+        }
+        match object {
+            Object::Table(table) => self.table(table, base),
+            Object::View(view) => self.view(view, base),
+            Object::Index(index) => {
+                self.needs.insert(ObjectId::Table(index.table));
+                self.name_columns_of(index, base);
+                if index.partial.as_ref().is_some_and(|it| it.definition.may_take_whole_rows()) {
+                    self.whole_rows.insert(Premise::Columns(index.table));
+                }
+                self.claims.extend(
+                    index
+                        .constraint
+                        .then(|| Claim::ConstraintName(index.table, index.name.clone())),
+                );
+            }
+            Object::Sequence(_) => {}
+        }
+    }
+
+    /// Notes the indexes by which the rows that refer by `key` can be found. Any may be the one that remains.
+    fn need_indexes_for(&mut self, table: TableId, key: &ForeignKey, base: &Catalog) {
+        let fitting = base.indexes_of(table).iter().filter(|index| index.leads_with(&key.columns));
+        self.needs.extend(fitting.map(|index| ObjectId::Index(index.id)));
+    }
+
+    /// Notes the names of the table and the columns of `index`, unless Weir made that for itself.
+    fn name_columns_of(&mut self, index: &Index, base: &Catalog) {
+        let Some(table) = base.table(index.table).filter(|_| !index.implicit) else { return };
+        let columns = table.visible_columns().filter(|(number, _)| index.names(*number));
+        self.names.extend(columns.map(|(_, column)| Premise::column_name(table.id, &column.name)));
+        self.names.insert(Premise::Name(ObjectId::Table(table.id)));
+    }
+
+    /// Notes the names that a definition may have been resolved by. Any word of it may be a column's.
+    fn name_all_in(&mut self, Definition { sql, vocabulary, .. }: &Definition) {
+        let has_star = sql.replace("(*)", "").contains('*') || sql.contains("NATURAL");
+        for names in vocabulary {
+            self.names.insert(Premise::Name(names.of));
+            let ObjectId::Table(table) = names.of else { continue };
+            let words = sql.split(|c: char| !c.is_alphanumeric() && c != '_');
+            // A quoted name may be more than one word.
+            let known = names.columns.iter().flatten().map(String::as_str);
+            let columns = words.chain(known.filter(|name| sql.contains(name)));
+            self.names.extend(columns.map(|name| Premise::column_name(table, name)));
+            self.names.extend(has_star.then_some(Premise::Columns(table)));
+        }
+    }
+
+    fn table(&mut self, table: &Table, base: &Catalog) {
+        self.needs.extend(table.derivation.iter().flat_map(|d| d.sources()).map(ObjectId::Table));
+        let checks = table.checks.iter().map(|check| &check.name);
+        let names = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
+        self.claims.extend(names.map(|name| Claim::ConstraintName(table.id, name.clone())));
+        let old_keys = base.table(table.id).into_iter().flat_map(|old| &old.foreign_keys);
+        let old_keys = HashMap::from_iter(old_keys.map(|key| (&key.name, key)));
+        for key in &table.foreign_keys {
+            let is_new = old_keys.get(&key.name) != Some(&key);
+            if let Some(referent) = base.index(key.references).filter(|_| is_new) {
+                self.name_columns_of(referent, base);
+            }
+            // For a key that exists already, a change that removes one of its indexes needs the others.
+            let own = base.index_for_key(table.id, key).filter(|_| is_new).map(|index| index.id);
+            self.needs.extend(own.into_iter().chain([key.references]).map(ObjectId::Index));
+        }
+        for (number, column) in table.columns.iter().enumerate() {
+            let old = base.table(table.id).and_then(|old| old.columns.get(number));
+            if old.is_none_or(|old| old.default_definition != column.default_definition) {
+                column.default_definition.iter().for_each(|default| self.name_all_in(default));
+            }
+        }
+        for default in table.columns.iter().filter_map(|column| column.default.as_ref()) {
+            default.visit(&mut |expr| {
+                if let Expr::NextValue(sequence) = expr {
+                    self.needs.insert(ObjectId::Sequence(*sequence));
+                }
+            });
+        }
+    }
+
+    fn view(&mut self, view: &View, base: &Catalog) {
+        self.needs.extend(&view.uses);
+        if base.view(view.id).is_none_or(|old| old.definition != view.definition) {
+            self.name_all_in(&view.definition);
+            for used in view.uses.iter().filter(|_| view.definition.may_take_whole_rows()) {
+                if let ObjectId::Table(table) = used {
+                    self.whole_rows.insert(Premise::Columns(*table));
+                }
+            }
+        }
+        // Every view beneath it too, or two changes could each close one half of a circle of views.
+        let (mut beneath, mut unvisited) = (BTreeSet::new(), view.uses.clone());
+        while let Some(id) = unvisited.pop() {
+            if let Some(Object::View(used)) = base.object(id)
+                && beneath.insert(id)
+            {
+                unvisited.extend(&used.uses);
+            }
+        }
+        self.needs.extend(beneath);
+        self.needs.extend(view.query.plan.operators().filter_map(|plan| match plan {
+            Plan::Table { id, .. } => Some(ObjectId::Table(*id)),
+            Plan::View { id, .. } => Some(ObjectId::View(*id)),
+            _ => None,
+        }));
+        for reader in &view.readers {
+            self.claims.extend(reader.name.clone().map(Claim::Name));
+            self.needs.extend(reader.indexes.iter().copied().map(ObjectId::Index));
+        }
+    }
+}
+
+/// Whether `edits` alter `table` or its indexes, which must stay as they are while it is loaded.
+pub fn reshapes(edits: &[Edit], base: &Catalog, table: TableId) -> bool {
+    let is_its = |object: &Object| match object {
+        Object::Table(other) => other.id == table,
+        Object::Index(index) => index.table == table,
+        Object::View(_) | Object::Sequence(_) => false,
+    };
+    edits.iter().any(|edit| match edit {
+        Edit::Put(object) => is_its(object),
+        Edit::Remove(id) => base.object(*id).is_some_and(is_its),
+        Edit::Take(_) | Edit::PutRole(_) | Edit::RemoveRole(_) => false,
+    })
+}
+
+/// Whether all that was bound against `old` is as good against `new`.
+fn extends(new: &Object, old: &Object) -> bool {
+    match (new, old) {
+        (Object::Table(new), Object::Table(old)) => {
+            let mut pairs = old.columns[..old.published_width()].iter().zip(&new.columns);
+            new.primary == old.primary
+                && pairs.all(|(old, new)| (&old.ty, old.dropped) == (&new.ty, new.dropped))
+        }
+        (Object::View(new), Object::View(old)) => {
+            (&new.query, &new.definition) == (&old.query, &old.definition)
+                && old.readers.iter().all(|old| new.readers.iter().any(|new| new.id == old.id))
+        }
+        (Object::Index(new), Object::Index(old)) => new.is_exclusive() == old.is_exclusive(),
+        _ => true,
+    }
+}
+
+/// The edits that remove the stored tables and implicit indexes which neither `catalog` nor a running
+/// migration needs.
+pub fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
+    let running = state
+        .migrations
+        .values()
+        .map(|running| Footprint::of(&running.migration.publish, &state.catalog));
+    let running = Vec::from_iter(running);
+    let is_wanted = |index| {
+        let id = ObjectId::Index(index);
+        running.iter().any(|Footprint { claims, needs, .. }| {
+            needs.contains(&id) || claims.contains(&Claim::Object(id))
+        })
+    };
+    let unused = unused(catalog, is_wanted);
+    let is_loading = |edit: &Edit| {
+        state.loads().any(|(_, table)| reshapes(std::slice::from_ref(edit), catalog, table))
+    };
+    unused.into_iter().map(Edit::Remove).filter(|edit| !is_loading(edit)).collect()
+}

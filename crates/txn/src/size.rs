@@ -1,0 +1,118 @@
+//! Whether every node could take in a submission in its memory.
+
+use weir_cluster::{ClusterState, Placement};
+use weir_exec::{Consequences, submitted_bytes};
+use weir_log::{SubmissionSize, check_decoded_row_size, check_row_size};
+use weir_plan::{Catalog, Read, Table};
+use weir_types::{Change, Error, PackedRow, Result, Row, Type, Value};
+
+/// A row that takes less memory than this fits in any transaction.
+const SMALL_ROW_BYTES: usize = 1 << 20;
+/// A packed byte takes no more than this once it is decoded.
+const MAX_DECODED_BYTES: usize = 64;
+
+/// The packed size of a row. The defaults of added columns do not count, so that a row which has grown by them can
+/// still be updated and restored.
+fn own_bytes(row: &Row, table: &Table) -> usize {
+    let own = row.iter().zip(&table.columns).filter(|(value, column)| **value != column.missing);
+    let bytes = |(value, _): (&Value, _)| match value {
+        Value::Text(text) => text.as_str().len(),
+        other => PackedRow::pack(std::slice::from_ref(other)).as_bytes().len(),
+    };
+    own.map(bytes).sum()
+}
+
+/// Like [`own_bytes`], but in memory.
+fn own_decoded_bytes(row: &Row, table: &Table) -> usize {
+    let own = row.iter().zip(&table.columns).filter(|(value, column)| **value != column.missing);
+    own.map(|(value, _)| value.heap_size()).sum()
+}
+
+/// Fails if a change makes a row that some worker might lack the memory to restore. One that was so already may stay as large.
+pub(crate) fn check_restorable(
+    changes: &[Change],
+    catalog: &Catalog,
+    placement: &Placement,
+) -> Result<()> {
+    let may_be_large = |row: &&PackedRow| {
+        let most = row.as_bytes().len() * MAX_DECODED_BYTES;
+        most >= SMALL_ROW_BYTES && check_decoded_row_size(most, placement).is_err()
+    };
+    let swells = |table: &&Table| {
+        table.columns.iter().any(|column| matches!(column.ty, Type::Array(_) | Type::Jsonb))
+    };
+    for Change { table, before, after } in changes {
+        let Some(after) = after.as_ref().filter(may_be_large) else { continue };
+        let Some(table) = catalog.table(*table).map(|it| &**it).filter(swells) else { continue };
+        let own = |row: &PackedRow| own_decoded_bytes(&row.unpack(), table);
+        let bytes = own(after);
+        let checked = check_decoded_row_size(bytes, placement);
+        if checked.is_err() && before.as_ref().is_none_or(|before| own(before) < bytes) {
+            return checked;
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a change makes a row too large for some worker. One that was so already may stay as large.
+pub fn check_rows(changes: &[Change], catalog: &Catalog, placement: &Placement) -> Result<()> {
+    for Change { table, before, after } in changes {
+        let is_large = |row: &&PackedRow| {
+            let bytes = row.as_bytes().len();
+            bytes >= SMALL_ROW_BYTES && check_row_size(bytes, placement).is_err()
+        };
+        let Some((after, table)) = after.as_ref().filter(is_large).zip(catalog.table(*table))
+        else {
+            continue;
+        };
+        let own = |row: &PackedRow| own_bytes(&row.unpack(), table);
+        let bytes = own(after);
+        if before.as_ref().is_none_or(|before| own(before) < bytes) {
+            check_row_size(bytes, placement)?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a row that bypasses the log is too large for some worker, or to go through the log, as it must to be deleted.
+/// A restore takes any row that it has been able to decode.
+pub fn check_staged(
+    row: &Row,
+    (table, is_restored): (&Table, bool),
+    placement: &Placement,
+) -> Result<()> {
+    if row.heap_size() < SMALL_ROW_BYTES {
+        return Ok(());
+    }
+    let bytes = own_bytes(row, table);
+    check_row_size(bytes, placement)?;
+    if !is_restored {
+        check_decoded_row_size(own_decoded_bytes(row, table), placement)?;
+    }
+    // Each column also has a tag and a length.
+    let bytes = bytes + 8 * row.len();
+    SubmissionSize { bytes, rows: 1, reads: 0 }.check(placement).map_err(|error| {
+        Error::new(error.code, "a row is too large for a transaction to delete")
+            .with_detail(error.detail.clone().unwrap_or_default())
+            .with_hint("Use shorter values, or raise the smallest --memory.")
+    })
+}
+
+/// Whether these changes and reads may go to the log with their `consequences` for stored tables.
+pub fn fits(
+    changes: &[Change],
+    reads: &[Read],
+    consequences: &Consequences,
+    state: &ClusterState,
+) -> bool {
+    let derived = &consequences.derived;
+    let bytes = submitted_bytes(changes, reads) + consequences.bytes();
+    let size = SubmissionSize {
+        // The rest is for its amendments and commands.
+        bytes: bytes / 15 * 16,
+        rows: changes.len() + derived.changes.len(),
+        reads: reads.len() + consequences.reads.len() + derived.facts.len(),
+    };
+    size.check(&state.placement).is_ok()
+        && check_rows(&derived.changes, &state.catalog, &state.placement).is_ok()
+}

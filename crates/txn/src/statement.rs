@@ -1,0 +1,654 @@
+//! A statement on its way from text to a plan: [`Source`], [`Binding`], [`Prepared`].
+//!
+//! Sources and their bindings are shared by all of a worker's sessions, so a client that sends the
+//! same text again pays for neither parsing nor binding. A binding is used only with the very
+//! catalog that it was made from.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
+
+use parking_lot::{Mutex, MutexGuard};
+use weir_plan::{
+    Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Query, Update, is_system_table,
+};
+use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
+use weir_types::datetime::Zone;
+use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
+use weir_views::ViewQuery;
+
+use crate::footprint::{self, COLUMN_BYTES};
+use crate::outcome::Tag;
+use crate::writes;
+
+/// Longer texts are mostly data, and unlikely to come again.
+const CACHED_TEXT_BYTES: usize = 4 << 10;
+/// About what a prepared statement takes for itself.
+const PREPARED_BYTES: usize = 256;
+/// A cache keeps no plan that would be more than one part in this many of a generation.
+const PLAN_SHARE: usize = 4;
+/// A statement lets go of its catalog once so many versions have followed it, or at most twice as many.
+/// Until then its plan may be carried over to the latest.
+const KEPT_VERSIONS: u64 = 8;
+
+/// The catalog of a binding that has let go of its own. No session ever sees it.
+static NO_CATALOG: LazyLock<Arc<Catalog>> = LazyLock::new(Arc::default);
+
+/// The statements of one text; at least one.
+pub type Script = Arc<[Arc<Source>]>;
+
+/// A parsed statement, with the parameter types that its client declared.
+pub struct Source {
+    /// Its syntax tree.
+    pub parsed: Parsed,
+    /// The types that the client gave its parameters.
+    pub declared: Vec<Type>,
+    /// The zone of its literals, if it is one session's copy of a statement that was prepared in another.
+    pub literal_zone: Option<Zone>,
+    /// About what its tree takes.
+    pub bytes: usize,
+    latest: Mutex<Option<Arc<Binding>>>,
+    /// Its memory, from when a session first keeps it under a name.
+    kept: OnceLock<Lease>,
+}
+
+impl Source {
+    /// One that is bound in the session's time zone.
+    pub fn new(parsed: Parsed, declared: Vec<Type>) -> Arc<Source> {
+        Source::in_zone(parsed, declared, None)
+    }
+
+    /// One that is bound in a given time zone.
+    pub fn in_zone(parsed: Parsed, declared: Vec<Type>, literal_zone: Option<Zone>) -> Arc<Source> {
+        let bytes = weir_sql::footprint(parsed.text()) + size_of_val(&declared[..]);
+        Arc::new(Source {
+            parsed,
+            declared,
+            literal_zone,
+            bytes,
+            latest: Mutex::new(None),
+            kept: OnceLock::new(),
+        })
+    }
+
+    /// The binding that it has for `catalog`, if any.
+    pub fn bound_to(&self, catalog: &Arc<Catalog>, zone: &Zone) -> Option<Arc<Binding>> {
+        self.latest.lock().clone().filter(|binding| binding.suits(catalog, zone))
+    }
+
+    /// Keeps `binding` for whoever runs it next.
+    pub fn share(&self, binding: &Arc<Binding>) {
+        *self.latest.lock() = Some(binding.clone());
+    }
+
+    /// Binds it to `catalog`, which is known to be in force from `since`.
+    pub fn bind(
+        &self,
+        catalog: Arc<Catalog>,
+        since: Position,
+        environment: &dyn Environment,
+    ) -> Result<Binding> {
+        let Bound { statement, without_ties, params, zone, reads_settings, needs, premises } =
+            weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
+        let binding_of =
+            |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, premises| {
+                let query = query_of(&statement);
+                let earlier = earlier.filter(|earlier| query_of(&earlier.statement) == query);
+                let carried = earlier.and_then(|earlier| {
+                    earlier.view_read.as_ref().or(earlier.timed_read.as_ref())?.carried_to(&catalog)
+                });
+                let mut view_read =
+                    carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new);
+                Binding {
+                    bytes: footprint::of_statement(&statement, &catalog),
+                    lease: None,
+                    without_ties: None,
+                    timed_read: view_read.take_if(|read| read.program.calls_now()),
+                    view_read,
+                    reads_data: reads_data(&statement, &needs),
+                    catalog: catalog.clone(),
+                    since,
+                    zone: zone.clone(),
+                    reads_settings,
+                    statement,
+                    params,
+                    needs,
+                    premises,
+                }
+            };
+        let earlier = self.latest.lock().clone();
+        let without_ties = without_ties.map(|statement| {
+            let earlier = earlier.as_ref().and_then(|earlier| earlier.without_ties.clone());
+            Arc::new(binding_of(
+                statement,
+                earlier,
+                params.clone(),
+                needs.clone(),
+                premises.clone(),
+            ))
+        });
+        let binding = binding_of(statement, earlier, params, needs, premises);
+        let bytes = binding.bytes + without_ties.as_ref().map_or(0, |other| other.bytes);
+        Ok(Binding { bytes, without_ties, ..binding })
+    }
+}
+
+/// A statement bound to one catalog.
+pub struct Binding {
+    /// The catalog that its names were resolved in.
+    pub catalog: Arc<Catalog>,
+    /// A position at which `catalog` is in force. Reads must not be from before it.
+    pub since: Position,
+    /// The session's time zone, if the statement depends on it.
+    zone: Option<Zone>,
+    reads_settings: bool,
+    /// What it does.
+    pub statement: Statement,
+    /// The types of its parameters.
+    pub params: Vec<Type>,
+    /// The privileges that it takes.
+    pub needs: Needs,
+    /// The parts of the schema that it relies on.
+    pub premises: BTreeSet<Premise>,
+    /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
+    /// every catalog: a view that reads no table may be replaced by one that does.
+    pub reads_data: bool,
+    /// Present if it is a query of views whose answers can be cached.
+    pub view_read: Option<Arc<ViewQuery>>,
+    /// Present instead if it would be, but that it calls `now()`.
+    pub timed_read: Option<Arc<ViewQuery>>,
+    /// What is run instead, unless it is a transaction of its own. See [`Bound::without_ties`].
+    pub without_ties: Option<Arc<Binding>>,
+    /// About what it takes.
+    pub bytes: usize,
+    /// For those bytes, if they are too many for the cache and far more than its text would suggest.
+    pub lease: Option<Arc<Lease>>,
+}
+
+impl Binding {
+    /// Whether it is right for `catalog` and `zone`.
+    pub fn suits(&self, catalog: &Arc<Catalog>, zone: &Zone) -> bool {
+        Arc::ptr_eq(&self.catalog, catalog)
+            && !self.reads_settings
+            && self.zone.as_ref().is_none_or(|own| own == zone)
+    }
+
+    /// Whether it is a query of a system table.
+    pub(crate) fn reads_schema(&self) -> bool {
+        let is_system =
+            |plan: &Plan| matches!(plan, Plan::Table { id, .. } if is_system_table(*id));
+        self.view_read.is_none() && operators_of(&self.statement).any(is_system)
+    }
+
+    /// The form of it to run. Only a statement that is a transaction of its own may leave ties.
+    pub fn form(self: &Arc<Self>, is_alone: bool) -> &Arc<Binding> {
+        self.without_ties.as_ref().filter(|_| !is_alone).unwrap_or(self)
+    }
+
+    /// The same statement, which still tells its kind and its columns, but suits no catalog and keeps none.
+    fn without_catalog(&self) -> Binding {
+        Binding {
+            catalog: NO_CATALOG.clone(),
+            zone: self.zone.clone(),
+            statement: self.statement.clone(),
+            params: self.params.clone(),
+            needs: self.needs.clone(),
+            premises: BTreeSet::new(),
+            view_read: None,
+            timed_read: None,
+            without_ties: None,
+            lease: self.lease.clone(),
+            ..*self
+        }
+    }
+
+    /// Whether it is a query with `FOR UPDATE` or the like.
+    pub fn is_locking(&self) -> bool {
+        matches!(self.statement, Statement::Query { locking: true, .. })
+    }
+
+    /// The tag with which a statement that returns rows says that it has no more.
+    pub fn tag_of_no_rows(&self) -> Tag {
+        use Statement::{Chain, Delete, Explain, Fetch, Insert, Show, Update};
+        match &self.statement {
+            write @ (Insert(_) | Update(_) | Delete(_) | Chain { .. }) => {
+                Tag::counted(writes::verb(write), 0)
+            }
+            Fetch { .. } => Tag::counted("FETCH", 0),
+            Show(_) => Tag { verb: "SHOW", count: None },
+            Explain(_) => Tag { verb: "EXPLAIN", count: None },
+            _ => Tag::counted("SELECT", 0),
+        }
+    }
+
+    /// What this `COPY` will have used if its rows are added under `catalog`.
+    pub fn premises_under(&self, catalog: &Catalog) -> Premises {
+        let Statement::CopyIn(copy) = &self.statement else {
+            panic!("other plans suit one catalog")
+        };
+        let later = Premise::of_later_columns(&copy.bound, catalog);
+        let used = self.premises.iter().copied().chain(later).collect();
+        Premises { version: self.catalog.version(), used }
+    }
+
+    /// This `COPY`, to be run under a later `catalog`. Its rows are then treated like any older ones.
+    pub fn carried_over(&self, catalog: Arc<Catalog>, since: Position) -> Binding {
+        Binding {
+            premises: self.premises_under(&catalog).used,
+            catalog,
+            since,
+            zone: self.zone.clone(),
+            statement: self.statement.clone(),
+            params: Vec::new(),
+            needs: self.needs.clone(),
+            view_read: None,
+            timed_read: None,
+            without_ties: None,
+            lease: None,
+            ..*self
+        }
+    }
+}
+
+fn reads_data(statement: &Statement, needs: &Needs) -> bool {
+    let is_relation = |plan: &Plan| matches!(plan, Plan::Table { .. } | Plan::View { .. });
+    matches!(statement, Statement::Query { .. } | Statement::CopyOut { .. })
+        && (needs.names_a_relation() || operators_of(statement).any(is_relation))
+}
+
+/// The operators of a query. Other statements have none.
+fn operators_of(statement: &Statement) -> impl Iterator<Item = &Plan> {
+    let queries = match statement {
+        Statement::Query { query, shared, .. } | Statement::CopyOut { query, shared, .. } => {
+            Some(shared.iter().chain([query]))
+        }
+        _ => None,
+    };
+    queries.into_iter().flatten().flat_map(|query| query.plan.operators())
+}
+
+/// The query of a statement that is no more than that, and so may have its answers cached.
+pub fn query_of(statement: &Statement) -> Option<&Query> {
+    match statement {
+        Statement::Query { query, shared, .. } | Statement::CopyOut { query, shared, .. } => {
+            shared.is_empty().then_some(query)
+        }
+        _ => None,
+    }
+}
+
+/// The rows that a statement starts from.
+pub fn plan_of(statement: &Statement) -> Option<&Plan> {
+    match statement {
+        Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(&query.plan),
+        Statement::Insert(Insert { source, .. })
+        | Statement::Update(Update { source, .. })
+        | Statement::Delete(Delete { source, .. }) => Some(source),
+        _ => None,
+    }
+}
+
+/// A statement that a session can run. Its parameters and columns never change.
+pub struct Prepared {
+    /// What it is bound from.
+    pub source: Arc<Source>,
+    /// Kept here as well as in the source, so that reads on different threads share no lock.
+    pub binding: Mutex<Arc<Binding>>,
+    params: Vec<Type>,
+    /// The time zone that it was prepared in, if it depends on that.
+    zone: Option<Zone>,
+    are_params_open: AtomicBool,
+    are_columns_open: AtomicBool,
+    columns: Option<Vec<OutputColumn>>,
+    /// About what its source and its binding take, unless the binding has a lease of its own.
+    bytes: usize,
+    kept: OnceLock<Lease>,
+}
+
+impl Prepared {
+    /// A statement with its first binding.
+    pub fn new(
+        source: Arc<Source>,
+        binding: Arc<Binding>,
+        columns: Option<Vec<OutputColumn>>,
+    ) -> Arc<Prepared> {
+        let zone = source.literal_zone.clone().or_else(|| binding.zone.clone());
+        let params = binding.params.clone();
+        let bytes = source.bytes + if binding.lease.is_some() { 0 } else { binding.bytes };
+        let (binding, kept) = (Mutex::new(binding), OnceLock::new());
+        Arc::new(Prepared {
+            source,
+            binding,
+            params,
+            zone,
+            are_params_open: AtomicBool::new(false),
+            are_columns_open: AtomicBool::new(false),
+            columns,
+            bytes,
+            kept,
+        })
+    }
+
+    /// The zone that its literals were read in, if they depend on one.
+    pub fn zone(&self) -> Option<&Zone> {
+        self.zone.as_ref()
+    }
+
+    /// The zone that its literals were read in, unless they would mean the same in `zone`.
+    pub fn zone_other_than(&self, zone: &Zone) -> Option<&Zone> {
+        self.zone.as_ref().filter(|own| *own != zone)
+    }
+
+    /// The binding that it was last run by, or else prepared with.
+    pub fn last_binding(&self) -> Arc<Binding> {
+        self.binding.lock().clone()
+    }
+
+    /// Says whether its caller still has the parameters as text, and has told no client their types. A
+    /// catalog that would give them other types then makes it [outdated](Self::outdated).
+    pub fn set_params_open(&self, are_open: bool) {
+        self.are_params_open.store(are_open, Relaxed);
+    }
+
+    /// Whether the types of its parameters may still change.
+    pub fn are_params_open(&self) -> bool {
+        self.are_params_open.load(Relaxed)
+    }
+
+    /// Says whether its caller has told no client its columns, and binds it anew if it is [outdated](Self::outdated).
+    /// A transaction then moves on for it as it would have before it was bound.
+    pub fn set_columns_open(&self, are_open: bool) {
+        self.are_columns_open.store(are_open, Relaxed);
+    }
+
+    /// Whether its columns may still change.
+    pub fn are_columns_open(&self) -> bool {
+        self.are_columns_open.load(Relaxed)
+    }
+
+    /// Whether its client left the type of this parameter to be inferred.
+    pub fn infers_param(&self, index: usize) -> bool {
+        self.source.declared.get(index).is_none_or(|ty| *ty == Type::Unknown)
+    }
+
+    /// Charges `budget` for as long as it lives. Its source is charged for once, whoever shares it.
+    pub fn charge(&self, budget: &Budget, name: &str) -> Result<()> {
+        let charge = |kept: &OnceLock<Lease>, bytes| {
+            if kept.get().is_none() {
+                let _ = kept.set(budget.charge(bytes).map_err(|_| too_many_prepared())?);
+            }
+            Ok(())
+        };
+        charge(&self.source.kept, self.bytes)?;
+        // A plan that depends on a session's settings, or is too large to cache, is this one's alone.
+        let binding = self.binding.lock().clone();
+        let is_shared = binding.zone.is_none()
+            && !binding.reads_settings
+            && self.source.latest.lock().is_some();
+        let plan = if is_shared { 0 } else { self.bytes - self.source.bytes };
+        let columns = COLUMN_BYTES * self.columns().map_or(0, <[_]>::len);
+        charge(&self.kept, PREPARED_BYTES + name.len() + columns + plan)
+    }
+
+    /// What someone must count who keeps it for long. One that has been [charged for](Self::charge) is counted already.
+    pub fn uncounted_bytes(&self) -> usize {
+        if self.kept.get().is_some() { 0 } else { self.bytes }
+    }
+
+    /// A number that is the same for two statements, while both live, only if they share their memory.
+    pub fn identity(&self) -> usize {
+        Arc::as_ptr(&self.binding.lock()).addr()
+    }
+
+    /// The error for a statement whose description the catalog has made untrue.
+    pub fn outdated() -> Error {
+        Error::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            .with_hint("Prepare the statement again.")
+    }
+
+    /// Takes a newer binding, provided that clients could not tell.
+    pub fn rebind(&self, binding: Arc<Binding>) -> Result<Arc<Binding>> {
+        let mut current = self.binding.lock();
+        if binding.statement.columns() != current.statement.columns() {
+            return Err(Prepared::outdated());
+        }
+        *current = binding.clone();
+        Ok(binding)
+    }
+
+    /// The types of its parameters.
+    pub fn params(&self) -> &[Type] {
+        &self.params
+    }
+
+    /// The columns of its result, if it returns rows.
+    pub fn columns(&self) -> Option<&[OutputColumn]> {
+        self.columns.as_deref()
+    }
+
+    /// The text that it was parsed from.
+    pub fn text(&self) -> &str {
+        self.source.parsed.text()
+    }
+
+    /// Whether it is a SELECT or the like.
+    pub fn is_query(&self) -> bool {
+        matches!(self.binding.lock().statement, Statement::Query { .. })
+    }
+
+    /// Whether it is a query with `FOR UPDATE` or the like.
+    pub fn is_locking(&self) -> bool {
+        self.binding.lock().is_locking()
+    }
+
+    /// Whether a query of the same transaction could give other rows after it than before.
+    pub fn may_change_what_queries_give(&self) -> bool {
+        use Statement::{Close, Commit, CopyOut, Declare, Fetch, Query, Rollback, RollbackTo};
+        !matches!(
+            self.binding.lock().statement,
+            Query { .. }
+                | CopyOut { .. }
+                | Declare { .. }
+                | Fetch { .. }
+                | Close(_)
+                // No portal that outlives these was opened after anything that they undo.
+                | Commit { .. }
+                | Rollback { .. }
+                | RollbackTo(_)
+        )
+    }
+
+    /// Whether it only reads or writes rows, and so may as well be cancelled if its client leaves.
+    pub fn is_abandonable(&self) -> bool {
+        use Statement::{Chain, Delete, Execute, Fetch, Insert, Perform, Update};
+        matches!(
+            self.binding.lock().statement,
+            Insert(_)
+                | Update(_)
+                | Delete(_)
+                | Chain { .. }
+                | Execute { .. }
+                | Fetch { .. }
+                | Perform { .. }
+        )
+    }
+
+    /// Whether it is `COPY ... FROM STDIN`.
+    pub fn is_copy_in(&self) -> bool {
+        matches!(self.binding.lock().statement, Statement::CopyIn(_))
+    }
+
+    /// The name of the statement that it runs, if it is an `EXECUTE`.
+    pub fn executes(&self) -> Option<String> {
+        match &self.binding.lock().statement {
+            Statement::Execute { name, .. } => Some(name.clone()),
+            _ => None,
+        }
+    }
+
+    /// What becomes of it when its batch is run again. For an `EXECUTE`, ask what that runs.
+    pub fn repetition(&self) -> Repetition {
+        match &self.binding.lock().statement {
+            Statement::Prepare { .. } | Statement::CancelMigration(_) => Repetition::Needless,
+            Statement::Deallocate(_) => Repetition::Closes,
+            Statement::Perform { effect: Effect::SetValue, .. } => Repetition::Impossible,
+            _ => Repetition::Due,
+        }
+    }
+}
+
+/// Whether a statement is run again after a rollback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repetition {
+    /// The rollback undid all that it did.
+    Due,
+    /// The rollback left it alone, and it depends on no data.
+    Needless,
+    /// Likewise, but it frees names, by which other statements may have gone.
+    Closes,
+    /// It has had an effect that no rollback undoes.
+    Impossible,
+}
+
+/// The error for a session that has no room for another statement.
+pub fn too_many_prepared() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+        .with_detail("Connections and prepared statements have taken their share of this worker.")
+        .with_hint("Close some prepared statements, or raise --memory.")
+}
+
+/// The texts that a worker has seen lately. One that is not used for a whole generation is dropped,
+/// but can still be found while a session keeps it prepared.
+pub struct ScriptCache {
+    generations: Mutex<Generations>,
+    generation_bytes: usize,
+    kept: Mutex<HashMap<String, Weak<Source>>>,
+    /// The statements that sessions keep under names.
+    named: Mutex<Vec<Weak<Prepared>>>,
+    /// The version of the catalog at which old ones were last let go of.
+    swept: AtomicU64,
+}
+
+#[derive(Default)]
+struct Generations {
+    /// For each text, a script for each way in which its parameters were declared.
+    young: HashMap<String, Vec<Script>>,
+    old: HashMap<String, Vec<Script>>,
+    young_bytes: usize,
+}
+
+impl ScriptCache {
+    pub(crate) fn new(memory_bytes: usize) -> ScriptCache {
+        let (generations, kept, named, swept) = Default::default();
+        ScriptCache { generations, generation_bytes: memory_bytes / 2, kept, named, swept }
+    }
+
+    /// Notes a statement that may lie idle for long.
+    pub fn watch(&self, statement: &Arc<Prepared>) {
+        let mut named = self.named.lock();
+        if named.len() == named.capacity() {
+            named.retain(|statement| statement.strong_count() > 0);
+            let live = named.len();
+            named.shrink_to(2 * live);
+            named.reserve(live);
+        }
+        named.push(Arc::downgrade(statement));
+    }
+
+    /// Has idle statements let go of catalogs that are well behind the `latest` version. Each of those
+    /// keeps whatever has been dropped or replaced since, and nothing counts that.
+    pub fn release_old_catalogs(&self, latest: u64) {
+        let is_due = |swept| (latest >= swept + KEPT_VERSIONS).then_some(latest);
+        if self.swept.fetch_update(Relaxed, Relaxed, is_due).is_err() {
+            return;
+        }
+        // Many statements may share a binding, and must go on doing so. The old one is kept until the end,
+        // so that no other can come to have its address.
+        let mut released = HashMap::<usize, (Arc<Binding>, Arc<Binding>)>::default();
+        let mut release = |binding: &mut Arc<Binding>| {
+            let catalog = &binding.catalog;
+            if catalog.version() + KEPT_VERSIONS <= latest && !Arc::ptr_eq(catalog, &NO_CATALOG) {
+                let entry = released.entry(Arc::as_ptr(binding).addr());
+                let pair =
+                    entry.or_insert_with(|| (binding.clone(), Arc::new(binding.without_catalog())));
+                *binding = pair.1.clone();
+            }
+        };
+        let named = Vec::from_iter(self.named.lock().iter().filter_map(Weak::upgrade));
+        let mut sources = Vec::from_iter(named.iter().map(|statement| statement.source.clone()));
+        let generations = self.generations.lock();
+        let scripts = generations.young.values().chain(generations.old.values()).flatten();
+        sources.extend(scripts.flat_map(|script| script.iter().cloned()));
+        drop(generations);
+        named.iter().for_each(|statement| release(&mut statement.binding.lock()));
+        sources.iter().for_each(|source| source.latest.lock().iter_mut().for_each(&mut release));
+    }
+
+    /// Lets others share `source`, which is all of `text`, for as long as it lives.
+    pub fn share(&self, text: &str, source: &Arc<Source>) {
+        let mut kept = self.kept.lock();
+        if kept.len() == kept.capacity() {
+            kept.retain(|_, source| source.strong_count() > 0);
+            let live = kept.len();
+            kept.shrink_to(2 * live);
+            kept.reserve(live);
+        }
+        if text.len() <= CACHED_TEXT_BYTES {
+            kept.insert(text.to_owned(), Arc::downgrade(source));
+        }
+    }
+
+    /// The script with this text and these types of parameters.
+    pub fn get(&self, text: &str, declared: &[Type]) -> Option<Script> {
+        let find = |generation: &HashMap<String, Vec<Script>>| {
+            generation.get(text)?.iter().find(|script| script[0].declared == declared).cloned()
+        };
+        let generations = self.generations.lock();
+        if let Some(script) = find(&generations.young) {
+            return Some(script);
+        }
+        let script = find(&generations.old);
+        drop(generations);
+        let Some(script) = script else {
+            let source = self.kept.lock().get(text)?.upgrade()?;
+            return (source.declared == declared).then(|| [source].into());
+        };
+        self.insert(text, &script);
+        Some(script)
+    }
+
+    /// Keeps a script, unless its text is long.
+    pub fn insert(&self, text: &str, script: &Script) {
+        if text.len() > CACHED_TEXT_BYTES {
+            return;
+        }
+        // One that comes from the old generation brings its plan.
+        let bytes = |source: &Arc<Source>| {
+            source.bytes + source.latest.lock().as_ref().map_or(0, |binding| binding.bytes)
+        };
+        let mut generations = self.generations.lock();
+        generations.young.entry(text.to_owned()).or_default().push(script.clone());
+        self.count(generations, script.iter().map(bytes).sum());
+    }
+
+    /// Says whether `source` may keep a plan of this size, and if so counts it.
+    pub fn admits(&self, source: &Source, plan_bytes: usize) -> bool {
+        let fits = plan_bytes <= self.generation_bytes / PLAN_SHARE;
+        if fits && source.parsed.text().len() <= CACHED_TEXT_BYTES {
+            self.count(self.generations.lock(), plan_bytes);
+        }
+        fits
+    }
+
+    fn count(&self, mut generations: MutexGuard<Generations>, bytes: usize) {
+        generations.young_bytes += bytes;
+        if generations.young_bytes > self.generation_bytes {
+            let old = std::mem::take(&mut generations.young);
+            let expired =
+                std::mem::replace(&mut *generations, Generations { old, ..Generations::default() });
+            // Freeing a generation takes a while, and need not hold up other sessions.
+            drop(generations);
+            drop(expired);
+        }
+    }
+}

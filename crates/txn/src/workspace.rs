@@ -1,0 +1,523 @@
+//! Runs bound statements on the store as of one step of the log, and keeps what they add up to.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use tokio::time::timeout;
+use weir_cluster::Submission;
+use weir_exec::{Page, Recheck, RowStream, Savepoint, Snapshot, Transaction, Written};
+use weir_expr::Context;
+use weir_log::{Refusal, Step};
+use weir_plan::{
+    Amendment, Catalog, Constraint, Lookup, ObjectId, Plan, Prefix, Premise, Privilege, Range,
+    Read, RoleId, Table, Target,
+};
+use weir_sql::Statement;
+use weir_store::Priority;
+use weir_types::fuel::{self, Meter};
+use weir_types::{Error, Position, Result, Row, SequenceId, SqlState, TableId};
+
+use crate::Gateway;
+use crate::grant::MemoryGrant;
+use crate::input::Input;
+use crate::outcome::{Outcome, Rows, Tag};
+use crate::pins::Pin;
+use crate::prefetch::{Prefetched, Prefetcher};
+use crate::schema::drift::shown_for;
+use crate::statement::Binding;
+use crate::writes::{Job, verb};
+
+/// How long a transaction that has lost a conflict may spend on finding the rows beneath the stored keys that it read.
+const MAX_TRACING_TIME: Duration = Duration::from_secs(2);
+
+/// What a workspace is for, which decides how soon a busy shard gets to it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// A query.
+    Reading,
+    /// A transaction that may write.
+    Writing,
+}
+
+/// Whether `plan` reads a materialized view of a table whose stored tables are suspended or being built.
+fn reads_lagging_view(plan: &Plan, catalog: &Catalog) -> bool {
+    if catalog.stale().is_empty() {
+        return false;
+    }
+    let lagging = BTreeSet::from_iter(catalog.stale().keys().flat_map(|&id| catalog.beneath(id)));
+    let (mut seen, mut unvisited) = (BTreeSet::new(), vec![(plan, false)]);
+    while let Some((plan, is_kept)) = unvisited.pop() {
+        for operator in plan.operators() {
+            match operator {
+                Plan::Table { id, .. } if is_kept && lagging.contains(id) => return true,
+                Plan::View { id, .. } if seen.insert((*id, is_kept)) => {
+                    let view = catalog.view(*id);
+                    unvisited.extend(view.map(|it| (&it.query.plan, is_kept || it.materialized)));
+                }
+                _ => {}
+            }
+        }
+    }
+    false
+}
+
+/// A read that is too large to compute from the tables beneath its view may succeed once that has caught up.
+fn excuse_lagging(error: Error) -> Error {
+    if error.code != SqlState::OUT_OF_MEMORY {
+        return error;
+    }
+    Error::new(SqlState::CANNOT_CONNECT_NOW, "the view's stored tables are being built again")
+        .with_detail("Without them, this read needs more memory than a statement may have.")
+        .with_hint("Retry in a moment.")
+}
+
+/// A transaction of the executor's, and the step that it reads.
+pub struct Workspace {
+    /// What has been read and written.
+    pub transaction: Transaction,
+    snapshot: Arc<StoreAt>,
+}
+
+impl Workspace {
+    /// A workspace whose rows are charged to `grant`.
+    pub fn within(grant: MemoryGrant, worker: &Gateway, step: Arc<Step>, purpose: Purpose) -> Self {
+        let (catalog, budget) = (step.state.catalog.clone(), grant.budget().clone());
+        let snapshot = StoreAt::new(worker, step, purpose, grant);
+        let transaction = Transaction::new(snapshot.clone(), catalog, budget);
+        Workspace { transaction, snapshot }
+    }
+
+    /// Moves on to `catalog`, and to a later `step`, up to which nothing that was read has changed but
+    /// the rows of `amendments`. After an error the transaction must not commit.
+    pub async fn move_to(
+        &mut self,
+        step: Arc<Step>,
+        catalog: Arc<Catalog>,
+        amendments: Vec<Amendment>,
+    ) -> Result<()> {
+        let at = step.position;
+        let (StoreAt { worker, purpose, grant, .. }, stored) =
+            (&*self.snapshot, step.state.catalog.clone());
+        let has_read_schema = self.has_read_schema();
+        self.snapshot = StoreAt::new(worker, step, *purpose, grant.clone());
+        self.snapshot.has_shown_schema.store(has_read_schema, Ordering::Relaxed);
+        self.transaction.move_to(self.snapshot.clone(), stored, catalog);
+        match self.transaction.redo(amendments).await? {
+            true => Ok(()),
+            false => Err(Refusal::Conflict { at }.into()),
+        }
+    }
+
+    /// A constraint that the rows at one of `savepoints` would break if it moved on to `step` and redid `amendments`,
+    /// with its error. They are in order, each with the catalog that it would have there. The keys that one of its
+    /// `laxer` snapshots lacked are checked again, since its reads do not vouch for those.
+    pub async fn misfit(
+        &self,
+        step: &Arc<Step>,
+        savepoints: &[(&Savepoint, &Arc<Catalog>)],
+        laxer: &[Arc<Catalog>],
+        amendments: &[Amendment],
+        now: i64,
+    ) -> Result<Option<(Constraint, Error)>> {
+        let StoreAt { worker, purpose, grant, .. } = &*self.snapshot;
+        for alike in savepoints.chunk_by(|(_, a), (_, b)| Arc::ptr_eq(a, b)) {
+            let (first, catalog) = alike[0];
+            let (mut added, mut checked) = (Constraint::added(first.catalog(), catalog), None);
+            for earlier in laxer {
+                // Its own DDL may have dropped one, and answers for those that it has added.
+                let kept = Constraint::added(earlier, catalog);
+                let kept = Constraint::requirements(&kept);
+                let mut keys = Constraint::added(earlier, &step.state.catalog);
+                keys.retain(|it| {
+                    matches!(it, Constraint::Unique(_) | Constraint::ForeignKey(..))
+                        && kept.contains(&it.requirement())
+                        && !added.contains(it)
+                });
+                added.append(&mut keys);
+            }
+            for &(savepoint, _) in alike {
+                // What held at the last savepoint still does, unless one of its tables has been written since.
+                let between = (checked.replace(savepoint), savepoint);
+                let is_written = |table| self.transaction.has_written_between(between, table);
+                let due =
+                    Vec::from_iter(added.iter().filter(|it| it.tables(catalog).any(is_written)));
+                if due.is_empty() {
+                    continue;
+                }
+                let mut trial =
+                    Workspace::within(grant.clone(), worker, step.clone(), *purpose).transaction;
+                trial.imitate(&self.transaction, savepoint, catalog.clone());
+                // If one cannot be redone, the move fails on that by itself.
+                trial.redo(amendments.to_vec()).await?;
+                for constraint in due {
+                    if let Recheck::Broken(error) = trial.recheck(constraint, now).await? {
+                        return Ok(Some((constraint.clone(), error)));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Has the system tables go on showing the catalog `shown`, after a move from a snapshot where they have been read.
+    pub fn keep_showing(&self, shown: Arc<Catalog>) {
+        let _ = self.snapshot.stand_in.set((self.transaction.catalog().clone(), shown));
+    }
+
+    /// The catalog that the system tables must go on showing after a move, across a visible change or not.
+    pub fn shown(&self, is_visible: bool) -> Option<Arc<Catalog>> {
+        let catalog = self.transaction.catalog();
+        match self.snapshot.stand_in.get() {
+            Some((moved, shown)) => Some(shown_for(catalog, moved, shown)),
+            None => (is_visible && self.has_read_schema()).then(|| catalog.clone()),
+        }
+    }
+
+    /// Whether it has read a system table. That is among neither its reads nor its premises.
+    pub fn has_read_schema(&self) -> bool {
+        self.snapshot.has_shown_schema.load(Ordering::Relaxed)
+    }
+
+    /// The worker that it runs on.
+    pub fn worker(&self) -> &Gateway {
+        &self.snapshot.worker
+    }
+
+    /// The step of its snapshot.
+    pub fn step(&self) -> &Arc<Step> {
+        &self.snapshot.step
+    }
+
+    /// Fails if a table of `known` that the transaction has used has been dropped since. To the log that
+    /// is a conflict like any other, but a client that ran it again would most often not be helped. What Weir runs again
+    /// by itself is spared this, since it may have come to the table only by a foreign key.
+    pub fn check_tables_remain(&self, known: &Catalog) -> Result<()> {
+        check_remain(&self.tables(known), self.worker())
+    }
+
+    /// The tables of `known` that the transaction has used.
+    fn tables(&self, known: &Catalog) -> Vec<Arc<Table>> {
+        self.transaction.tables().into_iter().filter_map(|id| known.table(id).cloned()).collect()
+    }
+
+    /// Whether its statements have named a table that `role` may not write, or a view of one.
+    pub fn only_reads_some(&self, role: RoleId) -> bool {
+        let catalog = &self.step().state.catalog;
+        let Some(role) = catalog.roles().get(role) else { return true };
+        if role.superuser {
+            return false;
+        }
+        let is_only_read = |object: &ObjectId| {
+            let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete];
+            matches!(object, ObjectId::Table(id) if catalog.table(*id).is_some())
+                && !writes.into_iter().any(|write| catalog.roles().allow(role, *object, write))
+        };
+        self.transaction.premises().into_iter().any(|premise| match premise {
+            Premise::Name(object) => is_only_read(&object),
+            Premise::View(id) => {
+                catalog.view(id).is_some_and(|it| it.uses.iter().any(is_only_read))
+            }
+            _ => false,
+        })
+    }
+
+    /// Computes a query, in its turn if memory is short.
+    pub async fn query(&self, binding: &Binding, context: &Context<'_>) -> Result<RowStream> {
+        let (Statement::Query { query, shared, .. } | Statement::CopyOut { query, shared, .. }) =
+            &binding.statement
+        else {
+            unreachable!("{:?} is not a query", binding.statement)
+        };
+        self.transaction.rely_on(binding.premises.iter().copied());
+        let program = binding.view_read.as_ref().map(|read| &read.program);
+        let planned = match shared.is_empty() {
+            true => self.transaction.plan(query, program, context).await?,
+            false => Box::pin(self.transaction.plan_after(shared, query, context)).await?,
+        };
+        let rows = self.snapshot.grant.stream(move || planned.clone().run());
+        let is_lagging = reads_lagging_view(&query.plan, &self.snapshot.step.state.catalog);
+        Ok(if is_lagging { rows.map_err(excuse_lagging).boxed() } else { rows })
+    }
+
+    /// Runs a write statement. If it fails, it has changed nothing.
+    pub async fn write(&mut self, binding: &Binding, input: &Input, now: i64) -> Result<Outcome> {
+        let (statement, context) = (&binding.statement, &Context::new(input.params(), now));
+        let transaction = &mut self.transaction;
+        transaction.rely_on(binding.premises.iter().copied());
+        let written = match (statement, input) {
+            (Statement::Chain { steps, main }, _) => {
+                Box::pin(run_chain(transaction, steps, *main, context)).await?
+            }
+            (Statement::CopyIn(copy), Input::Rows(_, lines)) => {
+                transaction.copy(copy, lines, context).await?
+            }
+            (Statement::Truncate(tables), _) => {
+                transaction.truncate(tables).await?;
+                return Ok(Outcome::done(verb(statement)));
+            }
+            (write, _) => run_write(transaction, write, context).await?,
+        };
+        let tag = Tag::counted(verb(statement), written.count);
+        Ok(match statement.columns() {
+            Some(_) => Outcome::Rows(Rows::selected(written.rows).tagged(tag)),
+            None => Outcome::Done(tag),
+        })
+    }
+
+    /// Fetches at once the rows that some writes are likely to start with, if it can.
+    pub(crate) async fn prefetch(&self, writes: &[&Job], now: i64) {
+        use Statement::{Delete, Insert, Update};
+        let (store, catalog) = (&*self.snapshot, &self.step().state.catalog);
+        let prefetcher = Prefetcher::new(store.shard_count());
+        for Job { binding, input, .. } in writes {
+            if Arc::ptr_eq(&binding.catalog, catalog)
+                && let write @ (Insert(_) | Update(_) | Delete(_)) = &binding.statement
+            {
+                crate::pace(0).await;
+                // Each has a transaction of its own, so that it does not pause for what the others have spent.
+                let mut transaction = Transaction::new(
+                    prefetcher.clone(),
+                    catalog.clone(),
+                    store.grant.budget().clone(),
+                );
+                // One that pauses for breath is too large to run twice.
+                let context = Context::new(input.params(), now);
+                let meter = Meter::start();
+                drop(run_write(&mut transaction, write, &context).now_or_never());
+                if meter.spent() > fuel::SLICE {
+                    break;
+                }
+            }
+        }
+        if let Ok(prefetched) = prefetcher.fetch(store, store.grant.budget().lease()).await {
+            store.prefetched.get_or_init(|| prefetched);
+        }
+    }
+
+    /// What has been read so far, and at which position.
+    pub fn observed(&self) -> Observed {
+        let (reads, step) = (self.transaction.reads(), self.step());
+        let (tables, premises) = (self.tables(&step.state.catalog), self.transaction.premises());
+        Observed {
+            coarse_reads: self.transaction.coarse_reads(),
+            is_coarse: false,
+            reads,
+            tables,
+            premises,
+            snapshot: step.position,
+        }
+    }
+
+    /// Asks the log only whether the rows that have been read so far are still current.
+    pub fn validation(&self) -> Submission {
+        let reads = self.transaction.reads();
+        Submission { reads, reads_any_schema: true, ..self.snapshot.submission() }
+    }
+
+    /// The same, but for the rows of `amendments`, which can be redone if they have changed.
+    pub fn validation_besides(&self, amendments: &[Amendment]) -> Submission {
+        let (mut validation, catalog) = (self.validation(), &self.step().state.catalog);
+        let read =
+            |it: &Amendment| Some(Read::Key(catalog.table(it.table)?.primary, it.key.clone()));
+        let amended = BTreeSet::from_iter(amendments.iter().filter_map(read));
+        validation.reads.retain(|read| !amended.contains(read));
+        validation
+    }
+
+    /// After a conflict, makes its reads independent of stored tables if the catalog has changed: it may have read one
+    /// that is no longer kept, though nothing beneath that has changed. Says whether they are worth validating again.
+    /// It may have read more afterwards, and so have fewer amendments.
+    pub async fn outlive_stored_tables(&self) -> bool {
+        let latest = self.worker().stream().head().state.catalog.clone();
+        let (stored, _) = self.transaction.stored_tables_read();
+        if Arc::ptr_eq(&latest, &self.step().state.catalog) || stored.is_empty() {
+            return false;
+        }
+        if stored.iter().any(|&table| latest.table(table).is_none()) {
+            // What this does not get to counts as a read of whole tables.
+            let _ =
+                timeout(MAX_TRACING_TIME, Box::pin(self.transaction.trace_stored_reads())).await;
+        }
+        self.transaction.coarsen_stored_reads();
+        true
+    }
+
+    /// Asks the log to commit the writes.
+    pub fn submission(&self) -> Submission {
+        let amendments = self.transaction.amendments();
+        let (reads, changes) = self.transaction.finish();
+        Submission { reads, changes, amendments, ..self.snapshot.submission() }
+    }
+}
+
+/// What a transaction has read, and a position up to which none of it has changed.
+pub struct Observed {
+    /// What has been read.
+    pub reads: Vec<Read>,
+    /// What can stand for those if they are of a stored table that is no longer kept.
+    pub coarse_reads: Option<Vec<Read>>,
+    /// Whether it has come to that.
+    pub is_coarse: bool,
+    /// The tables that the reads are of.
+    pub tables: Vec<Arc<Table>>,
+    /// The parts of the schema that its statements relied on.
+    pub premises: BTreeSet<Premise>,
+    /// The position at which the reads are known to hold.
+    pub snapshot: Position,
+}
+
+/// Fails if `worker` knows that one of the `tables` of an open transaction has been dropped.
+pub fn check_remain(tables: &[Arc<Table>], worker: &Gateway) -> Result<()> {
+    let latest = worker.stream().head().state.catalog.clone();
+    let Some(table) = tables.iter().find(|table| latest.table(table.id).is_none()) else {
+        return Ok(());
+    };
+    let message = format!("relation \"{}\" does not exist", table.name);
+    Err(Error::new(SqlState::UNDEFINED_TABLE, message)
+        .with_detail("It was dropped while this transaction was open."))
+}
+
+async fn run_write(
+    transaction: &mut Transaction,
+    write: &Statement,
+    context: &Context<'_>,
+) -> Result<Written> {
+    match write {
+        Statement::Insert(insert) => transaction.insert(insert, context).await,
+        Statement::Update(update) => transaction.update(update, context).await,
+        Statement::Delete(delete) => transaction.delete(delete, context).await,
+        other => unreachable!("{other:?} is not a write, or lacks its input"),
+    }
+}
+
+/// Runs the steps of a [`Statement::Chain`], and gives what the main one comes to.
+async fn run_chain(
+    transaction: &mut Transaction,
+    steps: &[Statement],
+    main: usize,
+    context: &Context<'_>,
+) -> Result<Written> {
+    let (mut chain, mut params) = (transaction.chain(), context.params.to_vec());
+    let mut outcome = Written::default();
+    for (number, step) in steps.iter().enumerate() {
+        let context = &Context::new(&params, context.now);
+        let written = match step {
+            Statement::Query { query, .. } => chain.collect(query, context).await?,
+            write => run_write(&mut chain, write, context).await?,
+        };
+        params.extend(weir_exec::arrays_of(&written.rows, step.columns().map_or(0, <[_]>::len)));
+        if number == main {
+            outcome = written;
+        }
+    }
+    chain.end(context).await.map(|()| outcome)
+}
+
+struct StoreAt {
+    worker: Gateway,
+    step: Arc<Step>,
+    purpose: Purpose,
+    grant: MemoryGrant,
+    prefetched: OnceLock<Prefetched>,
+    has_shown_schema: AtomicBool,
+    /// A catalog that the transaction has moved on to, and the older one that the system tables show in its place.
+    stand_in: OnceLock<(Arc<Catalog>, Arc<Catalog>)>,
+    _pin: Pin,
+}
+
+impl StoreAt {
+    fn new(
+        worker: &Gateway,
+        step: Arc<Step>,
+        purpose: Purpose,
+        grant: MemoryGrant,
+    ) -> Arc<StoreAt> {
+        let (_pin, prefetched) = (worker.pins().pin(step.position), OnceLock::new());
+        Arc::new(StoreAt {
+            worker: worker.clone(),
+            step: step.outline(),
+            purpose,
+            grant,
+            prefetched,
+            has_shown_schema: AtomicBool::new(false),
+            stand_in: OnceLock::new(),
+            _pin,
+        })
+    }
+
+    fn submission(&self) -> Submission {
+        Submission::new(self.worker.stream().next_id(), self.step.position)
+    }
+
+    fn priority(&self, lookup: Option<&Lookup>) -> Priority {
+        match (lookup.map(|lookup| &lookup.target), self.purpose) {
+            (Some(Target::Shard(_)), _) => Priority::Scan,
+            (_, Purpose::Writing) => Priority::Write,
+            (_, Purpose::Reading) => Priority::Miss,
+        }
+    }
+}
+
+#[async_trait]
+impl Snapshot for StoreAt {
+    fn shard_count(&self) -> u16 {
+        self.step.state.placement.shard_count()
+    }
+
+    fn window_time(&self) -> i64 {
+        self.step.state.window_time
+    }
+
+    fn at_hand(&self, range: &Range) -> Option<Prefix> {
+        let prefetched = self.prefetched.get().and_then(|rows| rows.answer(range));
+        prefetched.or_else(|| self.worker.views().cell(range, self.step.position))
+    }
+
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        match self.purpose {
+            Purpose::Reading => self.worker.views().fetch_cells(&self.step, &ranges).await,
+            // A load looks up each of its keys once, and would crowd out the cells that are in use.
+            Purpose::Writing => {
+                self.worker
+                    .shards()
+                    .ranges((self.step.position, &self.step.state), &ranges, Priority::Write)
+                    .await
+            }
+        }
+    }
+
+    async fn pause(&self) -> Result<()> {
+        self.worker.views().pause(None).await;
+        Ok(())
+    }
+
+    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
+        let priority = self.priority(lookups.first().map(|(lookup, _)| lookup));
+        let pages = self.worker.shards().pages(self.step.position, lookups, priority).await?;
+        Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
+    }
+
+    async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
+        self.has_shown_schema.store(true, Ordering::Relaxed);
+        let shown = self.stand_in.get().map(|(moved, shown)| shown_for(catalog, moved, shown));
+        let catalog = shown.as_deref().unwrap_or(catalog);
+        self.worker.system_tables().rows(&self.worker, table, &self.step, catalog).await
+    }
+
+    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
+        self.worker.draw(sequence, count).await
+    }
+
+    fn clock(&self) -> i64 {
+        self.worker.now()
+    }
+
+    fn random(&self) -> u64 {
+        self.worker.host().random()
+    }
+}
