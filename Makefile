@@ -1,4 +1,4 @@
-# Everything is built in the release profile, so that RocksDB is compiled only once.
+# All but `make quick` is built in the release profile, so that RocksDB is compiled only once.
 
 # Flags for `make audit`, `make bench`, `make demo` and `make faults`: make bench ARGS="--cores 8 --scale 20"
 ARGS ?=
@@ -30,6 +30,17 @@ test:
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	@$(MAKE) --no-print-directory test-drivers
 	@$(MAKE) --no-print-directory known-bugs
+
+# The gate for a merge: the linters, and the tests that are cheap, in the dev profile. Under five minutes.
+QUICK_TESTS := --lib --test sql --test exec --test sessions --test backups --test tutorial
+QUICK_SKIPS := random differential:: corpus:: conformance:: crowding:: harm:: limits:: ordered::tests::the_engine
+.PHONY: quick
+quick:
+	@scripts/prerequisites build lint postgres psql
+	cargo fmt --all --check
+	cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
+	cargo test --quiet --locked --workspace --no-fail-fast $(QUICK_TESTS) -- \
+		--test-threads $(TEST_THREADS) $(addprefix --skip ,$(QUICK_SKIPS))
 
 # The expected failures: a script for each of the README's known issues. Some need root.
 known-bugs: build
