@@ -97,7 +97,7 @@ files!(
     spellings,
     subqueries,
     ties,
-    time,
+    dates_and_times,
     transactions,
     types,
     volatile,
