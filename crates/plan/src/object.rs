@@ -251,6 +251,7 @@ pub struct Index {
     /// The first of the indexes whose rows it has taken over, if it did not start empty.
     pub heir_of: Option<IndexId>,
     /// What else its maker asked for.
+    #[serde(default)]
     pub clauses: IndexClauses,
 }
 

@@ -1,5 +1,7 @@
 //! A restored backup equals its source at the backup's position, and nothing else is restored.
 
+mod releases;
+
 use std::collections::BTreeMap;
 use std::io::{BufRead, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -186,6 +188,14 @@ fn held_midway(verb: &str, dir: &Path, worker: SocketAddr) -> Result<(Child, mps
         }
     });
     Ok((child, stops.recv_timeout(weir_harness::PATIENCE)?))
+}
+
+#[test]
+fn a_backup_that_release_0_1_wrote_is_restored_whole() -> Result<()> {
+    let (target, backup) = (cluster(1)?, Path::new(releases::RELEASE_0_1).join("backup"));
+    succeeds(weir("restore", &backup, &addresses(&target)).output());
+    releases::assert_answers_like(releases::RELEASE_0_1, target.workers[0].sql());
+    Ok(())
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A backup's schema must mean to this build what it meant to the one that wrote it, or be refused.
 //!
-//! If this fails, the encoding of the catalog has changed. Raise `FORMAT` in `ddl/restore`, and
-//! run with `UPDATE_GOLDENFILES=1`, which writes an image only for a format that has none.
+//! If this fails, the catalog's types have changed in a way that `weir_format::tagged` does not allow.
+//! `UPDATE_GOLDENFILES=1` writes an image only for a format that has none.
 
 use std::fs;
 
@@ -56,8 +56,33 @@ fn an_image_of_this_format_restores_the_schema_that_it_was_made_of() {
 }
 
 #[test]
-fn so_does_an_image_of_the_previous_format() {
+fn so_do_the_images_of_earlier_releases() {
     assert_restores_the_schema("tests/sql/images/5");
+    assert_restores_the_schema("tests/sql/images/6");
+}
+
+#[test]
+fn every_function_that_an_earlier_image_can_name_still_exists() {
+    let signatures = include_str!("images/functions").lines();
+    let lost = signatures.filter(|signature| weir_expr::Function::find(signature).is_none());
+    assert_eq!(Vec::from_iter(lost), [""; 0]);
+}
+
+#[test]
+fn the_deepest_expression_that_is_accepted_is_restored() {
+    let restore = || {
+        let table = |depth| {
+            let (open, close) = ("CASE WHEN a > 0 THEN ".repeat(depth), " END".repeat(depth));
+            let mut made = Database::default();
+            let sql = format!("CREATE TABLE t (a int PRIMARY KEY CHECK ({open}a{close} > 0))");
+            made.run(&sql).ok().map(|_| made)
+        };
+        let refused = Vec::from_iter(0..1 << 14).partition_point(|&depth| table(depth).is_some());
+        assert!(refused > 100);
+        let image = weir_sql::ddl::image(table(refused - 1).unwrap().catalog()).unwrap();
+        Database::default().run(&format!("CALL weir_begin_restore('{image}', 1, 0)")).unwrap();
+    };
+    std::thread::Builder::new().stack_size(64 << 20).spawn(restore).unwrap().join().unwrap();
 }
 
 fn assert_restores_the_schema(path: &str) {
@@ -66,7 +91,7 @@ fn assert_restores_the_schema(path: &str) {
     let image = fs::read_to_string(path).expect("this format has an image");
     for (call, runs) in [("weir_begin_restore", "1, 0"), ("weir_finish_restore", "1")] {
         let outcome = restored.run(&format!("CALL {call}('{}', {runs})", image.trim()));
-        outcome.expect("the encoding is the same, or FORMAT was raised");
+        outcome.expect("the image can still be read");
     }
     assert_eq!(
         Vec::from_iter(restored.catalog().tables()),
@@ -155,8 +180,9 @@ fn an_image_that_is_nested_without_end_is_refused() {
         let (format, rest) = image.split_once(':').unwrap();
         (format.to_owned(), BASE64_STANDARD.decode(rest.split_once(':').unwrap().1).unwrap())
     };
-    // The two differ first in the tag of the check's outermost expression, which is here repeated.
-    let ((format, mut bytes), (_, plain)) = (bytes_with_check("a IS NULL"), bytes_with_check("a"));
+    // The two have one layout, and differ first in the tag of `IS NULL`, which is here repeated.
+    let ((format, mut bytes), (_, plain)) =
+        (bytes_with_check("(a IS NULL) IS NULL"), bytes_with_check("a IS NULL"));
     let tag = bytes.iter().zip(&plain).position(|(a, b)| a != b).unwrap();
     bytes.splice(tag..tag, vec![bytes[tag]; 5_000_000]);
     let image = format!("{format}:{}:{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(&bytes));
@@ -164,5 +190,7 @@ fn an_image_that_is_nested_without_end_is_refused() {
     let restore =
         move || Database::default().run(&format!("CALL weir_begin_restore('{image}', 1, 0)")).err();
     let error = std::thread::Builder::new().stack_size(32 << 20).spawn(restore).unwrap().join();
-    assert_eq!(error.unwrap().unwrap().message, "the schema is damaged");
+    let error = error.unwrap().unwrap();
+    assert_eq!(error.message, "the schema is damaged");
+    assert!(error.detail.as_ref().unwrap().contains("nested too deeply"), "{error:?}");
 }

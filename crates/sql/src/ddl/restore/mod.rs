@@ -11,26 +11,20 @@
 //! later run drops it, and so does the finish. Every step of a run reads or names that table, so the
 //! log refuses a step that comes late.
 
-mod previous;
+mod image;
 
-use std::sync::Arc;
-
-use base64::{Engine, prelude::BASE64_STANDARD};
 use pg_query::protobuf::CallStmt;
-use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Column, Edit, ForeignKey, Ids, Index, IndexClauses, Object, ObjectId, Reader, Role,
-    Sequence, Table, View,
+    Catalog, Column, Edit, ForeignKey, Index, Object, ObjectId, Reader, Sequence, Table,
 };
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type, fuel};
 
+pub use self::image::image;
+use self::image::{Image, Key};
 use super::editor::Editor;
 use crate::ast::{self, bail};
 
-/// To be raised whenever the encoding of anything in an [`Image`] changes. A test restores an image
-/// that is checked in, and fails if that no longer means what it did.
-const FORMAT: u32 = 6;
 const BEGIN: &str = "weir_begin_restore";
 const FINISH: &str = "weir_finish_restore";
 /// A sequence that exists from the first call to the second. It starts at the current run's number.
@@ -48,78 +42,7 @@ pub fn superseded() -> Error {
     out_of_turn("this is not the current run of a restore into this cluster")
 }
 
-/// All that users have made. Stored tables and implicit indexes are left out, and derived again.
-#[derive(Serialize, Deserialize)]
-struct Image<Stored = Object, Asked = Key> {
-    ids: Ids,
-    /// Tables, indexes and sequences.
-    stored: Vec<Stored>,
-    views: Vec<(View, Vec<Asked>)>,
-    roles: Vec<Arc<Role>>,
-}
-
-/// What a reader was asked to be.
-#[derive(Serialize, Deserialize)]
-struct Key {
-    name: Option<String>,
-    columns: Vec<usize>,
-    clauses: IndexClauses,
-}
-
-/// The argument with which the two calls restore `catalog`, in which no migration has a part.
-pub fn image(catalog: &Catalog) -> Result<String> {
-    if catalog.named(MARKER).is_some() {
-        return Err(out_of_turn("the cluster holds an unfinished restore"));
-    }
-    let stored = catalog.objects().filter_map(|object| match object {
-        Object::Table(table) if table.derivation.is_some() => None,
-        Object::Table(_) | Object::Sequence(_) => Some(object.clone()),
-        Object::Index(index) if !index.implicit => {
-            Some(Object::Index(Arc::new(Index { heir_of: None, ..Index::clone(index) })))
-        }
-        Object::Index(_) | Object::View(_) => None,
-    });
-    let views = catalog.views().map(|view| {
-        let mut view = View::clone(view);
-        let key = |r: Reader| Key { name: r.name, columns: r.key, clauses: r.clauses };
-        let keys = view.readers.drain(..).map(key).collect();
-        (view, keys)
-    });
-    let roles = catalog.roles().iter().cloned().collect();
-    let (stored, views) = (stored.collect(), views.collect());
-    Ok(Image { ids: catalog.ids(), stored, views, roles }.encode())
-}
-
 impl Image {
-    fn encode(&self) -> String {
-        let bytes = postcard::to_stdvec(self).expect("a catalog can be encoded");
-        format!("{FORMAT}:{}:{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(bytes))
-    }
-
-    fn decode(text: &str) -> Result<Image> {
-        let damaged = || Error::new(SqlState::INVALID_PARAMETER_VALUE, "the schema is damaged");
-        let (format, rest) = text.split_once(':').ok_or_else(damaged)?;
-        let format = format.parse::<u32>().map_err(|_| damaged())?;
-        if ![FORMAT, previous::FORMAT].contains(&format) {
-            return Err(Error::unsupported(format_args!("a schema in format {format}"))
-                .with_hint("Restore it with the version of Weir that made the backup."));
-        }
-        let (checksum, body) = rest.split_once(':').ok_or_else(damaged)?;
-        let bytes = BASE64_STANDARD.decode(body).ok();
-        let bytes = bytes.filter(|bytes| checksum.parse() == Ok(crc32fast::hash(bytes)));
-        let bytes = bytes.ok_or_else(damaged)?;
-        if format == FORMAT {
-            return weir_types::decode(&bytes).map_err(|_| damaged());
-        }
-        let Image::<previous::Stored, previous::Key> { ids, stored, views, roles } =
-            weir_types::decode(&bytes).map_err(|_| damaged())?;
-        let key = |(name, columns)| Key { name, columns, clauses: IndexClauses::default() };
-        let views =
-            views.into_iter().map(|(view, keys)| (view, keys.into_iter().map(key).collect()));
-        let views = views.collect();
-        Ok(Image { ids, stored: stored.into_iter().map(Object::from).collect(), views, roles })
-    }
-
     /// Whether `catalog` is as the first call left it, but for the ids that loads give to indexes.
     fn is_begun_in(&self, catalog: &Catalog) -> bool {
         let is_there = |object: &Object| match (object, catalog.named(object.name())) {

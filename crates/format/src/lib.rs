@@ -1,0 +1,3 @@
+//! How one build of Weir reads what another has written.
+
+pub mod tagged;

@@ -1,0 +1,93 @@
+//! A schema as text: `format:checksum:bytes`, with the bytes in base 64.
+//!
+//! An image is read by the names of fields and variants, so the catalog's types may grow in the ways that
+//! [`tagged`] lists. Functions are named by their signatures. Formats 5 and 6 had no tags, so their layouts are
+//! recorded here, and must never change.
+
+use std::sync::Arc;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use serde::{Deserialize, Serialize};
+use weir_format::tagged::{self, Layout};
+use weir_plan::{Catalog, Ids, Index, IndexClauses, Object, Reader, Role, View};
+use weir_types::{Error, Result, SqlState};
+
+use super::{MARKER, out_of_turn};
+
+/// Raised by each release whose images can hold something new, which an older release would otherwise skip.
+const FORMAT: u32 = 7;
+const FIRST_TAGGED: u32 = 7;
+
+/// All that users have made. Stored tables and implicit indexes are left out, and derived again.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Image {
+    pub ids: Ids,
+    /// Tables, indexes and sequences.
+    pub stored: Vec<Object>,
+    pub views: Vec<(View, Vec<Key>)>,
+    pub roles: Vec<Arc<Role>>,
+}
+
+/// What a reader was asked to be.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Key {
+    pub name: Option<String>,
+    pub columns: Vec<usize>,
+    #[serde(default)]
+    pub clauses: IndexClauses,
+}
+
+/// The argument with which the two calls restore `catalog`, in which no migration has a part.
+pub fn image(catalog: &Catalog) -> Result<String> {
+    if catalog.named(MARKER).is_some() {
+        return Err(out_of_turn("the cluster holds an unfinished restore"));
+    }
+    let stored = catalog.objects().filter_map(|object| match object {
+        Object::Table(table) if table.derivation.is_some() => None,
+        Object::Table(_) | Object::Sequence(_) => Some(object.clone()),
+        Object::Index(index) if !index.implicit => {
+            Some(Object::Index(Arc::new(Index { heir_of: None, ..Index::clone(index) })))
+        }
+        Object::Index(_) | Object::View(_) => None,
+    });
+    let views = catalog.views().map(|view| {
+        let mut view = View::clone(view);
+        let key = |r: Reader| Key { name: r.name, columns: r.key, clauses: r.clauses };
+        let keys = view.readers.drain(..).map(key).collect();
+        (view, keys)
+    });
+    let roles = catalog.roles().iter().cloned().collect();
+    let (stored, views) = (stored.collect(), views.collect());
+    Ok(Image { ids: catalog.ids(), stored, views, roles }.encode())
+}
+
+impl Image {
+    fn encode(&self) -> String {
+        let bytes = tagged::encode(self).expect("a catalog can be encoded");
+        format!("{FORMAT}:{}:{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(bytes))
+    }
+
+    pub fn decode(text: &str) -> Result<Image> {
+        let damaged = || Error::new(SqlState::INVALID_PARAMETER_VALUE, "the schema is damaged");
+        let (format, rest) = text.split_once(':').ok_or_else(damaged)?;
+        let format = format.parse::<u32>().map_err(|_| damaged())?;
+        let layout: Option<&[u8]> = match format {
+            5 => Some(include_bytes!("layouts/5.json")),
+            6 => Some(include_bytes!("layouts/6.json")),
+            FIRST_TAGGED..=FORMAT => None,
+            _ => {
+                return Err(Error::unsupported(format_args!("a schema in format {format}"))
+                    .with_hint("Restore it with the version of Weir that made the backup."));
+            }
+        };
+        let (checksum, body) = rest.split_once(':').ok_or_else(damaged)?;
+        let bytes = BASE64_STANDARD.decode(body).ok();
+        let bytes = bytes.filter(|bytes| checksum.parse() == Ok(crc32fast::hash(bytes)));
+        let bytes = bytes.ok_or_else(damaged)?;
+        let image = match layout {
+            Some(json) => Layout::parse(json).and_then(|layout| layout.decode(&bytes)),
+            None => tagged::decode(&bytes),
+        };
+        image.map_err(|error| damaged().with_detail(format!("It cannot be read: {error}.")))
+    }
+}
