@@ -122,7 +122,7 @@ impl Session {
             give_up_after: head.state.settings.give_up_after,
             max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
             role: self.role,
-            process_id: self.process_id,
+            process_id: self.guard.activity.pid(),
             statement_time: transaction.map(|_| self.worker.now()),
             literal_zone: None,
             values,

@@ -38,6 +38,7 @@ use weir_expr::Context;
 pub use weir_jobs::Load;
 use weir_plan::{Premise, RoleId};
 use weir_sql::{Arguments, Statement};
+use weir_txn::activity::Activity;
 use weir_txn::grant::MemoryGrant;
 pub use weir_txn::input::{Copying, Input};
 use weir_txn::interrupt::Guard;
@@ -96,7 +97,6 @@ pub enum TransactionStatus {
 /// One client's connection to a worker.
 pub struct Session {
     worker: Worker,
-    process_id: i32,
     role: RoleId,
     settings: Settings,
     reported: Reported,
@@ -148,7 +148,6 @@ impl Session {
             has_lost_block: false,
             id: worker.stream().next_id(),
             worker,
-            process_id,
             role: RoleId::PUBLIC,
             settings: Settings::default(),
             reported: Reported::default(),
@@ -169,7 +168,7 @@ impl Session {
             first_deadline: None,
             lost_time: None,
             last_values: LastValues::default(),
-            guard: Guard::default(),
+            guard: Guard { activity: Activity::new(process_id), ..Guard::default() },
             parsing: None,
             running: None,
             answer_room: AnswerRoom::default(),

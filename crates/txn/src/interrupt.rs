@@ -11,6 +11,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use weir_types::{Error, Result, SqlState, aside, fuel};
 
+use crate::activity::Activity;
+
 /// Cancels a session's statement from outside. Clones share their state.
 #[derive(Clone, Default)]
 pub struct Interrupt(Arc<Flag>);
@@ -67,6 +69,8 @@ pub struct Guard {
     pub deadline: Option<Instant>,
     /// How long it may wait for others.
     pub lock_timeout: Option<Duration>,
+    /// Its session's pid, and what that is waiting for.
+    pub activity: Activity,
 }
 
 impl Guard {

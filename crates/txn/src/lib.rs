@@ -4,6 +4,7 @@
 //! read and wrote to the log. Once something that can take effect has been sent there, the answer is its real
 //! outcome or `40003`. This crate knows nothing of sessions, or of how a migration is carried out.
 
+pub mod activity;
 pub mod carry;
 mod fan_out;
 pub mod follow;
