@@ -19,7 +19,7 @@ use weir_types::{Error, Result, SqlState, Value, aside};
 use crate::backend::Signal;
 use crate::cancel::{CancelKey, Sessions};
 use crate::copy::Copied;
-use crate::extended::Unconfirmed;
+use crate::extended::{Header, Unconfirmed};
 use crate::frontend::{Message, violation};
 use crate::hit::Hit;
 use crate::implicit::Transcript;
@@ -189,7 +189,7 @@ impl Connection {
                 } else {
                     self.flush().await?;
                 }
-                let tag = self.wire.input.first().copied().unwrap_or_default();
+                let header = Header::of(&self.wire.input);
                 let received = match self.session.idle_limit() {
                     None => self.receive().await,
                     Some(limit) => Box::pin(self.receive_within(limit)).await?,
@@ -198,8 +198,8 @@ impl Connection {
                     Ok(()) => self.session.interrupt().reset(),
                     Err(error) if self.wire.is_broken() => return Err(error),
                     // The frame was too large, but would have been ignored in any case.
-                    Err(_) if self.skipping || tag == b'd' => {}
-                    Err(error) => self.fail(tag, error),
+                    Err(_) if self.skipping || header.tag == b'd' => {}
+                    Err(error) => self.refuse(header, error),
                 }
                 continue;
             };
@@ -214,7 +214,7 @@ impl Connection {
                 Ok(()) if self.wire.is_full() && !self.holds_back() => self.flush().await?,
                 Ok(()) => {}
                 Err(error) if self.wire.is_broken() => return Err(error),
-                Err(error) => self.fail(frame[0], error),
+                Err(error) => self.refuse(Header::of(&frame), error),
             }
         }
     }
@@ -334,6 +334,18 @@ impl Connection {
         };
         let word = text.trim_matches(|c: char| c == ';' || c.is_ascii_whitespace());
         words.iter().any(|other| word.eq_ignore_ascii_case(other))
+    }
+
+    /// Like [`fail`](Self::fail), for a message that may have been refused before it was looked at. What it was
+    /// to replace is closed all the same, so that no later message can run that in its place.
+    fn refuse(&mut self, Header { tag, is_unnamed }: Header, error: Error) {
+        self.fail(tag, error);
+        if tag == b'Q' || tag == b'P' && is_unnamed {
+            self.session.close_statement("");
+        }
+        if tag == b'Q' || tag == b'B' && is_unnamed {
+            self.session.close_portal("");
+        }
     }
 
     /// Reports the failure of the message with this tag.

@@ -22,6 +22,23 @@ pub(crate) struct Unconfirmed {
     start: usize,
 }
 
+/// What the first bytes of a frame tell, even if it is never read whole or is not valid.
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    pub tag: u8,
+    /// Whether its first field is an empty name.
+    pub is_unnamed: bool,
+}
+
+impl Header {
+    pub(crate) fn of(input: &[u8]) -> Header {
+        Header {
+            tag: input.first().copied().unwrap_or_default(),
+            is_unnamed: input.get(5) == Some(&0),
+        }
+    }
+}
+
 impl Connection {
     pub(crate) async fn parse(&mut self, name: &str, text: &str, type_oids: &[u32]) -> Result<()> {
         let types = parameter_types(type_oids)?;
@@ -93,10 +110,13 @@ impl Connection {
     pub(crate) fn describe(&mut self, target: Target) -> Result<()> {
         match target {
             Target::Statement(name) => {
-                self.describe_statement(&self.session.statement(name)?.clone());
+                let statement = self.session.statement(name)?.clone();
+                self.session.check_describable(&statement)?;
+                self.describe_statement(&statement);
             }
             Target::Portal(name) => {
                 let Portal { statement, formats, .. } = self.session.portal(name)?;
+                self.session.check_describable(statement)?;
                 self.describe_rows(&statement.clone(), &formats.clone());
             }
         }

@@ -201,6 +201,7 @@ impl Session {
                 let tag = self.binding_that_ran(portal)?.tag_of_no_rows();
                 Ok(Some(Rows::selected([]).tagged(tag)))
             }
+            Progress::Finished if portal.statement.is_empty() => Ok(None),
             Progress::Finished => Err(cannot_run(name)),
             Progress::Failed(error) => Err(error),
         }

@@ -59,12 +59,12 @@ pub(super) struct Shelved {
 }
 
 impl Shelved {
-    /// Unless even that would need a lease.
+    /// Unless even that would need a lease, or its parameters must not be taken for declared ones.
     fn of(statement: &Prepared) -> Option<Shelved> {
         let (text, params, columns) =
             (statement.source.parsed.text(), statement.params(), statement.columns());
         let bytes = text.len() + size_of_val(params) + COLUMN_BYTES * columns.map_or(0, <[_]>::len);
-        (bytes <= FREE_UNNAMED_BYTES).then(|| Shelved {
+        (bytes <= FREE_UNNAMED_BYTES && !statement.has_stale_params()).then(|| Shelved {
             text: text.to_owned(),
             params: params.to_vec(),
             columns: columns.map(<[_]>::to_vec),
@@ -195,6 +195,10 @@ impl Session {
     pub async fn bind_again(&mut self, outdated: &Prepared) -> Result<Arc<Prepared>> {
         if outdated.are_params_open() || outdated.params().is_empty() {
             return self.bind(&outdated.source).await;
+        } else if outdated.has_stale_params() {
+            let successor = self.bind(&outdated.source).await?;
+            let fits = successor.params() == outdated.params();
+            return fits.then_some(successor).ok_or_else(Prepared::outdated);
         }
         self.bind(&Source::new(outdated.source.parsed.clone(), outdated.params().to_vec())).await
     }
@@ -237,18 +241,25 @@ impl Session {
             Box::pin(self.catch_up_for(&statement)).await?;
             statement = self.bind(source).await?;
         }
-        if keeps_params && let Some(newer) = Box::pin(self.with_latest_params(&statement)).await {
-            statement = newer;
+        let latest = self.worker.stream().head().state.catalog.version();
+        let is_behind = self.snapshot_catalog().map(|known| known.version() < latest);
+        if keeps_params && is_behind == Some(true) {
+            match Box::pin(self.with_latest_params(&statement)).await {
+                Some(current) => statement = current,
+                None => statement.mark_params_stale(),
+            }
+        } else if name.is_empty() && is_behind.is_some_and(|is_behind| is_behind || !is_current) {
+            // It is nearly always meant for this transaction alone, and so takes the types of that one's schema.
+            statement.mark_params_stale();
         }
         self.keep_as(name, statement).await
     }
 
-    /// `statement`, with the parameters that it would have by the latest schema, if its transaction keeps to an
-    /// older one that gives others. It outlives that transaction.
-    async fn with_latest_params(&mut self, statement: &Prepared) -> Option<Arc<Prepared>> {
+    /// `statement` with the parameters that it would have by the latest schema, since it outlives its transaction.
+    /// `None` if that transaction's older schema cannot take them.
+    async fn with_latest_params(&mut self, statement: &Arc<Prepared>) -> Option<Arc<Prepared>> {
         let (known, source) = (self.snapshot_catalog()?.clone(), &statement.source);
         let latest = self.worker.stream().head().state.catalog.clone();
-        (known.version() < latest.version()).then_some(())?;
         let params = self.bind_source(source, &latest).await.ok()?.params.clone();
         let mut params = Vec::from_iter(params.into_iter().zip(statement.params()));
         if self.has_changed_catalog() {
@@ -257,7 +268,9 @@ impl Session {
             let own = params.iter_mut().zip(&before.params).filter(|((_, own), old)| own != old);
             own.for_each(|((new, own), _)| new.clone_from(own));
         }
-        params.iter().any(|(new, own)| new != *own).then_some(())?;
+        if params.iter().all(|(new, own)| new == *own) {
+            return Some(statement.clone());
+        }
         let params = params.into_iter().map(|(new, _)| new).collect();
         self.bind(&Source::new(source.parsed.clone(), params)).await.ok()
     }
@@ -375,6 +388,11 @@ impl Session {
         })
     }
 
+    /// As in PostgreSQL, a failed transaction describes only statements that return no rows.
+    pub fn check_describable(&self, statement: &Prepared) -> Result<()> {
+        statement.columns().map_or(Ok(()), |_| self.check_not_failed(&statement.source))
+    }
+
     /// Forgets the statement kept under `name`, if there is one.
     pub fn close_statement(&mut self, name: &str) {
         self.statements.remove(name);
@@ -420,7 +438,7 @@ impl Session {
         let binding = self.bind_source(&source, catalog).await?;
         if binding.params == statement.params() {
             return statement.rebind(binding);
-        } else if statement.are_params_open() {
+        } else if statement.are_params_open() || statement.has_stale_params() {
             return Err(Prepared::outdated());
         }
         // Clients encode parameters for the types that they were told at first.

@@ -250,9 +250,10 @@ impl Rows {
             }
     }
 
-    /// The command tag, once `count` rows have been sent.
+    /// The command tag after a last Execute that sent `count` rows. As in PostgreSQL, earlier ones do not count.
     pub fn tag(&self, count: u64) -> Tag {
-        self.tag.unwrap_or(Tag::counted("SELECT", count))
+        let tag = self.tag.unwrap_or(Tag::counted("SELECT", 0));
+        Tag { count: tag.count.and(Some(count)), ..tag }
     }
 
     /// Replaces the rows at hand with the next batch, which may be empty.

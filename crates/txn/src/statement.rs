@@ -299,6 +299,7 @@ pub struct Prepared {
     zone: Option<Zone>,
     are_params_open: AtomicBool,
     are_columns_open: AtomicBool,
+    has_stale_params: AtomicBool,
     columns: Option<Vec<OutputColumn>>,
     /// About what its source and its binding take, unless the binding has a lease of its own.
     bytes: usize,
@@ -323,6 +324,7 @@ impl Prepared {
             zone,
             are_params_open: AtomicBool::new(false),
             are_columns_open: AtomicBool::new(false),
+            has_stale_params: AtomicBool::new(false),
             columns,
             bytes,
             kept,
@@ -353,6 +355,17 @@ impl Prepared {
     /// Whether the types of its parameters may still change.
     pub fn are_params_open(&self) -> bool {
         self.are_params_open.load(Relaxed)
+    }
+
+    /// Notes that its parameters' types were inferred from a schema that may have been replaced already. A
+    /// catalog that gives them other types makes it [outdated](Self::outdated), since the old ones could round a value.
+    pub fn mark_params_stale(&self) {
+        self.has_stale_params.store(true, Relaxed);
+    }
+
+    /// Whether it was [marked](Self::mark_params_stale).
+    pub fn has_stale_params(&self) -> bool {
+        self.has_stale_params.load(Relaxed)
     }
 
     /// Says whether its caller has told no client its columns, and binds it anew if it is [outdated](Self::outdated).
@@ -429,6 +442,11 @@ impl Prepared {
     /// The text that it was parsed from.
     pub fn text(&self) -> &str {
         self.source.parsed.text()
+    }
+
+    /// Whether its text has no statement in it.
+    pub fn is_empty(&self) -> bool {
+        matches!(self.binding.lock().statement, Statement::Empty)
     }
 
     /// Whether it is a SELECT or the like.

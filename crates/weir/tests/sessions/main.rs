@@ -14,6 +14,7 @@ mod serializability;
 mod sharing;
 mod transactions;
 mod transcripts;
+mod unnamed;
 
 use weir_harness::{Cluster, Options};
 

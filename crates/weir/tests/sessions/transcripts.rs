@@ -260,6 +260,40 @@ fn the_extended_protocol() {
 }
 
 #[test]
+fn a_failed_transaction_describes_only_what_returns_no_rows() {
+    let mut pair = Pair::start();
+    pair.both(&[parse("read", IDS), parse("write", "DELETE FROM t WHERE id = $1"), sync()], 1);
+    let portals = [bind("read", "read", &[], 0), bind("write", "write", &["1"], 0)].concat();
+    pair.both(&[run("BEGIN"), portals, sync(), run("SELECT nothing"), sync()], 2);
+    for kind in *b"SP" {
+        for name in ["read", "write", "missing"] {
+            pair.both(&[describe(kind, name), sync()], 1);
+        }
+    }
+    let describes = [describe(b'S', ""), bind("", "", &[], 0), describe(b'P', "")].concat();
+    pair.both(&[parse("", "ROLLBACK"), describes, execute("", 0), sync()], 1);
+    pair.finish();
+}
+
+#[test]
+fn an_empty_portal_runs_again_and_a_suspended_write_counts_its_last_part() {
+    let mut pair = Pair::start();
+    for portal in ["", "p"] {
+        pair.both(&[open(portal, " "), execute(portal, 0), execute(portal, 1), sync()], 1);
+    }
+    for (write, first) in [
+        ("INSERT INTO t SELECT id + 10, 7, name FROM t RETURNING grp", 4),
+        ("UPDATE t SET name = 'x' WHERE grp = 7 RETURNING grp", 6),
+        ("WITH u AS (UPDATE t SET name = 'y' WHERE grp = 7 RETURNING grp) TABLE u", 5),
+        ("DELETE FROM t WHERE grp = 7 RETURNING grp", 1),
+    ] {
+        let parts = [execute("p", first), execute("p", 0), execute("p", 0)].concat();
+        pair.both(&[open("p", write), parts, sync()], 1);
+    }
+    pair.finish();
+}
+
+#[test]
 fn copy_in_and_out() {
     let mut pair = Pair::start();
     let (data, done) = (|text: &str| frame(b'd', &[text.as_bytes()]), frame(b'c', &[]));
