@@ -26,7 +26,7 @@ const LOGIC_TESTS: [&str; 15] = [
     "series",
     "sets",
     "subqueries",
-    "time",
+    "dates_and_times",
     "transactions",
     "types",
     "writes",
