@@ -24,7 +24,7 @@ impl weir_txn::SystemTables for Tables {
         catalog: &Catalog,
     ) -> Result<Vec<Row>> {
         let table = SystemTable::with_id(table).expect("the binder found the table");
-        if let Some(rows) = table.rows(catalog) {
+        if let Some(rows) = weir_types::aside::if_long(|| table.rows(catalog)).await {
             return Ok(rows);
         }
         Ok(match table.name() {

@@ -137,7 +137,7 @@ fn query_as_written(statement: &str) -> Result<String> {
 
 impl<'a> Binder<'a> {
     /// A binder for `text`, which computes in the zone that the text was written in.
-    fn for_text(text: Text<'a>, catalog: &'a Catalog) -> Binder<'a> {
+    pub(super) fn for_text(text: Text<'a>, catalog: &'a Catalog) -> Binder<'a> {
         let mut binder = Binder::new(catalog, None);
         let zone = match text {
             Text::New(_, zone) => zone,
@@ -162,7 +162,7 @@ impl<'a> Binder<'a> {
     }
 
     /// Binds `text` by `bind`, and gives what is to be kept of it.
-    fn define<T>(
+    pub(super) fn define<T>(
         &mut self,
         text: Text,
         bind: impl FnOnce(&mut Self, &Node) -> Result<T>,
@@ -191,7 +191,7 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn view_query(&mut self, node: &Node, materialized: bool) -> Result<ViewQuery> {
+    pub(super) fn view_query(&mut self, node: &Node, materialized: bool) -> Result<ViewQuery> {
         let rows = self.query(cast!(node, SelectStmt))?;
         ast::refuse(self.locking, "FOR UPDATE or FOR SHARE in a view")?;
         // Like a table, a materialized view spends nothing on an order that nobody wrote.
@@ -350,7 +350,11 @@ impl<'a> Binder<'a> {
         };
         if view.materialized {
             let present = relation.fields.iter().filter(|field| field.column < width);
-            let present = Vec::from_iter(present.map(|field| (field.column, field.ty.clone())));
+            let mut present = Vec::from_iter(present.map(|field| (field.column, field.ty.clone())));
+            if self.sites.is_some() {
+                // A text that is written now breaks ties by today's columns, and is to be compared with this.
+                present = columns.iter().map(|column| column.ty.clone()).enumerate().collect();
+            }
             self.order_by_values(&mut plan, &mut order, present)?;
         }
         Ok(Source { plan, scope: Scope::of(relation.declared_as(alias)?), order })
@@ -389,7 +393,7 @@ impl<'a> Binder<'a> {
 }
 
 /// What `object` and its columns are called now.
-fn names(object: &Object) -> Names {
+pub(super) fn names(object: &Object) -> Names {
     let columns = match object {
         Object::Table(table) => {
             table.columns.iter().map(|c| (!c.dropped).then(|| c.name.clone())).collect()

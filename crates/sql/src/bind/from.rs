@@ -176,6 +176,7 @@ impl<'a> Binder<'a> {
         }
         let object = self.lookup(relation, name_in_public(relation))?;
         self.uses.insert(object.id());
+        self.note_relation(relation, object.id());
         match object {
             Object::Table(table) => self.table_item(table, relation),
             Object::View(view) => self.view_item(view, alias),

@@ -171,6 +171,9 @@ impl Binder<'_> {
         let all = relations(catalog);
         let first = args[0].clone();
         let second = args.get(1).cloned();
+        // Printing a definition binds it, which is too costly to do for all if one is asked for.
+        let asked = first.as_literal().cloned();
+        let is_asked = |oid: u32| asked.as_ref().is_none_or(|asked| *asked == oid.into());
         match name {
             "format_type" => internal("type name(oid, int4)", args),
             // Expressions are held in the system tables as SQL already.
@@ -182,23 +185,25 @@ impl Binder<'_> {
                 search(part_of(first, args[1].clone()), comments)
             }
             "pg_get_constraintdef" => {
-                let all = constraints(catalog);
-                search(
-                    first,
-                    all.iter().map(|c| (c.oid, definitions::constraint(c, catalog, pretty))),
-                )
+                let all = constraints(catalog).into_iter().filter(|it| is_asked(it.oid));
+                search(first, all.map(|it| (it.oid, definitions::constraint(&it, catalog, pretty))))
             }
             "pg_get_viewdef" => {
-                search(first, catalog.views().map(|view| (view.id.0, definitions::view(view))))
+                let views = catalog.views().filter(|view| is_asked(view.id.0));
+                search(first, views.map(|view| (view.id.0, definitions::view(view, catalog))))
             }
             "pg_get_indexdef" => {
                 let mut answers = Vec::new();
-                for index in &all {
+                for index in all.iter().filter(|index| is_asked(index.oid)) {
                     let Kind::Index(key) = &index.kind else { continue };
-                    answers.push((part(index.oid, 0), definitions::index(index.name, key, pretty)));
+                    answers.push((
+                        part(index.oid, 0),
+                        definitions::index(index.name, key, catalog, pretty),
+                    ));
                     let columns = index.columns();
-                    answers
-                        .extend(columns.map(|(n, c)| (part(index.oid, n), quote_ident(&c.name))));
+                    answers.extend(
+                        columns.map(|(n, c)| (part(index.oid, n), Some(quote_ident(&c.name)))),
+                    );
                 }
                 search(part_of(first, second.unwrap_or(Expr::literal(0))), answers)
             }

@@ -18,6 +18,7 @@ mod name;
 mod operator;
 mod order;
 mod query;
+mod restate;
 mod scope;
 mod select;
 mod session;
@@ -49,6 +50,7 @@ pub(crate) use self::from::{name_in_public, relation_name};
 use self::name::Headings;
 use self::order::Order;
 use self::query::Cte;
+pub(crate) use self::restate::{restate_expression, restate_view};
 use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;
@@ -174,6 +176,8 @@ struct Binder<'a> {
     mentions: BTreeSet<ObjectId>,
     /// For a definition that is being typed again, the only names that it can see.
     vocabulary: Option<&'a [Names]>,
+    /// For one that is being printed, the parts that may have to be written otherwise.
+    sites: Option<restate::Sites>,
     /// The queries of the plain views that it reads, in its own zone.
     plain_views: BTreeMap<ViewId, (Cow<'a, Query>, Order)>,
     /// The defaults that had to be bound again for its zone.
@@ -211,6 +215,7 @@ impl<'a> Binder<'a> {
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),
             vocabulary: None,
+            sites: None,
             plain_views: BTreeMap::new(),
             local_defaults: Vec::new(),
             premises: RefCell::default(),

@@ -271,7 +271,7 @@ impl Binder<'_> {
         Ok(fields.iter().map(|field| (field.name.clone(), self.reference(level, field))).collect())
     }
 
-    fn qualifier(&self, parts: &[&str]) -> Result<(Level, &Relation)> {
+    pub(super) fn qualifier(&self, parts: &[&str]) -> Result<(Level, &Relation)> {
         let ([name] | ["public" | "pg_catalog" | "information_schema", name]) = parts else {
             return Err(Error::unsupported(format!("the qualifier {}", parts.join("."))));
         };

@@ -158,7 +158,9 @@ impl Binder<'_> {
             if let NodeEnum::ColumnRef(reference) = ast::node(node)?
                 && let Some(qualifier) = star_qualifier(reference)
             {
-                targets.extend(self.star(&ast::names(qualifier)?)?);
+                let qualifier = ast::names(qualifier)?;
+                targets.extend(self.star(&qualifier)?);
+                self.note_star(reference.location, &qualifier)?;
             } else {
                 let value = self.expr(node)?;
                 let name =

@@ -2,12 +2,15 @@
 //! because ORMs take these strings apart with regular expressions.
 //!
 //! They are written from the bound form, so they follow every renaming. Constants have been folded.
+//! Where that spelling would not bind to the same expression, the definition's own words are
+//! [restated](crate::bind::restate_expression) instead. What has no exact text is shown as NULL.
 
 use weir_expr::{Comparison, Expr, quote_ident};
-use weir_plan::{Catalog, Column, ReferentialAction, Table, View};
+use weir_plan::{Catalog, Column, Definition, ObjectId, ReferentialAction, Table, View};
 use weir_types::{Type, Value};
 
 use super::objects::{Constraint, Key, Rule};
+use crate::bind::{self, Text, restate_expression, restate_view};
 
 /// The default that a user gave to a column. An identity column is not said to have one.
 pub(crate) fn default(column: &Column, catalog: &Catalog) -> Option<String> {
@@ -17,22 +20,41 @@ pub(crate) fn default(column: &Column, catalog: &Catalog) -> Option<String> {
         Expr::Cast(cast, operand) => (&**operand, &cast.from),
         expr => (expr, &column.ty),
     };
-    Some(Writer { catalog, columns: &[], pretty: false }.operand(expr, Some(ty)))
+    let text = Writer { catalog, columns: &[], pretty: false }.operand(expr, Some(ty));
+    let is_plain = matches!(expr, Expr::Literal(_) | Expr::NextValue(_) | Expr::Now);
+    let Some(definition) = column.default_definition.as_ref().filter(|_| !is_plain) else {
+        return Some(text);
+    };
+    let meaning = |text: Text| Ok(bind::default(text, column, catalog)?.0);
+    restate_expression(definition, text, catalog, (None, &meaning))
 }
 
-pub(crate) fn check(expr: &Expr, table: &Table, catalog: &Catalog, pretty: bool) -> String {
+/// A check, or the predicate of an index.
+pub(crate) fn condition(
+    (expr, definition): (&Expr, &Definition),
+    table: &Table,
+    catalog: &Catalog,
+    pretty: bool,
+) -> Option<String> {
     let writer = Writer { catalog, columns: &table.columns, pretty };
-    writer.within(if pretty { Binding::Or } else { Binding::Atom }, expr, None)
+    let text = writer.within(if pretty { Binding::Or } else { Binding::Atom }, expr, None);
+    let meaning = |text: Text| Ok(bind::check(text, table, catalog)?.0);
+    restate_expression(definition, text, catalog, (Some(ObjectId::Table(table.id)), &meaning))
 }
 
-pub(crate) fn constraint(constraint: &Constraint, catalog: &Catalog, pretty: bool) -> String {
+pub(crate) fn constraint(
+    constraint: &Constraint,
+    catalog: &Catalog,
+    pretty: bool,
+) -> Option<String> {
     let list = |table: &Table, columns: &[usize]| {
         let names: Vec<_> = columns.iter().map(|&c| quote_ident(&table.columns[c].name)).collect();
         names.join(", ")
     };
     let (table, (_, kind)) = (constraint.table, constraint.kind());
     if let Rule::Check(rule) = constraint.rule {
-        return format!("{kind} ({})", check(&rule.expr, table, catalog, pretty));
+        let text = condition((&rule.expr, &rule.definition), table, catalog, pretty)?;
+        return Some(format!("{kind} ({text})"));
     }
     let mut text = format!("{kind} ({})", list(table, &constraint.columns()));
     if let Rule::Primary(index) | Rule::Unique(index) = constraint.rule {
@@ -52,7 +74,7 @@ pub(crate) fn constraint(constraint: &Constraint, catalog: &Catalog, pretty: boo
         let clauses = [" DEFERRABLE", " INITIALLY DEFERRED"].into_iter().zip(constraint.deferral());
         text.extend(clauses.filter_map(|(clause, applies)| applies.then_some(clause)));
     }
-    text
+    Some(text)
 }
 
 /// An action's letter in `pg_constraint`, and its words.
@@ -66,7 +88,12 @@ pub(crate) fn action(action: ReferentialAction) -> (&'static str, &'static str) 
     }
 }
 
-pub(crate) fn index(name: &str, key: &Key, pretty: bool) -> String {
+pub(crate) fn predicate(key: &Key, catalog: &Catalog, pretty: bool) -> Option<String> {
+    let (partial, table) = key.partial?;
+    condition((&partial.predicate, &partial.definition), table, catalog, pretty)
+}
+
+pub(crate) fn index(name: &str, key: &Key, catalog: &Catalog, pretty: bool) -> Option<String> {
     let mut columns: Vec<_> = key.described().iter().map(|c| quote_ident(&c.name)).collect();
     let included = columns.split_off(key.columns.len());
     for (text, &column) in columns.iter_mut().zip(key.columns) {
@@ -80,9 +107,11 @@ pub(crate) fn index(name: &str, key: &Key, pretty: bool) -> String {
             (true, true) => " DESC",
         };
     }
-    let predicate =
-        key.predicate.as_ref().map(|text| format!(" WHERE {}", text[usize::from(pretty)]));
-    format!(
+    let predicate = match key.partial {
+        Some(_) => format!(" WHERE {}", predicate(key, catalog, pretty)?),
+        None => String::new(),
+    };
+    Some(format!(
         "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
         if key.unique { "UNIQUE " } else { "" },
         quote_ident(name),
@@ -91,16 +120,16 @@ pub(crate) fn index(name: &str, key: &Key, pretty: bool) -> String {
         if key.clauses.is_hash { "hash" } else { "btree" },
         columns.join(", "),
         include_clause(&included.join(", ")),
-        predicate.unwrap_or_default()
-    )
+        predicate
+    ))
 }
 
 fn include_clause(columns: &str) -> String {
     if columns.is_empty() { String::new() } else { format!(" INCLUDE ({columns})") }
 }
 
-pub(crate) fn view(view: &View) -> String {
-    format!(" {};", view.definition.sql)
+pub(crate) fn view(view: &View, catalog: &Catalog) -> Option<String> {
+    Some(format!(" {};", restate_view(view, catalog)?))
 }
 
 /// How tightly an expression holds together.

@@ -5,7 +5,7 @@
 
 use weir_expr::SortKey;
 use weir_plan::{
-    Catalog, Check, Column, ForeignKey, Index, IndexClauses, Object, Table, Timing, View,
+    Catalog, Check, Column, ForeignKey, Index, IndexClauses, Object, Partial, Table, Timing, View,
 };
 use weir_types::Type;
 
@@ -38,8 +38,8 @@ pub(crate) struct Key<'a> {
     pub clauses: IndexClauses,
     pub unique: bool,
     pub primary: bool,
-    /// The `WHERE` of a partial index, as SQL: in full, and pretty.
-    pub predicate: Option<[String; 2]>,
+    /// The `WHERE` of a partial index, and the table that it tests.
+    pub partial: Option<(&'a Partial, &'a Table)>,
 }
 
 impl Key<'_> {
@@ -115,18 +115,15 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                 let on = catalog.object(weir_plan::ObjectId::Table(index.table));
                 let on = on.expect("an index has a table");
                 let primary = matches!(on, Object::Table(table) if table.primary == index.id);
-                let predicate =
-                    index.predicate().zip(catalog.table(index.table)).map(|(test, table)| {
-                        [false, true]
-                            .map(|pretty| super::definitions::check(test, table, catalog, pretty))
-                    });
+                let partial =
+                    index.partial.as_ref().zip(catalog.table(index.table).map(|it| &**it));
                 let key = Key {
                     on,
                     clauses: index.clauses.clone(),
                     columns: &index.columns,
                     unique: index.is_exclusive(),
                     primary,
-                    predicate,
+                    partial,
                 };
                 add(oid, name, Kind::Index(key), None);
             }
@@ -140,7 +137,7 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                         clauses: reader.clauses.clone(),
                         unique: false,
                         primary: false,
-                        predicate: None,
+                        partial: None,
                     };
                     add(reader.id.0, name, Kind::Index(key), None);
                 }

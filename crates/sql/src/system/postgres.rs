@@ -251,7 +251,7 @@ fn indexes(catalog: &Catalog) -> Vec<Vec<Value>> {
             collations.collect::<Vec<Value>>(),
             zeros,
             options.collect::<Vec<Value>>(),
-            key.predicate.map(|[full, _]| full),
+            definitions::predicate(&key, catalog, false),
         ])
     });
     rows.collect()
@@ -265,7 +265,8 @@ fn constraint_rows(catalog: &Catalog) -> Vec<Vec<Value>> {
         match constraint.rule {
             Rule::Primary(index) | Rule::Unique(index) => index_oid = index.id.0,
             Rule::Check(check) => {
-                condition = Some(definitions::check(&check.expr, table, catalog, false));
+                condition =
+                    definitions::condition((&check.expr, &check.definition), table, catalog, false);
             }
             Rule::Foreign { key, parent, index } => {
                 (index_oid, parent_oid) = (index.id.0, parent.id.0);
@@ -350,13 +351,13 @@ fn table_names(catalog: &Catalog) -> Vec<Vec<Value>> {
 
 fn views(catalog: &Catalog, materialized: bool) -> Vec<Vec<Value>> {
     let views = catalog.views().filter(|view| view.materialized == materialized);
-    views.map(|view| row![&*view.name, definitions::view(view)]).collect()
+    views.map(|view| row![&*view.name, definitions::view(view, catalog)]).collect()
 }
 
 fn index_definitions(catalog: &Catalog) -> Vec<Vec<Value>> {
     let rows = relations(catalog).into_iter().filter_map(|index| {
         let Kind::Index(key) = &index.kind else { return None };
-        Some(row![key.on.name(), index.name, definitions::index(index.name, key, false)])
+        Some(row![key.on.name(), index.name, definitions::index(index.name, key, catalog, false)])
     });
     rows.collect()
 }

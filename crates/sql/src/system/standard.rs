@@ -61,7 +61,7 @@ fn tables(catalog: &Catalog) -> Vec<Vec<Value>> {
 
 fn views(catalog: &Catalog) -> Vec<Vec<Value>> {
     let plain = catalog.views().filter(|view| !view.materialized);
-    plain.map(|view| row![&*view.name, definitions::view(view)]).collect()
+    plain.map(|view| row![&*view.name, definitions::view(view, catalog)]).collect()
 }
 
 fn columns(catalog: &Catalog) -> Vec<Vec<Value>> {
@@ -157,7 +157,8 @@ fn references(catalog: &Catalog) -> Vec<Vec<Value>> {
 fn checks(catalog: &Catalog) -> Vec<Vec<Value>> {
     let checks = catalog.tables().flat_map(|table| table.checks.iter().map(move |c| (table, c)));
     let rows = checks.map(|(table, check)| {
-        row![&*check.name, definitions::check(&check.expr, table, catalog, false)]
+        let text = definitions::condition((&check.expr, &check.definition), table, catalog, false);
+        row![&*check.name, text]
     });
     rows.collect()
 }

@@ -7,6 +7,7 @@ mod image;
 mod limits;
 mod oracle;
 mod random;
+mod restated;
 mod round_trips;
 mod scripts;
 mod stops;

@@ -1,0 +1,407 @@
+//! A definition as SQL that means the same today.
+//!
+//! A [`Definition`] keeps its text in the names of the day it was written. Since then relations and
+//! columns may have been renamed, added or dropped, so the text is edited to undo that. Each edited
+//! text is bound, and is given out only if it comes to the same as the definition does.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pg_query::protobuf::{RangeVar, ScanToken, Token};
+use pg_query::{Node, NodeEnum};
+use weir_expr::{CastContext, Expr, Resolver, quote_ident};
+use weir_plan::{Catalog, Definition, Names, Object, ObjectId, View};
+use weir_types::datetime::Zone;
+use weir_types::{Result, Type, Value, fuel};
+
+use super::definition::{Text, names};
+use super::scope::{Field, Relation};
+use super::{Binder, view};
+
+/// How many literals are tried one at a time, to find which of them are instants.
+const MAX_TRIED_LITERALS: usize = 64;
+/// About what a byte of a definition costs to parse and bind twice.
+const BYTE_FUEL: u64 = 1024;
+
+/// Binds a text, and gives what tells one meaning from another.
+type Meaning<'a, T> = &'a dyn Fn(Text) -> Result<T>;
+
+/// What the binder made of the parts of a query, by their offsets in its text.
+pub(super) type Sites = BTreeMap<i32, Site>;
+
+pub(super) enum Site {
+    /// An item of `FROM`.
+    Relation(RangeVar, ObjectId),
+    /// A `*` with so many names before it, and the list that it stands for.
+    Star(usize, String),
+}
+
+/// Ways to give a relation the columns that it had, from the tidiest.
+#[derive(Clone, Copy, PartialEq)]
+enum Style {
+    AsItIs,
+    /// Each `*` is written out.
+    Expanded,
+    /// So it is, and an alias renames the columns.
+    Aliased,
+    /// A subquery stands for the relation. That hides its primary key from `GROUP BY`.
+    Selected,
+}
+
+impl Binder<'_> {
+    pub(super) fn note_relation(&mut self, item: &RangeVar, id: ObjectId) {
+        if let Some(sites) = &mut self.sites {
+            sites.insert(item.location, Site::Relation(item.clone(), id));
+        }
+    }
+
+    pub(super) fn note_star(&mut self, location: i32, qualifier: &[&str]) -> Result<()> {
+        if self.sites.is_none() {
+            return Ok(());
+        }
+        let name = |relation: Option<&Relation>, field: &Field| match relation {
+            Some(Relation { name, .. }) if !name.is_empty() => {
+                format!("{}.{}", quote_ident(name), quote_ident(&field.name))
+            }
+            _ => quote_ident(&field.name),
+        };
+        let list: Vec<String> = if qualifier.is_empty() {
+            let scope = self.scope();
+            let has = |it: &Relation, column| it.fields.iter().any(|own| own.column == column);
+            let owner = |field: &Field| scope.relations.iter().find(|it| has(it, field.column));
+            scope.fields.iter().map(|field| name(owner(field), field)).collect()
+        } else {
+            let (_, relation) = self.qualifier(qualifier)?;
+            relation.fields.iter().map(|field| name(Some(relation), field)).collect()
+        };
+        let star = Site::Star(qualifier.len(), list.join(", "));
+        self.sites.get_or_insert_default().insert(location, star);
+        Ok(())
+    }
+}
+
+/// The query of a view, unless no text can be found for it.
+pub(crate) fn restate_view(kept: &View, catalog: &Catalog) -> Option<String> {
+    on_own_fuel(&kept.definition, || query_of(kept, catalog))
+}
+
+fn query_of(kept: &View, catalog: &Catalog) -> Option<String> {
+    let text = Text::Kept(&kept.definition);
+    let mut binder = Binder { sites: Some(Sites::new()), ..Binder::for_text(text, catalog) };
+    let bound = binder.define(text, |binder, node| binder.view_query(node, kept.materialized));
+    let (wanted, sites) = (bound.ok()?.0.query, binder.sites?);
+    let meaning = |text: Text| Ok(view(text, kept.materialized, catalog)?.0.query);
+    let styles = [Style::AsItIs, Style::Expanded, Style::Aliased, Style::Selected];
+    let sql = styles.into_iter().find_map(|style| {
+        let mut edits = Edits::of(&kept.definition, catalog)?;
+        for (&location, site) in &sites {
+            let at = edits.token_at(location)?;
+            match site {
+                Site::Relation(item, id) => edits.relation(at, item, *id, style)?,
+                Site::Star(names, list) if matches!(style, Style::Expanded | Style::Aliased) => {
+                    edits.replace(at..at + 2 * names + 1, list.clone());
+                }
+                Site::Star(..) => {}
+            }
+        }
+        if style != Style::Selected {
+            return edits.verified(&wanted, &meaning);
+        }
+        // Every name sees just what it saw then, though the subqueries may leave another plan.
+        let whole = |text: Text| Ok(view(text, kept.materialized, catalog)?.0);
+        let own = meaning_of(&edits.text(), &kept.definition.zone, &whole)?;
+        (own.query.columns == wanted.columns && own.uses == kept.uses).then_some(())?;
+        edits.verified(&own.query, &meaning)
+    })?;
+    // The statement that made it may have listed other names for its columns.
+    let columns = kept.query.columns.iter().map(|column| &column.name);
+    if columns.clone().eq(wanted.columns.iter().map(|column| &column.name)) {
+        return Some(sql);
+    }
+    let columns = Vec::from_iter(columns.map(|name| quote_ident(name))).join(", ");
+    Some(format!("SELECT {columns} FROM ({sql}) {}({columns})", quote_ident(&kept.name)))
+}
+
+/// A default or a condition on a row, which `meaning` binds. It is `preferred` if that means the same.
+pub(crate) fn restate_expression(
+    definition: &Definition,
+    preferred: String,
+    catalog: &Catalog,
+    (table, meaning): (Option<ObjectId>, Meaning<Expr>),
+) -> Option<String> {
+    on_own_fuel(definition, || {
+        let wanted = meaning(Text::Kept(definition)).ok()?;
+        if meaning_of(&format!("SELECT {preferred}"), &definition.zone, meaning).as_ref()
+            == Some(&wanted)
+        {
+            return Some(preferred);
+        }
+        let sql = with_present_columns(definition, catalog, table)?.verified(&wanted, meaning)?;
+        Some(format!("({})", sql.strip_prefix("SELECT ")?))
+    })
+}
+
+/// Each definition gets the fuel that it had when it was made, however many a statement prints.
+fn on_own_fuel(definition: &Definition, work: impl FnOnce() -> Option<String>) -> Option<String> {
+    fuel::foresee(definition.sql.len() as u64 * BYTE_FUEL).ok()?;
+    if fuel::is_attempt() { work() } else { fuel::exempt(work) }
+}
+
+fn with_present_columns<'a>(
+    definition: &'a Definition,
+    catalog: &'a Catalog,
+    table: Option<ObjectId>,
+) -> Option<Edits<'a>> {
+    let mut edits = Edits::of(definition, catalog)?;
+    let tree = serde_json::to_value(crate::parse::query(&definition.sql).ok()?).ok()?;
+    for (location, parts) in column_references(&tree) {
+        let (then, now) = (edits.known(table?)?, names(catalog.object(table?)?));
+        let first = edits.token_at(location)?;
+        let last = first + 2 * (parts - 1);
+        let column = then.columns.iter().position(|it| *it == Some(edits.identifier(last)));
+        let name = match column {
+            Some(column) => quote_ident(now.columns[column].as_ref()?),
+            None => format!("{}.*", quote_ident(&now.relation)),
+        };
+        edits.replace(first..last + 1, name);
+    }
+    Some(edits)
+}
+
+/// The offset of each reference to a column in `tree`, and how many names it has.
+fn column_references(tree: &serde_json::Value) -> Vec<(i32, usize)> {
+    let (mut found, mut unvisited) = (Vec::new(), vec![tree]);
+    while let Some(node) = unvisited.pop() {
+        let reference = &node["ColumnRef"];
+        let parts = reference["location"].as_i64().zip(reference["fields"].as_array());
+        found.extend(parts.map(|(location, parts)| (location as i32, parts.len())));
+        unvisited.extend(node.as_array().into_iter().flatten());
+        unvisited.extend(node.as_object().into_iter().flat_map(|fields| fields.values()));
+    }
+    found
+}
+
+/// What `sql` comes to, if it is written now in `zone`.
+fn meaning_of<T>(sql: &str, zone: &Zone, meaning: Meaning<T>) -> Option<T> {
+    let select = crate::parse::query(sql).ok()?;
+    let node = Node { node: Some(NodeEnum::SelectStmt(Box::new(select))) };
+    meaning(Text::New(&node, zone)).ok()
+}
+
+/// The text of a definition, with some runs of its tokens replaced.
+#[derive(Clone)]
+struct Edits<'a> {
+    definition: &'a Definition,
+    catalog: &'a Catalog,
+    tokens: Vec<ScanToken>,
+    /// For the first token of each run, the token after it and what takes its place.
+    replacements: BTreeMap<usize, (usize, String)>,
+}
+
+impl<'a> Edits<'a> {
+    /// The text, with today's names in the strings that name relations.
+    fn of(definition: &'a Definition, catalog: &'a Catalog) -> Option<Edits<'a>> {
+        let tokens = pg_query::scan_tokens(&definition.sql).ok()?;
+        let mut edits = Edits { definition, catalog, tokens, replacements: BTreeMap::new() };
+        for (at, string) in edits.strings() {
+            let word = |offset| at.checked_add_signed(offset).map_or("", |at| edits.word(at));
+            let is_name = matches!(word(-2), "nextval" | "currval")
+                || [word(-1), word(2)].contains(&"regclass")
+                || [word(2), word(4)] == ["pg_catalog", "regclass"];
+            if is_name && string.parse::<u32>().is_err() {
+                let mut binder = Binder::for_text(Text::Kept(definition), catalog);
+                let name = (Expr::literal(string), Type::Unknown);
+                binder.cast(name, &Type::RegClass, CastContext::Explicit).ok()?;
+                if let Some(&id) = binder.mentions.first() {
+                    edits.replace(at..at + 1, quoted(&edits.name_of(catalog.object(id)?, false)));
+                }
+            }
+        }
+        Some(edits)
+    }
+
+    fn word(&self, at: usize) -> &'a str {
+        let span = self.tokens.get(at).map_or(0..0, |it| it.start as usize..it.end as usize);
+        &self.definition.sql[span]
+    }
+
+    fn identifier(&self, at: usize) -> String {
+        unquoted(self.word(at), "\"").unwrap_or_else(|| self.word(at).to_ascii_lowercase())
+    }
+
+    /// The string constants, each with the number of its token.
+    fn strings(&self) -> Vec<(usize, String)> {
+        let all = (0..self.tokens.len()).filter(|&at| self.tokens[at].token() == Token::Sconst);
+        all.filter_map(|at| Some((at, unquoted(self.word(at), "'")?))).collect()
+    }
+
+    fn token_at(&self, location: i32) -> Option<usize> {
+        self.tokens.binary_search_by_key(&location, |token| token.start).ok()
+    }
+
+    fn known(&self, id: ObjectId) -> Option<&'a Names> {
+        self.definition.vocabulary.iter().find(|known| known.of == id)
+    }
+
+    fn replace(&mut self, tokens: Range<usize>, text: String) {
+        self.replacements.insert(tokens.start, (tokens.end, text));
+    }
+
+    fn name_of(&self, object: &Object, in_full: bool) -> String {
+        format!("{}{}", if in_full { "public." } else { "" }, quote_ident(object.name()))
+    }
+
+    /// Writes the `FROM` item that starts at the token `at` anew, under the name that the rest of the query uses.
+    fn relation(&mut self, at: usize, item: &RangeVar, id: ObjectId, style: Style) -> Option<()> {
+        let object = self.catalog.object(id)?;
+        let (then, now) = (self.known(id)?, names(object));
+        let is_renamed = then.relation != now.relation;
+        // A query of a `WITH` clause may have its new name.
+        let is_shadowed =
+            is_renamed && (0..self.tokens.len()).any(|at| self.identifier(at) == now.relation);
+        let mut source = self.name_of(object, is_shadowed || !item.schemaname.is_empty());
+        let qualifiers = [&item.catalogname, &item.schemaname].map(|it| !it.is_empty());
+        let mut end = at + 1 + 2 * qualifiers.into_iter().filter(|&is_there| is_there).count();
+        let listed = item.alias.as_ref().map_or(&[][..], |alias| &alias.colnames);
+        let mut listed =
+            Vec::from_iter(crate::ast::names(listed).ok()?.into_iter().map(From::from));
+        if item.alias.is_some() {
+            end += 1 + usize::from(self.tokens.get(end)?.token() == Token::As);
+            end += if listed.is_empty() { 0 } else { 2 * listed.len() + 1 };
+        }
+        let style = if then.columns == now.columns { Style::AsItIs } else { style };
+        let old = places(then, &now);
+        match style {
+            Style::AsItIs | Style::Expanded => {}
+            Style::Aliased => {
+                let present = now.columns.iter().enumerate().filter(|(_, name)| name.is_some());
+                let name = |(place, _)| match old.iter().position(|old| old.1 == Some(place)) {
+                    Some(nth) => listed.get(nth).unwrap_or(old[nth].0).clone(),
+                    None => format!("unused_{at}_{place}"),
+                };
+                listed = present.map(name).collect();
+            }
+            Style::Selected => {
+                let select = |&(name, place): &(&String, Option<usize>)| {
+                    let value = match (place.map(|place| (place, &now.columns[place])), object) {
+                        (Some((_, Some(present))), _) => quote_ident(present),
+                        (Some((place, None)), Object::Table(table)) => {
+                            format!("NULL::{}", table.columns[place].ty)
+                        }
+                        _ => "NULL".to_owned(),
+                    };
+                    format!("{value} AS {}", quote_ident(name))
+                };
+                let columns = Vec::from_iter(old.iter().map(select)).join(", ");
+                source = format!("(SELECT {columns} FROM {source})");
+            }
+        }
+        let needs_alias = is_renamed || matches!(style, Style::Aliased | Style::Selected);
+        let alias = item.alias.as_ref().map(|alias| &alias.aliasname);
+        if let Some(alias) = alias.or(needs_alias.then_some(&then.relation)) {
+            source += &format!(" {}", quote_ident(alias));
+        }
+        if !listed.is_empty() {
+            let listed = Vec::from_iter(listed.iter().map(|name: &String| quote_ident(name)));
+            source += &format!("({})", listed.join(", "));
+        }
+        if alias.is_none() && needs_alias {
+            self.requalify(then, "");
+        }
+        self.replace(at..end, source);
+        Some(())
+    }
+
+    /// Puts `prefix` in place of the schema in each `schema.relation.column`.
+    fn requalify(&mut self, relation: &Names, prefix: &str) {
+        for at in 0..self.tokens.len() {
+            if [self.word(at + 1), self.word(at + 3)] == ["."; 2]
+                && self.identifier(at) == "public"
+                && self.identifier(at + 2) == relation.relation
+            {
+                self.replace(at..at + 2, prefix.to_owned());
+            }
+        }
+    }
+
+    fn text(&self) -> String {
+        let (sql, mut text, mut done) = (&self.definition.sql, String::new(), 0);
+        for (&first, (end, replacement)) in &self.replacements {
+            text += sql.get(done..self.tokens[first].start as usize).unwrap_or_default();
+            text += replacement;
+            done = self.tokens.get(end - 1).map_or(sql.len(), |last| last.end as usize);
+        }
+        text + &sql[done..]
+    }
+
+    /// The text, if it comes to `wanted`. Its instants are given offsets, so that it does in any zone.
+    fn verified<T: PartialEq>(mut self, wanted: &T, meaning: Meaning<T>) -> Option<String> {
+        let zone = &self.definition.zone;
+        let holds =
+            |edits: &Edits| meaning_of(&edits.text(), zone, meaning).as_ref() == Some(wanted);
+        holds(&self).then_some(())?;
+        let local = |(at, text): (usize, String)| Some((at, as_instant(&text, zone)?));
+        let local = Vec::from_iter(self.strings().into_iter().filter_map(local));
+        // Only the binder knows which of them are instants. A date or a string would not stay
+        // the same in two spellings that are over a day apart.
+        let mut attempt = |literals: &[(usize, i64)]| {
+            let spelled = |zone: &Zone| {
+                let mut edits = self.clone();
+                for &(at, instant) in literals {
+                    edits.replace(at..at + 1, quoted(&zone.show(instant, false)));
+                }
+                edits
+            };
+            let are_instants = far_zones().iter().all(|zone| holds(&spelled(zone)));
+            if are_instants {
+                self = spelled(&Zone::default());
+            }
+            are_instants
+        };
+        if !local.is_empty() && !attempt(&local) {
+            local.chunks(1).take(MAX_TRIED_LITERALS).for_each(|literal| _ = attempt(literal));
+            let elsewhere = Definition { zone: other_than(zone), ..self.definition.clone() };
+            if local.len() > MAX_TRIED_LITERALS && meaning(Text::Kept(&elsewhere)).ok()? != *wanted
+            {
+                return None;
+            }
+        }
+        Some(self.text())
+    }
+}
+
+/// Each column that a relation had `then`, with the place that it has `now`.
+fn places<'n>(then: &'n Names, now: &Names) -> Vec<(&'n String, Option<usize>)> {
+    let place = |(place, name): (usize, &'n Option<String>)| match then.of {
+        ObjectId::Table(_) => Some((name.as_ref()?, Some(place))),
+        _ => Some((name.as_ref()?, now.columns.iter().position(|other| other == name))),
+    };
+    then.columns.iter().enumerate().filter_map(place).collect()
+}
+
+/// The instant that `text` is in `zone`, if it would be another in other zones.
+fn as_instant(text: &str, zone: &Zone) -> Option<i64> {
+    let read = |zone: Zone| {
+        let mut resolver = Resolver { zone, ..Resolver::default() };
+        let literal = (Expr::literal(text), Type::Unknown);
+        let instant = resolver.cast(literal, &Type::TimestampTz, CastContext::Explicit).ok()?;
+        if let Value::Timestamp(instant) = instant.as_literal()? { Some(*instant) } else { None }
+    };
+    read(zone.clone()).filter(|here| read(other_than(zone)).as_ref() != Some(here))
+}
+
+fn other_than(zone: &Zone) -> Zone {
+    far_zones().into_iter().find(|other| other != zone).expect("they differ")
+}
+
+fn far_zones() -> [Zone; 2] {
+    ["-13.25", "13.25"].map(|hours| Zone::of_session(hours).expect("an offset is a zone"))
+}
+
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn unquoted(word: &str, quote: &str) -> Option<String> {
+    Some(word.strip_prefix(quote)?.strip_suffix(quote)?.replace(&quote.repeat(2), quote))
+}
