@@ -33,7 +33,7 @@ test:
 
 # The gate for a merge: the linters, and the tests that are cheap, in the dev profile. Under five minutes.
 QUICK_TESTS := --lib --test sql --test exec --test sessions --test backups --test tutorial
-QUICK_SKIPS := random dates_and_times differential:: corpus:: conformance:: crowding:: harm:: limits:: ordered::tests::the_engine
+QUICK_SKIPS := random dates_and_times differential:: corpus:: conformance:: crowding:: harm:: limits:: ordered::the_engine
 .PHONY: quick
 quick:
 	@scripts/prerequisites build lint postgres psql

@@ -14,8 +14,6 @@ mod history;
 mod holdings;
 mod keys;
 mod large_pages;
-#[cfg(test)]
-mod measurements;
 mod messages;
 mod ordered;
 mod range;
@@ -28,12 +26,14 @@ mod server;
 mod space;
 mod staging;
 mod store;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
 mod writer;
 
 pub use admission::Priority;
 pub use backfill::Backfills;
 pub use client::Shards;
-pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
+pub use engine::{Engine, EngineError, MemoryEngine};
 pub use keys::is_record;
 pub use read::Page;
 pub use staging::{Breach, Rule, Shipment};

@@ -16,8 +16,6 @@ use crate::keys::{self, Layout};
 use crate::read::Budget;
 
 mod scan;
-#[cfg(test)]
-mod tests;
 
 /// A prefix ends once it has this many bytes.
 const MAX_PREFIX_BYTES: usize = 128 << 10;

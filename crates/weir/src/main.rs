@@ -8,7 +8,7 @@
 
 // LZ4 and PostgreSQL's parser each bring a copy of xxHash. They link together only if the parser's is
 // found first, and so only if the store is named here before anything that uses the parser.
-extern crate weir_store as _;
+extern crate weir_store_rocks as _;
 
 mod admin;
 mod allocator;

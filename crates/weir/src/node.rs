@@ -15,7 +15,7 @@ use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use tokio::net::TcpListener;
 use weir_log::{FileDisk, Voter};
 use weir_net::{Address, Endpoint, Host};
-use weir_store::RocksEngine;
+use weir_store_rocks::RocksEngine;
 use weir_worker::{Config, Worker};
 
 use crate::admin::Voters;

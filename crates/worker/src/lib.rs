@@ -1,9 +1,5 @@
 //! Puts a worker together: its gateway, its part in migrations, and what it tells of itself.
 
-// LZ4, under the store, and PostgreSQL's parser each bundle xxHash, and the parser's copy has all that
-// both need. Naming the store first puts it last on the link line, so that only that copy is taken.
-extern crate weir_store;
-
 mod backup;
 mod survey;
 mod system;

@@ -9,7 +9,8 @@ use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 use weir_log::{LogDisk, SimulatedDisk};
 use weir_store::engine::{Batch, Write};
-use weir_store::{Engine, EngineError, MemoryEngine, RocksEngine, Store};
+use weir_store::{Engine, EngineError, MemoryEngine, Store};
+use weir_store_rocks::RocksEngine;
 
 use crate::backup::Backup;
 use crate::cluster::{Cluster, Image, Machines};

@@ -4,6 +4,9 @@
 //! memory, or takes damage for data. What an input does depends on no earlier one, so a file is
 //! enough to repeat a failure. `make fuzz-inputs` has libFuzzer search for such files.
 
+// See the binary's `main.rs`, on the order of the link.
+extern crate weir_store_rocks as _;
+
 #[expect(dead_code, reason = "the binary has no library, and uses more of this than is fuzzed")]
 #[path = "../../../crates/weir/src/backup/archive.rs"]
 mod archive;

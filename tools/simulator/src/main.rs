@@ -4,9 +4,6 @@
 //! of one binary replays exactly. A seed passes if no node panics, the checker finds every promise
 //! kept, and the cluster converges once the faults are over.
 
-// See `weir_worker`, on the order of the link.
-extern crate weir_store;
-
 mod ailments;
 mod convergence;
 mod drill;

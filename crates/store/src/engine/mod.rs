@@ -5,12 +5,13 @@
 //! store needs, since the log can repeat the rest.
 
 mod memory;
-mod rocks;
 
+use std::io;
 use std::ops::ControlFlow;
 
 pub use memory::{MemoryEngine, Room};
-pub use rocks::RocksEngine;
+
+pub use crate::keys::{FORMAT, RECORDS, through_first_column};
 
 /// Why the disk could not do something.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,8 +28,20 @@ pub enum EngineError {
 }
 
 impl EngineError {
-    fn no_successor() -> Self {
+    /// The error of a write to a successor that is not there.
+    pub fn no_successor() -> Self {
         Self::Failed("its successor has been given up".into())
+    }
+}
+
+impl From<io::Error> for EngineError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Self::Full(error.to_string())
+            }
+            _ => Self::Failed(error.to_string()),
+        }
     }
 }
 
@@ -190,6 +203,11 @@ impl Batch {
     /// How many writes there are.
     pub fn len(&self) -> usize {
         self.writes.len()
+    }
+
+    /// The size of all keys and values.
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     /// Whether there are none.

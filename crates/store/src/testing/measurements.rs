@@ -1,7 +1,7 @@
-//! The figures in `journal/reading-at-a-position.md`, from one thread on real RocksDB:
-//! `cargo test --release -p weir-store --lib -- --ignored --nocapture --test-threads 1`.
+//! The figures in `journal/reading-at-a-position.md`, from one thread.
 
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,7 +14,7 @@ use weir_types::{Change, IndexId, Key, PackedRow, Position, TableId, Type, Value
 use crate::history::History;
 use crate::read::Budget;
 use crate::writer::Writer;
-use crate::{Engine, RocksEngine, keys};
+use crate::{Engine, keys};
 
 const VOTES: TableId = TableId(20_000);
 const BY_ID: IndexId = IndexId(20_001);
@@ -22,10 +22,13 @@ const BY_STORY: IndexId = IndexId(20_002);
 const ROWS: i64 = 2_000_000;
 const STORIES: i64 = ROWS / 10;
 
+/// Opens an engine in a folder, with so many bytes of memory.
+pub type Open = fn(&Path, u64) -> Arc<dyn Engine>;
+
 /// A worker with some of the 32 shards of a table of votes, which has two indexes.
 struct Bench {
     writer: Writer,
-    engine: Arc<RocksEngine>,
+    engine: Arc<dyn Engine>,
     history: Arc<History>,
     state: Arc<ClusterState>,
     position: Position,
@@ -33,9 +36,9 @@ struct Bench {
 }
 
 impl Bench {
-    fn new(memory_mib: u64, shards_held: usize) -> Self {
+    fn new(open: Open, memory_mib: u64, shards_held: usize) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let engine = Arc::new(RocksEngine::open(directory.path(), memory_mib << 20).unwrap());
+        let engine = open(directory.path(), memory_mib << 20);
         let history = Arc::<History>::default();
         let writer = Writer::new(engine.clone(), history.clone(), "me".into(), None);
         let (state, position) = Default::default();
@@ -155,27 +158,25 @@ fn report(what: &str, per_second: f64) {
     println!("{what:<58} {:>6.0}k/s  resident {}", per_second / 1e3, resident.trim());
 }
 
-#[test]
-#[ignore = "a measurement"]
-fn applying() {
+/// Prints how fast entries are applied.
+pub fn applying(open: Open) {
     for (memory_mib, shards, retain) in
         [(42, 32, false), (42, 32, true), (512, 32, false), (512, 32, true), (512, 0, true)]
     {
-        let rate = Bench::new(memory_mib, shards).load(retain);
+        let rate = Bench::new(open, memory_mib, shards).load(retain);
         report(&format!("{memory_mib} MiB, {shards} shards, retaining snapshots: {retain}"), rate);
     }
     for retain in [false, true] {
         let mut ids = 0..;
-        let rate = Bench::new(512, 32).write(60_000, 1, retain, || ids.next().unwrap());
+        let rate = Bench::new(open, 512, 32).write(60_000, 1, retain, || ids.next().unwrap());
         report(&format!("one row an entry, retaining snapshots: {retain}"), rate);
     }
 }
 
-#[test]
-#[ignore = "a measurement"]
-fn looking_up() {
+/// Prints how fast rows are found, in new and old snapshots.
+pub fn looking_up(open: Open) {
     for memory_mib in [42, 512] {
-        let mut bench = Bench::new(memory_mib, 32);
+        let mut bench = Bench::new(open, memory_mib, 32);
         let mut random = StdRng::seed_from_u64(1);
         bench.load(false);
         let old = bench.position;

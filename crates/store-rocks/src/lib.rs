@@ -9,7 +9,6 @@ mod manifest;
 mod parcel;
 mod tombstones;
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -22,12 +21,13 @@ use rust_rocksdb::{
     SnapshotWithThreadMode, WriteBatch, properties,
 };
 use rustix::process::{Resource, getrlimit};
+use weir_store::engine::{
+    Batch, Engine, EngineError, Parcel, Snapshot, Space, Visitor, Write, through_first_column,
+};
 use weir_types::fuel;
 
 use self::generations::{Generation, Generations, reserve_at};
 use self::parcel::RocksParcel;
-use super::{Batch, Engine, EngineError, Parcel, Snapshot, Space, Visitor, Write};
-use crate::keys;
 
 const MIB: u64 = 1 << 20;
 
@@ -158,8 +158,8 @@ fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     options.set_block_based_table_factory(&table);
     options.set_prefix_extractor(SliceTransform::create(
         "weir.first-column",
-        |key| keys::through_first_column(key).unwrap_or(key),
-        Some(|key| keys::through_first_column(key).is_some()),
+        |key| through_first_column(key).unwrap_or(key),
+        Some(|key| through_first_column(key).is_some()),
     ));
     options.set_memtable_prefix_bloom_ratio(0.05);
     options.set_memtable_whole_key_filtering(true);
@@ -215,7 +215,7 @@ impl EventListener for Courtesy {
 
 /// Converts a batch, and gives what writes it to a database.
 fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
-    let mut writes = WriteBatch::with_capacity_bytes(batch.bytes.len() + 8 * batch.len() + 16);
+    let mut writes = WriteBatch::with_capacity_bytes(batch.bytes() + 8 * batch.len() + 16);
     let mut prefixes = Vec::new();
     for write in batch.iter() {
         match write {
@@ -229,7 +229,7 @@ fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
     }
     let deletes = batch.iter().any(|write| !matches!(write, Write::Put(..)));
     move |generation| {
-        generation.db.write_without_wal(&writes)?;
+        generation.db.write_without_wal(&writes).map_err(engine_error)?;
         if deletes {
             generation.note_tombstones();
         }
@@ -240,7 +240,9 @@ fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
 
 impl Engine for RocksEngine {
     fn write(&self, batch: &Batch) -> Result<(), EngineError> {
-        if batch.writes.iter().any(|&(_, _, value_bytes)| value_bytes > self.large_value_bytes) {
+        let is_large =
+            |write| matches!(write, Write::Put(_, value) if value.len() > self.large_value_bytes);
+        if batch.iter().any(is_large) {
             self.generation().make_way_for_large_value();
         }
         let write = writer_of(batch);
@@ -317,7 +319,7 @@ impl Engine for RocksEngine {
     }
 
     fn flush(&self) -> Result<(), EngineError> {
-        self.generations.persevere(|generation| Ok(generation.db.flush()?))
+        self.generations.persevere(|generation| generation.db.flush().map_err(engine_error))
     }
 
     fn reclaim(&self) {
@@ -352,7 +354,7 @@ impl Engine for RocksEngine {
             read += key.len() + value.len();
             rows.next();
         }
-        rows.status()?;
+        rows.status().map_err(engine_error)?;
         Ok(rows.key().map(<[u8]>::to_vec))
     }
 
@@ -393,13 +395,13 @@ self_cell::self_cell!(
 
 impl Snapshot for RocksSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
-        Ok(self.borrow_dependent().get(key)?)
+        self.borrow_dependent().get(key).map_err(engine_error)
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
         let mut options = scan_options();
         options.set_iterate_upper_bound(end_of(prefix));
-        if keys::through_first_column(prefix).is_none() {
+        if through_first_column(prefix).is_none() {
             // The bloom filters cannot help a scan of a whole shard, and the cache should not.
             options.set_total_order_seek(true);
             options.fill_cache(false);
@@ -452,7 +454,7 @@ impl RocksSnapshot {
         }
         let has_more = match rows.status() {
             Err(error) if error.kind() == ErrorKind::Incomplete => true,
-            status => status.map(|()| rows.valid())?,
+            status => status.map(|()| rows.valid()).map_err(engine_error)?,
         };
         if has_more {
             let is_unread = |key: &[u8]| first.last().is_none_or(|(last, _)| key > &last[..]);
@@ -487,7 +489,7 @@ fn end_scan(status: Result<(), rust_rocksdb::Error>) -> Result<(), EngineError> 
             fuel::spend(u64::MAX).expect_err("no attempt has that much");
             Ok(())
         }
-        status => Ok(status?),
+        status => status.map_err(engine_error),
     }
 }
 
@@ -497,10 +499,9 @@ fn between(start: &[u8], end: &[u8]) -> ReadOptions {
     options.set_iterate_lower_bound(start);
     options.set_iterate_upper_bound(end);
     // The bloom filters can help only if all the keys have one first column.
-    let first_column = keys::through_first_column(start);
-    options.set_total_order_seek(
-        first_column.is_none() || first_column != keys::through_first_column(end),
-    );
+    let first_column = through_first_column(start);
+    options
+        .set_total_order_seek(first_column.is_none() || first_column != through_first_column(end));
     options
 }
 
@@ -512,10 +513,8 @@ fn end_of(prefix: &[u8]) -> Vec<u8> {
     end
 }
 
-impl From<rust_rocksdb::Error> for EngineError {
-    fn from(error: rust_rocksdb::Error) -> Self {
-        classify(error.kind(), error.into_string())
-    }
+fn engine_error(error: rust_rocksdb::Error) -> EngineError {
+    classify(error.kind(), error.into_string())
 }
 
 /// RocksDB gives only words: what it was doing, a path, and the system's text for the error.
@@ -534,17 +533,6 @@ fn classify(kind: ErrorKind, message: String) -> EngineError {
     }
 }
 
-impl From<io::Error> for EngineError {
-    fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                Self::Full(error.to_string())
-            }
-            _ => Self::Failed(error.to_string()),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::ops::ControlFlow;
@@ -552,6 +540,8 @@ mod tests {
     use rust_rocksdb::WaitForCompactOptions;
     use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
     use weir_cluster::MigrationId;
+    use weir_store::engine::RECORDS;
+    use weir_store::testing::{index_prefix, staging};
     use weir_types::IndexId;
 
     use super::*;
@@ -559,11 +549,11 @@ mod tests {
     /// Writes `mib` of noise, spread over an index, with a record as every batch has. Then it
     /// flushes, and waits for the compactions.
     fn fill(engine: &RocksEngine, index: IndexId, mib: u64) {
-        let mut batch = Batch::from_iter([Write::Put(keys::RECORDS, b"")]);
+        let mut batch = Batch::from_iter([Write::Put(RECORDS, b"")]);
         for _ in 0..mib * 256 {
             let mut noise = [0; 4096];
             rand::fill(&mut noise);
-            batch.push(Write::Put(&[&keys::index_prefix(index), &noise[..8]].concat(), &noise));
+            batch.push(Write::Put(&[&index_prefix(index), &noise[..8]].concat(), &noise));
         }
         engine.write(&batch).and_then(|()| engine.flush()).unwrap();
         engine.generation().db.wait_for_compact(&WaitForCompactOptions::default()).unwrap();
@@ -605,7 +595,7 @@ mod tests {
     /// Only the file that has the records is rewritten.
     #[test]
     fn a_new_index_and_a_load_leave_older_indexes_alone() {
-        let rewritten = rewritten(20, &[IndexId(101), keys::staging(MigrationId(7))]);
+        let rewritten = rewritten(20, &[IndexId(101), staging(MigrationId(7))]);
         assert!(rewritten <= 8, "{rewritten} MiB");
     }
 

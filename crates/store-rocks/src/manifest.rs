@@ -5,7 +5,7 @@
 
 use std::{fs, path::Path};
 
-use crate::engine::EngineError;
+use weir_store::EngineError;
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// A manifest has whole records and the three kinds of fragment, after zero for padding.

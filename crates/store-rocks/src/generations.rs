@@ -20,12 +20,11 @@ use rust_rocksdb::event_listener::{
     BackgroundErrorStatus, DBBackgroundErrorReason, EventListener, MutableStatus, StatusSeverity,
 };
 use rust_rocksdb::{DB, Options, Range, ReadOptions, WriteBatch, properties};
+use weir_store::engine::{EngineError, FORMAT, RECORDS, Snapshot, Space};
 
 use super::ballast::{Ballast, LAST_RESORT_BYTES};
 use super::parcel::PARCELS;
-use super::{MAX_DELETED, MIB, RocksSnapshot, end_of, manifest};
-use crate::engine::{EngineError, Snapshot, Space};
-use crate::keys;
+use super::{MAX_DELETED, MIB, RocksSnapshot, end_of, engine_error, manifest};
 
 const UNFINISHED: &str = "unfinished-";
 const CORRUPT: &str = "corrupt-";
@@ -174,7 +173,7 @@ impl EventListener for FaultListener {
         // though the store may be the last copy of its other rows. After a full disk it would refuse
         // the very compactions that make room.
         status.reset();
-        match error.clone().into() {
+        match engine_error(error.clone()) {
             damage @ EngineError::Corrupt(_) => {
                 self.0.is_damaged.store(true, Ordering::SeqCst);
                 *self.0.damage.lock() = Some(damage);
@@ -432,9 +431,9 @@ impl Generations {
                 batch.put(key, value);
                 rows.next();
             }
-            successor.db.write_without_wal(&batch)?;
+            successor.db.write_without_wal(&batch).map_err(engine_error)?;
         }
-        rows.status()?;
+        rows.status().map_err(engine_error)?;
         self.promote(successor).map(|()| true)
     }
 
@@ -447,7 +446,7 @@ impl Generations {
     }
 
     fn promote(&self, successor: Arc<Generation>) -> Result<(), EngineError> {
-        successor.db.flush()?;
+        successor.db.flush().map_err(engine_error)?;
         fs::remove_file(&successor.directory.marker)?;
         // From here a start takes the successor, so it is the store whatever else fails. The old one
         // may go only once a power loss could not bring the marker back.
@@ -546,7 +545,7 @@ impl Generation {
         options.add_event_listener(FaultListener(faults.clone()));
         let db = DB::open(&options, path).map_err(|error| match error.as_ref() {
             message if message.contains("No such file") => EngineError::Corrupt(message.into()),
-            _ => error.into(),
+            _ => engine_error(error),
         })?;
         if path.join(PARCELS).exists() {
             fs::remove_dir_all(path.join(PARCELS))?;
@@ -565,8 +564,8 @@ impl Generation {
         });
         let snapshot =
             RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
-        snapshot.get(keys::FORMAT)?;
-        snapshot.scan(keys::RECORDS, keys::RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
+        snapshot.get(FORMAT)?;
+        snapshot.scan(RECORDS, RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
         Ok(generation)
     }
 

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use weir_store::engine::{Batch, Write};
-use weir_store::{Engine, EngineError, RocksEngine};
+use weir_store::{Engine, EngineError};
+use weir_store_rocks::RocksEngine;
 
 const MIB: u64 = 1 << 20;
 /// Every batch of a real store writes a record, which sorts after the rows.

@@ -7,7 +7,8 @@ use std::{fs, io};
 
 use proptest::prelude::*;
 use weir_store::engine::{Batch, Snapshot, Write};
-use weir_store::{Engine, EngineError, MemoryEngine, RocksEngine};
+use weir_store::{Engine, EngineError, MemoryEngine};
+use weir_store_rocks::RocksEngine;
 use weir_types::fuel;
 
 const MEMORY: u64 = 8 << 20;

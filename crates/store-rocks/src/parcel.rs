@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
+use weir_store::engine::{Batch, EngineError, Parcel, Write};
 
-use super::{Generation, Generations, LEVELS, end_of};
-use crate::engine::{Batch, EngineError, Parcel, Write};
+use super::{Generation, Generations, LEVELS, end_of, engine_error};
 
 /// The folder for the files, inside the database's. It is emptied at every start.
 pub const PARCELS: &str = "parcels";
@@ -121,8 +121,8 @@ impl RocksParcel {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         // The files are durable at once, and a crash must leave a prefix of the batches.
-        generation.db.flush()?;
-        generation.db.ingest_external_file_opts(&options, files)?;
+        generation.db.flush().map_err(engine_error)?;
+        generation.db.ingest_external_file_opts(&options, files).map_err(engine_error)?;
         generation.note_tombstones();
         for write in batch.iter() {
             if let Write::DeletePrefix(prefix) = write {
@@ -148,11 +148,12 @@ impl RocksParcel {
             let path = self.next_path()?;
             self.open = Some(OpenFile::try_new(self.options.clone(), |options| {
                 let mut file = SstFileWriter::create(options);
-                file.open(path).map(|()| file)
+                file.open(path).map(|()| file).map_err(engine_error)
             })?);
         }
         let file = self.open.as_mut().expect("it has been opened");
-        Ok(file.with_dependent_mut(|_, file| write(file).map(|()| file.file_size()))?)
+        file.with_dependent_mut(|_, file| write(file).map(|()| file.file_size()))
+            .map_err(engine_error)
     }
 }
 
@@ -172,7 +173,7 @@ impl Parcel for RocksParcel {
 
     fn seal(&mut self) -> Result<(), EngineError> {
         let Some(mut file) = self.open.take() else { return Ok(()) };
-        Ok(file.with_dependent_mut(|_, file| file.finish())?)
+        file.with_dependent_mut(|_, file| file.finish()).map_err(engine_error)
     }
 
     fn deliver(mut self: Box<Self>, batch: &Batch) -> Result<(), EngineError> {

@@ -1,19 +1,19 @@
-//! Ordered reads on both engines, against rows that are sorted by their values.
+//! Ordered reads on any engine, against rows that are sorted by their values.
 
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_cluster::{ClusterState, Command};
 use weir_expr::{SortKey, compare_rows};
-use weir_plan::{Column, Edit, Index, ObjectId, Range, Table};
+use weir_plan::{Column, Index, Range, Table};
 use weir_types::{IndexId, Key, PackedRow, Row, ShardId, TableId, Type, Value};
 
-use super::merge;
+use crate::Engine;
 use crate::engine::{Batch, Write};
 use crate::history::Version;
 use crate::keys::{KEPT_BYTES, Layout, Schema};
+use crate::ordered::merge;
 use crate::read::Budget;
-use crate::{Engine, MemoryEngine, RocksEngine};
 
 const SHARDS: u16 = 3;
 const TABLE: TableId = TableId(20_000);
@@ -54,6 +54,7 @@ fn state() -> ClusterState {
 
 #[test]
 fn a_new_schema_shares_the_layouts_that_did_not_change() {
+    use weir_plan::{Edit, ObjectId};
     let mut state = state();
     let old = Schema::of(&state);
     let (kept, dropped) = (indexes()[0].id, indexes()[1].id);
@@ -100,7 +101,8 @@ fn read(version: &Version, layout: &Layout, mut range: Range) -> Vec<Row> {
     }
 }
 
-fn compare(engine: &dyn Engine) {
+/// Writes random rows to an empty `engine`, and checks random ranges of them.
+pub fn compare(engine: &dyn Engine) {
     let (schema, mut random) = (Arc::new(Schema::of(&state())), StdRng::seed_from_u64(0));
     let mut rows = Vec::from_iter((-150..150).map(|id| random_row(&mut random, id)));
     let write = |row: &Row, is_put: bool| {
@@ -166,11 +168,5 @@ fn compare(engine: &dyn Engine) {
 
 #[test]
 fn the_engine_in_memory_gives_any_range_in_order() {
-    compare(&MemoryEngine::default());
-}
-
-#[test]
-fn the_engine_on_disk_gives_any_range_in_order() {
-    let folder = tempfile::tempdir().unwrap();
-    compare(&RocksEngine::open(folder.path(), 8 << 20).unwrap());
+    compare(&crate::MemoryEngine::default());
 }
