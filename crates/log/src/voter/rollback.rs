@@ -9,6 +9,9 @@
 //! copy their shards, as after any long absence. If some shard is held by no worker that has spoken, the
 //! voter waits: going on could leave every copy of that shard in a history that has ended.
 //!
+//! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
+//! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`].
+//!
 //! **It begins an epoch** (see [`Lineage`](weir_cluster::Lineage)), by voting for itself in a term far ahead.
 //! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
 //! done so, and so whatever is written from now on can be told from what an absent worker or voter may have.
@@ -122,7 +125,8 @@ impl Heads {
         let is_saved = |head: &CompareHead| head.progress.durable >= head.head.position;
         let all_spoke = heads().all(|head| head.members <= self.latest.len())
             && placement.workers.values().all(|member| self.latest.contains_key(&member.address));
-        let has_listened = all_spoke || listened >= LISTENING;
+        // With no shards anywhere the cluster is new: it has waited above, or in `allow_founding`.
+        let has_listened = listened >= LISTENING || (shards == 0 && all_spoke);
 
         let mut ahead = Vec::from_iter(heads().filter(|head| head.head > last));
         ahead.sort_by_key(|head| std::cmp::Reverse(head.head));
@@ -142,7 +146,7 @@ impl Heads {
         let within = heads().filter(|head| has(head.head));
         let is_served = covers(within.flat_map(|head| &head.progress.serving).collect());
         let has_all = all_spoke && heads().all(|head| has(head.head));
-        if has_all || (is_served && has_listened) || self.is_forced {
+        if ((has_all || is_served) && has_listened) || self.is_forced {
             return Ok(Start::OwnEnd);
         }
         self.is_stuck = true;

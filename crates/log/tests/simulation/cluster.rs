@@ -109,6 +109,13 @@ impl Cluster {
         });
     }
 
+    /// Starts one more worker.
+    pub fn add_worker(&mut self) {
+        let name = format!("w{}", self.workers.len());
+        self.workers.push(name.clone());
+        self.add(name, self.nodes().len() as u64);
+    }
+
     /// Has a voter go for good, and a new one take its seat.
     pub fn replace(&mut self, old: &str, heir: &str) {
         self.crash(old);

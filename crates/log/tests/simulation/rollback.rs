@@ -42,6 +42,29 @@ fn a_log_that_has_gone_back_goes_on_from_the_workers() {
     }
 }
 
+/// The old worker is behind the old log, or ahead of it, or the log is gone.
+#[test]
+fn a_log_that_has_gone_back_hears_workers_that_it_does_not_know() {
+    for log in 0..3 {
+        let mut cluster = Cluster::running(34, 1, 1);
+        let earlier = cluster.disk("v0").copy();
+        cluster.run_for(SECOND);
+        let store = cluster.record().saved["w0"].clone();
+        cluster.run_for(SECOND);
+        let disks = [cluster.disk("v0").copy(), earlier, SimulatedDisk::new(0)];
+        (0..2).for_each(|_| cluster.add_worker());
+        cluster.converge();
+        cluster.run_for(10 * SECOND);
+
+        cluster.crash_voters_with_nothing_to_tell();
+        cluster.crash("w0");
+        cluster.disk("v0").restore(&disks[log]);
+        cluster.record().saved.insert("w0".into(), store);
+        ["v0", "w0"].iter().for_each(|node| cluster.restart(node));
+        cluster.converge();
+    }
+}
+
 #[test]
 fn a_log_that_may_have_gone_back_waits_for_a_replica_of_every_shard() {
     let mut cluster = Cluster::running(21, 1, 2);
