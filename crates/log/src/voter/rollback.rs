@@ -7,7 +7,8 @@
 //! voter's. A store cannot go back, so if one is ahead, the log starts anew from there. That is done only at a
 //! head where every shard is durable, since the log will have nothing from before it. Workers that are behind
 //! copy their shards, as after any long absence. If some shard is held by no worker that has spoken, the
-//! voter waits: going on could leave every copy of that shard in a history that has ended.
+//! voter waits: going on could leave every copy of that shard in a history that has ended. It also
+//! waits rather than give up the furthest head, until all the members of that head have had their say.
 //!
 //! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
 //! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`].
@@ -139,8 +140,13 @@ impl Heads {
             let level = ahead.iter().filter(|head| head.head == at.head && is_saved(head));
             covers(level.flat_map(|head| &head.progress.saved).collect())
         };
-        if let Some(best) = ahead.iter().find(is_whole).or(ahead.first().filter(|_| self.is_forced))
-        {
+        let best = ahead.iter().find(is_whole).or(ahead.first().filter(|_| self.is_forced));
+        let given_up = ahead.first().filter(|it| best.is_none_or(|best| best.head < it.head));
+        if given_up.is_some_and(|it| it.members > self.latest.len()) && !self.is_forced {
+            self.is_stuck = true;
+            return Err(NEEDS_WORKERS.into());
+        }
+        if let Some(best) = best {
             return Ok(Start::HeadOf(best.address.clone(), best.head));
         }
         let within = heads().filter(|head| has(head.head));
@@ -364,8 +370,15 @@ mod tests {
         assert_eq!(choice(&[(9, 9, &[0])], 60), None);
         assert_eq!(choice(&[(20, 15, &[0, 1])], 60), None, "a crash would leave it behind the log");
         assert_eq!(choice(&[(20, 20, &[0]), (20, 20, &[1]), (9, 9, &[0, 1])], 2), Some(20));
-        let uneven: [(_, _, &[_]); 2] = [(30, 30, &[0]), (20, 20, &[0, 1])];
+        let uneven: [(_, _, &[_]); 4] =
+            [(30, 30, &[0]), (20, 20, &[0, 1]), (0, 0, &[]), (0, 0, &[])];
         assert_eq!((choice(&uneven, 2), choice(&uneven, 60)), (None, Some(20)));
         assert_eq!(choice(&[(30, 30, &[0]), (20, 20, &[1])], 60), None);
+    }
+
+    #[test]
+    fn no_head_is_given_up_while_a_member_that_could_complete_it_is_away() {
+        assert_eq!(choice(&[(20, 20, &[0]), (9, 9, &[0, 1])], 60), None);
+        assert_eq!(choice(&[(30, 30, &[0]), (20, 20, &[0, 1])], 60), None);
     }
 }
