@@ -82,26 +82,33 @@ impl Lineage {
         self.starts.front().map_or_else(Term::default, |start| start.term)
     }
 
-    /// Whether this log has the entry `stamp`, or would if its latest term went on that long.
-    /// An entry from before all the terms that are remembered gets the benefit of the doubt.
+    /// Whether this log is known to have the entry `stamp`, or would if its latest term went on that long.
+    ///
+    /// An entry from before the terms that are remembered is not. A history that has ended looks just the
+    /// same from here, and to take its worker back would serve wrong rows, while to refuse one costs a copy.
     pub fn has(&self, stamp: Stamp) -> bool {
-        match self.starts.iter().find(|start| start.position <= stamp.position) {
-            Some(start) => start.term == stamp.term,
-            None => self.starts.back().is_some_and(|oldest| stamp.term < oldest.term),
+        self.stamp_at(stamp.position) == Some(stamp)
+    }
+
+    /// Whether this log is known not to have the entry `stamp`.
+    pub fn rules_out(&self, stamp: Stamp) -> bool {
+        match self.stamp_at(stamp.position) {
+            Some(ours) => ours != stamp,
+            None => self.starts.back().is_none_or(|oldest| stamp.term >= oldest.term),
         }
     }
 
-    /// The stamp of its entry at `position`. If that term is not remembered, one that gets the benefit of the doubt.
-    pub fn stamp_at(&self, position: Position) -> Stamp {
+    /// The stamp of its entry at `position`, if that term is remembered. Every log begins with the same one.
+    pub fn stamp_at(&self, position: Position) -> Option<Stamp> {
         let start = self.starts.iter().find(|start| start.position <= position);
-        Stamp { term: start.map_or_else(Term::default, |start| start.term), position }
+        let stamp = start.map(|start| Stamp { term: start.term, position });
+        stamp.or((position == Position(0)).then(Stamp::default))
     }
 
-    /// Whether this log has been through `epoch`. Of two that each have an epoch which the other lacks, only
-    /// the clocks say which is the newer. An epoch from before all that is remembered gets the benefit of the doubt.
+    /// Whether this log is known to have been through `epoch`. Of two that each have an epoch which the other
+    /// lacks, only the clocks say which is the newer.
     pub fn has_epoch(&self, epoch: u64) -> bool {
-        self.starts.iter().any(|start| start.term.epoch() == epoch)
-            || self.starts.back().is_some_and(|oldest| epoch < oldest.term.epoch())
+        epoch == 0 || self.starts.iter().any(|start| start.term.epoch() == epoch)
     }
 
     /// The first position that was written in an epoch after `epoch`, as far as is remembered.
@@ -132,6 +139,16 @@ mod tests {
             [stamp(0, 0), stamp(1, 49), stamp(9, 50), stamp(9, 99)].iter().all(|&s| lineage.has(s))
         );
         assert!(![stamp(1, 50), stamp(2, 40), stamp(10, 99)].iter().any(|&s| lineage.has(s)));
+    }
+
+    #[test]
+    fn nothing_but_the_beginning_is_vouched_for_once_it_is_forgotten() {
+        let mut lineage = Lineage::default();
+        let start = |epoch: u64| stamp(epoch << ELECTION_BITS, 10 * epoch);
+        (1..=TERMS_REMEMBERED as u64 + 1).for_each(|epoch| lineage.begin(start(epoch)));
+        assert_eq!([0, 1, 2].map(|epoch| lineage.has(start(epoch))), [true, false, true]);
+        assert_eq!([0, 1, 2].map(|epoch| lineage.has_epoch(epoch)), [true, false, true]);
+        assert!(!lineage.rules_out(start(1)));
     }
 
     #[test]

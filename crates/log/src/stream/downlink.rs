@@ -71,7 +71,7 @@ impl Shared {
 
     /// Whether some voter gives the entries that follow `position`, and none says that it has dropped them.
     pub(super) async fn voters_have_all_after(&self, position: Position) -> bool {
-        let after = self.window.head().state.lineage.stamp_at(position);
+        let Some(after) = self.window.head().state.lineage.stamp_at(position) else { return false };
         let voters = self.route.lock().voters();
         let ask = |voter| self.endpoint.call(voter, Fetch { after }, INQUIRY_TIMEOUT);
         let replies = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
@@ -117,7 +117,7 @@ impl Shared {
             return false;
         };
         self.received_bytes.inc_by(bytes as u64);
-        let last = slots.last().expect("there were entries").step.clone();
+        let Some(last) = slots.last().map(|slot| slot.step.clone()) else { return false };
         let head = self.move_head(last.position, &last.state, || self.window.extend(slots));
         if head.state.catalog.version() != catalog {
             // A DDL statement is waiting to hear that every worker has this.
@@ -184,5 +184,7 @@ fn decode(head: &Step, entries: Vec<Encoded>) -> Option<Vec<Slot>> {
         }
         Some(Slot { step: Arc::new(Step { position, entry, state: state.clone() }), encoded })
     });
-    slots.collect()
+    // The head moves only to a state that remembers it. The rest are fetched again.
+    let remembers_head = |slot: &Slot| slot.step.state.lineage.has(head.stamp());
+    slots.take_while(|slot| slot.as_ref().is_none_or(remembers_head)).collect()
 }

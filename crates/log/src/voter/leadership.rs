@@ -217,12 +217,12 @@ impl Leadership {
         self.proofs.answer(request.urgent, || term(self.id).epoch()).await
     }
 
-    /// Whether a worker has entries that the log has lost.
+    /// Whether a worker has entries that the log has lost, or can no longer tell from such.
     pub async fn compare(&self, CompareHead { address, head, .. }: CompareHead) -> Option<Parting> {
         // After this, the worker's head cannot be from a later leader, and this term has begun in the state.
         timeout(HOLD, self.proofs.begun_later(false)).await.ok()?;
         let applied = self.member.ledger.applied();
-        if applied.id.leader_id != self.id || applied.state.lineage.has(head) {
+        if applied.id.leader_id != self.id || self.member.ledger.has(head) {
             return None;
         }
         let (placement, heard) = (&applied.state.placement, self.heard.lock());

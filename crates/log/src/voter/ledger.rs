@@ -20,7 +20,7 @@ use weir_net::Host;
 use weir_types::Position;
 
 use super::storage::Storage;
-use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types, stamp};
+use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types, log_id, stamp};
 use crate::encoded::{Encoded, process};
 use crate::protocol::{Fetched, HOLD};
 
@@ -93,6 +93,16 @@ impl Ledger {
         self.0.history.clone().lock_owned().await
     }
 
+    /// Whether a worker whose head is `stamp` is known to be of this history. The log may reach back beyond the
+    /// terms that the state remembers, and a worker that replays it from there must not be turned away.
+    pub fn has(&self, stamp: Stamp) -> bool {
+        let lineage = self.0.applied.borrow().state.lineage.clone();
+        match lineage.stamp_at(stamp.position) {
+            Some(ours) => ours == stamp,
+            None => self.0.storage.contents().descends_from(log_id(stamp)),
+        }
+    }
+
     /// What to tell a worker that has everything up to `last`.
     pub async fn fetch(&self, last: Stamp) -> Fetched {
         let (after, mut applied) = (last.position, self.0.applied.subscribe());
@@ -100,7 +110,8 @@ impl Ledger {
         let head = applied.borrow().position();
         let read = self.0.storage.read_to_send(after.0 + 1..head.0 + 1).await;
         let notes = self.0.notes.lock();
-        if applied.borrow().contradicts(last) {
+        let is_past = applied.borrow().position() >= after;
+        if is_past && !self.has(last) {
             return Fetched::Forgotten;
         }
         let contents = self.0.storage.contents();

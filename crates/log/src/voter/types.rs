@@ -89,7 +89,7 @@ impl Checkpoint {
 
     /// Whether this has come past the position of `stamp`, by way of another entry.
     pub fn contradicts(&self, stamp: Stamp) -> bool {
-        stamp.position <= self.position() && !self.state.lineage.has(stamp)
+        stamp.position <= self.position() && self.state.lineage.rules_out(stamp)
     }
 
     pub fn membership(&self) -> alias::StoredMembershipOf<Types> {

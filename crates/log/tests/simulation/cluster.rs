@@ -162,7 +162,7 @@ impl Cluster {
         }
     }
 
-    fn run_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) {
+    pub fn run_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) {
         let deadline = self.sim.elapsed() + PATIENCE;
         while !holds(self) {
             assert!(self.sim.elapsed() < deadline, "seed {}: never saw {what}", self.seed);

@@ -196,14 +196,14 @@ fn a_worker_that_has_lost_its_disk_too_does_not_keep_the_log_from_going_on() {
     cluster.converge();
 }
 
-/// Has the log go on twice from one point, first with clocks that are ahead. Every node is then down, and the
+/// Has the log go on twice from one point, first with clocks that are `lead` ahead. Every node is then down, and the
 /// record is of the second history. Gives that of the first, and what `v0` had of it.
-fn fork(cluster: &mut Cluster) -> (Record, SimulatedDisk) {
+fn fork(cluster: &mut Cluster, lead: Duration) -> (Record, SimulatedDisk) {
     let stop = |cluster: &mut Cluster| cluster.nodes().iter().for_each(|node| cluster.crash(node));
     stop(cluster);
     let disks = cluster.voters().into_iter().map(|voter| cluster.disk(&voter));
     let disks = Vec::from_iter(disks.map(|disk| (disk.copy(), disk)));
-    cluster.set_clocks_ahead(3600 * SECOND);
+    cluster.set_clocks_ahead(lead);
     cluster.converge();
     stop(cluster);
     let ended = (std::mem::take(&mut *cluster.record()), cluster.disk("v0").copy());
@@ -212,6 +212,41 @@ fn fork(cluster: &mut Cluster) -> (Record, SimulatedDisk) {
     cluster.converge();
     stop(cluster);
     ended
+}
+
+/// Begins more terms than a state remembers.
+fn outlast_the_lineage(cluster: &mut Cluster) {
+    for _ in 0..130 {
+        let term = cluster.record().state().lineage.term();
+        cluster.restart("v0");
+        cluster.run_until("a new term", |cluster| cluster.record().state().lineage.term() > term);
+    }
+}
+
+/// With one worker of two away, the log is never cut.
+#[test]
+fn a_worker_replays_more_terms_than_a_state_remembers() {
+    let mut cluster = Cluster::running(35, 1, 2);
+    cluster.crash("w1");
+    outlast_the_lineage(&mut cluster);
+    cluster.converge();
+    assert_eq!(cluster.record().gaps, 0);
+}
+
+#[test]
+fn a_worker_of_an_ended_history_is_not_taken_back_after_many_terms() {
+    let mut cluster = Cluster::running(36, 1, 2);
+    let (mut ended, _) = fork(&mut cluster, Duration::ZERO);
+    let store = ended.saved.remove("w1").unwrap();
+    ["v0", "w0"].iter().for_each(|node| cluster.restart(node));
+    cluster.run_until("the log pass it", |cluster| cluster.record().received() > store.0);
+    outlast_the_lineage(&mut cluster);
+    cluster.record().saved.insert("w1".into(), store.clone());
+    cluster.restart("w1");
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.record().saved["w1"].0, store.0, "it was given entries");
+    let problems = cluster.status().problems;
+    assert!(problems.iter().any(|it| it.contains("the log has lost")), "{problems:?}");
 }
 
 fn expect_two_histories(cluster: &mut Cluster) {
@@ -225,7 +260,7 @@ fn expect_two_histories(cluster: &mut Cluster) {
 #[test]
 fn a_worker_of_an_ended_history_does_not_prevail_by_the_clock() {
     let mut cluster = Cluster::running(27, 1, 2);
-    let (mut ended, _) = fork(&mut cluster);
+    let (mut ended, _) = fork(&mut cluster, 3600 * SECOND);
     cluster.record().saved.insert("w1".into(), ended.saved.remove("w1").unwrap());
     expect_two_histories(&mut cluster);
     cluster.crash("w1");
@@ -236,7 +271,7 @@ fn a_worker_of_an_ended_history_does_not_prevail_by_the_clock() {
 #[test]
 fn a_voter_of_an_ended_history_does_not_prevail_by_the_clock() {
     let mut cluster = Cluster::running(28, 3, 1);
-    let (_, ended) = fork(&mut cluster);
+    let (_, ended) = fork(&mut cluster, 3600 * SECOND);
     cluster.disk("v0").restore(&ended);
     expect_two_histories(&mut cluster);
     cluster.restart_on("v0", None);
