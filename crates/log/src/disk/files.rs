@@ -102,6 +102,10 @@ impl LogDisk for FileDisk {
         (found.f_blocks > 0).then(|| (bytes(found.f_bavail), bytes(found.f_blocks)))
     }
 
+    async fn rewrite(&self, segment: u64, offset: u64, bytes: Bytes) -> io::Result<()> {
+        self.append(segment, offset, vec![bytes]).await
+    }
+
     async fn cut(&self, segment: u64, length: u64) -> io::Result<()> {
         self.with_file(segment, move |path, _| {
             let file = patiently(|| File::options().write(true).open(path))?;

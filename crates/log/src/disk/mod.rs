@@ -32,7 +32,10 @@ pub trait LogDisk: Send + Sync + 'static {
     /// The bytes that are free, and all that the disk has, if that can be told.
     async fn space(&self) -> Option<(u64, u64)>;
 
-    /// Shortens a segment, and makes what remains of it durable.
+    /// Writes again the `bytes` that a segment already shows at `offset`. They may be only in a cache.
+    async fn rewrite(&self, segment: u64, offset: u64, bytes: bytes::Bytes) -> io::Result<()>;
+
+    /// Shortens a segment.
     async fn cut(&self, segment: u64, length: u64) -> io::Result<()>;
 
     /// Removes a segment.

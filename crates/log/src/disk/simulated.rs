@@ -27,6 +27,9 @@ struct Contents {
     delay: Duration,
     is_hung: bool,
     capacity: Option<usize>,
+    fails_next_sync: bool,
+    /// Bytes of a segment that can be read, but which a power loss would turn to zeros.
+    only_cached: Option<(u64, Range<usize>)>,
 }
 
 impl Contents {
@@ -42,15 +45,30 @@ impl SimulatedDisk {
     }
 
     fn sound(segments: BTreeMap<u64, Vec<u8>>, random: StdRng) -> Self {
-        let (fault, delay, is_hung, capacity) = Default::default();
-        let contents = Contents { segments, random, fault, delay, is_hung, capacity };
+        let (fault, delay, is_hung, capacity, fails_next_sync, only_cached) = Default::default();
+        let contents = Contents {
+            segments,
+            random,
+            fault,
+            delay,
+            is_hung,
+            capacity,
+            fails_next_sync,
+            only_cached,
+        };
         Self(Arc::new(Mutex::new(contents)))
     }
 
     /// Another disk, holding what this one would after a crash now.
     pub fn copy(&self) -> Self {
         let contents = self.0.lock();
-        Self::sound(contents.segments.clone(), contents.random.clone())
+        let mut segments = contents.segments.clone();
+        if let Some((segment, range)) = contents.only_cached.clone()
+            && let Some(lost) = segments.get_mut(&segment).and_then(|file| file.get_mut(range))
+        {
+            lost.fill(0);
+        }
+        Self::sound(segments, contents.random.clone())
     }
 
     /// Goes back to what an earlier [`copy`](Self::copy) holds.
@@ -67,6 +85,11 @@ impl SimulatedDisk {
     /// Makes appends fail with this kind of error, or work again.
     pub fn set_fault(&self, fault: Option<io::ErrorKind>) {
         self.0.lock().fault = fault;
+    }
+
+    /// Has the next append fail as an fsync does on Linux, which leaves the pages readable and never writes them.
+    pub fn fail_next_sync(&self) {
+        self.0.lock().fails_next_sync = true;
     }
 
     /// Makes each append take this much longer.
@@ -134,12 +157,28 @@ impl LogDisk for SimulatedDisk {
         let file = contents.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
         file.truncate(end as usize);
         file.extend_from_slice(&bytes);
+        if std::mem::take(&mut contents.fails_next_sync) {
+            contents.only_cached = Some((segment, end as usize..end as usize + bytes.len()));
+            return Err(io::Error::other("fsync failed"));
+        }
         Ok(())
     }
 
     async fn space(&self) -> Option<(u64, u64)> {
         let contents = self.0.lock();
         Some((contents.free()? as u64, contents.capacity? as u64))
+    }
+
+    async fn rewrite(&self, segment: u64, offset: u64, bytes: Bytes) -> io::Result<()> {
+        let (contents, start) = (&mut *self.0.lock(), offset as usize);
+        assert!(
+            contents.segments[&segment][start..].starts_with(&bytes),
+            "a rewrite changes nothing"
+        );
+        contents.only_cached.take_if(|(cached, range)| {
+            *cached == segment && start <= range.start && range.end <= start + bytes.len()
+        });
+        Ok(())
     }
 
     async fn cut(&self, segment: u64, length: u64) -> io::Result<()> {

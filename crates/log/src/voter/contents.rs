@@ -66,7 +66,7 @@ impl Contents {
                 return Err(damaged(expected));
             }
             let bytes = Bytes::from(disk.read(segment, 0..length).await?);
-            contents.replay(segment, &bytes)?;
+            let synced = contents.replay(segment, &bytes)?;
             let (intact, is_last) =
                 (contents.end.offset, segments.last() == Some(&(segment, length)));
             if intact < length && !is_last {
@@ -77,8 +77,13 @@ impl Contents {
                 tracing::warn!("cutting {} torn bytes from the end of the log", length - intact);
             }
             if is_last {
-                // Even a whole tail may be only in the page cache of a process that was killed.
                 disk.cut(segment, intact).await?;
+                // The last append may be only in the page cache. If its fsync failed, the kernel takes those pages
+                // for written, and no later fsync writes them. It may also have been acknowledged, so it is not cut
+                // off but written over with the same bytes, which a crash cannot harm. All earlier appends are on the
+                // disk, since each begins only after the last has succeeded, or has been through this.
+                disk.rewrite(segment, synced, bytes.slice(synced as usize..intact as usize))
+                    .await?;
             }
         }
         let follows =
@@ -92,7 +97,9 @@ impl Contents {
         self.base.as_ref().is_some_and(|base| base.voters.seats().len() > 1)
     }
 
-    fn replay(&mut self, segment: u64, bytes: &Bytes) -> io::Result<()> {
+    /// Gives the offset at which the segment's last append began.
+    fn replay(&mut self, segment: u64, bytes: &Bytes) -> io::Result<u64> {
+        let mut synced = 0;
         self.end = Place { segment, offset: 0 };
         if check_header(bytes)? {
             self.end.offset = HEADER.len() as u64;
@@ -102,10 +109,13 @@ impl Contents {
                 if !self.may_follow(&record) {
                     return Err(damaged(segment));
                 }
+                if matches!(record, Record::Synced(_)) {
+                    synced = self.end.offset;
+                }
                 self.apply(&record, length);
             }
         }
-        Ok(())
+        Ok(synced)
     }
 
     /// A record that was written to the wrong place has a right checksum, and may not fit there.

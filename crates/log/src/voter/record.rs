@@ -1,7 +1,7 @@
 //! The format of the log on disk.
 //!
 //! A segment is a header that names the format, then records: a length, a checksum and a body.
-//! Nothing is ever overwritten. Even taking entries back is a record.
+//! No byte is ever changed. Even taking entries back is a record.
 
 use std::io;
 

@@ -253,6 +253,26 @@ async fn nothing_is_called_durable_after_a_failed_sync() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_restart_finds_after_a_failed_sync_outlasts_a_power_loss() {
+    // The append that fails is in the middle of a segment, or begins one.
+    for last in 1..40 {
+        let disk = SimulatedDisk::new(0);
+        let storage = founded(disk.clone()).await;
+        append(&storage, 1, 1..=last);
+        storage.flush().await;
+        disk.fail_next_sync();
+        append(&storage, 1, last + 1..=last + 1);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+
+        let restarted = Storage::open(Box::new(disk.clone())).await.unwrap();
+        append(&restarted, 1, last + 2..=last + 2);
+        restarted.flush().await;
+        let after_power_loss = Storage::open(Box::new(disk.copy())).await.unwrap();
+        assert_eq!(ids(&after_power_loss).await.len() as u64, last + 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the log's disk has failed")]
 async fn a_log_that_cannot_be_read_is_not_passed_off_as_empty() {
     let disk = SimulatedDisk::new(0);
