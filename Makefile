@@ -22,7 +22,7 @@ demo: build
 # Optimizing each of some forty test programs as a whole would take longer than running them.
 test: export CARGO_PROFILE_RELEASE_LTO = false
 test:
-	@scripts/prerequisites build lint postgres psql redis network browser
+	@scripts/prerequisites build lint postgres psql redis strace network browser
 	cargo fmt --all --check
 	scripts/licences
 	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)

@@ -22,7 +22,7 @@ mod voter;
 pub use admin::{
     LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, shrink, status,
 };
-pub use disk::{FileDisk, LogDisk, SimulatedDisk};
+pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use protocol::{Parting, Refusal};
 pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize, check_decoded_row_size, check_row_size};
 pub use stream::{Follower, Gap, Step, Stream, StreamConfig};

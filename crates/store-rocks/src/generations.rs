@@ -498,7 +498,8 @@ fn open_newest(
     options: &Options,
     may_set_aside: bool,
 ) -> Result<(Arc<Generation>, u64), EngineError> {
-    fs::create_dir_all(root)?;
+    // Also so that no power loss brings back the marker of the newest, once the others have been removed.
+    weir_log::create_durable_directory(root)?;
     let names = fs::read_dir(root)?.map(|entry| Ok(entry?.file_name()));
     let names = names.collect::<io::Result<Vec<_>>>()?;
     let numbers = |prefix: &str| {

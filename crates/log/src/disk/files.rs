@@ -1,7 +1,7 @@
 //! A [`LogDisk`] on a directory of real files.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
@@ -28,10 +28,7 @@ impl FileDisk {
     /// Uses `directory`, creating it if need be.
     pub fn open(host: Host, directory: impl Into<PathBuf>) -> io::Result<Self> {
         let directory = std::path::absolute(directory.into())?;
-        let missing = directory.ancestors().take_while(|path| !path.exists()).count();
-        fs::create_dir_all(&directory)?;
-        // A new directory can be lost with all that is in it, until the one that names it is synced.
-        directory.ancestors().take(missing + 1).try_for_each(sync_directory)?;
+        create_durable_directory(&directory)?;
         Ok(Self { host, directory: directory.into() })
     }
 
@@ -122,6 +119,26 @@ impl LogDisk for FileDisk {
         })
         .await
     }
+}
+
+/// Creates `directory` if need be, and makes the names in it and the path to it durable.
+///
+/// A directory can be lost with all that is in it, until the one that names it is synced. That it exists already
+/// proves nothing: an operator may have just made it, or a process that was killed before its sync.
+pub fn create_durable_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    let device = fs::metadata(directory)?.dev();
+    for ancestor in directory.canonicalize()?.ancestors() {
+        if fs::metadata(ancestor)?.dev() != device {
+            break;
+        }
+        match sync_directory(ancestor) {
+            // One that this user may not read was set up by another.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            synced => synced?,
+        }
+    }
+    Ok(())
 }
 
 /// Opens something once there is a descriptor for it. Having none says nothing about the disk.

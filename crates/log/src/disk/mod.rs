@@ -8,7 +8,7 @@ mod simulated;
 use std::{io, ops::Range};
 
 use async_trait::async_trait;
-pub use files::FileDisk;
+pub use files::{FileDisk, create_durable_directory};
 pub use simulated::SimulatedDisk;
 
 /// A voter's disk.

@@ -1,0 +1,35 @@
+//! What the store asks of the file system, as strace sees it and alters it.
+
+use std::{env, fs, path::Path, process::Command};
+
+use weir_store_rocks::RocksEngine;
+
+const MEMORY: u64 = 8 << 20;
+/// Set in the process that is traced.
+const FOLDER: &str = "WEIR_TRACED_FOLDER";
+
+/// Runs the calling test again under strace, where it does `work` in `folder` and ends. Gives the trace.
+fn trace(options: &[&str], folder: &Path, work: fn(&Path)) -> String {
+    if let Some(traced) = env::var_os(FOLDER) {
+        fs::remove_dir_all(folder).unwrap();
+        work(traced.as_ref());
+        std::process::exit(0);
+    }
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-qq", "-y"]).args(options).arg(env::current_exe().unwrap());
+    strace.args(["--exact", std::thread::current().name().unwrap()]).env(FOLDER, folder);
+    let output = strace.output().expect("strace is installed");
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn the_path_to_a_store_is_synced_whoever_made_it() {
+    let top = tempfile::tempdir().unwrap();
+    fs::create_dir(top.path().join("node")).unwrap();
+    let open = |top: &Path| drop(RocksEngine::open(top.join("node/store"), MEMORY).unwrap());
+    let syncs = trace(&["-e", "trace=fsync"], top.path(), open);
+    for folder in top.path().canonicalize().unwrap().join("node/store").ancestors().take(3) {
+        assert!(syncs.contains(&format!("<{}>", folder.display())), "{folder:?} in {syncs}");
+    }
+}
