@@ -434,6 +434,9 @@ impl RaftLogReader<Types> for Storage {
     /// Gives only the entries' ids. Raft asks this for all that it is about to apply, which after a restart is
     /// the whole log, and the [ledger](super::ledger) reads their contents a batch at a time. Otherwise it asks
     /// in search of ids, or of changes to its members, of which there are none.
+    ///
+    /// That is less than the trait asks for, and holds for the pinned version of openraft, which sends
+    /// followers only what `limited_get_log_entries` gives. `journal/bugs/new-blank-payloads.md` lists its callers.
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<RaftEntry>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,

@@ -34,6 +34,20 @@ fn a_healthy_cluster_commits_and_stays_fresh() {
     assert_eq!((record.unproved, record.in_doubt), (0, 0));
 }
 
+/// Raft's usual reader of the log is given no contents, so this fails if Raft ever replicates by that one.
+#[test]
+fn followers_are_sent_the_contents_of_entries() {
+    let mut cluster = Cluster::running(37, 3, 1);
+    let leader = cluster.leader();
+    cluster.crash(&leader);
+    // The worker starts empty, and compares a follower's whole log with the record.
+    cluster.crash("w0");
+    cluster.record().saved.clear();
+    cluster.restart("w0");
+    cluster.wait_for_writes();
+    assert_eq!(cluster.record().gaps, 0);
+}
+
 #[test]
 fn one_voter_is_a_cluster_and_survives_a_restart() {
     let mut cluster = Cluster::running(2, 1, 1);
