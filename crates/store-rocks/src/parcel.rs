@@ -103,7 +103,7 @@ impl RocksParcel {
         self.ingest_after(&ladder.files, batch, generation)
     }
 
-    /// One attempt, which begins with the files `first`. This parcel's own are linked, so they can be
+    /// One attempt, which begins with the files `first`. This parcel keeps its own, so they can be
     /// added to another database too.
     fn ingest_after(
         &self,
@@ -111,18 +111,23 @@ impl RocksParcel {
         batch: &Batch,
         generation: &Generation,
     ) -> Result<(), EngineError> {
-        let mut rest = self.enclosure(batch)?;
-        let enclosed = rest.files.len();
-        for file in &self.files {
-            let link = rest.next_path()?;
-            fs::hard_link(file, link)?;
-        }
-        let files = [first, &rest.files[enclosed..], &rest.files[..enclosed]].concat();
-        let mut options = IngestExternalFileOptions::default();
-        options.set_move_files(true);
+        let rest = self.enclosure(batch)?;
+        let add_files = |by_link| {
+            let mut options = IngestExternalFileOptions::default();
+            options.set_link_files(by_link);
+            let files = [first, &self.files, &rest.files].concat();
+            generation.db.ingest_external_file_opts(&options, files).map_err(engine_error)
+        };
         // The files are durable at once, and a crash must leave a prefix of the batches.
         generation.db.flush().map_err(engine_error)?;
-        generation.db.ingest_external_file_opts(&options, files).map_err(engine_error)?;
+        match add_files(true) {
+            // File systems without hard links refuse them with various errors, and RocksDB copies by itself
+            // after only two of those. It links before it changes anything, so this repeats nothing.
+            Err(EngineError::Failed(message)) if message.contains("while link file") => {
+                add_files(false)?
+            }
+            added => added?,
+        }
         generation.note_tombstones();
         for write in batch.iter() {
             if let Write::DeletePrefix(prefix) = write {
@@ -189,7 +194,7 @@ impl Parcel for RocksParcel {
 
 impl Drop for RocksParcel {
     fn drop(&mut self) {
-        // A database has its own links to those that it took, and any that stays goes at the next start.
+        // A database has its own links or copies of those that it took, and any that stays goes at the next start.
         self.files.iter().for_each(|file| drop(fs::remove_file(file)));
     }
 }

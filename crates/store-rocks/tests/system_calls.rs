@@ -2,6 +2,7 @@
 
 use std::{env, fs, path::Path, process::Command};
 
+use weir_store::engine::{Batch, Engine, Write};
 use weir_store_rocks::RocksEngine;
 
 const MEMORY: u64 = 8 << 20;
@@ -31,5 +32,28 @@ fn the_path_to_a_store_is_synced_whoever_made_it() {
     let syncs = trace(&["-e", "trace=fsync"], top.path(), open);
     for folder in top.path().canonicalize().unwrap().join("node/store").ancestors().take(3) {
         assert!(syncs.contains(&format!("<{}>", folder.display())), "{folder:?} in {syncs}");
+    }
+}
+
+#[test]
+fn a_parcel_is_delivered_without_hard_links() {
+    let deliver = |root: &Path| {
+        let engine = RocksEngine::open(root, MEMORY).unwrap();
+        engine.wait_for_space(false);
+        engine.begin_successor().unwrap();
+        let mut parcel = engine.parcel();
+        parcel.put(&[1], b"row").unwrap();
+        parcel.deliver(&Batch::from_iter([Write::Put(&[9], b"record")])).unwrap();
+        assert_eq!(engine.snapshot().get(&[1]), Ok(Some(b"row".into())));
+        engine.promote_successor().unwrap();
+    };
+    for error in ["EOPNOTSUPP", "EPERM", "ENOSYS"] {
+        let (root, refuse) = (tempfile::tempdir().unwrap(), format!("inject=/^link:error={error}"));
+        assert!(
+            trace(&["-e", "trace=/^link", "-e", &refuse], root.path(), deliver).contains(error)
+        );
+        let stored = RocksEngine::open(root.path(), MEMORY).unwrap().snapshot();
+        assert_eq!(stored.get(&[1]), Ok(Some(b"row".into())));
+        assert_eq!(stored.get(&[9]), Ok(Some(b"record".into())));
     }
 }
