@@ -92,6 +92,7 @@ pub struct Generation {
     pub parcel_files: AtomicU64,
     faults: Arc<Faults>,
     compaction_pause: Mutex<CompactionPause>,
+    seal: Mutex<manifest::Seal>,
     /// Declared after `db`, so that the database is closed first.
     pub directory: Directory,
 }
@@ -446,7 +447,7 @@ impl Generations {
     }
 
     fn promote(&self, successor: Arc<Generation>) -> Result<(), EngineError> {
-        successor.db.flush().map_err(engine_error)?;
+        successor.flush()?;
         fs::remove_file(&successor.directory.marker)?;
         // From here a start takes the successor, so it is the store whatever else fails. The old one
         // may go only once a power loss could not bring the marker back.
@@ -537,11 +538,10 @@ fn open_newest(
 impl Generation {
     fn open(directory: Directory, options: &Options) -> Result<Arc<Self>, EngineError> {
         let path = &directory.path;
-        // RocksDB would take such a directory for a new one, and delete its tables.
-        if path.exists() && !path.join("CURRENT").exists() {
-            return Err(EngineError::Corrupt("the file CURRENT is missing".into()));
+        // That fails too if CURRENT is missing, when RocksDB would take the directory for a new one, and delete its tables.
+        if path.exists() {
+            manifest::check(path)?;
         }
-        manifest::check(path)?;
         let (mut options, faults) = (options.clone(), Arc::<Faults>::default());
         options.add_event_listener(FaultListener(faults.clone()));
         let db = DB::open(&options, path).map_err(|error| match error.as_ref() {
@@ -552,7 +552,7 @@ impl Generation {
             fs::remove_dir_all(path.join(PARCELS))?;
         }
         directory.sync_root()?;
-        let (deleted, parcel_files, compaction_pause) = Default::default();
+        let (deleted, parcel_files, compaction_pause, seal) = Default::default();
         let generation = Arc::new(Self {
             last_tombstone: db.latest_sequence_number().into(),
             tombstones_compacted: Mutex::new((0, Instant::now())),
@@ -561,13 +561,27 @@ impl Generation {
             parcel_files,
             faults,
             compaction_pause,
+            seal,
             directory,
         });
         let snapshot =
             RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
         snapshot.get(FORMAT)?;
         snapshot.scan(RECORDS, RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
+        generation.seal_manifest();
         Ok(generation)
+    }
+
+    /// Makes durable what has been written.
+    pub fn flush(&self) -> Result<(), EngineError> {
+        self.db.flush().map_err(engine_error).map(|()| self.seal_manifest())
+    }
+
+    /// The rows are durable without a seal, and a full disk must not be kept from the flush that frees it.
+    fn seal_manifest(&self) {
+        if let Err(error) = self.seal.lock().extend(&self.directory.path) {
+            tracing::warn!(%error, "could not seal the store's manifest; the next flush will try again");
+        }
     }
 
     pub fn note_tombstones(&self) {

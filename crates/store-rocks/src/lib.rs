@@ -319,7 +319,7 @@ impl Engine for RocksEngine {
     }
 
     fn flush(&self) -> Result<(), EngineError> {
-        self.generations.persevere(|generation| generation.db.flush().map_err(engine_error))
+        self.generations.persevere(Generation::flush)
     }
 
     fn reclaim(&self) {
