@@ -62,6 +62,8 @@ pub struct Beat {
     pub report: Report,
     /// The head of its stream.
     pub received: Stamp,
+    /// The last position that both its store and its views have applied. Writers are paced by this.
+    pub applied: Position,
     /// The share of the time that its threads have lately had work.
     pub busy: f32,
 }

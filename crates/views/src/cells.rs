@@ -338,6 +338,7 @@ impl Cells {
     }
 
     fn publish(&self, step: Arc<Step>) {
+        self.stream.report_views(step.position);
         // A position that can be seen without the lock has its step under it.
         self.applied.send_modify(|applied| {
             self.time.store(step.entry.time, Release);

@@ -111,6 +111,8 @@ struct Shared {
 /// The reports that the next request will carry up.
 struct News {
     own: Report,
+    /// The greatest position of all, on a worker that keeps no views.
+    views_applied: Position,
     meter: Meter,
     last_sent: Option<Instant>,
     from_below: BTreeMap<Address, Beat>,
@@ -158,7 +160,13 @@ impl Stream {
             route,
             parent: watch::Sender::new(None),
             complaints: Mutex::default(),
-            news: Mutex::new(News { own, meter, last_sent: None, from_below: BTreeMap::new() }),
+            news: Mutex::new(News {
+                own,
+                views_applied: Position(u64::MAX),
+                meter,
+                last_sent: None,
+                from_below: BTreeMap::new(),
+            }),
             submissions,
             origin: host.random(),
             sequence: AtomicU64::new(0),
@@ -335,6 +343,11 @@ impl Stream {
     /// Sets what this worker tells the leader about its store, from now on.
     pub fn report(&self, progress: Progress) {
         self.0.news.lock().own.progress = progress;
+    }
+
+    /// Sets how far this worker's views have come. Their reads wait for that, so writers must not outrun it.
+    pub fn report_views(&self, applied: Position) {
+        self.0.news.lock().views_applied = applied;
     }
 
     /// Sets what the leader is told of the room on this worker's disk.

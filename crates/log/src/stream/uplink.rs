@@ -137,7 +137,8 @@ impl Shared {
         if news.last_sent.is_none_or(|sent| sent.elapsed() >= MIN_INTERVAL) {
             news.last_sent = Some(Instant::now());
             let busy = news.meter.read(self.host.busy_time());
-            beats.push(Beat { report: Report::clone(&news.own), received, busy });
+            let applied = news.own.progress.applied.min(news.views_applied);
+            beats.push(Beat { report: Report::clone(&news.own), received, applied, busy });
         }
         beats
     }

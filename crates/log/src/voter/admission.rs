@@ -8,7 +8,7 @@
 //!
 //! An entry counts as applied once most workers have it, and most live replicas of every shard: a load
 //! that falls on one shard is nothing to all the other workers. Those that are down set no pace, but are
-//! left [`Headroom`] to catch up in.
+//! left [`Headroom`] to catch up in. A worker has an entry once both its store and its views do.
 
 use std::{collections::VecDeque, time::Duration};
 

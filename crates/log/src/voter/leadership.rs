@@ -208,7 +208,7 @@ impl Leadership {
         let lineage = self.member.ledger.applied().state.lineage.clone();
         let is_current = lineage.term() == term(self.id);
         for beat in request.beats.into_iter().filter(|b| is_current && lineage.has(b.received)) {
-            let (received, applied) = (beat.received.position, beat.report.progress.applied);
+            let (received, applied) = (beat.received.position, beat.applied);
             let (busy, room) = (beat.busy, beat.report.room);
             let heard = Heard { at: Instant::now(), received, applied, busy, room };
             self.heard.lock().insert(beat.report.address.clone(), heard);

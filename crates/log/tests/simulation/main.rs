@@ -49,6 +49,23 @@ fn followers_are_sent_the_contents_of_entries() {
 }
 
 #[test]
+fn writers_wait_for_views_that_are_behind_their_stores() {
+    let mut cluster = Cluster::running(38, 1, 3);
+    let (position, before) = {
+        let record = cluster.record();
+        (record.received(), record.acknowledged)
+    };
+    cluster.record().views_stuck_at = Some(position);
+    cluster.record().padding = Some(weir_types::Value::text("x".repeat(20_000)));
+    cluster.run_for(10 * SECOND);
+    // A quiet cluster's allowance is a little over 2 MiB.
+    let written = cluster.record().acknowledged - before;
+    assert!((40..130).contains(&written), "{written} writes of 20 kB");
+    cluster.record().views_stuck_at = None;
+    cluster.converge();
+}
+
+#[test]
 fn one_voter_is_a_cluster_and_survives_a_restart() {
     let mut cluster = Cluster::running(2, 1, 1);
     cluster.restart("v0");

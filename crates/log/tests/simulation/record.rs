@@ -5,7 +5,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use weir_cluster::{ClusterState, SubmissionId};
 use weir_log::{Refusal, Step};
-use weir_types::{PackedRow, Position};
+use weir_types::{PackedRow, Position, Value};
 
 use crate::cluster::name;
 
@@ -24,6 +24,10 @@ pub struct Record {
     pub writers: BTreeSet<String>,
     /// A worker whose troubles are not counted.
     pub excused: Option<String>,
+    /// What each write adds to its row.
+    pub padding: Option<Value>,
+    /// The position that no worker's views get beyond.
+    pub views_stuck_at: Option<Position>,
     pub acknowledged: usize,
     pub conflicts: usize,
     pub in_doubt: usize,

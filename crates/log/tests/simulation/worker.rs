@@ -78,6 +78,7 @@ impl Worker {
         let me = placement.worker_at(&self.address);
         let serving: Vec<_> = me.into_iter().flat_map(|me| placement.shards_of(me)).collect();
         let (applied, durable, saved) = (*position, *position, serving.clone());
+        self.stream.report_views(self.record.borrow().views_stuck_at.unwrap_or(applied));
         self.stream.report(Progress {
             applied,
             durable,
@@ -117,7 +118,9 @@ impl Worker {
         let counter = (self.host.random() % COUNTERS) as i64;
         let before = self.record.borrow().row(counter, submission.snapshot);
         let count = before.as_ref().map_or(0, |row| column(row, 1));
-        let after = Some(PackedRow::pack(&[Value::Int(counter), Value::Int(count + 1)]));
+        let mut row = vec![Value::Int(counter), Value::Int(count + 1)];
+        row.extend(self.record.borrow().padding.clone());
+        let after = Some(PackedRow::pack(&row));
         submission.reads.push(Read::Key(PRIMARY, Key::of([Value::Int(counter)])));
         submission.changes.push(Change { table: TABLE, before, after });
         let (id, snapshot, sent) = (submission.id, submission.snapshot, now());
