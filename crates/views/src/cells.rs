@@ -24,6 +24,7 @@ use crate::limits::{
     CELL_FUEL, MAX_CATCH_UP_STEPS, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED,
 };
 use crate::metrics::Metrics;
+use crate::quantum::Quantum;
 use crate::version::Versions;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -278,12 +279,12 @@ impl Cells {
 
     /// Applies the stream, for ever.
     pub async fn follow(&self) {
+        let mut quantum = Quantum::new();
         loop {
             match self.stream.after(self.now().0).await {
                 Ok(steps) => {
-                    let mut spent = 0;
                     for step in &steps {
-                        self.apply(step, &mut spent).await;
+                        self.apply(step, &mut quantum).await;
                     }
                     self.publish(steps.last().expect("there is at least one").outline());
                 }
@@ -296,7 +297,7 @@ impl Cells {
         }
     }
 
-    async fn apply(&self, step: &Step, spent: &mut u64) {
+    async fn apply(&self, step: &Step, quantum: &mut Quantum) {
         self.applying.store(step.position.0, SeqCst);
         let (catalog, shapes) = (&step.state.catalog, self.shapes.read().clone());
         let tables = Vec::from_iter(
@@ -307,11 +308,7 @@ impl Cells {
             for change in rows.changes(rows.numbers()) {
                 shapes.iter().for_each(|shape| self.patch(shape, &change, step.position));
                 self.metrics.cells_sought.inc_by(shapes.len() as u64);
-                *spent += CELL_FUEL * shapes.len() as u64;
-                if *spent > fuel::SLICE {
-                    *spent = 0;
-                    tokio::task::yield_now().await;
-                }
+                quantum.spend(CELL_FUEL * shapes.len() as u64).await;
             }
         }
         // No read can be past the end of its index, so the cells of a dropped one may be left to be evicted.

@@ -20,6 +20,7 @@ mod keeping;
 mod lessons;
 mod limits;
 mod metrics;
+mod quantum;
 mod query;
 mod scans;
 mod scheduler;

@@ -33,6 +33,9 @@ pub const MAX_CATCH_UP_STEPS: u64 = 512;
 pub const REPRIEVES: u8 = 2;
 /// What looking for one cell costs, to read it or to apply a change.
 pub const CELL_FUEL: u64 = 1024;
+/// After it has yielded, patching goes on for one part in this many of the time that it waited, up to so much fuel.
+pub const PATCHING_SHARE: u64 = 4;
+pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;
 
 /// A larger answer is not cached, but streamed to each of its readers.
 pub const MAX_ANSWER_BYTES: usize = 4 << 20;
