@@ -55,6 +55,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 
 ## SQL
 
+- [frames-and-recursion](frames-and-recursion.md): one operator for window functions, a recursion that a key can pass, and grouping sets as a union.
+- [joins-without-equality](joins-without-equality.md): joins on ranges and arrays cost their matches, with no statistics.
 - [subqueries-as-joins](subqueries-as-joins.md): how correlation is removed. **Partly superseded:** the binder now gives every top-k an order without ties, so copies agree without a sort by every column.
 - [the-order-of-rows](the-order-of-rows.md): aggregates, limits and results keep the order of arrays and subqueries, and views stay exact. **Partly superseded:** a limit now takes rows by key even where no order was asked for, and a subquery that is not reached fails in fewer cases.
 - [the-order-of-foreign-keys](the-order-of-foreign-keys.md): keys act row by row as in PostgreSQL, and still read in bulk.

@@ -109,7 +109,7 @@ impl<'a> Review<'a> {
         for (nth, input) in step.inputs().into_iter().enumerate() {
             // The right side of a hash join is read whole, however few rows are wanted.
             let is_held = nth == 1
-                && matches!(step, Step::Join(join) if matches!(join.method, Method::Hash(_)));
+                && matches!(step, Step::Join(join) if matches!(join.method, Method::Hash(..)));
             self.visit(
                 input,
                 Above { is_picked: above.is_picked || is_held && above.is_cut, ..above },
@@ -124,7 +124,11 @@ impl<'a> Review<'a> {
             Step::Limit { input, limit }
                 if limit.numbering.is_some() && limit.count.is_none() && above.is_picked =>
             {
-                let why = "a row's number depends on all the rows before it, and a neighbour is looked up only for a page in an indexed order, if the window's order has no NULLs";
+                let why = "a row's number depends on all the rows before it";
+                (!self.has_few(input, &[])).then_some((Waste::Numbers, why))
+            }
+            Step::Window { input, .. } if above.is_picked || above.is_cut => {
+                let why = "a window function needs the whole partition, and a neighbour is looked up only for a page in an indexed order, if the window's order has no NULLs";
                 (!self.has_few(input, &[])).then_some((Waste::Numbers, why))
             }
             Step::Aggregate(grouping) => {
@@ -233,6 +237,7 @@ impl<'a> Review<'a> {
             ),
             Step::Pushdown(pushdown) => is_one_row(&pushdown.access, origins(&pushdown.project)),
             Step::System(_) | Step::Values(_) => true,
+            Step::Recursive(_) | Step::WorkingTable { .. } => false,
             Step::Project { input, exprs } => self.has_few(input, &origins(exprs)),
             Step::Filter { input, .. } | Step::Fallback { eager: input, .. } => {
                 self.has_few(input, columns)
@@ -242,7 +247,9 @@ impl<'a> Review<'a> {
             Step::Limit { limit, .. } if limit.count.is_some() => {
                 limit.partition.iter().all(|column| columns.contains(column))
             }
-            Step::Limit { input, .. } | Step::FlatMap { input, .. } => {
+            Step::Limit { input, .. }
+            | Step::Window { input, .. }
+            | Step::FlatMap { input, .. } => {
                 let own = columns.iter().copied().filter(|&column| column < input.width());
                 self.has_few(input, &own.collect_vec())
             }
@@ -255,7 +262,7 @@ impl<'a> Review<'a> {
                 let width = join.left.width();
                 let (mut left, right): (Vec<_>, Vec<_>) = columns.iter().partition(|&&c| c < width);
                 let mut right = right.into_iter().map(|column| column - width).collect_vec();
-                if let Method::Hash(keys) = &join.method {
+                if let Method::Hash(keys, _) = &join.method {
                     right.extend(keys.iter().filter_map(|key| key.right.as_column()));
                 }
                 // A row that was looked up by one value has that value too.
@@ -292,6 +299,9 @@ impl Step {
             Step::Scan(scan) => scan.columns.len(),
             Step::Pushdown(pushdown) => pushdown.project.len(),
             Step::System(_) => 0,
+            Step::Window { input, over } => input.width() + over.calls.len(),
+            Step::Recursive(recursive) => recursive.seed.width().max(recursive.step.width()) + 1,
+            Step::WorkingTable { width, .. } => *width,
             Step::Values(rows) => rows.first().map_or(0, Vec::len),
             Step::Project { exprs, .. } => exprs.len(),
             Step::Filter { input, .. } | Step::Fallback { eager: input, .. } => input.width(),

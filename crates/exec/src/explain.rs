@@ -158,26 +158,7 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
         Step::Filter { tests, .. } => format!("Filter {}", tests.iter().join(", ")),
         Step::Project { exprs, .. } => format!("Project ({})", exprs.iter().join(", ")),
         Step::Join(join) => {
-            let method = match &join.method {
-                Method::Probe(arguments) => format!("by lookups{}", clause("of", arguments)),
-                Method::Merge(arguments, order) => {
-                    format!(
-                        "by merging lists{}{}",
-                        clause("of", arguments),
-                        clause("in order", order.iter().map(sort_key))
-                    )
-                }
-                Method::Hash(keys) => {
-                    format!(
-                        "by hashing{}",
-                        clause(
-                            "on",
-                            keys.iter()
-                                .map(|key| format!("left {} = right {}", key.left, key.right))
-                        )
-                    )
-                }
-            };
+            let method = join_method(&join.method);
             format!(
                 "Join ({}) {method}{}",
                 format!("{:?}", join.kind).to_lowercase(),
@@ -194,11 +175,34 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
             format!("Sort{}{ties}", clause("by", rest.iter().map(sort_key)))
         }
         Step::Limit { limit: kept, .. } => format!("Take{}", limit(kept)),
+        Step::Window { over, .. } => format!("Window{over}"),
+        Step::Recursive(recursive) => {
+            format!("Recursive{}", clause("without", recursive.is_distinct.then_some("repeats")))
+        }
+        Step::WorkingTable { .. } => "WorkingTable".to_owned(),
         Step::Union { order, .. } => {
             format!("Union{}", clause("merged by", order.iter().map(sort_key)))
         }
         Step::FlatMap { function, .. } => {
             format!("FlatMap {}({})", function.kind.name(), function.args.iter().join(", "))
+        }
+    }
+}
+
+fn join_method(method: &Method) -> String {
+    match method {
+        Method::Probe(arguments) => format!("by lookups{}", clause("of", arguments)),
+        Method::Merge(arguments, order) => {
+            format!(
+                "by merging lists{}{}",
+                clause("of", arguments),
+                clause("in order", order.iter().map(sort_key))
+            )
+        }
+        Method::Hash(keys, seek) => {
+            let keys = keys.iter().map(|key| format!("left {} = right {}", key.left, key.right));
+            let sought = seek.iter().map(|seek| &seek.right);
+            format!("by hashing{}{}", clause("on", keys), clause("and seeking right", sought))
         }
     }
 }

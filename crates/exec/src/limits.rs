@@ -101,6 +101,8 @@ pub const MAX_REPEATED_OPERATORS: usize = 32;
 pub const MAX_COPIED_OPERATORS: usize = 512;
 /// The farthest neighbour that `lag` or `lead` looks up. Each row reads all the rows on the way to it.
 pub const MAX_NEIGHBOUR_DISTANCE: u64 = 64;
+/// The most calls of one window whose neighbours are looked up. Each takes a join.
+pub const MAX_JOINED_WINDOW_CALLS: usize = 8;
 /// The most branches of a union that are each joined to all the others, so as to rank its groups.
 pub const MAX_JOINED_BRANCHES: usize = 4;
 /// The most that planning spends on finding what an aggregate makes of an outer join's padding.

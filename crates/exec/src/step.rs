@@ -4,7 +4,7 @@
 //! side of a join may be run once for each left row. It then sees that row's values as more parameters.
 
 use weir_expr::{Aggregate, Expr, SortKey};
-use weir_plan::{JoinKind, Numbering, RowOrder, TableFunction};
+use weir_plan::{JoinKind, Numbering, Over, RowOrder, TableFunction};
 use weir_types::{IndexId, TableId};
 
 #[derive(Clone, Debug, Hash)]
@@ -40,6 +40,17 @@ pub(crate) enum Step {
     FlatMap {
         input: Box<Step>,
         function: TableFunction,
+    },
+    /// Appends the values of window functions. Its input has each partition together, and in order.
+    Window {
+        input: Box<Step>,
+        over: Box<Over>,
+    },
+    Recursive(Box<Recursive>),
+    /// Rows of this width, which lie side by side in the array that is this parameter.
+    WorkingTable {
+        param: usize,
+        width: usize,
     },
     /// The rows of `eager`, which computes a subquery's value before it is known that any row needs it. If it
     /// fails on its data before it has given a row, then those of `lazy`, which is slower but waits for such a row.
@@ -115,7 +126,27 @@ pub(crate) enum Method {
     /// Likewise for all left rows at once, and merges the results, each of which is in this order.
     Merge(Vec<Expr>, Vec<SortKey>),
     /// Runs the right side once, and holds its rows by their keys. The left side's order is kept.
-    Hash(Vec<HashKey>),
+    Hash(Vec<HashKey>, Option<Box<Seek>>),
+}
+
+/// One more part of a hash join's key, which is not matched by equality. It only spares trying pairs that
+/// the residual would drop.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Seek {
+    pub kind: SeekKind,
+    /// Values of the left row. Only a range has a second.
+    pub left: [Option<Expr>; 2],
+    pub right: Expr,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+pub(crate) enum SeekKind {
+    /// The right value lies between the left ones, or on the right side of the one that there is.
+    Range,
+    /// The right value is an element of the left array.
+    InLeft,
+    /// The left value is an element of the right array.
+    InRight,
 }
 
 /// A value of the left row that must equal one of the right row.
@@ -138,6 +169,15 @@ pub(crate) struct Grouping {
     pub sorted_by: Vec<usize>,
     /// Whether the input is a [`Pushdown`] that is to send partial groups.
     pub is_partial: bool,
+}
+
+/// As [`Plan::Recursive`](weir_plan::Plan::Recursive). Its rows come in the order of their depths.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Recursive {
+    pub seed: Step,
+    /// It has one more parameter, for a [`Step::WorkingTable`].
+    pub step: Step,
+    pub is_distinct: bool,
 }
 
 /// Sorts each partition. Ties break by the whole row.
@@ -206,10 +246,16 @@ impl Step {
     /// Its inputs, left to right, but for one that it only falls back on.
     pub fn inputs(&self) -> Vec<&Step> {
         match self {
-            Step::Scan(_) | Step::Pushdown(_) | Step::System(_) | Step::Values(_) => Vec::new(),
+            Step::Scan(_)
+            | Step::Pushdown(_)
+            | Step::System(_)
+            | Step::Values(_)
+            | Step::WorkingTable { .. } => Vec::new(),
+            Step::Recursive(recursive) => vec![&recursive.seed, &recursive.step],
             Step::Filter { input, .. }
             | Step::Project { input, .. }
             | Step::Limit { input, .. }
+            | Step::Window { input, .. }
             | Step::FlatMap { input, .. }
             | Step::Fallback { eager: input, .. } => vec![input],
             Step::Join(join) => vec![&join.left, &join.right],

@@ -70,7 +70,10 @@ impl Plan {
         let is_count = |count: &Expr| matches!(count, Expr::Literal(Value::Int(0..) | Value::Null));
         let is_risky = |expr: &Expr| expr.can_fail() || is_crowded && is_computed(expr);
         match self {
-            Plan::View { .. } | Plan::FlatMap { .. } => true,
+            Plan::View { .. }
+            | Plan::FlatMap { .. }
+            | Plan::Window { .. }
+            | Plan::Recursive { .. } => true,
             Plan::TopK { .. } => !self.exprs().into_iter().all(is_count),
             // A reader can choose its rows as well as its expressions.
             Plan::Aggregate { aggregates, .. } => {

@@ -4,7 +4,9 @@ use std::fmt::{self, Display, Formatter};
 
 use weir_expr::SortKey;
 
-use crate::{Catalog, JoinKey, Numbering, Plan, Top};
+use crate::{
+    Catalog, Frame, FrameDistance, FrameEdge, JoinKey, Numbering, Over, Plan, Top, WindowCall,
+};
 
 impl Plan {
     /// The plan as text, with the names that `catalog` gives to tables and views.
@@ -52,6 +54,13 @@ fn write_operator(f: &mut Formatter<'_>, plan: &Plan, catalog: &Catalog) -> fmt:
             clause(f, "by", group.iter().map(|column| format!("#{column}")))
         }
         Plan::TopK { top, .. } => write!(f, "TopK{top}"),
+        Plan::Window { over, .. } => write!(f, "Window{over}"),
+        Plan::Recursive { recursion, .. } => {
+            write!(f, "Recursive")?;
+            clause(f, "without", recursion.is_distinct.then_some("repeats"))?;
+            clause(f, "per", recursion.partition.iter().map(|column| format!("#{column}")))
+        }
+        Plan::WorkingTable { .. } => write!(f, "WorkingTable"),
         Plan::Union(_) => write!(f, "Union"),
         Plan::FlatMap { function, .. } => {
             write!(f, "FlatMap {}({})", function.kind.name(), list(&function.args))?;
@@ -81,6 +90,58 @@ impl Display for Top {
         });
         clause(f, "adding", numbering)
     }
+}
+
+impl Display for Over {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, " ({})", list(&self.calls))?;
+        clause(f, "per", self.partition.iter().map(|column| format!("#{column}")))?;
+        clause(f, "order", self.order.iter().map(sort_key))
+    }
+}
+
+impl Display for WindowCall {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Aggregate(aggregate, frame) => write!(f, "{aggregate}{frame}"),
+            Self::Nth { value, is_backward: true, frame, .. } => {
+                write!(f, "last_value({value}){frame}")
+            }
+            Self::Nth { value, nth, frame, .. } => write!(f, "nth_value({value}, {nth}){frame}"),
+            Self::Neighbour { value, distance, is_backward, default } => {
+                let name = if *is_backward { "lag" } else { "lead" };
+                write!(f, "{name}({value}, {distance}, {default})")
+            }
+            Self::Ntile(parts) => write!(f, "ntile({parts})"),
+            Self::PercentRank => write!(f, "percent_rank()"),
+            Self::CumeDist => write!(f, "cume_dist()"),
+        }
+    }
+}
+
+impl Display for Frame {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        clause(f, "from", frame_edge(&self.start))?;
+        clause(f, "to", frame_edge(&self.end))?;
+        let excluded =
+            [self.excludes_self.then_some("this row"), self.excludes_ties.then_some("ties")];
+        clause(f, "without", excluded.into_iter().flatten())
+    }
+}
+
+fn frame_edge(edge: &FrameEdge) -> Option<String> {
+    let offset = match edge {
+        FrameEdge::Unbounded => return None,
+        FrameEdge::Row => return Some("this row".into()),
+        FrameEdge::Peers => return Some("its peers".into()),
+        FrameEdge::Offset(offset) => offset,
+    };
+    let side = if offset.is_preceding { "before" } else { "after" };
+    Some(match &offset.distance {
+        FrameDistance::Rows(count) => format!("{count} rows {side}"),
+        FrameDistance::Groups(count) => format!("{count} groups {side}"),
+        FrameDistance::Range { edge, .. } => edge.to_string(),
+    })
 }
 
 fn sort_key(key: &SortKey) -> String {

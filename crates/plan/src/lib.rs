@@ -12,9 +12,11 @@ mod display;
 mod learned;
 mod lookup;
 mod object;
+mod over;
 mod plan;
 mod premise;
 mod range;
+mod recursion;
 mod role;
 mod shared_map;
 mod stored;
@@ -34,12 +36,14 @@ pub use object::{
     Check, Column, Definition, ForeignKey, Identity, Index, IndexClauses, Names, Partial, Reader,
     ReferentialAction, Sequence, Table, Timing, View,
 };
+pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
 pub use premise::{
     Novelty, Premise, Premises, RowsRead, changed_defaults, is_redefined, is_replaced,
     loses_a_constraint, renamed_destinations,
 };
 pub use range::{Prefix, Range, RowOrder};
+pub use recursion::Recursion;
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use shared_map::SharedMap;
 pub use stored::{

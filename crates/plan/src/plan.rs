@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::{Aggregate, Expr, SortKey};
 use weir_types::{TableId, Type, ViewId};
 
-use crate::TableFunction;
+use crate::{Over, Recursion, TableFunction, WindowCall};
 
 /// A bag of rows, described by how to compute it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,6 +87,30 @@ pub enum Plan {
         input: Box<Plan>,
         /// The function, whose arguments see the input row.
         function: TableFunction,
+    },
+    /// Each input row, followed by the values of some window functions.
+    Window {
+        /// The rows to partition.
+        input: Box<Plan>,
+        /// The functions.
+        over: Over,
+    },
+    /// The rows of `seed`, then what `step` makes of those, then what it makes of its own, and so on.
+    /// Each is followed by its depth: a `bigint` that says how many steps it took.
+    Recursive {
+        /// The first rows.
+        seed: Box<Plan>,
+        /// The next rows, which are as wide.
+        step: Box<Plan>,
+        /// How it goes on.
+        recursion: Recursion,
+    },
+    /// In the step of a recursion, the rows of the depth before.
+    WorkingTable {
+        /// The recursion's [`id`](Recursion::id).
+        id: usize,
+        /// The width of its seed.
+        width: usize,
     },
 }
 
@@ -191,6 +215,16 @@ impl Plan {
         Plan::TopK { input: Box::new(self), top }
     }
 
+    /// Each row of `self`, with the values of the calls of `over`.
+    pub fn window(self, over: Over) -> Plan {
+        if over.calls.is_empty() { self } else { Plan::Window { input: Box::new(self), over } }
+    }
+
+    /// The recursion whose seed is `self`.
+    pub fn recursive(self, step: Plan, recursion: Recursion) -> Plan {
+        Plan::Recursive { seed: Box::new(self), step: Box::new(step), recursion }
+    }
+
     /// The number of columns in each row.
     pub fn width(&self) -> usize {
         match self {
@@ -206,16 +240,24 @@ impl Plan {
             Plan::TopK { input, top } => input.width() + usize::from(top.numbering.is_some()),
             Plan::Union(inputs) => inputs[0].width(),
             Plan::FlatMap { input, function } => input.width() + function.width(),
+            Plan::Window { input, over } => input.width() + over.calls.len(),
+            Plan::Recursive { seed, .. } => seed.width() + 1,
+            Plan::WorkingTable { width, .. } => *width,
         }
     }
 
     /// The operator's inputs, left to right.
     pub fn children(&self) -> Vec<&Plan> {
         match self {
-            Plan::Table { .. } | Plan::View { .. } | Plan::Constant { .. } => Vec::new(),
+            Plan::Table { .. }
+            | Plan::View { .. }
+            | Plan::Constant { .. }
+            | Plan::WorkingTable { .. } => Vec::new(),
+            Plan::Recursive { seed, step, .. } => vec![seed, step],
             Plan::Filter { input, .. }
             | Plan::Project { input, .. }
             | Plan::Aggregate { input, .. }
+            | Plan::Window { input, .. }
             | Plan::TopK { input, .. }
             | Plan::FlatMap { input, .. } => vec![input],
             Plan::Join { left, right, .. } => vec![left, right],
@@ -226,10 +268,15 @@ impl Plan {
     /// The operator's inputs, left to right, for rewriting.
     pub fn children_mut(&mut self) -> Vec<&mut Plan> {
         match self {
-            Plan::Table { .. } | Plan::View { .. } | Plan::Constant { .. } => Vec::new(),
+            Plan::Table { .. }
+            | Plan::View { .. }
+            | Plan::Constant { .. }
+            | Plan::WorkingTable { .. } => Vec::new(),
+            Plan::Recursive { seed, step, .. } => vec![seed, step],
             Plan::Filter { input, .. }
             | Plan::Project { input, .. }
             | Plan::Aggregate { input, .. }
+            | Plan::Window { input, .. }
             | Plan::TopK { input, .. }
             | Plan::FlatMap { input, .. } => vec![input],
             Plan::Join { left, right, .. } => vec![left, right],
@@ -240,7 +287,11 @@ impl Plan {
     /// This operator's own expressions, not its inputs'.
     pub fn exprs(&self) -> Vec<&Expr> {
         match self {
-            Plan::Table { .. } | Plan::View { .. } | Plan::Union(_) => Vec::new(),
+            Plan::Table { .. }
+            | Plan::View { .. }
+            | Plan::Union(_)
+            | Plan::Recursive { .. }
+            | Plan::WorkingTable { .. } => Vec::new(),
             Plan::Constant { rows, .. } => rows.iter().flatten().collect(),
             Plan::Filter { predicate, .. } => vec![predicate],
             Plan::Project { exprs, .. } => exprs.iter().collect(),
@@ -250,13 +301,18 @@ impl Plan {
             }
             Plan::TopK { top, .. } => top.offset.iter().chain(&top.limit).collect(),
             Plan::FlatMap { function, .. } => function.args.iter().collect(),
+            Plan::Window { over, .. } => over.calls.iter().flat_map(WindowCall::exprs).collect(),
         }
     }
 
     /// This operator's own expressions, for rewriting.
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         match self {
-            Plan::Table { .. } | Plan::View { .. } | Plan::Union(_) => Vec::new(),
+            Plan::Table { .. }
+            | Plan::View { .. }
+            | Plan::Union(_)
+            | Plan::Recursive { .. }
+            | Plan::WorkingTable { .. } => Vec::new(),
             Plan::Constant { rows, .. } => rows.iter_mut().flatten().collect(),
             Plan::Filter { predicate, .. } => vec![predicate],
             Plan::Project { exprs, .. } => exprs.iter_mut().collect(),
@@ -266,6 +322,9 @@ impl Plan {
             }
             Plan::TopK { top, .. } => top.offset.iter_mut().chain(&mut top.limit).collect(),
             Plan::FlatMap { function, .. } => function.args.iter_mut().collect(),
+            Plan::Window { over, .. } => {
+                over.calls.iter_mut().flat_map(WindowCall::exprs_mut).collect()
+            }
         }
     }
 

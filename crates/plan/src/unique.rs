@@ -66,7 +66,8 @@ fn is_unique_within(
             is_unique(right, &joined(&of_right, |key| key.right)) && is_unique(left, &of_left)
         }
         Plan::Union(_) => plan.as_barrier().is_some_and(|view| is_unique(view, columns)),
-        Plan::FlatMap { .. } => false,
+        Plan::Window { input, .. } => is_unique(input, &split(columns, input).0),
+        Plan::FlatMap { .. } | Plan::Recursive { .. } | Plan::WorkingTable { .. } => false,
     }
 }
 

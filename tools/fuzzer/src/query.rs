@@ -105,6 +105,11 @@ impl<'a> Generator<'a> {
                 let operation = dice.pick(&["UNION", "UNION", "INTERSECT", "EXCEPT"]);
                 format!("({}) {operation}{} ({})", inner(), dice.pick(&["", " ALL"]), inner())
             }
+            3 if dice.one_in(3) => self.recursion(shape, outer),
+            3 if dice.one_in(3) => {
+                let (all, sets) = (all.join(", "), dice.pick(&["ROLLUP", "CUBE", "GROUPING SETS"]));
+                format!("SELECT {all} FROM ({}) s GROUP BY {sets} ({all})", inner())
+            }
             3 => self.with(shape, outer),
             4 | 5 | 7 | 8 if self.is_keyed.get() && outer.is_empty() => self.select(shape, outer),
             4 => {
@@ -312,7 +317,9 @@ impl<'a> Generator<'a> {
         let partition = dice.pick(&["PARTITION BY c0", "PARTITION BY c0", "PARTITION BY c1", ""]);
         let placed =
             ["row_number()", "lag(c0::int8)", "lead(c0::int8, 2, 1)", "first_value(c0::int8)"];
-        let (function, order) = match dice.below(5) {
+        let framed = ["sum(c0::int4)", "min(c0::int8)", "count(c1)", "nth_value(c0::int8, 2)"];
+        let (function, order) = match dice.below(7) {
+            5 | 6 => (dice.pick(&framed), format!("{} {}", dice.order(all), self.frame())),
             0 | 1 => ("row_number()", dice.order(all)),
             2 => (dice.pick(&placed), dice.order(all)),
             _ => (dice.pick(&["rank()", "dense_rank()"]), dice.order([dice.pick(&all)])),
@@ -321,6 +328,31 @@ impl<'a> Generator<'a> {
         let cut = dice.pick(&["n <= 2", "n = 1", "n < 4", "n BETWEEN 2 AND 3", "n > 1"]);
         let rows = self.query(shape, outer);
         format!("SELECT * FROM (SELECT *, {number} AS n FROM ({rows}) s) s WHERE {cut}")
+    }
+
+    fn frame(&self) -> String {
+        let start = self.dice.pick(&["UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW"]);
+        let end = self.dice.pick(&["CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"]);
+        let excluded = self.dice.pick(&["NO OTHERS", "NO OTHERS", "CURRENT ROW", "GROUP", "TIES"]);
+        format!(
+            "{} BETWEEN {start} AND {end} EXCLUDE {excluded}",
+            self.dice.pick(&["ROWS", "GROUPS"])
+        )
+    }
+
+    /// A recursion of up to two steps, each of which takes some columns from a partner.
+    fn recursion(&self, shape: &[Type], outer: &[Column]) -> String {
+        let (dice, all, name) = (self.dice, names(&numbered(shape)), self.alias());
+        let (seed, partners) = (self.query(shape, outer), self.query(shape, outer));
+        let next =
+            all.iter().map(|column| format!("{}.{column}", dice.pick(&["w", "p"]))).join(", ");
+        let (on, all, union) =
+            (dice.pick(&all), all.join(", "), dice.pick(&["UNION", "UNION ALL"]));
+        self.burn(2);
+        format!(
+            "SELECT * FROM (WITH RECURSIVE {name} AS (SELECT *, 0 AS d FROM ({seed}) s {union} SELECT {next}, d + 1 \
+             FROM {name} w JOIN ({partners}) p ON p.{on} = w.{on} WHERE d < 2) SELECT {all} FROM {name}) s"
+        )
     }
 
     fn relation(&self) -> Relation {

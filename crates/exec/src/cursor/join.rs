@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 
 use weir_expr::Expr;
 use weir_plan::JoinKind;
-use weir_types::{HashMap, Key, Lease, Result, Row, Value, fuel};
+use weir_types::{Key, Lease, Result, Row, Value, fuel};
 
+use super::hash_join::HashJoin;
 use super::merge::Merge;
 use super::{BoxCursor, Cursor, Next, Run, give, pull, put_back};
 use crate::limits::{BATCH_ROWS, CURSOR_BYTES, FIRST_LOOKAHEAD, LOOKAHEAD_BYTES, ROW_FUEL};
-use crate::step::{HashKey, Join, Method, Step};
+use crate::step::{Join, Method, Step};
 
 pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
     let (left, params) = (Some(super::open(&join.left, params)), params.clone());
@@ -27,16 +28,12 @@ pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
             let (merge, (rows, width, held, lease)) = (Merge::new(order), Default::default());
             Box::new(MergeJoin { join, arguments, left, params, merge, rows, width, held, lease })
         }
-        Method::Hash(keys) => Box::new(Hash {
+        Method::Hash(keys, seek) => Box::new(HashJoin::new(
             join,
-            keys,
-            left: left.expect("it was opened"),
-            right: Some(super::open(&join.right, &params)),
+            (keys, seek.as_deref()),
+            left.expect("it was opened"),
             params,
-            partners: HashMap::default(),
-            current: None,
-            lease: None,
-        }),
+        )),
     }
 }
 
@@ -62,23 +59,23 @@ fn open_right<'a>(
 }
 
 /// A left row, part of the way through its partners.
-struct Seeker {
-    row: Row,
-    is_matched: bool,
+pub(super) struct Seeker {
+    pub row: Row,
+    pub is_matched: bool,
 }
 
 /// What becomes of a left row when it has met a candidate.
-struct Meeting {
+pub(super) struct Meeting {
     /// Whether a row has come out.
-    gives: bool,
+    pub gives: bool,
     /// Whether the left row is done with.
-    ends: bool,
+    pub ends: bool,
 }
 
 impl Seeker {
     /// Meets the candidate that is on `out` from `start`, or `None` if there are no more. Leaves in its
     /// place whatever row comes out. If that cannot be [computed](Run::compute), hands the candidate back.
-    fn meet(
+    pub fn meet(
         &mut self,
         (join, params): (&Join, &Row),
         start: Option<usize>,
@@ -320,95 +317,6 @@ impl Cursor for MergeJoin<'_> {
                     self.held = Some(out.drain(start..).collect());
                     return Ok(Next::Pending);
                 }
-            }
-        }
-    }
-}
-
-struct Hash<'a> {
-    join: &'a Join,
-    keys: &'a [HashKey],
-    left: BoxCursor<'a>,
-    /// Absent once its rows are held. It is read only when there is a left row.
-    right: Option<BoxCursor<'a>>,
-    params: Row,
-    partners: HashMap<Key, Vec<Row>>,
-    /// A left row, its key unless that matches nothing, and how many candidates it has met.
-    current: Option<(Seeker, Option<Key>, usize)>,
-    lease: Option<Lease>,
-}
-
-impl Hash<'_> {
-    fn key(&self, side: fn(&HashKey) -> &Expr, row: &Row, run: &Run) -> Result<Option<Key>> {
-        let mut key = Key::EMPTY;
-        for part in self.keys {
-            let value = side(part).eval(row, &run.context(&self.params))?;
-            if value.is_null() && !part.null_safe {
-                return Ok(None);
-            }
-            key.push(&value);
-        }
-        Ok(Some(key))
-    }
-
-    /// Reads the right side, and says whether it has come to the end.
-    fn gather(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<bool> {
-        let one_is_enough = !self.join.kind.keeps_right() && self.join.residual.is_empty();
-        while let Some(right) = &mut self.right {
-            let row = match right.next_row(run, out)? {
-                Next::Row(row) => row,
-                Next::End => break,
-                Next::Pending => return Ok(false),
-            };
-            let Some(key) = run.compute(|| self.key(|key| &key.right, &row, run))? else {
-                put_back(self.right.as_mut().expect("it has given a row"), row);
-                return Ok(false);
-            };
-            let Some(key) = key else { continue };
-            let (lease, key_bytes) =
-                (self.lease.get_or_insert_with(|| run.lease()), key.heap_size());
-            let same_key = self.partners.entry(key).or_default();
-            if same_key.is_empty() {
-                lease.grow(size_of::<(Key, Vec<Row>, [Row; 4])>() + key_bytes)?;
-            } else if one_is_enough {
-                continue;
-            }
-            lease.hold(std::slice::from_ref(&row))?;
-            same_key.push(row);
-            if one_is_enough && self.keys.is_empty() {
-                break;
-            }
-        }
-        self.right = None;
-        Ok(true)
-    }
-}
-
-impl Cursor for Hash<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        loop {
-            if self.current.is_none() {
-                let start = pull!(self.left, run, out);
-                let row = Row::from_iter(out.drain(start..));
-                let Some(key) = run.compute(|| self.key(|key| &key.left, &row, run))? else {
-                    return Ok(put_back(&mut self.left, row));
-                };
-                self.current = Some((Seeker { row, is_matched: false }, key, 0));
-            }
-            if !self.gather(run, out)? || run.must_yield() {
-                return Ok(Next::Pending);
-            }
-            let (seeker, key, met) = self.current.as_mut().expect("it was set above");
-            let right = key.as_ref().and_then(|key| self.partners.get(key)?.get(*met));
-            let start = right.map(|_| out.len());
-            out.extend_from_slice(right.map_or(&[], |row| row));
-            let Ok(meeting) = seeker.meet((self.join, &self.params), start, run, out)? else {
-                return Ok(Next::Pending);
-            };
-            *met += 1;
-            self.current.take_if(|_| meeting.ends);
-            if meeting.gives {
-                return Ok(Next::Row(()));
             }
         }
     }

@@ -11,12 +11,16 @@
 
 mod aggregate;
 mod evaluation;
+mod frame;
+mod hash_join;
 mod join;
 mod merge;
 mod pushdown;
+mod recursion;
 mod scan;
 mod siblings;
 mod sort;
+mod window;
 
 use weir_expr::Expr;
 use weir_plan::TableFunction;
@@ -111,6 +115,13 @@ pub(crate) fn open<'a>(step: &'a Step, params: &Row) -> BoxCursor<'a> {
         }
         Step::FlatMap { input, function } => {
             Box::new(FlatMap { input: open(input, params), function, params: own(), current: None })
+        }
+        Step::Window { input, over } => {
+            Box::new(window::Window::new(open(input, params), over, own()))
+        }
+        Step::Recursive(recursive) => Box::new(recursion::Recursion::new(recursive, params)),
+        &Step::WorkingTable { param, width } => {
+            Box::new(recursion::WorkingTable::new(params[param].clone(), width))
         }
         Step::Fallback { eager, lazy } => {
             Box::new(Fallback { input: open(eager, params), lazy: Some(lazy), params: own() })

@@ -246,7 +246,7 @@ pub(super) fn is_fixed(plan: &Plan, column: usize) -> bool {
         Plan::Aggregate { input, group, .. } => {
             group.get(column).is_some_and(|&c| is_fixed(input, c))
         }
-        Plan::TopK { input, .. } | Plan::FlatMap { input, .. } => {
+        Plan::TopK { input, .. } | Plan::Window { input, .. } | Plan::FlatMap { input, .. } => {
             column < input.width() && is_fixed(input, column)
         }
         Plan::Join { kind, left, right, .. } => match column.checked_sub(left.width()) {
@@ -254,7 +254,10 @@ pub(super) fn is_fixed(plan: &Plan, column: usize) -> bool {
             Some(column) => *kind == JoinKind::Inner && is_fixed(right, column),
         },
         Plan::Union(_) => plan.as_barrier().is_some_and(|view| is_fixed(view, column)),
-        Plan::Table { .. } | Plan::View { .. } => false,
+        Plan::Table { .. }
+        | Plan::View { .. }
+        | Plan::Recursive { .. }
+        | Plan::WorkingTable { .. } => false,
     }
 }
 

@@ -8,15 +8,16 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
-use weir_plan::{JoinKind, Plan, is_system_table};
+use weir_plan::{JoinKey, JoinKind, Plan, is_system_table};
 use weir_types::{Result, fuel};
 
 use super::block::{Block, Sources};
 use super::estimate::{CATEGORY_ROWS, FILTER_SHARE, MOST, Planned, Want};
-use super::facts::{as_equality, equality, is_unique};
+use super::facts::{as_equality, equality, is_unique, lists};
+use super::seek::{listing, scans_all};
 use super::{Planner, sorted};
 use crate::limits::{MAX_STARTS_TRIED, PLANNED_NODE_FUEL};
-use crate::step::{HashKey, Join, Limit, Method, Step};
+use crate::step::{HashKey, Join, Limit, Method, Seek, Step};
 
 /// Some of a block's sources, joined.
 #[derive(Default)]
@@ -213,10 +214,7 @@ impl Planner<'_> {
 
         // As a probe, it sees each earlier column that it is tested against as a parameter.
         let is_repeatable = !self.is_volatile(&source.plan);
-        let (left_rows, is_left_single) = match &joined.planned {
-            Some(left) if !left.is_single => (left.rows.max(2.0), false),
-            _ => (1.0, true),
-        };
+        let (left_rows, is_left_single) = joined.rows();
         // Each probe of numbered rows would number a whole partition again.
         let is_numbered = !is_left_single && source.plan.operators().any(numbers_all);
         // Planning a subquery in both ways would double the work with each level of nesting. So once the tries
@@ -224,8 +222,11 @@ impl Planner<'_> {
         let is_subquery = !matches!(*source.plan, Plan::Table { .. });
         let prefers_whole = is_numbered || is_subquery && left_rows >= CATEGORY_ROWS;
         let may_probe = is_repeatable && !(prefers_whole && self.tries_left == 0);
+        let listing =
+            listing(&due.linking_risky, &source.columns).filter(|_| may_probe && !is_subquery);
         let probing = if may_probe { &due.linking[..] } else { &[] };
-        let arguments = probing.iter().flat_map(Expr::columns).filter(|c| !is_own(c)).unique();
+        let arguments =
+            probing.iter().chain(listing).flat_map(Expr::columns).filter(|c| !is_own(c)).unique();
         let (arguments, first_param) = (arguments.collect_vec(), self.params);
         let as_param = |column| match arguments.iter().position(|&known| known == column) {
             Some(at) => Expr::Param(first_param + at),
@@ -235,10 +236,14 @@ impl Planner<'_> {
         let known = due.known.iter().filter(|_| !may_probe);
         let tests = tests.chain(due.own.iter().chain(known).cloned()).collect();
         let (probe, layout) = self.with_params(arguments.len(), |this| {
-            this.read(task, nth, (tests, &due.own_risky), &want)
+            let listing = listing.map(|test| test.replace_columns(as_param));
+            this.read_by_list(task, nth, (tests, &due.own_risky), listing, &want)
         })?;
 
-        let each = if source.kind.keeps_right() { probe.cost } else { probe.effort(&want) };
+        // A left row that has no partner must read to the end to know that.
+        let reads_all =
+            source.kind.keeps_right() || !arguments.is_empty() && scans_all(&probe.step);
+        let each = if reads_all { probe.cost } else { probe.effort(&want) };
         let rows = left_rows
             * match source.kind {
                 JoinKind::Inner => probe.rows,
@@ -261,11 +266,7 @@ impl Planner<'_> {
             return Ok(candidate);
         }
         let is_keyed = each < CATEGORY_ROWS && !arguments.is_empty();
-        let placed = |key: &SortKey| {
-            let column = key.column + source.columns.start;
-            Some(SortKey { column: candidate.layout.iter().position(|&c| c == column)?, ..*key })
-        };
-        let order = want.order.iter().take(candidate.right.ordered).map_while(placed).collect_vec();
+        let order = candidate.order(&want, source.columns.start);
         // Merging lists of one row each would only be a sort, and would hide the need for a ranking.
         if leads && is_keyed && !order.is_empty() && !candidate.right.is_single {
             candidate.method =
@@ -293,6 +294,33 @@ impl Planner<'_> {
         }
         candidate.hash(due.linking, block, left_rows);
         Ok(candidate)
+    }
+
+    /// Like [`read`](Self::read), but looks up the values that a test is `listing`, if that spares a scan.
+    fn read_by_list(
+        &mut self,
+        task: &Task,
+        nth: usize,
+        (tests, risky): (Vec<Expr>, &[Expr]),
+        listing: Option<Expr>,
+        want: &Want,
+    ) -> Result<(Planned, Vec<usize>)> {
+        let Some((column, list)) = listing.and_then(|test| lists(&test).pop()) else {
+            return self.read(task, nth, (tests, risky), want);
+        };
+        let (source, plain) =
+            (&task.block.sources[nth], self.read(task, nth, (tests.clone(), risky), want)?);
+        let start = source.columns.start;
+        let local = |tests: &[Expr]| tests.iter().map(|t| t.map_columns(|c| c - start)).collect();
+        let on = vec![JoinKey { left: column - start, right: 0, null_safe: false }];
+        let rows = Plan::clone(&source.plan).join(JoinKind::Inner, list, on, None);
+        let listed = self.plan(&rows.select(0..source.columns.len()), local(&tests), want)?;
+        let is_better = listed.is_keyed() && !plain.0.is_keyed();
+        Ok(if is_better {
+            (listed.filter(local(risky)), source.columns.clone().collect())
+        } else {
+            plain
+        })
     }
 
     /// The rows of source `nth` that pass some leakproof tests and then some others, and which of the
@@ -355,6 +383,17 @@ impl Task<'_, '_> {
 }
 
 impl Candidate {
+    /// As much of the wanted order as its right side gives, whose first column is the block's column `start`.
+    fn order(&self, want: &Want, start: usize) -> Vec<SortKey> {
+        let placed = |key: &SortKey| {
+            Some(SortKey {
+                column: self.layout.iter().position(|&c| c == key.column + start)?,
+                ..*key
+            })
+        };
+        want.order.iter().take(self.right.ordered).map_while(placed).collect()
+    }
+
     /// Makes it a hash join on the `linking` tests. Its right side has no parameters of this join.
     fn hash(&mut self, linking: Vec<Expr>, block: &Block, left_rows: f64) {
         let own: Sources = 1 << self.visit.source;
@@ -373,13 +412,25 @@ impl Candidate {
                 None => others.push(test.clone()),
             }
         }
-        let pairs = if keys.is_empty() { left_rows * self.right.rows } else { left_rows };
         self.residual.splice(..0, others);
-        (self.method, self.cost) = (Method::Hash(keys), (2.0 * self.right.cost + pairs).min(MOST));
+        let seek = Seek::among(&self.residual, block, own)
+            .filter(|seek| keys.is_empty() || seek.is_narrow());
+        let is_narrow = !keys.is_empty() || seek.as_ref().is_some_and(Seek::is_narrow);
+        let pairs = if is_narrow { left_rows } else { left_rows * self.right.rows };
+        self.cost = (2.0 * self.right.cost + pairs).min(MOST);
+        self.method = Method::Hash(keys, seek.map(Box::new));
     }
 }
 
 impl Joined {
+    /// How many rows there are taken to be, and whether there is at most one.
+    fn rows(&self) -> (f64, bool) {
+        match &self.planned {
+            Some(left) if !left.is_single => (left.rows.max(2.0), false),
+            _ => (1.0, true),
+        }
+    }
+
     fn may_add(&self, block: &Block, nth: usize) -> bool {
         let is_inner = block.sources[nth].kind == JoinKind::Inner;
         self.sources >> nth & 1 == 0
@@ -460,7 +511,11 @@ impl Joined {
                     _ => (left.startup + right.startup, left.ordered),
                 }
             }
-            Method::Hash(keys) => {
+            Method::Hash(keys, seek) => {
+                if let Some(seek) = seek {
+                    seek.left.iter_mut().flatten().for_each(|expr| *expr = self.localized(expr));
+                    seek.right = localized(&seek.right, &layout);
+                }
                 for key in keys {
                     (key.left, key.right) =
                         (self.localized(&key.left), localized(&key.right, &layout));
@@ -515,7 +570,8 @@ fn needed_before(visits: &[Visit], leader: usize) -> Vec<usize> {
     sources
 }
 
-/// Whether `plan` numbers every row of its partitions.
+/// Whether `plan` needs every row of its partitions to give any.
 fn numbers_all(plan: &Plan) -> bool {
     matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some() && top.limit.is_none())
+        || matches!(plan, Plan::Window { .. })
 }

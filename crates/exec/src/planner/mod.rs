@@ -19,10 +19,13 @@ mod join;
 mod narrow;
 mod pages;
 mod pattern;
+mod recursion;
+mod seek;
 mod stored;
 mod top;
 mod variants;
 mod views;
+mod window;
 
 use std::collections::BTreeMap;
 
@@ -65,6 +68,8 @@ pub(crate) struct Planner<'a> {
     pub computes_constants: bool,
     /// For each parameter that a view is filtered by but that is not a whole key, how many rows are taken to have it.
     param_rows: BTreeMap<usize, f64>,
+    /// The recursions whose steps are being planned, each with the parameter that has its working table.
+    working_tables: Vec<(usize, usize)>,
     tries_left: usize,
     aggregates_left: usize,
 }
@@ -102,6 +107,7 @@ impl<'a> Planner<'a> {
             hoisted: HashMap::default(),
             computes_constants: true,
             param_rows: BTreeMap::new(),
+            working_tables: Vec::new(),
             tries_left: MAX_OPERATORS_TRIED,
             aggregates_left: MAX_AGGREGATES_TRIED,
         }
@@ -183,6 +189,11 @@ impl<'a> Planner<'a> {
                 self.aggregate(input, group, aggregates, tests, want)
             }
             Plan::TopK { input, top } => self.top(input, top, tests, want),
+            Plan::Window { input, over } => self.window(input, over, tests, want),
+            Plan::Recursive { seed, step, recursion } => {
+                self.recursive((seed, step, recursion), tests, want)
+            }
+            &Plan::WorkingTable { id, width } => Ok(self.working_table(id, width)?.filter(tests)),
             Plan::Union(_) if let Some(view) = plan.as_barrier() => self.plan(view, tests, want),
             Plan::Union(inputs) => {
                 let branches = inputs.iter().map(|input| self.plan(input, tests.clone(), want));

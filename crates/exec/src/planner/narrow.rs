@@ -17,7 +17,12 @@ pub(super) fn narrow(plan: &mut Plan, read: &Columns) -> Vec<Columns> {
         |columns: &Columns, width: usize| Columns::from_iter(columns.range(..width).copied());
     drop_unread_aggregates(plan, read);
     match plan {
-        Plan::Table { .. } | Plan::View { .. } | Plan::Constant { .. } => Vec::new(),
+        Plan::Table { .. }
+        | Plan::View { .. }
+        | Plan::Constant { .. }
+        | Plan::WorkingTable { .. } => Vec::new(),
+        Plan::Window { input, over } => vec![&within(read, input.width()) | &over.columns()],
+        Plan::Recursive { seed, .. } => vec![(0..seed.width()).collect(); 2],
         Plan::Filter { predicate, .. } => vec![read | &predicate.columns()],
         Plan::Project { exprs, .. } => {
             // An expression could fail on the NULL that stands for an aggregate.

@@ -16,6 +16,7 @@ use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
 
 impl Planner<'_> {
     pub(super) fn prepare(&mut self, plan: &mut Plan) -> Result<()> {
+        self.join_totals(plan);
         self.settle_ties(plan, true);
         if self.reads_views {
             // A parameter cannot fail, whatever it stands for.
@@ -175,6 +176,7 @@ impl Planner<'_> {
             let definition = &self.catalog.view(id).ok_or_else(gone)?.query.plan;
             super::foresee(definition)?;
             let mut definition = definition.clone();
+            self.join_totals(&mut definition);
             self.settle_ties(&mut definition, false);
             self.hoist(&mut definition, true);
             let read = read.unwrap_or_else(|| (0..definition.width()).collect());

@@ -212,7 +212,7 @@ fn rows_are_numbered_if_their_neighbours_are_far_or_all_are_wanted() {
          CREATE MATERIALIZED VIEW far WITH (key = 'site') AS
            SELECT site, id, lag(value, 5000) OVER (PARTITION BY site ORDER BY id) FROM readings",
     );
-    let is_numbered = |sql: &str| explain(&database, sql).steps.contains("numbered");
+    let is_numbered = |sql: &str| explain(&database, sql).steps.contains("Window (lag");
     assert!(!is_numbered("SELECT * FROM near WHERE site = 1 ORDER BY id LIMIT 9000"));
     assert!(is_numbered("SELECT * FROM far WHERE site = 1 ORDER BY id LIMIT 9000"));
     assert!(is_numbered("SELECT sum(lag) FROM near WHERE site = 1"));
@@ -226,7 +226,7 @@ fn a_partition_is_not_numbered_again_for_each_of_its_rows() {
     );
     let read = "SELECT lag(value) OVER (PARTITION BY sensor ORDER BY id) FROM shown WHERE site = 1";
     let steps = explain(&database, read).steps;
-    assert!(steps.contains("by hashing") && !steps.contains("by lookups"), "{steps}");
+    assert!(steps.matches("Scan").count() == 1 && !steps.contains("by lookups"), "{steps}");
 }
 
 #[test]

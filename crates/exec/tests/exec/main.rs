@@ -7,6 +7,7 @@ mod costs;
 mod database;
 mod differential;
 mod generate;
+mod growth;
 mod isolation;
 mod learned;
 mod memory;

@@ -33,6 +33,9 @@ pub fn evaluate(plan: &Plan, data: &Data) -> Option<Vec<Row>> {
             let rows = evaluate(&data.catalog.view(*id).unwrap().query.plan, data)?;
             rows.iter().map(|row| row[..*width].into()).collect()
         }
+        Plan::Window { .. } | Plan::Recursive { .. } | Plan::WorkingTable { .. } => {
+            unreachable!("these are compared with PostgreSQL instead")
+        }
         Plan::Table { id, .. } => data.rows[id].clone(),
         Plan::Constant { rows, .. } => rows.iter().map(|row| compute(row, &[])).collect(),
         Plan::Filter { predicate, .. } => {

@@ -31,6 +31,8 @@ pub(super) struct Deferred {
 pub(super) enum Kind {
     /// An aggregate whose column `i` is argument `i`.
     Aggregate(Aggregate),
+    /// `GROUPING`: a bit for each argument, which is set if the grouping set leaves it out.
+    Grouping,
     /// A function over the rows that share some arguments.
     Window {
         partition: Vec<usize>,
@@ -44,7 +46,7 @@ pub(super) enum Kind {
 
 impl Kind {
     pub fn is_aggregate(&self) -> bool {
-        matches!(self, Kind::Aggregate(_))
+        matches!(self, Kind::Aggregate(_) | Kind::Grouping)
     }
 
     pub fn is_window(&self) -> bool {
@@ -65,8 +67,8 @@ pub(super) struct Stage {
     /// Whether equal rows have been given numbers, which `order` ends with.
     pub is_numbered: bool,
     realized: HashMap<usize, Expr>,
-    /// The volatile keys of windows, and the column that holds each.
-    volatile_keys: Vec<(Expr, usize)>,
+    /// The keys of windows, and the column that holds each.
+    window_keys: Vec<(Expr, usize)>,
 }
 
 impl Stage {
@@ -75,8 +77,8 @@ impl Stage {
     }
 
     pub fn ordered(plan: Plan, order: Order) -> Stage {
-        let (realized, volatile_keys) = Default::default();
-        Stage { plan, order, base: None, is_numbered: false, realized, volatile_keys }
+        let (realized, window_keys) = Default::default();
+        Stage { plan, order, base: None, is_numbered: false, realized, window_keys }
     }
 
     /// Follows each row by what a function yields for it, in order. Returns the first new column.
@@ -102,17 +104,17 @@ impl Stage {
 
     /// The column that holds a key of a window. As in PostgreSQL, like keys have one value, even if volatile.
     pub fn window_key(&mut self, key: Expr) -> usize {
-        if let Some(&(_, column)) = self.volatile_keys.iter().find(|(known, _)| *known == key) {
+        if let Some(&(_, column)) = self.window_keys.iter().find(|(known, _)| *known == key) {
             return column;
         }
         let column = self.columns(vec![key.clone()])[0];
-        self.volatile_keys.extend(key.is_volatile().then_some((key, column)));
+        self.window_keys.push((key, column));
         column
     }
 
     /// Gives the value of each volatile key of a window to the first of `targets` that repeats it.
     pub fn share_window_keys(&self, targets: &mut [Expr]) {
-        for (key, column) in &self.volatile_keys {
+        for (key, column) in self.window_keys.iter().filter(|(key, _)| key.is_volatile()) {
             if let Some(target) = targets.iter_mut().find(|target| *target == key) {
                 *target = Expr::Column(*column);
             }
@@ -168,6 +170,9 @@ impl Binder<'_> {
 
     /// Refuses what needs more than one row, in a clause that sees rows one at a time.
     pub(super) fn require_per_row(&self, expr: &Expr, clause: &str) -> Result<()> {
+        if self.has(expr, |kind| *kind == Kind::Grouping) {
+            bail!(GROUPING_ERROR, "grouping operations are not allowed in {clause}");
+        }
         if self.has(expr, Kind::is_aggregate) {
             bail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}");
         }
@@ -303,24 +308,15 @@ impl Binder<'_> {
     }
 
     fn compute(&mut self, stage: &mut Stage, kind: Kind, args: Vec<Expr>) -> Result<Expr> {
-        let mut args = self.realize_all(stage, args)?;
+        let args = self.realize_all(stage, args)?;
         match kind {
-            Kind::Aggregate(_) => {
+            Kind::Aggregate(_) | Kind::Grouping => {
                 bail!(GROUPING_ERROR, "aggregate functions are not allowed here")
             }
             Kind::Subquery(_) | Kind::Field(_) => unreachable!("a subquery is guarded first"),
             Kind::SetFunction(kind) => stage.expand(kind, args).map(Expr::Column),
             Kind::Window { partition, function } => {
-                let sorted = function.order().iter().map(|key| key.column);
-                for at in partition.iter().copied().chain(sorted) {
-                    if args[at].is_volatile() {
-                        args[at] = Expr::Column(stage.window_key(args[at].clone()));
-                    }
-                }
-                let columns = stage.columns(args);
-                let partition = partition.iter().map(|&arg| columns[arg]).collect();
-                let given = stage.order.clone();
-                stage.then(|plan| self.window(plan, partition, function, &columns, &given))?;
+                stage.add_window(&partition, function, args)?;
                 Ok(Expr::Column(stage.plan.width() - 1))
             }
         }

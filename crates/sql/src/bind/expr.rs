@@ -51,8 +51,7 @@ impl Binder<'_> {
             }
             NodeEnum::RowExpr(_) => Err(Error::unsupported("a row outside a comparison")),
             NodeEnum::NamedArgExpr(_) => Err(Error::unsupported("a named argument")),
-            NodeEnum::GroupingFunc(_) => Err(Error::unsupported("GROUPING")),
-            NodeEnum::GroupingSet(_) => Err(Error::unsupported("GROUPING SETS, ROLLUP or CUBE")),
+            NodeEnum::GroupingFunc(call) => self.grouping(&call.args),
             NodeEnum::CurrentOfExpr(_) => Err(Error::unsupported("WHERE CURRENT OF")),
             NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) => Err(Error::unsupported("XML")),
             NodeEnum::MergeSupportFunc(_) => Err(Error::unsupported("MERGE_ACTION")),

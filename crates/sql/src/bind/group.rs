@@ -3,13 +3,17 @@
 //! A query's expressions are bound over its input rows like any others, and then rewritten here to be
 //! over its groups. A column that is left over after that is an error, unless its table's primary key
 //! is grouped by: then grouping by the column too changes nothing, and makes it available.
+//!
+//! Several grouping sets are a union of aggregates, so in a view each is kept like any other aggregate.
 
 use weir_expr::{Aggregate, Expr};
+use weir_plan::Plan;
 use weir_types::{HashMap, Result};
 
 use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
 use super::order::Order;
+use crate::algebra::columns;
 use crate::ast::bail;
 use crate::limits::size;
 use crate::symbol::as_deferred;
@@ -18,22 +22,37 @@ use crate::symbol::as_deferred;
 #[derive(Default)]
 struct Grouping {
     keys: Vec<Expr>,
+    /// For each grouping set, the keys that it leaves out.
+    absent: Vec<Vec<usize>>,
     /// The deferred parts that are aggregates.
     aggregates: Vec<usize>,
     /// What each other deferred part has become. A volatile one must not become two.
     regrouped: HashMap<usize, Expr>,
 }
 
+impl Grouping {
+    /// Whether every set has `key`.
+    fn always_has(&self, key: &Expr) -> bool {
+        let place = self.keys.iter().position(|other| other == key);
+        place.is_some_and(|place| self.absent.iter().all(|absent| !absent.contains(&place)))
+    }
+}
+
 impl Binder<'_> {
-    /// Groups the rows of `stage` by `keys`, and rewrites `exprs` to be over the groups.
+    /// Groups the rows of `stage` by each of `sets`, and rewrites `exprs` to be over the groups.
     pub(super) fn group(
         &mut self,
         mut stage: Stage,
-        keys: Vec<Expr>,
+        sets: Vec<Vec<Expr>>,
         exprs: &mut [Expr],
     ) -> Result<Stage> {
         let mut grouping = Grouping::default();
-        keys.into_iter().for_each(|key| add(&mut grouping.keys, key));
+        sets.iter().flatten().for_each(|key| add(&mut grouping.keys, key.clone()));
+        self.budget.charge((sets.len() - 1) * grouping.keys.len())?;
+        let absent = |set: &Vec<Expr>| {
+            (0..grouping.keys.len()).filter(|&key| !set.contains(&grouping.keys[key])).collect()
+        };
+        grouping.absent = sets.iter().map(absent).collect();
         let folding = grouping
             .keys
             .iter()
@@ -48,13 +67,14 @@ impl Binder<'_> {
 
         // Keys and sort keys must be columns. They are all computed by one projection.
         let key_count = grouping.keys.len();
+        let outputs = Vec::from_iter(grouping.absent.iter().map(|it| self.outputs(&grouping, it)));
         let mut needed = self.realize_all(&mut stage, grouping.keys)?;
         let mut aggregates: Vec<Aggregate> = Vec::new();
         for index in grouping.aggregates {
             let Deferred { mut args, kind: Kind::Aggregate(mut aggregate) } =
                 self.deferred[index].clone()
             else {
-                unreachable!("only aggregates were collected")
+                continue;
             };
             // The other arguments are computed only for the rows that pass the filter.
             let mut conditions = Vec::new();
@@ -72,8 +92,42 @@ impl Binder<'_> {
         let sort_keys = aggregates.iter_mut().flat_map(|aggregate| &mut aggregate.order);
         sort_keys.zip(places.drain(key_count..)).for_each(|(key, column)| key.column = column);
         let aggregates = aggregates.into_iter().map(|aggregate| stage.order.feed(aggregate));
-        let groups = stage.plan.aggregate(places, aggregates.collect());
-        Ok(Stage::ordered(groups, Order::arbitrary(0..key_count)))
+        let (aggregates, count) = (Vec::from_iter(aggregates), outputs.len());
+        let mut branches = Vec::new();
+        for (absent, mut outputs) in grouping.absent.iter().zip(outputs) {
+            let input = match branches.len() + 1 == count {
+                true => std::mem::replace(&mut stage.plan, Plan::unit()),
+                false => self.budget.repeat(&stage.plan)?,
+            };
+            let present = (0..key_count).filter(|key| !absent.contains(key));
+            let groups =
+                input.aggregate(present.map(|key| places[key]).collect(), aggregates.clone());
+            outputs.extend((count > 1).then(|| Expr::literal(branches.len() as i64)));
+            let is_whole = outputs == columns(0..groups.width());
+            branches.push(if is_whole { groups } else { groups.project(outputs) });
+        }
+        let set_number = (count > 1).then(|| branches[0].width() - 1);
+        let groups = if count > 1 { Plan::Union(branches) } else { branches.remove(0) };
+        Ok(Stage::ordered(groups, Order::arbitrary((0..key_count).chain(set_number))))
+    }
+
+    /// The row for a group of the set that leaves out the `absent` keys, over its keys and aggregates.
+    fn outputs(&self, grouping: &Grouping, absent: &[usize]) -> Vec<Expr> {
+        let mut columns = (0..).map(Expr::Column);
+        let mut outputs = Vec::new();
+        for key in 0..grouping.keys.len() {
+            outputs.extend(if absent.contains(&key) { Some(Expr::NULL) } else { columns.next() });
+        }
+        let is_absent = |arg: &Expr| absent.iter().any(|&key| grouping.keys[key] == *arg);
+        for Deferred { args, kind } in grouping.aggregates.iter().map(|&at| &self.deferred[at]) {
+            let bits = || args.iter().fold(0, |bits, arg| bits << 1 | i64::from(is_absent(arg)));
+            outputs.extend(if *kind == Kind::Grouping {
+                Some(Expr::literal(bits()))
+            } else {
+                columns.next()
+            });
+        }
+        outputs
     }
 
     /// Adds to `grouping` what `expr` needs.
@@ -84,6 +138,13 @@ impl Binder<'_> {
         }
         if let Some(index) = as_deferred(expr) {
             if self.deferred[index].kind.is_aggregate() {
+                let Deferred { args, kind } = &self.deferred[index];
+                if *kind == Kind::Grouping && !args.iter().all(|arg| grouping.keys.contains(arg)) {
+                    bail!(
+                        GROUPING_ERROR,
+                        "arguments to GROUPING must be grouping expressions of the associated query level"
+                    );
+                }
                 add(&mut grouping.aggregates, index);
                 return Ok(());
             }
@@ -97,7 +158,7 @@ impl Binder<'_> {
         let determined = self.scope().relations.iter().any(|relation| {
             relation.fields.iter().any(|field| field.column == column)
                 && !relation.key.is_empty()
-                && relation.key.iter().all(|&key| grouping.keys.contains(&Expr::Column(key)))
+                && relation.key.iter().all(|&key| grouping.always_has(&Expr::Column(key)))
         });
         if !determined {
             bail!(

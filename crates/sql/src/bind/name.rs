@@ -39,6 +39,7 @@ fn own_name<'a>(node: &'a Node, headings: &'a Headings) -> Option<&'a str> {
         NodeEnum::CaseExpr(case) => own_name(case.defresult.as_ref()?),
         NodeEnum::AExpr(operation) if operation.kind() == AExprKind::AexprNullif => Some("nullif"),
         NodeEnum::AArrayExpr(_) => Some("array"),
+        NodeEnum::GroupingFunc(_) => Some("grouping"),
         NodeEnum::CoalesceExpr(_) => Some("coalesce"),
         NodeEnum::MinMaxExpr(extreme) if extreme.op() == MinMaxOp::IsLeast => Some("least"),
         NodeEnum::MinMaxExpr(_) => Some("greatest"),

@@ -331,9 +331,13 @@ fn streams_in_order(plan: &Plan, positions: &[usize]) -> bool {
         // The planner takes the sources of joins in any order, outer ones too, and may add a list to start from.
         // So it is asked for the order, and sorts only as far as its choice makes that necessary.
         Plan::Join { .. } => false,
-        Plan::Table { .. } | Plan::View { .. } | Plan::Aggregate { .. } | Plan::TopK { .. } => {
-            false
-        }
+        Plan::Table { .. }
+        | Plan::View { .. }
+        | Plan::Aggregate { .. }
+        | Plan::TopK { .. }
+        | Plan::Window { .. }
+        | Plan::Recursive { .. }
+        | Plan::WorkingTable { .. } => false,
     }
 }
 

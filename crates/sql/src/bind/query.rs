@@ -1,9 +1,7 @@
-//! Whole queries: `WITH`, set operations, `VALUES`, and the `ORDER BY` and `LIMIT` that end them.
+//! Whole queries: set operations, `VALUES`, and the `ORDER BY` and `LIMIT` that end them.
 
-use pg_query::protobuf::{
-    CteMaterialize, LimitOption, LockWaitPolicy, SelectStmt, SetOperation, WithClause,
-};
-use pg_query::{Node, NodeEnum};
+use pg_query::Node;
+use pg_query::protobuf::{LimitOption, LockWaitPolicy, SelectStmt, SetOperation};
 use weir_expr::{CastContext, Expr, Resolver, SortKey, Typed};
 use weir_plan::{JoinKind, Numbering, OutputColumn, Plan, Query, Top};
 use weir_types::{Result, Type};
@@ -18,8 +16,6 @@ use crate::ast::{self, bail, cast, refuse};
 use crate::limits;
 use crate::optimize::{inline, optimize};
 use crate::symbol::innermost_level;
-
-const MAX_CTES: usize = 1024;
 
 /// The result of a query. Columns of the plan past the visible ones are there to be sorted by.
 #[derive(Clone)]
@@ -58,18 +54,6 @@ impl Rows {
         };
         self.columns.iter().enumerate().map(value).collect()
     }
-}
-
-/// A query of a `WITH` clause. Each reference gets a copy, to be optimized where it stands.
-pub(super) struct Cte {
-    name: String,
-    /// Absent for a write with no `RETURNING`.
-    rows: Option<Rows>,
-    used: bool,
-    /// The steps that a reference to it reads.
-    reads: Vec<usize>,
-    /// If it is volatile, the level from which it is the same for all rows.
-    fixed_from: Option<usize>,
 }
 
 /// Which of the rows that tie in its `ORDER BY` a limit keeps.
@@ -193,74 +177,6 @@ impl Binder<'_> {
         inline(plan, &definition)
     }
 
-    /// Runs `bind` with the queries of a `WITH` clause in reach.
-    pub(super) fn with<T>(
-        &mut self,
-        clause: &Option<WithClause>,
-        bind: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
-        let may_write = std::mem::take(&mut self.is_outermost);
-        let Some(clause) = clause else { return bind(self) };
-        refuse(clause.recursive, "WITH RECURSIVE")?;
-        let first = self.ctes.len();
-        for cte in &clause.ctes {
-            let cte = cast!(cte, CommonTableExpr);
-            let name = cte.ctename.clone();
-            if self.ctes[first..].iter().any(|earlier| earlier.name == name) {
-                bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
-            }
-            if self.ctes.len() == MAX_CTES {
-                return Err(limits::too_complex());
-            }
-            refuse(cte.search_clause.is_some() || cte.cycle_clause.is_some(), "SEARCH or CYCLE")?;
-            let query = ast::required(&cte.ctequery)?;
-            let writes = !matches!(query.node, Some(NodeEnum::SelectStmt(_)));
-            if writes && !may_write {
-                bail!(
-                    FEATURE_NOT_SUPPORTED,
-                    "WITH clause containing a data-modifying statement must be at the top level"
-                );
-            }
-            let ((rows, fixed_from), reads) = self.reading(|binder| match writes {
-                true => Ok((binder.write_in_with(query)?, None)),
-                false => binder.once(|binder| binder.subselect(query)).map(|(r, at)| (Some(r), at)),
-            })?;
-            let Some(mut rows) = rows else {
-                self.ctes.push(Cte { name, rows: None, used: false, reads, fixed_from });
-                continue;
-            };
-            let (available, specified) = (rows.columns.len(), cte.aliascolnames.len());
-            if specified > available {
-                bail!(
-                    INVALID_COLUMN_REFERENCE,
-                    "WITH query \"{name}\" has {available} columns available but {specified} columns specified"
-                );
-            }
-            for (column, alias) in rows.columns.iter_mut().zip(ast::names(&cte.aliascolnames)?) {
-                column.name = alias.to_owned();
-            }
-            if cte.ctematerialized() == CteMaterialize::Always {
-                rows.plan = shield(rows.plan);
-            }
-            self.ctes.push(Cte { name, rows: Some(rows), used: false, reads, fixed_from });
-        }
-        let result = bind(self);
-        self.ctes.truncate(first);
-        result
-    }
-
-    pub(super) fn cte(&mut self, name: &str) -> Result<Option<Rows>> {
-        let Some(cte) = self.ctes.iter_mut().rfind(|cte| cte.name == name) else { return Ok(None) };
-        let Some(Rows { plan, order, columns }) = &cte.rows else {
-            bail!(FEATURE_NOT_SUPPORTED, "WITH query \"{name}\" does not have a RETURNING clause");
-        };
-        let plan = if cte.used { self.budget.repeat(plan)? } else { self.budget.copy(plan)? };
-        cte.used = true;
-        self.steps_read.extend(&cte.reads);
-        self.sharing.fix_from(cte.fixed_from);
-        Ok(Some(Rows { plan, order: order.clone(), columns: columns.clone() }))
-    }
-
     fn set_operation(&mut self, select: &SelectStmt) -> Result<Rows> {
         let (construct, kind) = match select.op() {
             SetOperation::SetopIntersect => ("INTERSECT", Some(JoinKind::Semi)),
@@ -268,7 +184,7 @@ impl Binder<'_> {
             _ => ("UNION", None),
         };
         let mut left = self.query(ast::required(&select.larg)?)?;
-        let mut right = self.query(ast::required(&select.rarg)?)?;
+        let (mut right, recursion) = self.second_term(select, &mut left)?;
         let width = left.columns.len();
         if right.columns.len() != width {
             bail!(SYNTAX_ERROR, "each {construct} query must have the same number of columns");
@@ -282,6 +198,9 @@ impl Binder<'_> {
                 require_groupable(&ty)?;
             }
             types.push(ty);
+        }
+        if let Some(recursion) = recursion {
+            return recursion.finish(select, left, right.plan.project(of_right), &types);
         }
         let outputs = left.columns.iter().map(|column| &*column.name).zip(types);
         let is_as_it_is = of_left == columns(0..width);
@@ -417,6 +336,12 @@ impl Binder<'_> {
         let value = self.within(Scope::default(), |binder| binder.expr(node))?;
         self.require_simple(&value.0, clause)?;
         refuse(value.0.is_volatile(), &format!("a volatile function in {clause}"))?;
+        let count = self.as_row_count(value, clause)?;
+        let idle = count == Expr::NULL || clause == "OFFSET" && count == Expr::literal(0);
+        Ok((!idle).then_some(count))
+    }
+
+    pub(super) fn as_row_count(&mut self, value: Typed, clause: &str) -> Result<Expr> {
         if CastContext::required(&value.1, &Type::Int8).is_none_or(|c| c > CastContext::Assignment)
         {
             bail!(
@@ -425,15 +350,13 @@ impl Binder<'_> {
                 value.1
             );
         }
-        let count = self.resolver.cast(value, &Type::Int8, CastContext::Assignment)?;
-        let idle = count == Expr::NULL || clause == "OFFSET" && count == Expr::literal(0);
-        Ok((!idle).then_some(count))
+        self.resolver.cast(value, &Type::Int8, CastContext::Assignment)
     }
 }
 
 /// `plan` behind a barrier, unless it takes values from an outer query. Those could pass the barrier only by a copy
 /// of that query, which may be volatile, and would double with each such subquery.
-fn shield(plan: Plan) -> Plan {
+pub(super) fn shield(plan: Plan) -> Plan {
     if innermost_level(&plan).is_some() { plan } else { plan.behind_barrier() }
 }
 

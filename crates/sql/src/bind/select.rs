@@ -100,10 +100,10 @@ impl Binder<'_> {
         let repeated = std::mem::replace(&mut self.repeats_targets, true);
         let order = self.order_by(&select.sort_clause, &mut targets)?;
         let distinct = self.distinct_clause(&select.distinct_clause, &mut targets, &order)?;
-        let group = self.group_by(&select.group_clause, &mut targets)?;
+        let group = self.grouping_sets(select, &mut targets)?;
         self.repeats_targets = repeated;
 
-        let grouped = !group.is_empty()
+        let grouped = !select.group_clause.is_empty()
             || having.is_some()
             || targets.values.iter().any(|(expr, _)| self.has(expr, Kind::is_aggregate));
         let merges_rows = grouped
@@ -125,6 +125,7 @@ impl Binder<'_> {
             let having = having.unwrap_or(Expr::TRUE);
             self.require_per_group(&having, "HAVING")?;
             exprs.push(having);
+            self.reject_recursive_aggregates(&stage.plan, &exprs)?;
             stage = self.group(stage, group, &mut exprs)?;
             self.restrict(&mut stage, exprs.pop().expect("it was pushed above"))?;
         }
@@ -324,28 +325,20 @@ impl Binder<'_> {
         }
     }
 
-    fn group_by(&mut self, clause: &[Node], targets: &mut Targets) -> Result<Vec<Expr>> {
-        let mut group = Vec::new();
-        for node in clause {
-            if let NodeEnum::RowExpr(row) = ast::node(node)? {
-                group.extend(self.group_by(&row.args, targets)?);
-                continue;
-            }
-            // Unlike in ORDER BY, an input column outranks an output column of the same name.
-            let is_input = match bare_name(node) {
-                Some(name) => scope::find(&self.scope().fields, name)?.is_some(),
-                None => false,
-            };
-            let listed = if is_input { None } else { listed(node, "GROUP BY", targets)? };
-            let value = match listed {
-                Some(column) => targets.set_apart(column),
-                None => self.expr(node)?,
-            };
-            self.require_per_row(&value.0, "GROUP BY")?;
-            group.push(self.groupable(value)?.0);
-            check_count(group.len())?;
-        }
-        Ok(group)
+    /// One expression of a `GROUP BY`.
+    pub(super) fn group_key(&mut self, node: &Node, targets: &mut Targets) -> Result<Expr> {
+        // Unlike in ORDER BY, an input column outranks an output column of the same name.
+        let is_input = match bare_name(node) {
+            Some(name) => scope::find(&self.scope().fields, name)?.is_some(),
+            None => false,
+        };
+        let listed = if is_input { None } else { listed(node, "GROUP BY", targets)? };
+        let value = match listed {
+            Some(column) => targets.set_apart(column),
+            None => self.expr(node)?,
+        };
+        self.require_per_row(&value.0, "GROUP BY")?;
+        Ok(self.groupable(value)?.0)
     }
 
     /// The target that an item of `ORDER BY` or `DISTINCT ON` means, added if it is new.

@@ -1,59 +1,79 @@
-//! Window functions, as numberings and joins.
+//! Window functions.
 //!
-//! A partition's aggregate is joined back to its rows. A row's neighbour is the row that the same
-//! numbering puts so many places away, and ties break alike on both sides of that join.
+//! A numbering is a top-k, so that a bound on it becomes a limit. All other calls over one window share
+//! one [`Plan::Window`].
 
 use pg_query::Node;
 use pg_query::protobuf::{FuncCall, WindowDef};
 use prost::Message;
 use weir_expr::{Aggregate, CastContext, Expr, SortKey, Typed};
-use weir_plan::{JoinKey, JoinKind, Numbering, Plan, Top};
-use weir_types::{Error, Result, Type, Value};
+use weir_plan::{Frame, Numbering, Over, Plan, Top, WindowCall};
+use weir_types::{Result, Type};
 
 use super::Binder;
 use super::call::reject_aggregate_syntax;
 use super::deferred::{Deferred, Kind, Stage};
+use super::frame;
 use super::order::{Order, Origin};
-use crate::algebra::columns;
 use crate::ast::{bail, cast, refuse};
 use crate::limits::{Budget, COMPARED_NAMES_PER_NODE};
 
-/// The bit of a window's frame options that says that a frame was written.
-const FRAME_GIVEN: i32 = 1;
-
-/// Column `i` is argument `i`.
+/// A call with `OVER`. Column `i` is argument `i`.
 #[derive(Clone, PartialEq)]
-pub(super) enum WindowFunction {
-    Numbering(Numbering, Vec<SortKey>),
-    Aggregate(Aggregate),
-    /// Argument 0 of the row so many places later, or if there is none, this row's argument 1.
-    Neighbour(i64, Vec<SortKey>),
-    /// Argument 0 of the first row.
-    First(Vec<SortKey>),
+pub(super) struct WindowFunction {
+    function: Function,
+    order: Vec<SortKey>,
+}
+
+#[derive(Clone, PartialEq)]
+enum Function {
+    Numbering(Numbering),
+    Call(Box<WindowCall>),
 }
 
 impl WindowFunction {
     /// Its window's `ORDER BY`.
     pub fn order(&self) -> &[SortKey] {
-        match self {
-            Self::Numbering(_, order) | Self::Neighbour(_, order) | Self::First(order) => order,
-            Self::Aggregate(_) => &[],
-        }
+        &self.order
     }
 
     /// Whether rows that tie in its order can get different values.
     pub fn tells_place(&self) -> bool {
-        matches!(self, Self::Numbering(Numbering::RowNumber, _) | Self::Neighbour(..))
+        match &self.function {
+            Function::Numbering(numbering) => *numbering == Numbering::RowNumber,
+            Function::Call(call) => match &**call {
+                WindowCall::Aggregate(_, frame) | WindowCall::Nth { frame, .. } => {
+                    frame::parts_peers(frame)
+                }
+                WindowCall::Neighbour { .. } | WindowCall::Ntile(_) => true,
+                WindowCall::PercentRank | WindowCall::CumeDist => false,
+            },
+        }
     }
 
     /// Whether it goes by the order in which rows come, for lack of its own.
     pub fn follows_rows(&self) -> bool {
-        matches!(self, Self::Numbering(_, order) | Self::Neighbour(_, order) | Self::First(order) if order.is_empty())
+        self.order.is_empty() && !self.is_total()
+    }
+
+    /// Whether it is an aggregate of the whole partition.
+    fn is_total(&self) -> bool {
+        matches!(&self.function, Function::Call(call) if matches!(&**call, WindowCall::Aggregate(_, frame) if *frame == Frame::WHOLE))
     }
 }
 
 pub(super) fn is_window_function(name: &str) -> bool {
-    numbering(name).is_some() || matches!(name, "lag" | "lead" | "first_value")
+    let others = [
+        "lag",
+        "lead",
+        "first_value",
+        "last_value",
+        "nth_value",
+        "ntile",
+        "percent_rank",
+        "cume_dist",
+    ];
+    numbering(name).is_some() || others.contains(&name)
 }
 
 fn numbering(name: &str) -> Option<Numbering> {
@@ -86,7 +106,6 @@ fn inherit(
     budget: &Budget,
 ) -> Result<WindowDef> {
     budget.charge(known.len() / COMPARED_NAMES_PER_NODE)?;
-    refuse(window.frame_options & FRAME_GIVEN != 0, "a window frame")?;
     if name.is_empty() {
         return Ok(window.clone());
     }
@@ -99,8 +118,14 @@ fn inherit(
     if !window.order_clause.is_empty() && !base.order_clause.is_empty() {
         bail!(WINDOWING_ERROR, "cannot override ORDER BY clause of window \"{name}\"");
     }
+    if window.refname == name && frame::is_given(base) {
+        bail!(WINDOWING_ERROR, "cannot copy window \"{name}\" because it has a frame clause");
+    }
     // Its tree is copied, and bound again. Each byte of that as it is encoded takes about what a node does.
     budget.charge(base.encoded_len())?;
+    if window.refname.is_empty() {
+        return Ok(base.clone());
+    }
     Ok(WindowDef {
         partition_clause: base.partition_clause.clone(),
         order_clause: [&base.order_clause[..], &window.order_clause].concat(),
@@ -117,26 +142,59 @@ impl Binder<'_> {
         over: &WindowDef,
     ) -> Result<Typed> {
         if !is_window_function(name) {
-            return Err(Error::unsupported(format!("the window function {name}")).with_hint(
-                "Use row_number, rank, dense_rank, lag, lead, first_value or an aggregate.",
-            ));
+            weir_expr::Resolver::refuse_if_absent(name)?;
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "OVER specified, but {name} is not a window function nor an aggregate function"
+            );
         }
         reject_aggregate_syntax(name, call)?;
-        let window = self.window_named_by(over)?;
-        let mut operands = self.exprs(&call.args)?;
-        let distance = match (name, operands.len()) {
-            ("lag" | "lead", 2 | 3) => self.distance(operands.remove(1))?,
-            ("lag" | "lead" | "first_value", 1) => 1,
-            (_, 0) if numbering(name).is_some() => 0,
-            _ if numbering(name).is_some() => {
-                bail!(UNDEFINED_FUNCTION, "function {name} takes no arguments")
+        let (window, operands) = (self.window_named_by(over)?, self.exprs(&call.args)?);
+        let (mut args, ty) = self.window_arguments(name, operands)?;
+        let order = self.sort_keys(&window.order_clause, &mut args)?;
+        let frame = self.frame(&window, &order, &mut args)?;
+        let [value, second, default] = [0, 1, 2].map(Expr::Column);
+        let is_backward = matches!(name, "lag" | "last_value");
+        let call = match name {
+            "lag" | "lead" => {
+                WindowCall::Neighbour { value, distance: second, is_backward, default }
             }
+            "ntile" => WindowCall::Ntile(value),
+            "percent_rank" => WindowCall::PercentRank,
+            "cume_dist" => WindowCall::CumeDist,
+            _ => WindowCall::Nth { value, nth: second, is_backward, frame },
+        };
+        let function = numbering(name).map_or(Function::Call(Box::new(call)), Function::Numbering);
+        Ok((self.defer_window(WindowFunction { function, order }, args, &window)?, ty))
+    }
+
+    /// The arguments of a window function, with those that were left out, and its type.
+    fn window_arguments(
+        &mut self,
+        name: &str,
+        mut operands: Vec<Typed>,
+    ) -> Result<(Vec<Expr>, Type)> {
+        let mut count = |operand: Typed| {
+            if CastContext::required(&operand.1, &Type::Int4) != Some(CastContext::Implicit) {
+                bail!(
+                    UNDEFINED_FUNCTION,
+                    "function {name} does not take a count of type {}",
+                    operand.1
+                );
+            }
+            self.cast(operand, &Type::Int4, CastContext::Implicit)
+        };
+        let second = match (name, operands.len()) {
+            (_, 0) if numbering(name).is_some() => return Ok((Vec::new(), Type::Int8)),
+            ("percent_rank" | "cume_dist", 0) => return Ok((Vec::new(), Type::Float8)),
+            ("ntile", 1) => return Ok((vec![count(operands.remove(0))?], Type::Int4)),
+            ("lag" | "lead", 2 | 3) | ("nth_value", 2) => count(operands.remove(1))?,
+            ("lag" | "lead" | "first_value" | "last_value", 1) => Expr::literal(1_i64),
             (_, count) => {
                 bail!(UNDEFINED_FUNCTION, "function {name} does not take {count} arguments")
             }
         };
         let (mut args, ty) = match &operands[..] {
-            [] => (Vec::new(), Type::Int8),
             [value] => self.resolver.settle(value.clone()).map(|(e, ty)| {
                 // The padding of a `character(n)` is in its type alone.
                 let is_padded = matches!(ty.element().unwrap_or(&ty), Type::Bpchar(_));
@@ -144,40 +202,28 @@ impl Binder<'_> {
             })?,
             _ => self.resolver.unify(name, operands)?,
         };
-        let order = self.sort_keys(&window.order_clause, &mut args)?;
-        let function = match name {
-            _ if let Some(numbering) = numbering(name) => {
-                WindowFunction::Numbering(numbering, order)
-            }
-            "lag" => WindowFunction::Neighbour(-distance, order),
-            "lead" => WindowFunction::Neighbour(distance, order),
-            _ => WindowFunction::First(order),
-        };
-        Ok((self.defer_window(function, args, &window)?, ty))
+        args.insert(1, second);
+        Ok((args, ty))
     }
 
     pub(super) fn window_aggregate(
         &mut self,
         aggregate: Aggregate,
-        args: Vec<Expr>,
+        mut args: Vec<Expr>,
         over: &WindowDef,
     ) -> Result<Expr> {
         let window = self.window_named_by(over)?;
-        refuse(!window.order_clause.is_empty(), "an aggregate over a window with ORDER BY")?;
+        refuse(!aggregate.order.is_empty(), "an aggregate's ORDER BY in a window function")?;
         refuse(aggregate.distinct, "DISTINCT in a window function")?;
-        self.defer_window(WindowFunction::Aggregate(aggregate), args, &window)
+        let order = self.sort_keys(&window.order_clause, &mut args)?;
+        let frame = self.frame(&window, &order, &mut args)?;
+        let function = Function::Call(Box::new(WindowCall::Aggregate(aggregate, frame)));
+        self.defer_window(WindowFunction { function, order }, args, &window)
     }
 
     fn window_named_by(&self, over: &WindowDef) -> Result<WindowDef> {
         let name = if over.name.is_empty() { &over.refname } else { &over.name };
         inherit(over, name, &self.windows, &self.budget)
-    }
-
-    fn distance(&mut self, offset: Typed) -> Result<i64> {
-        match self.cast(offset, &Type::Int4, CastContext::Implicit)? {
-            Expr::Literal(Value::Int(distance)) => Ok(distance),
-            _ => Err(Error::unsupported("lag or lead by other than a constant")),
-        }
     }
 
     fn defer_window(
@@ -222,69 +268,65 @@ impl Binder<'_> {
         }
         Ok(())
     }
+}
 
-    /// `plan` with the function's value as its last column. `args` are the columns of its arguments,
-    /// and `given` is the order that the rows come in.
-    pub(super) fn window(
+impl Stage {
+    /// Appends the value of `function`, whose window has the arguments at `partition` as its `PARTITION BY`.
+    pub fn add_window(
         &mut self,
-        plan: Plan,
-        partition: Vec<usize>,
+        partition: &[usize],
         function: WindowFunction,
-        args: &[usize],
-        given: &Order,
-    ) -> Result<Plan> {
-        let is_rank =
-            matches!(function, WindowFunction::Numbering(n, _) if n != Numbering::RowNumber);
-        let top = |order: Vec<SortKey>| {
-            let own = order.into_iter().map(|key| SortKey { column: args[key.column], ..key });
-            let own: Vec<SortKey> = own.collect();
-            let order = match own.as_slice() {
-                // A rank is about ties, so they are left as they are.
-                _ if is_rank => own,
-                [] => given.all(),
-                _ => given.clone().sorted_by(&own).decisive(),
-            };
-            Top { partition: partition.clone(), order, ..Top::default() }
+        mut args: Vec<Expr>,
+    ) -> Result<()> {
+        let mut place = |at: usize| {
+            let column = self.window_key(args[at].clone());
+            args[at] = Expr::Column(column);
+            column
         };
-        let key = |(right, &left)| JoinKey { left, right, null_safe: true };
-        let mut on: Vec<_> = partition.iter().enumerate().map(key).collect();
-        let width = plan.width();
-        Ok(match function {
-            WindowFunction::Numbering(numbering, order) => {
-                plan.top_k(Top { numbering: Some(numbering), ..top(order) })
+        let partition = Vec::from_iter(partition.iter().map(|&at| place(at)));
+        let own = function.order.iter().map(|key| SortKey { column: place(key.column), ..*key });
+        let own = Order::new(own, Origin::Clause).all();
+        let order = match &function.function {
+            // A rank is about ties, so they are left as they are.
+            Function::Numbering(Numbering::Rank | Numbering::DenseRank) => own.clone(),
+            _ if function.follows_rows() => self.order.all(),
+            _ if function.is_total() => Vec::new(),
+            _ => self.order.clone().sorted_by(&own).decisive(),
+        };
+        let mut call = match function.function {
+            Function::Call(call) => *call,
+            Function::Numbering(numbering) => {
+                let top = Top { partition, order, numbering: Some(numbering), ..Top::default() };
+                return self.then(|plan| Ok(plan.top_k(top)));
             }
-            WindowFunction::Aggregate(aggregate) => {
-                let aggregate = given.feed(aggregate.map_columns(|arg| args[arg]));
-                let totals = self.budget.repeat(&plan)?.aggregate(partition, vec![aggregate]);
-                plan.join(JoinKind::Inner, totals, on, None)
-            }
-            WindowFunction::First(order) => {
-                let firsts = self
-                    .budget
-                    .repeat(&plan)?
-                    .top_k(Top { limit: Some(Expr::literal(1_i64)), ..top(order) });
-                plan.join(
-                    JoinKind::Inner,
-                    firsts.select(partition.into_iter().chain([args[0]])),
-                    on,
-                    None,
-                )
-            }
-            WindowFunction::Neighbour(distance, order) => {
-                let rows = plan.top_k(Top { numbering: Some(Numbering::RowNumber), ..top(order) });
-                let mut exprs: Vec<_> = partition.iter().copied().map(Expr::Column).collect();
-                exprs.extend([
-                    Expr::Column(width).minus(Expr::literal(distance)),
-                    Expr::Column(args[0]),
-                ]);
-                let neighbours = self.budget.repeat(&rows)?.project(exprs);
-                on.push(JoinKey { left: width, right: partition.len(), null_safe: false });
-                let place = width + 1 + partition.len();
-                let [number, value, default] = [place, place + 1, args[1]].map(Expr::Column);
-                let value = Expr::when(number.is_null(), default, value);
-                rows.join(JoinKind::Left, neighbours, on, None)
-                    .project([columns(0..width), vec![value]].concat())
-            }
+        };
+        // An argument is evaluated whenever its row enters or leaves a frame.
+        for arg in args.iter_mut().filter(|arg| arg.is_volatile()) {
+            *arg = Expr::Column(self.columns(vec![arg.clone()])[0]);
+        }
+        call.exprs_mut().into_iter().for_each(|expr| *expr = expr.substitute(&args));
+        if let WindowCall::Aggregate(aggregate, _) = &mut call {
+            *aggregate =
+                self.order.clone().sorted_by(&[&own[..], &order].concat()).feed(aggregate.clone());
+        }
+        let peer_keys = own.len().min(order.len());
+        self.then(|plan| {
+            Ok(with_calls(plan, Over { partition, order, peer_keys, calls: vec![call] }))
         })
+    }
+}
+
+/// `plan` with the calls of `new`. They join those of its top operator, if that has the same window.
+fn with_calls(plan: Plan, mut new: Over) -> Plan {
+    match plan {
+        Plan::Window { input, mut over }
+            if (&over.partition, &over.order, over.peer_keys)
+                == (&new.partition, &new.order, new.peer_keys)
+                && new.columns().range(input.width()..).next().is_none() =>
+        {
+            over.calls.append(&mut new.calls);
+            Plan::Window { input, over }
+        }
+        plan => plan.window(new),
     }
 }

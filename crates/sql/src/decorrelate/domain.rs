@@ -6,7 +6,7 @@
 //! Arbitrary Queries". Its cost is that the outer plan is computed twice.
 
 use weir_expr::{Aggregate, Expr, SortKey};
-use weir_plan::{JoinKey, JoinKind, Plan, Top};
+use weir_plan::{JoinKey, JoinKind, Plan, Recursion, Top, WindowCall};
 use weir_types::{Error, Result};
 
 use super::{Correlation, Detached, Spelling, fill_empty_groups};
@@ -33,7 +33,8 @@ pub(super) fn detach(correlation: &mut Correlation, outer: &Plan, inner: Plan) -
         rows = rows.project(exprs);
     }
     let rows = distinct(rows);
-    let plan = Domain { level, values: &values, width, rows, budget }.push_into(inner)?;
+    let plan = Domain { level, values: &values, width, rows, budget, recursions: Vec::new() }
+        .push_into(inner)?;
     limits::check(&plan)?;
     let same = |(column, key)| Expr::Column(column).not_distinct(key);
     let predicates = keys.into_iter().enumerate().map(same).collect();
@@ -48,12 +49,14 @@ struct Domain<'a> {
     width: usize,
     rows: Plan,
     budget: &'a mut Budget,
+    /// The recursions being rewritten, whose working tables have the domain's columns too.
+    recursions: Vec<usize>,
 }
 
 impl Domain<'_> {
     /// Each row of the domain, followed by each row that `plan` has for it.
     fn push_into(&mut self, plan: Plan) -> Result<Plan> {
-        if !self.level.is_in_plan(&plan) {
+        if !self.reaches(&plan) {
             return Ok(product(self.rows()?, plan));
         }
         Ok(match plan {
@@ -82,6 +85,19 @@ impl Domain<'_> {
             Plan::Aggregate { input, group, aggregates } => {
                 self.aggregate(*input, &group, aggregates)?
             }
+            Plan::Window { input, over } => {
+                let mut over = over.map_columns(|column| self.width + column);
+                over.partition.splice(..0, 0..self.width);
+                over.calls
+                    .iter_mut()
+                    .flat_map(WindowCall::exprs_mut)
+                    .for_each(|it| self.take_values(it));
+                self.push_into(*input)?.window(over)
+            }
+            Plan::Recursive { seed, step, recursion } => self.recursive(*seed, *step, recursion)?,
+            Plan::WorkingTable { id, width } => {
+                Plan::WorkingTable { id, width: self.width + width }
+            }
             Plan::TopK { input, top } => {
                 if top.offset.iter().chain(&top.limit).any(|count| self.level.is_in(count)) {
                     return Err(Error::unsupported("a LIMIT or OFFSET taken from an outer query"));
@@ -91,6 +107,26 @@ impl Domain<'_> {
                 self.push_into(*input)?.top_k(Top { partition, order, ..top })
             }
         })
+    }
+
+    /// Whether the rows of `plan` can differ from one row of the domain to another.
+    fn reaches(&self, plan: &Plan) -> bool {
+        self.level.is_in_plan(plan)
+            || self.recursions.iter().any(|&id| plan.reads_working_table(id))
+    }
+
+    fn recursive(&mut self, seed: Plan, step: Plan, recursion: Recursion) -> Result<Plan> {
+        let seed = self.push_into(seed)?;
+        self.recursions.push(recursion.id);
+        let mut step = self.push_into(step)?;
+        self.recursions.pop();
+        if (0..self.width).any(|column| step.inherited(column, recursion.id) != Some(column)) {
+            // A step can make rows out of none, but is not taken for an outer value whose rows have run out.
+            let working = Plan::WorkingTable { id: recursion.id, width: seed.width() };
+            step = step.join(JoinKind::Semi, working, same_prefix(self.width), None);
+        }
+        let partition = self.prefixed(&recursion.partition);
+        Ok(seed.recursive(step, Recursion { partition, ..recursion }))
     }
 
     fn join(
@@ -103,7 +139,7 @@ impl Domain<'_> {
     ) -> Result<Plan> {
         let (width, left_width, right_width) = (self.width, left.width(), right.width());
         let left = self.push_into(left)?;
-        let (right, prefix) = match self.level.is_in_plan(&right) {
+        let (right, prefix) = match self.reaches(&right) {
             true => (self.push_into(right)?, width),
             false => (right, 0),
         };
@@ -150,9 +186,14 @@ impl Domain<'_> {
     /// `expr` over rows that start with the domain's columns.
     fn expr(&self, expr: &Expr) -> Expr {
         let mut expr = expr.map_columns(|column| self.width + column);
-        let place = |index| self.values.binary_search(&index).expect("the domain has every value");
-        self.level.replace(&mut expr, &|index| Expr::Column(place(index)));
+        self.take_values(&mut expr);
         expr
+    }
+
+    /// Has `expr` read the outer values from the domain's columns.
+    fn take_values(&self, expr: &mut Expr) {
+        let place = |index| self.values.binary_search(&index).expect("the domain has every value");
+        self.level.replace(expr, &|index| Expr::Column(place(index)));
     }
 
     fn sort_key(&self, key: &SortKey) -> SortKey {

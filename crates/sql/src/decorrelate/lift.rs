@@ -5,7 +5,7 @@
 //! as well: each group is what the subquery would have seen for one outer value.
 
 use weir_expr::{Aggregate, Expr, SortKey};
-use weir_plan::{JoinKind, Plan, Top};
+use weir_plan::{JoinKind, Over, Plan, Top, WindowCall};
 
 use super::Detached;
 use crate::algebra::{columns, compose, conjunction, extend, filter};
@@ -34,6 +34,7 @@ pub(super) fn lift(level: Level, plan: &Plan) -> Option<Detached> {
             groups(level, input, group, aggregates)
         }
         Plan::TopK { input, top } => partitions(level, lift(level, input)?, top),
+        Plan::Window { input, over } => window(level, lift(level, input)?, over),
         _ => None,
     }
 }
@@ -119,6 +120,24 @@ fn partitions(level: Level, below: Detached, top: &Top) -> Option<Detached> {
     let top = Top { partition: partition.to_vec(), order: order.collect(), ..top.clone() };
     let predicates = predicates.iter().map(|test| test.map_columns(|key| places[key])).collect();
     Some(Detached { plan: plan.top_k(top), predicates, exprs })
+}
+
+fn window(level: Level, below: Detached, over: &Over) -> Option<Detached> {
+    let Detached { plan, predicates, mut exprs } = below;
+    if over.calls.iter().flat_map(WindowCall::exprs).any(|expr| level.is_in(expr)) {
+        return None;
+    }
+    let (mut needed, predicates) = split_equalities(level, predicates)?;
+    let (keys, read) = (needed.len(), Vec::from_iter(over.columns()));
+    for &column in &read {
+        needed.push(local(level, &Expr::Column(column), &exprs)?);
+    }
+    let (plan, places) = extend(plan, needed);
+    let mut over = over.map_columns(|column| places[keys + read.partition_point(|&c| c < column)]);
+    over.partition.splice(..0, places[..keys].iter().copied());
+    exprs.extend(columns(plan.width()..plan.width() + over.calls.len()));
+    let predicates = predicates.iter().map(|test| test.map_columns(|key| places[key])).collect();
+    Some(Detached { plan: plan.window(over), predicates, exprs })
 }
 
 /// `expr` over the input of `projection`, if that does not make it correlated.

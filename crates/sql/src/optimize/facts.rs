@@ -47,9 +47,15 @@ fn origin(plan: &Plan, column: usize) -> Option<(&Plan, usize)> {
         }
         Plan::Filter { input, .. }
         | Plan::TopK { input, .. }
+        | Plan::Window { input, .. }
         | Plan::FlatMap { input, .. }
         | Plan::Join { left: input, .. } => (column < input.width()).then_some((input, column)),
-        Plan::Table { .. } | Plan::View { .. } | Plan::Constant { .. } | Plan::Union(_) => None,
+        Plan::Table { .. }
+        | Plan::View { .. }
+        | Plan::Constant { .. }
+        | Plan::Union(_)
+        | Plan::Recursive { .. }
+        | Plan::WorkingTable { .. } => None,
     }
 }
 
@@ -107,7 +113,14 @@ fn is_unique(plan: &Plan, mut fixed: Vec<usize>, catalog: &Catalog) -> bool {
         Plan::View { id, .. } => {
             plain_view(*id, catalog).is_some_and(|plan| is_unique(plan, fixed, catalog))
         }
-        Plan::Union(_) | Plan::FlatMap { .. } => false,
+        Plan::Window { input, .. } => {
+            fixed.retain(|&column| column < input.width());
+            is_unique(input, fixed, catalog)
+        }
+        Plan::Union(_)
+        | Plan::FlatMap { .. }
+        | Plan::Recursive { .. }
+        | Plan::WorkingTable { .. } => false,
     }
 }
 

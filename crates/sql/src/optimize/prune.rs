@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use weir_expr::{Aggregate, Expr};
-use weir_plan::{JoinKey, Plan};
+use weir_plan::{JoinKey, Over, Plan};
 
 use crate::algebra::{columns, compose, is_trivial};
 
@@ -52,7 +52,9 @@ fn exactly(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
 fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
     let width = plan.width();
     match plan {
-        Plan::Table { .. } | Plan::View { .. } => Pruned { plan, kept: (0..width).collect() },
+        Plan::Table { .. } | Plan::View { .. } | Plan::WorkingTable { .. } => {
+            Pruned { plan, kept: (0..width).collect() }
+        }
         Plan::Constant { rows, .. } => {
             let needed = &rows.iter().fold(needed.clone(), |all, row| with_draws(all, row));
             let rows = rows.into_iter().map(|row| pick(row, needed)).collect();
@@ -94,6 +96,11 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
             let idle = top.limit.is_none() && top.offset.is_none() && top.numbering.is_none();
             if idle { input } else { Pruned { plan: input.plan.top_k(top), ..input } }
         }
+        Plan::Window { input, over } => window(*input, over, needed, ties),
+        Plan::Recursive { seed, step, recursion } => {
+            let plan = prune(*seed, ties).recursive(prune(*step, ties), recursion);
+            Pruned { plan, kept: (0..width).collect() }
+        }
         Plan::Union(inputs) => {
             let inputs = inputs.into_iter().map(|input| exactly(input, needed, ties).plan);
             Pruned { plan: Plan::Union(inputs.collect()), kept: needed.iter().copied().collect() }
@@ -111,6 +118,19 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
     }
 }
 
+fn window(input: Plan, mut over: Over, needed: &Columns, ties: Ties) -> Pruned {
+    let width = input.width();
+    over.calls = pick(over.calls, &needed.range(width..).map(|column| column - width).collect());
+    if over.calls.is_empty() {
+        return at_least(input, needed, ties);
+    }
+    let read = needed.range(..width).copied().chain(over.columns()).collect();
+    let mut input = exactly(input, &read, ties);
+    let over = over.map_columns(|column| input.place(column));
+    input.kept.extend(needed.range(width..));
+    Pruned { plan: input.plan.window(over), ..input }
+}
+
 fn join(join: Plan, needed: &Columns, ties: Ties) -> Pruned {
     let Plan::Join { kind, left, right, on, residual } = join else {
         unreachable!("the caller matched a join")
@@ -120,21 +140,7 @@ fn join(join: Plan, needed: &Columns, ties: Ties) -> Pruned {
     of_left.extend(residual.iter().flat_map(Expr::columns));
     of_left.extend(on.iter().flat_map(|key| [key.left, width + key.right]));
     let of_right = of_left.split_off(&width).into_iter().map(|column| column - width).collect();
-    let (left, right) = match *right {
-        // Numbered rows are joined to themselves for `lag`. The planner must see that they still are.
-        Plan::Project { input, exprs } if matches!(*left, Plan::TopK { .. }) && input == left => {
-            let exprs = pick(exprs, &of_right);
-            let read = exprs.iter().flat_map(Expr::columns).chain(of_left.iter().copied());
-            let rows = at_least(*left, &read.collect(), ties);
-            let taken = |exprs: Vec<Expr>, kept: Columns| {
-                let exprs = exprs.iter().map(|expr| expr.map_columns(|c| rows.place(c))).collect();
-                Pruned { plan: project(rows.plan.clone(), exprs), kept: Vec::from_iter(kept) }
-            };
-            let own = of_left.iter().copied().map(Expr::Column).collect();
-            (taken(own, of_left), taken(exprs, of_right))
-        }
-        right => (exactly(*left, &of_left, ties), exactly(right, &of_right, ties)),
-    };
+    let (left, right) = (exactly(*left, &of_left, ties), exactly(*right, &of_right, ties));
     let key = |k: &JoinKey| JoinKey { left: left.place(k.left), right: right.place(k.right), ..*k };
     let on = on.iter().map(key).collect();
     let mut kept = left.kept;

@@ -40,7 +40,10 @@ pub(super) fn push(plan: Plan, predicates: Vec<Expr>, movable: Movable) -> Plan 
     }
     let push = |input, predicates| push(input, predicates, movable);
     let (plan, above) = match plan {
-        Plan::Table { .. } | Plan::View { .. } | Plan::Constant { .. } => (plan, predicates),
+        Plan::Table { .. }
+        | Plan::View { .. }
+        | Plan::Constant { .. }
+        | Plan::WorkingTable { .. } => (plan, predicates),
         Plan::Filter { input, predicate } => {
             (push(*input, [predicate].into_iter().chain(predicates).collect()), Vec::new())
         }
@@ -66,6 +69,16 @@ pub(super) fn push(plan: Plan, predicates: Vec<Expr>, movable: Movable) -> Plan 
                 split(predicates, |p| keeps_whole(p, |c| top.partition.contains(&c)));
             above.retain(|predicate| !limit_by_number(&mut top, input.width(), predicate));
             (push(*input, below).top_k(top), above)
+        }
+        Plan::Window { input, over } => {
+            let (below, above) =
+                split(predicates, |p| keeps_whole(p, |c| over.partition.contains(&c)));
+            (push(*input, below).window(over), above)
+        }
+        Plan::Recursive { seed, step, recursion } => {
+            let (below, above) =
+                split(predicates, |p| keeps_whole(p, |c| recursion.partition.contains(&c)));
+            (push(*seed, below).recursive(push(*step, Vec::new()), recursion), above)
         }
         // A barrier of the binder's, as for `MATERIALIZED`. Later passes move only what cannot
         // fail, so it is needed no further.

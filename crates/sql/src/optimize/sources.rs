@@ -34,7 +34,8 @@ fn trace(plan: &Plan, read: &mut BTreeSet<Source>) -> Vec<Option<Source>> {
         Plan::TopK { top, .. } => {
             used.extend(top.order.iter().map(|key| key.column).chain(top.partition.clone()));
         }
-        Plan::Union(_) => used.extend(0..inputs.len()),
+        Plan::Window { over, .. } => used.extend(over.columns()),
+        Plan::Union(_) | Plan::Recursive { .. } => used.extend(0..inputs.len()),
         _ => {}
     }
     read.extend(used.into_iter().filter_map(|column| inputs[column]));

@@ -2,6 +2,7 @@
 
 mod database;
 mod definitions;
+mod frames;
 mod functions;
 mod image;
 mod limits;

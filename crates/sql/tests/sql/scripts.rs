@@ -30,6 +30,7 @@ scripts!(
     joins,
     groups,
     subqueries,
+    forum,
     writes,
     parameters,
     errors,

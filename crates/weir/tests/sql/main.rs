@@ -88,6 +88,7 @@ files!(
     constraints,
     copy,
     deferred,
+    forum,
     joins,
     order,
     planner,

@@ -1,0 +1,77 @@
+//! Finds how a join that is not on equal values can still go straight to a row's partners.
+
+use std::ops::Range;
+
+use weir_expr::{Comparison, Expr};
+
+use super::block::{Block, Sources};
+use crate::step::{Seek, SeekKind, Step};
+
+impl Seek {
+    /// The narrowest that `tests` imply for joining the source `own`.
+    pub(super) fn among(tests: &[Expr], block: &Block, own: Sources) -> Option<Seek> {
+        let is_right =
+            |expr: &Expr| block.sources_of(expr) == own && !expr.can_fail() && !expr.is_volatile();
+        let is_left = |expr: &Expr| block.sources_of(expr) & own == 0 && !expr.is_volatile();
+        let seek = |kind, left: &Expr, right: &Expr| Seek {
+            kind,
+            left: [Some(left.clone()), None],
+            right: right.clone(),
+        };
+        let mut ranges: Vec<Seek> = Vec::new();
+        for test in tests.iter().flat_map(Expr::conjuncts) {
+            let (right, comparison, left) = match test {
+                Expr::Any(Comparison::Eq, value, array) if !test.can_fail() => {
+                    if is_right(value) && is_left(array) {
+                        return Some(seek(SeekKind::InLeft, array, value));
+                    } else if is_left(value) && is_right(array) {
+                        return Some(seek(SeekKind::InRight, value, array));
+                    }
+                    continue;
+                }
+                Expr::Compare(by, a, b) if is_right(a) && is_left(b) => (a, *by, b),
+                Expr::Compare(by, a, b) if is_right(b) && is_left(a) => (b, by.flipped(), a),
+                _ => continue,
+            };
+            let edge = match comparison {
+                Comparison::Gt | Comparison::Ge => 0,
+                Comparison::Lt | Comparison::Le => 1,
+                Comparison::Eq | Comparison::Ne => continue,
+            };
+            let at = ranges.iter().position(|range| range.right == **right).unwrap_or_else(|| {
+                ranges.push(Seek {
+                    kind: SeekKind::Range,
+                    left: [None, None],
+                    right: Expr::clone(right),
+                });
+                ranges.len() - 1
+            });
+            ranges[at].left[edge].get_or_insert_with(|| Expr::clone(left));
+        }
+        ranges.into_iter().min_by_key(|range| !range.is_narrow())
+    }
+
+    /// Whether a left row is taken to have few partners.
+    pub(super) fn is_narrow(&self) -> bool {
+        self.kind != SeekKind::Range || self.left.iter().all(Option::is_some)
+    }
+}
+
+/// Whether `step` reads a whole table, and can only hope to stop early.
+pub(super) fn scans_all(step: &Step) -> bool {
+    step.all().any(|step| match step {
+        Step::Scan(scan) if scan.bounds.is_some() => false,
+        _ => step.access().is_some_and(|access| access.key.is_empty()),
+    })
+}
+
+/// One of `tests` that limits one of these `columns` to the elements of an array that others give. A long array
+/// can be too costly to test, but cannot fail to lead to keys.
+pub(super) fn listing<'t>(tests: &'t [Expr], columns: &Range<usize>) -> Option<&'t Expr> {
+    tests.iter().flat_map(Expr::conjuncts).find(|test| {
+        let Expr::Any(Comparison::Eq, value, array) = test else { return false };
+        value.as_column().is_some_and(|column| columns.contains(&column))
+            && array.columns().range(columns.clone()).next().is_none()
+            && !(array.can_fail() || array.is_volatile())
+    })
+}

@@ -1,0 +1,80 @@
+//! Statements whose work must grow with their rows, and not with the pairs of them.
+
+use weir_types::fuel::Meter;
+
+use crate::database::Database;
+
+fn database(size: usize) -> Database {
+    Database::after(&format!(
+        "CREATE TABLE teams (id int PRIMARY KEY, code int);
+         CREATE TABLE games (id int PRIMARY KEY, home int, away int, sides int[], day int);
+         CREATE INDEX ON games (day);
+         INSERT INTO teams SELECT i, i FROM generate_series(1, {size}) i;
+         INSERT INTO games SELECT i, i / 2, i / 3, ARRAY[i / 2, i / 3], i FROM generate_series(1, {size}) i;
+         CREATE MATERIALIZED VIEW lines WITH (key = 'root') AS
+           WITH RECURSIVE t AS (SELECT id AS root, id, 0 AS depth FROM games UNION ALL
+             SELECT root, g.id, depth + 1 FROM t JOIN games g ON g.away = t.id WHERE depth < 2)
+           SELECT * FROM t"
+    ))
+}
+
+/// The rows that the store reads for `sql`, and the fuel that it spends.
+fn work(database: &mut Database, sql: &str) -> [u64; 2] {
+    database.snapshot.take_cost();
+    let meter = Meter::start();
+    database.run(sql).unwrap();
+    [database.snapshot.take_cost().1 as u64, meter.spent()]
+}
+
+#[test]
+fn four_times_the_rows_take_about_four_times_the_work() {
+    let mut databases = [500, 2000].map(database);
+    for sql in [
+        "teams t WHERE NOT EXISTS (SELECT 1 FROM games WHERE home = t.id AND day > 9)",
+        "teams t WHERE EXISTS (SELECT 1 FROM games WHERE home = t.id AND id > 9)",
+        "teams WHERE id NOT IN (SELECT home FROM games WHERE day > 9)",
+        "(SELECT id FROM teams EXCEPT SELECT home FROM games WHERE day > 9) x",
+        "games g JOIN teams t ON t.id = ANY (sides)",
+        "games g JOIN teams t ON t.code = ANY (sides)",
+        "teams t LEFT JOIN games g ON t.id = ANY (sides)",
+        "games g JOIN teams t ON t.id IN (home, away)",
+        "teams t LEFT JOIN games g ON t.id IN (home, away)",
+        "teams t LEFT JOIN games ON day >= t.id AND day < t.id + 2",
+        "games JOIN teams t ON code BETWEEN home AND home + 1",
+        "(SELECT max(code) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) m FROM teams) x WHERE m > 0",
+        "(SELECT sum(code) OVER (ORDER BY id RANGE UNBOUNDED PRECEDING EXCLUDE TIES) m FROM teams) x WHERE m > 0",
+    ] {
+        let [small, large] =
+            databases.each_mut().map(|it| work(it, &format!("SELECT count(*) FROM {sql}")));
+        assert!(small.iter().all(|&work| work >= 500), "{sql}: {small:?}");
+        assert!((0..2).all(|at| large[at] < 6 * small[at]), "{sql}: {small:?}, {large:?}");
+    }
+}
+
+#[test]
+fn a_key_costs_the_same_among_more_rows() {
+    let mut databases = [500, 2000].map(database);
+    for sql in [
+        "SELECT * FROM lines WHERE root = 7",
+        "SELECT * FROM games g JOIN teams t ON t.id = ANY (sides) WHERE g.id = 70",
+        "SELECT * FROM games g LEFT JOIN teams t ON t.id IN (home, away) WHERE g.id = 70",
+    ] {
+        let [small, large] = databases.each_mut().map(|it| work(it, sql)[0]);
+        assert!(small == large && (1..50).contains(&small), "{sql}: {small}, {large}");
+    }
+}
+
+#[test]
+fn calls_over_one_window_read_the_table_once() {
+    let calls = Vec::from_iter((1..=40).map(|n| format!("lag(code, {n}) OVER (ORDER BY id)")));
+    assert_eq!(
+        work(&mut database(500), &format!("SELECT {} FROM teams", calls.join(", ")))[0],
+        500
+    );
+}
+
+#[test]
+fn a_bound_that_no_pair_reaches_fails_nothing() {
+    let sql = "SELECT g.id FROM teams t LEFT JOIN games g ON t.id > 1 AND day < 6 / (t.id - 1)";
+    assert_eq!(work(&mut database(9), sql)[0], 18);
+}
