@@ -1,5 +1,7 @@
 //! What is submitted to the log, and what comes out of it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::{Amendment, Catalog, Changes, Derived, Edit, Read, Upkeep};
@@ -59,6 +61,8 @@ pub struct Submission {
     pub snapshot: Position,
     /// What must not have changed since the snapshot.
     pub reads: Vec<Read>,
+    /// For some tables, a later position at which the gateway found all that was read of them unchanged.
+    pub confirmed: BTreeMap<TableId, Position>,
     /// Whether the definitions of the tables that it reads may have changed. Otherwise they must be as
     /// they were at the snapshot, like those of the tables that it writes.
     pub reads_any_schema: bool,
@@ -109,6 +113,7 @@ impl Submission {
             id,
             snapshot,
             reads: vec![],
+            confirmed: BTreeMap::new(),
             reads_any_schema: false,
             views: vec![],
             commands: vec![],
@@ -118,6 +123,11 @@ impl Submission {
             precedence: None,
             is_waiting: false,
         }
+    }
+
+    /// The latest position at which its reads of `table` are known to hold.
+    pub fn read_at(&self, table: TableId) -> Position {
+        self.confirmed.get(&table).copied().unwrap_or(self.snapshot)
     }
 
     /// The version of the catalog that it must find, if it declares a change to that.
@@ -158,6 +168,7 @@ impl Submission {
             id: _,
             snapshot: _,
             reads: _,
+            confirmed: _,
             reads_any_schema: _,
             views: _,
             precedence: _,

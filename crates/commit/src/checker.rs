@@ -18,6 +18,7 @@ use weir_types::{Change, Error, IndexId, Key, Position, SqlState, TableId};
 use super::History;
 use super::dropped::Dropped;
 use super::latest::LatestRows;
+use super::ranges::{RecentWrites, Search, Steps};
 use super::reservations::Reservations;
 use super::space::{Rooms, Space};
 use super::span::{Span, Token};
@@ -56,6 +57,7 @@ pub struct Checker {
     proposed: VecDeque<Span>,
     reservations: Reservations,
     latest: LatestRows,
+    writes: RecentWrites,
     builds: Builds,
     recent: Recent,
     space: Space,
@@ -85,6 +87,7 @@ impl Checker {
             proposed: VecDeque::new(),
             reservations: Reservations::default(),
             latest: LatestRows::default(),
+            writes: RecentWrites::new(position),
             builds: Builds::new(position),
             recent: Recent::new(position),
             space: Space::new(position),
@@ -131,6 +134,7 @@ impl Checker {
             envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
         let Batch { mut entry, changes, stored, span, refused, .. } = batch;
         entry.changes = changes.into_iter().chain(stored.finish()).collect();
+        self.writes.close(self.position, &entry.changes, history.max_row_bytes());
         self.proposed.push_back(span);
         self.last_work = entry.work(&self.state.catalog);
         let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
@@ -151,7 +155,9 @@ impl Batch<'_> {
     fn tables_with_keys_forgotten(&self, submission: &Submission) -> Vec<TableId> {
         let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
         let tables = submission.reads.iter().filter_map(|read| match read {
-            Read::Key(index, _) => Some((catalog.index(*index)?.table, false)),
+            Read::Key(index, _) | Read::Range(index, ..) => {
+                Some((catalog.index(*index)?.table, false))
+            }
             Read::Presence(index, _) => Some((catalog.index(*index)?.table, true)),
             Read::Schema(_) | Read::Table(_) => None,
         });
@@ -386,28 +392,60 @@ impl Batch<'_> {
         let mut depend = |table: TableId, written: Option<Position>| {
             let is_users = || catalog.table(table).is_some_and(|t| t.derivation.is_none());
             tables.extend((!submission.reads_any_schema || !is_users()).then_some(table));
-            last = last.max(written);
+            last = last.max(written.filter(|&at| at > submission.read_at(table)));
         };
+        let mut steps = Steps::default();
         for read in &submission.reads {
             match read {
                 Read::Schema(table) => depend(*table, None),
                 Read::Table(table) => depend(*table, any_row(*table)),
-                Read::Key(id, key) | Read::Presence(id, key) => match catalog.index(*id) {
-                    Some(index) if key.is_empty() => depend(index.table, any_row(index.table)),
-                    Some(index) => {
-                        let token = Token::of_read(read, *id, key);
-                        let altered = |span: &Span| span.altered(index.table, read, token);
-                        depend(index.table, spans().find_map(altered));
+                Read::Key(id, key) | Read::Presence(id, key) | Read::Range(id, key, _) => {
+                    match catalog.index(*id) {
+                        Some(index) => {
+                            let token = Token::of_read(read, *id, key);
+                            let mut written = match key.is_empty() {
+                                true => any_row(index.table),
+                                false => {
+                                    spans().find_map(|span| span.altered(index.table, read, token))
+                                }
+                            };
+                            if let Read::Range(.., range) = read {
+                                let search = Search {
+                                    catalog,
+                                    index,
+                                    range,
+                                    since: submission.read_at(index.table),
+                                };
+                                written =
+                                    written.and_then(|at| self.written_in(&search, at, &mut steps));
+                            }
+                            depend(index.table, written);
+                        }
+                        None => match self.written_beneath_dropped(read, (*id, key), snapshot) {
+                            Some(sources) => sources.for_each(|(table, at)| depend(table, at)),
+                            None => return Some(self.span.last),
+                        },
                     }
-                    None => match self.written_beneath_dropped(read, (*id, key), snapshot) {
-                        Some(sources) => sources.for_each(|(table, at)| depend(table, at)),
-                        None => return Some(self.span.last),
-                    },
-                },
+                }
             }
         }
         tables.dedup();
         tables.into_iter().filter_map(schema).chain(last).max().filter(|&at| at > snapshot)
+    }
+
+    /// The last write into a range, whose key or table was last written `at` this position.
+    fn written_in(&self, search: &Search, at: Position, steps: &mut Steps) -> Option<Position> {
+        let Checker { writes, state, .. } = &*self.checker;
+        (at > search.since).then_some(())?;
+        // The changes to stored tables are listed only once the entry is complete.
+        let is_stored =
+            || state.catalog.table(search.index.table).is_none_or(|it| it.derivation.is_some());
+        if at == self.span.last
+            && (is_stored() || writes.is_being_written(search, &self.changes, steps))
+        {
+            return Some(at);
+        }
+        Some(writes.last_write(search, steps)?.min(at))
     }
 
     /// For a `read` of `key` in an index that is [gone](super::dropped): each table that it rests on, with the

@@ -112,6 +112,11 @@ impl History {
         self.max_tokens
     }
 
+    /// How much the leader may keep of [whole rows](crate::ranges), besides all this: about a ninth as much.
+    pub(super) fn max_row_bytes(&self) -> usize {
+        self.max_tokens * TOKEN_BYTES as usize / 6
+    }
+
     pub(super) fn newest_first(&self) -> impl Iterator<Item = &Span> + Clone {
         self.spans.iter().rev().map(|(_, span)| span).chain([&self.faded])
     }

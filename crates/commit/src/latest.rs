@@ -94,9 +94,15 @@ impl LatestRows {
         changes.extend(others.cloned());
         let others = submission.reads.iter().filter(|read| match read {
             Read::Key(index, key) => stands(Some(Token::new(*index, key.as_bytes()))),
-            Read::Table(_) | Read::Schema(_) | Read::Presence(..) => true,
+            Read::Table(_) | Read::Schema(_) | Read::Presence(..) | Read::Range(..) => true,
         });
         reads.extend(others.cloned());
-        Some(Submission { reads, changes, ..Submission::new(submission.id, submission.snapshot) })
+        let confirmed = submission.confirmed.clone();
+        Some(Submission {
+            reads,
+            changes,
+            confirmed,
+            ..Submission::new(submission.id, submission.snapshot)
+        })
     }
 }

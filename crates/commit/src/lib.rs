@@ -12,6 +12,7 @@ mod dropped;
 mod encoded;
 mod history;
 mod latest;
+mod ranges;
 mod reservations;
 mod space;
 mod span;

@@ -77,16 +77,24 @@ impl Rows {
             match read {
                 Read::Schema(_) => {}
                 Read::Table(table) => drop(tables.insert(*table)),
-                Read::Key(index, key) | Read::Presence(index, key) => match catalog.index(*index) {
-                    Some(index) if key.is_empty() || is_long || asker.reads.len() > MAX_KEYS => {
-                        match read {
-                            Read::Presence(..) if !key.is_empty() => parents.insert(index.table),
-                            _ => tables.insert(index.table),
-                        };
+                Read::Key(index, key) | Read::Presence(index, key) | Read::Range(index, key, _) => {
+                    match catalog.index(*index) {
+                        Some(index)
+                            if key.is_empty() || is_long || asker.reads.len() > MAX_KEYS =>
+                        {
+                            match read {
+                                Read::Presence(..) if !key.is_empty() => {
+                                    parents.insert(index.table)
+                                }
+                                _ => tables.insert(index.table),
+                            };
+                        }
+                        Some(index) => {
+                            keys.push((index.table, Token::of_read(read, index.id, key)))
+                        }
+                        None => {}
                     }
-                    Some(index) => keys.push((index.table, Token::of_read(read, index.id, key))),
-                    None => {}
-                },
+                }
             }
         }
         let mut rows = Rows::new(tables, keys, asker);

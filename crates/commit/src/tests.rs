@@ -1,6 +1,7 @@
 //! The conflict check, against a log that is only a list.
 
 mod presence;
+mod ranges;
 mod space;
 mod stored;
 

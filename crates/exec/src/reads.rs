@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Amendment, Catalog, Index, Premise, Read, Revision};
+use weir_plan::{Amendment, Catalog, Index, KeyRange, Premise, Read, Revision};
 use weir_types::{Budget, IndexId, Key, Lease, TableId};
 
 /// Past this many keys, a query's reads are recorded as reads of whole tables.
@@ -30,10 +30,21 @@ pub(crate) struct Reads {
 pub fn is_of(read: &Read, tables: &BTreeSet<TableId>, catalog: &Catalog) -> bool {
     match read {
         Read::Table(table) | Read::Schema(table) => tables.contains(table),
-        Read::Key(index, _) | Read::Presence(index, _) => {
+        Read::Key(index, _) | Read::Presence(index, _) | Read::Range(index, ..) => {
             catalog.index(*index).is_some_and(|index| tables.contains(&index.table))
         }
     }
+}
+
+/// About the memory that it takes to keep `read`.
+fn bytes_of(read: &Read) -> usize {
+    let keys = match read {
+        Read::Key(_, key) | Read::Presence(_, key) => key.heap_size(),
+        Read::Range(_, key, range) => key.as_bytes().len() + size_of::<KeyRange>() + range.size(),
+        Read::Table(_) | Read::Schema(_) => 0,
+    };
+    // The nodes of a tree can be half empty.
+    2 * size_of::<(Read, u32)>() + keys
 }
 
 impl Reads {
@@ -60,15 +71,34 @@ impl Reads {
     /// A key that a constraint looked up. These are as few as the writes, and stay exact so that
     /// bulk loads into one table do not conflict with each other.
     pub fn key(&mut self, index: &Index, key: &Key) {
-        if self.reads.contains_key(&Read::Table(index.table)) {
+        self.add(index.table, Read::Key(index.id, key.clone()));
+    }
+
+    /// A part of the rows with `key` that a query read. It takes the place of an `earlier` part, which it covers.
+    pub fn range(&mut self, index: &Index, key: &Key, range: KeyRange, earlier: Option<KeyRange>) {
+        if self.query_keys >= MAX_QUERY_KEYS || range.size() > MAX_QUERY_KEY_BYTES {
+            return self.table(index.table);
+        }
+        let read = |range| Read::Range(index.id, key.clone(), Box::new(range));
+        let before = self.reads.len();
+        if let Some(earlier) = earlier.map(read)
+            && self.reads.remove(&earlier).is_some()
+        {
+            self.lease.resize(self.lease.used() - bytes_of(&earlier)).expect("a lease can shrink");
+        }
+        self.add(index.table, read(range));
+        self.query_keys = self.query_keys + self.reads.len() - before;
+    }
+
+    fn add(&mut self, table: TableId, read: Read) {
+        if self.reads.contains_key(&Read::Table(table)) {
             return;
         }
-        // The nodes of a tree can be half empty.
-        let bytes = 2 * size_of::<(Read, u32)>() + key.heap_size();
-        match self.reads.entry(Read::Key(index.id, key.clone())) {
+        let bytes = bytes_of(&read);
+        match self.reads.entry(read) {
             Entry::Occupied(mut count) => _ = count.insert(count.get().saturating_add(1)),
             Entry::Vacant(count) if self.lease.grow(bytes).is_ok() => _ = count.insert(1),
-            Entry::Vacant(_) => self.table(index.table),
+            Entry::Vacant(_) => self.table(table),
         }
     }
 
@@ -88,6 +118,13 @@ impl Reads {
 
     pub fn has_table(&self, table: TableId) -> bool {
         self.reads.contains_key(&Read::Table(table))
+    }
+
+    /// Whether a range of `index` has been read that is not within one key.
+    pub fn has_open_range(&self, index: IndexId) -> bool {
+        self.reads
+            .keys()
+            .any(|it| matches!(it, Read::Range(id, key, _) if *id == index && key.is_empty()))
     }
 
     /// How often a key has been read.
@@ -116,6 +153,7 @@ impl Reads {
         // The tables in which some read may have met a row without naming it.
         let searched = BTreeSet::from_iter(self.reads.keys().filter_map(|read| match read {
             Read::Table(table) => Some(*table),
+            Read::Range(index, ..) => Some(catalog.index(*index)?.table),
             Read::Schema(_) | Read::Presence(..) => None,
             Read::Key(index, key) => {
                 let index = catalog.index(*index)?;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use weir_plan::{Catalog, Found, Index, Lookup, Table};
+use weir_plan::{Catalog, Found, Index, KeyRange, Lookup, Table};
 use weir_types::{Error, IndexId, Key, PackedRow, Result, Row, SqlState, TableId, fuel};
 
 use crate::effects::{LastValues, Stock};
@@ -130,6 +130,26 @@ impl Scope {
             false => self.shared.reads.lock().keys(index, std::slice::from_ref(key)),
         }
         true
+    }
+
+    /// Whether a read of only some of a key's rows may be [recorded](Self::record_range) as such. The log
+    /// orders rows by the published catalog, which the transaction's own changes may differ from.
+    pub fn records_ranges(&self) -> bool {
+        self.shared.records_reads && Arc::ptr_eq(&self.catalog, &self.shared.stored)
+    }
+
+    /// Takes note of a read of the rows with `key` that are in `range`, which has grown from an `earlier` one.
+    pub fn record_range(
+        &self,
+        access: &Access,
+        key: &Key,
+        range: KeyRange,
+        earlier: Option<KeyRange>,
+    ) {
+        let index = self.shared.stored.index(access.index).expect("it was planned with this");
+        if range.start < range.end {
+            self.shared.reads.lock().range(index, key, range, earlier);
+        }
     }
 
     /// The transaction's own rows at `key`. An attempt fails if they are many.

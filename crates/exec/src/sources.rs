@@ -21,7 +21,9 @@ impl Transaction {
         let (catalog, mut plans) = (&shared.stored, Vec::new());
         for read in self.reads() {
             let (index, key) = match read {
-                Read::Key(index, key) | Read::Presence(index, key) => (index, key),
+                Read::Key(index, key) | Read::Presence(index, key) | Read::Range(index, key, _) => {
+                    (index, key)
+                }
                 Read::Table(table) | Read::Schema(table) => {
                     traced.remove(&table);
                     continue;

@@ -79,14 +79,19 @@ pub(crate) struct Scan {
     pub bounds: Option<Bounds>,
     /// Where to start and to end among the rows that tie with an edge of those bounds, in the index's order.
     /// Each value is of one more column, and comes with whether the column may equal it.
-    pub ties: [Vec<(Expr, bool)>; 2],
+    pub ties: Ties,
     /// The columns to give, in ascending order.
     pub columns: Vec<usize>,
     /// How many rows to ask for at first.
     pub first_rows: usize,
     /// Whether its key has at most one row.
     pub is_single: bool,
+    /// Whether the step above is likely to stop before the last row.
+    pub is_limited: bool,
 }
+
+/// See [`Scan::ties`].
+pub(crate) type Ties = [Vec<(Expr, bool)>; 2];
 
 /// A column is not NULL, and lies between these values. Each comes with whether the column may equal it.
 #[derive(Clone, Debug, Default, Hash)]
@@ -104,6 +109,17 @@ pub(crate) struct Pushdown {
     pub project: Vec<Expr>,
     /// Whether the step above keeps only the first rows in an order.
     pub first: Option<Limit>,
+    /// What is known of the rows that will pass all tests, here and above. Only writes of those can matter.
+    pub edges: Option<Edges>,
+}
+
+/// The [bounds](Scan::bounds) and [ties](Scan::ties) of a part of an index.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Edges {
+    /// The columns of the sort key that follow the key.
+    pub columns: Vec<SortKey>,
+    pub bounds: Bounds,
+    pub ties: Ties,
 }
 
 #[derive(Clone, Debug, Hash)]

@@ -275,7 +275,10 @@ impl Transaction {
         let Shared { reads, stored, .. } = &*self.scope.shared;
         let reads = reads.lock();
         reads.has_table(table)
-            || stored.indexes_of(table).iter().any(|it| reads.count(it.id, &Key::default()) > 0)
+            || stored
+                .indexes_of(table)
+                .iter()
+                .any(|it| reads.count(it.id, &Key::default()) > 0 || reads.has_open_range(it.id))
     }
 
     /// Whether any row of `table` was written before the `later` savepoint, and after the `earlier` if there is one.
@@ -306,7 +309,7 @@ impl Transaction {
             let is_presence = matches!(read, Read::Presence(..));
             match read {
                 Read::Table(table) | Read::Schema(table) => rows.extend(whole(table)),
-                Read::Key(index, key) | Read::Presence(index, key) => {
+                Read::Key(index, key) | Read::Presence(index, key) | Read::Range(index, key, _) => {
                     let Some(index) = catalog.index(index) else { continue };
                     let (table, columns) = (index.table, &index.columns[..key.columns().count()]);
                     if catalog.table(table).is_some_and(|table| table.derivation.is_some()) {
@@ -362,7 +365,7 @@ impl Transaction {
     fn tables_read(&self) -> impl Iterator<Item = TableId> {
         let read = self.reads().into_iter().filter_map(|read| match read {
             Read::Table(table) | Read::Schema(table) => Some(table),
-            Read::Key(index, _) | Read::Presence(index, _) => {
+            Read::Key(index, _) | Read::Presence(index, _) | Read::Range(index, ..) => {
                 Some(self.scope.shared.stored.index(index)?.table)
             }
         });

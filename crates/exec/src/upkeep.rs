@@ -71,6 +71,7 @@ impl Consequences {
 pub fn submitted_bytes(changes: &[Change], reads: &[Read]) -> usize {
     let key_bytes = |read: &Read| match read {
         Read::Key(_, key) | Read::Presence(_, key) => key.as_bytes().len(),
+        Read::Range(_, key, range) => key.as_bytes().len() + range.size(),
         Read::Table(_) | Read::Schema(_) => 0,
     };
     let contents = changes.iter().map(bytes_of).chain(reads.iter().map(key_bytes));

@@ -42,7 +42,7 @@ pub use premise::{
     Novelty, Premise, Premises, RowsRead, changed_defaults, is_redefined, is_replaced,
     loses_a_constraint, renamed_destinations,
 };
-pub use range::{Prefix, Range, RowOrder};
+pub use range::{KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use shared_map::SharedMap;

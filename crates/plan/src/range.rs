@@ -48,6 +48,39 @@ impl RowOrder {
     }
 }
 
+/// The sort keys from `start` on, and below `end`. Neither need be the key of any row.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyRange {
+    /// The least that it has.
+    pub start: Key,
+    /// The least that is beyond it.
+    pub end: Key,
+}
+
+impl KeyRange {
+    /// All those that start with the columns of `key`.
+    pub fn of(key: &Key) -> KeyRange {
+        KeyRange { start: key.clone(), end: key.past() }
+    }
+
+    /// Whether it has this sort key.
+    pub fn contains(&self, key: &Key) -> bool {
+        (&self.start..&self.end).contains(&key)
+    }
+
+    /// The bytes of its two ends.
+    pub fn size(&self) -> usize {
+        self.start.as_bytes().len() + self.end.as_bytes().len()
+    }
+}
+
+impl std::fmt::Debug for KeyRange {
+    /// Its ends cannot be taken apart into values.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:02x?}..{:02x?}", self.start.as_bytes(), self.end.as_bytes())
+    }
+}
+
 /// Asks for the first rows of a part of an index, in its order or the reverse.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Range {

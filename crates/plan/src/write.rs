@@ -144,4 +144,6 @@ pub enum Read {
     Schema(TableId),
     /// That some row has this whole key of a unique index, whatever else is in the row.
     Presence(IndexId, Key),
+    /// Like `Key`, but only the rows in a range of the index's order. The key may have no columns.
+    Range(IndexId, Key, Box<crate::KeyRange>),
 }

@@ -395,9 +395,12 @@ impl Gateway {
     /// Like [`submit`](Self::submit), but withdraws the submission if `stop` comes first.
     pub async fn submit_until(
         &self,
-        submission: Submission,
+        mut submission: Submission,
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
+        if self.should_reread(&submission) {
+            Box::pin(self.reread(&mut submission)).await;
+        }
         let changes_nothing = submission.only_validates();
         let sent = Instant::now();
         let verdict = self.stream().submit_until(submission, stop).await;

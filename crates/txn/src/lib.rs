@@ -19,6 +19,7 @@ pub mod metrics;
 pub mod outcome;
 pub mod pins;
 mod prefetch;
+mod reread;
 pub mod running;
 pub mod schema;
 mod sequences;

@@ -355,7 +355,7 @@ pub fn are_wide(reads: &[Read]) -> bool {
     reads.len() > NARROW_READS
         || reads.iter().any(|read| match read {
             Read::Table(_) => true,
-            Read::Key(_, key) => key.is_empty(),
+            Read::Key(_, key) | Read::Range(_, key, _) => key.is_empty(),
             Read::Schema(_) | Read::Presence(..) => false,
         })
 }

@@ -63,7 +63,7 @@ pub(crate) fn suspend_if_outrun(
     );
     reads.retain(|read| match read {
         Read::Table(table) => !moving.contains(table),
-        Read::Key(index, _) | Read::Presence(index, _) => {
+        Read::Key(index, _) | Read::Presence(index, _) | Read::Range(index, ..) => {
             catalog.index(*index).is_none_or(|index| !moving.contains(&index.table))
         }
         Read::Schema(_) => true,

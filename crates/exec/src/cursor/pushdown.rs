@@ -8,17 +8,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_expr::{Context, Expr, evaluate_into};
-use weir_plan::{Found, Lookup, Reduce, Selection, Target};
-use weir_types::{Lease, PackedRow, Result, Row, ShardId, Value};
+use weir_plan::{Found, KeyRange, Lookup, Reduce, Selection, Target};
+use weir_types::{Key, Lease, PackedRow, Result, Row, ShardId, Value, fuel};
 
-use super::scan::key_of;
+use super::scan::{key_of, span_of};
 use super::{Cursor, Next, Run, Ticket, give};
 use crate::Page;
 use crate::limits::{
     FIRST_SHARDS, MAX_FIRST_ROWS, MAX_PAGES, MAX_SENT_BYTES, MAX_TINY_PAGES, ROUND_BYTES,
     TINY_PAGE_BYTES,
 };
-use crate::step::{Grouping, Pushdown};
+use crate::step::{Edges, Grouping, Pushdown};
 
 pub(super) struct PushdownCursor<'a> {
     pushdown: &'a Pushdown,
@@ -78,11 +78,30 @@ impl<'a> PushdownCursor<'a> {
         };
         let lookup = |target| Lookup { index: access.index, target, selection: selection.clone() };
         let shards = (0..scope.shared.snapshot.shard_count()).map(ShardId);
-        Ok(Some(match scope.record_read(access, &key) {
+        Ok(Some(match self.record_read(&key, run) {
             false => Vec::new(),
             true if key.is_empty() => shards.map(Target::Shard).map(lookup).collect(),
             true => vec![lookup(Target::Key(key))],
         }))
+    }
+
+    /// Records a read of the rows with `key` that may pass, and says whether the snapshot has their table at all.
+    fn record_read(&self, key: &Key, run: &Run) -> bool {
+        let (Pushdown { access, edges, .. }, scope) = (self.pushdown, run.scope);
+        let Some(Edges { columns, bounds, ties }) =
+            edges.as_ref().filter(|_| scope.records_ranges())
+        else {
+            return scope.record_read(access, key);
+        };
+        let span = || span_of(key, (columns, bounds, ties), &run.context(&self.params));
+        match fuel::attempt(fuel::SLICE, span) {
+            Some(Ok(Some((start, end)))) => {
+                scope.record_range(access, key, KeyRange { start, end }, None)
+            }
+            // Its tests may fail for one row and not for another, or never be reached.
+            _ => return scope.record_read(access, key),
+        }
+        true
     }
 
     fn selection(&self, context: &Context) -> Result<Selection> {

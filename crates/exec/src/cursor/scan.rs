@@ -2,19 +2,19 @@
 //!
 //! A scan starts with the *head* of its key: the first few rows, which the worker caches. If more are
 //! wanted it asks for a longer head, and past the longest for the rows after the last that it has seen.
-//! A read is recorded before it is made.
+//! A read is recorded before any row of it is given. Under a limit, that is only as far as the scan has come.
 
 use std::borrow::Cow;
 use std::iter::Peekable;
 use std::task::Poll;
 
-use weir_expr::Expr;
-use weir_plan::{Prefix, Range};
+use weir_expr::{Context, Expr, SortKey};
+use weir_plan::{KeyRange, Prefix, Range};
 use weir_types::{Key, Lease, PackedRow, Result, Row, Value};
 
 use super::{Cursor, Next, Run, Ticket};
 use crate::limits::{HEAD_GROWTH, MAX_HEAD_ROWS, PAGE_ROWS};
-use crate::step::{Access, Bounds, Scan};
+use crate::step::{Access, Bounds, Scan, Ties};
 
 pub(super) struct ScanCursor<'a> {
     scan: &'a Scan,
@@ -40,6 +40,14 @@ struct Reading {
     has_entered: bool,
     /// The transaction's own rows that are yet to be given, if it has written to the table.
     own: Option<Box<OwnRows>>,
+    recorded: Recorded,
+}
+
+/// How much of a scan is among its transaction's reads.
+enum Recorded {
+    All,
+    /// All up to the last row that it gave, if it has given any.
+    Part(Option<Box<KeyRange>>),
 }
 
 /// What must come before reading can go on.
@@ -57,13 +65,16 @@ impl<'a> ScanCursor<'a> {
 
     /// Begins to read, unless no row can have the key.
     fn start(&self, run: &mut Run) -> Result<Next<Reading>> {
-        let Scan { access, order, reverse, bounds, first_rows, .. } = self.scan;
+        let Scan { access, order, reverse, bounds, ties, first_rows, .. } = self.scan;
         let Some(key) = key_of(access, run, &self.params)? else { return Ok(Next::End) };
+        let columns = &order.columns[access.key.len()..];
         let span = match bounds {
-            Some(bounds) => match self.span(bounds, &key, run)? {
-                None => return Ok(Next::End),
-                span => span.map(Box::new),
-            },
+            Some(bounds) => {
+                match span_of(&key, (columns, bounds, ties), &run.context(&self.params))? {
+                    None => return Ok(Next::End),
+                    span => span.map(Box::new),
+                }
+            }
             None => None,
         };
         let own_rows = || {
@@ -95,41 +106,46 @@ impl<'a> ScanCursor<'a> {
             span,
             has_entered: false,
             own,
+            recorded: Recorded::Part(None),
         };
         // A table that the transaction itself made has no other rows.
-        if run.scope.record_read(access, &reading.range.key) {
+        if self.scan.is_limited && run.scope.records_ranges() || reading.record_all(self.scan, run)
+        {
             reading.ask(self.scan, run)?;
         }
         Ok(Next::Row(reading))
     }
+}
 
-    /// The sort keys that `bounds` allow among those that start with `key`, unless they allow none.
-    fn span(&self, bounds: &Bounds, key: &Key, run: &Run) -> Result<Option<(Key, Key)>> {
-        let columns = &self.scan.order.columns[self.scan.access.key.len()..];
-        let (mut start, mut end) = key.span_of_values();
-        for (bound, is_least) in [(&bounds.least, true), (&bounds.most, false)] {
-            let Some(bound) = bound else { continue };
-            let is_start = is_least != columns[0].descending;
-            let values = [bound].into_iter().chain(&self.scan.ties[usize::from(!is_start)]);
-            let (mut edge, mut is_included) = (key.clone(), true);
-            for (nth, ((value, may_equal), by)) in values.zip(columns).enumerate() {
-                let value = value.eval(&[], &run.context(&self.params))?;
-                match (value.is_null(), nth) {
-                    (true, 0) => return Ok(None),
-                    (true, _) => break,
-                    (false, _) => edge.push_sorted(&value, by.descending, by.nulls_first),
-                }
-                is_included = *may_equal;
+/// The sort keys that `bounds` and `ties` allow in the `columns` after `key`, unless they allow none.
+pub(super) fn span_of(
+    key: &Key,
+    (columns, bounds, ties): (&[SortKey], &Bounds, &Ties),
+    context: &Context,
+) -> Result<Option<(Key, Key)>> {
+    let (mut start, mut end) = key.span_of_values();
+    for (bound, is_least) in [(&bounds.least, true), (&bounds.most, false)] {
+        let Some(bound) = bound else { continue };
+        let is_start = is_least != columns[0].descending;
+        let values = [bound].into_iter().chain(&ties[usize::from(!is_start)]);
+        let (mut edge, mut is_included) = (key.clone(), true);
+        for (nth, ((value, may_equal), by)) in values.zip(columns).enumerate() {
+            let value = value.eval(&[], context)?;
+            match (value.is_null(), nth) {
+                (true, 0) => return Ok(None),
+                (true, _) => break,
+                (false, _) => edge.push_sorted(&value, by.descending, by.nulls_first),
             }
-            match (is_start, is_included) {
-                (true, true) => start = edge,
-                (true, false) => start = edge.past(),
-                (false, true) => end = edge.past(),
-                (false, false) => end = edge,
-            }
+            is_included = *may_equal;
         }
-        Ok((start < end).then_some((start, end)))
+        match (is_start, is_included) {
+            (true, true) => start = edge,
+            (true, false) => start = edge.past(),
+            (false, true) => end = edge.past(),
+            (false, false) => end = edge,
+        }
     }
+    Ok((start < end).then_some((start, end)))
 }
 
 impl Scan {
@@ -171,6 +187,39 @@ pub(super) fn key_of(access: &Access, run: &Run, params: &[Value]) -> Result<Opt
 }
 
 impl Reading {
+    /// Records a read of all that it may give, and says whether the snapshot has its table at all.
+    fn record_all(&mut self, scan: &Scan, run: &Run) -> bool {
+        self.recorded = Recorded::All;
+        match self.span.as_deref().filter(|_| run.scope.records_ranges()).cloned() {
+            Some((start, end)) => {
+                run.scope.record_range(
+                    &scan.access,
+                    &self.range.key,
+                    KeyRange { start, end },
+                    None,
+                );
+                true
+            }
+            None => run.scope.record_read(&scan.access, &self.range.key),
+        }
+    }
+
+    /// Records a read of all that it gives up to the row with the sort key `last`.
+    fn record_up_to(&mut self, last: Key, scan: &Scan, run: &Run) {
+        let Recorded::Part(earlier) = &mut self.recorded else { return };
+        let mut part = match self.span.as_deref().cloned() {
+            Some((start, end)) => KeyRange { start, end },
+            None => KeyRange::of(&self.range.key),
+        };
+        if scan.reverse {
+            part.start = last
+        } else {
+            part.end = last.past()
+        }
+        let earlier = earlier.replace(Box::new(part.clone())).map(|earlier| *earlier);
+        run.scope.record_range(&scan.access, &self.range.key, part, earlier);
+    }
+
     /// Asks for `self.range`.
     fn ask(&mut self, scan: &Scan, run: &mut Run) -> Result<()> {
         let prefix = match run.among_siblings(scan, &self.range.key)? {
@@ -284,12 +333,22 @@ impl Cursor for ScanCursor<'_> {
         let comes_first = |(key, _): &(Key, PackedRow)| {
             stored.is_none_or(|stored| (*key < scan.order.key(stored)) != scan.reverse)
         };
-        if let Some((_, row)) = reading.own.as_mut().and_then(|own| own.next_if(comes_first)) {
+        if let Some((key, row)) = reading.own.as_mut().and_then(|own| own.next_if(comes_first)) {
             scan.pick(row.as_bytes(), out);
+            reading.record_up_to(key, scan, run);
             return Ok(Next::Row(()));
         }
-        let Some(row) = stored else { return Ok(Next::End) };
+        let is_recorded = matches!(reading.recorded, Recorded::All);
+        let Some(row) = stored else {
+            if !is_recorded {
+                reading.record_all(scan, run);
+            }
+            return Ok(Next::End);
+        };
         scan.pick(row, out);
+        if !is_recorded {
+            reading.record_up_to(scan.order.key(row), scan, run);
+        }
         (reading.last_offset, reading.offset) = (reading.offset, next);
         Ok(Next::Row(()))
     }

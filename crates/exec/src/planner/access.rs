@@ -17,7 +17,7 @@ use super::{Planner, can_send};
 use crate::limits::{
     FIRST_ROWS, MAX_HEAD_ROWS, MAX_ORDER_COLUMNS, PLANNED_OPERATOR_FUEL, SPARE_ROWS,
 };
-use crate::step::{Access, Bounds, Pushdown, Scan, Step};
+use crate::step::{Access, Bounds, Edges, Pushdown, Scan, Step};
 
 /// What is asked of a table.
 struct Request<'r> {
@@ -93,7 +93,11 @@ impl Planner<'_> {
         let columns = Vec::from_iter(used);
         let step = if is_pushed {
             let project = columns.iter().copied().map(Expr::Column).collect();
-            Step::Pushdown(Box::new(Pushdown { access, tests, project, first: None }))
+            let edges = fit.bounds.map(|bounds| {
+                let columns = RowOrder::of(&fit.index, &self.catalog).columns.split_off(fit.key);
+                Edges { columns, bounds, ties: fit.ties }
+            });
+            Step::Pushdown(Box::new(Pushdown { access, tests, project, first: None, edges }))
         } else {
             let first_rows = match want.rows.map(|rows| rows as usize) {
                 _ if fit.is_single => 1,
@@ -111,6 +115,7 @@ impl Planner<'_> {
                 columns,
                 first_rows,
                 is_single: fit.is_single,
+                is_limited: want.rows.is_some() && !fit.is_single,
             }))
         };
         let placed =

@@ -1,6 +1,6 @@
 //! A transaction's reads are what the log checks, so they must meet every change that matters.
 
-use weir_plan::{Catalog, Read};
+use weir_plan::{Catalog, Read, RowOrder};
 use weir_types::{Change, PackedRow};
 
 use crate::database::Database;
@@ -43,6 +43,13 @@ fn meets(reads: &[Read], changes: &[Change], catalog: &Catalog) -> bool {
                 |row: &Option<PackedRow>| row.iter().any(|row| row.key(&index.columns) == *key);
             index.table == change.table && has(&change.before) && !has(&change.after)
         }
+        Read::Range(index, _, range) => {
+            let index = catalog.index(*index).unwrap();
+            let (order, mut rows) =
+                (RowOrder::of(index, catalog), change.before.iter().chain(&change.after));
+            index.table == change.table
+                && rows.any(|row| range.contains(&order.key(row.as_bytes())))
+        }
         Read::Key(index, key) => {
             let index = catalog.index(*index).unwrap();
             let mut rows = change.before.iter().chain(&change.after);
@@ -60,21 +67,74 @@ fn attempt(database: &Database, sql: &str) -> (String, Vec<Read>, Vec<Change>) {
     (outcome, reads, changes)
 }
 
+/// Whether the log accepts `ours` after the changes of `theirs`. If so, it must have done the same then.
+fn is_accepted(schema: &str, ours: &str, theirs: &str) -> bool {
+    let mut database = Database::after(schema);
+    let (outcome, reads, changes) = attempt(&database, ours);
+    let (_, _, rival) = attempt(&database, theirs);
+    if rival.is_empty() || meets(&reads, &rival, database.snapshot.catalog()) {
+        return false;
+    }
+    database.snapshot.apply(&rival);
+    let (later, _, later_changes) = attempt(&database, ours);
+    assert_eq!((outcome, changes), (later, later_changes), "{ours} after {theirs}");
+    true
+}
+
 #[test]
 fn a_statement_that_the_log_accepts_would_have_done_the_same_later() {
-    let mut accepted = 0;
-    for (ours, theirs) in itertools::iproduct!(STATEMENTS, STATEMENTS) {
-        let mut database = Database::after(SCHEMA);
-        let (outcome, reads, changes) = attempt(&database, ours);
-        let (_, _, rival) = attempt(&database, theirs);
-        if !rival.is_empty() && !meets(&reads, &rival, database.snapshot.catalog()) {
-            database.snapshot.apply(&rival);
-            let (later, _, later_changes) = attempt(&database, ours);
-            assert_eq!((outcome, changes), (later, later_changes), "{ours} after {theirs}");
-            accepted += 1;
+    let pairs = itertools::iproduct!(STATEMENTS, STATEMENTS);
+    let accepted = pairs.filter(|(ours, theirs)| is_accepted(SCHEMA, ours, theirs)).count();
+    assert!(accepted > 100, "only {accepted} pairs were independent");
+}
+
+#[test]
+fn a_read_of_a_range_meets_just_the_writes_into_the_part_that_it_saw() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, list int, at int, n int);
+        CREATE INDEX ON t (list, at);
+        INSERT INTO t VALUES (2, 1, 20, 0), (4, 1, 40, 0), (6, 1, 60, 0), (8, 1, 80, 0)";
+    for (ours, met) in [
+        ("UPDATE t SET n = n + 1 WHERE id BETWEEN 3 AND 6", 3..=6),
+        ("DELETE FROM t WHERE id > 4 AND id < 8", 5..=7),
+        ("SELECT count(*) FROM t WHERE id >= 7", 7..=9),
+        ("SELECT id FROM t WHERE id < 2", 1..=1),
+        ("SELECT id FROM t ORDER BY id LIMIT 2", 1..=4),
+        ("SELECT id FROM t WHERE id <= 7 ORDER BY id DESC LIMIT 1", 6..=7),
+        ("SELECT id FROM t WHERE id > 5 ORDER BY id LIMIT 3", 6..=9),
+        ("SELECT max(id) FROM t", 8..=9),
+        ("SELECT id FROM t ORDER BY id LIMIT 5", 1..=9),
+        ("SELECT id FROM t WHERE list = 1 AND at BETWEEN 30 AND 50", 3..=5),
+        ("SELECT sum(n) FROM t WHERE list = 1 AND at > 60", 7..=9),
+        ("SELECT id FROM t WHERE list = 1 ORDER BY at, id LIMIT 1", 1..=2),
+        ("SELECT id FROM t WHERE list = 1 AND (at, id) > (40, 4) ORDER BY at, id LIMIT 1", 5..=6),
+    ] {
+        for id in 1..=9 {
+            let theirs = match id % 2 {
+                0 => format!("DELETE FROM t WHERE id = {id}"),
+                _ => format!("INSERT INTO t VALUES ({id}, 1, {id}0, 1)"),
+            };
+            assert_eq!(
+                is_accepted(schema, ours, &theirs),
+                !met.contains(&id),
+                "{ours} after {theirs}"
+            );
         }
     }
-    assert!(accepted > 100, "only {accepted} pairs were independent");
+}
+
+#[test]
+fn a_limit_that_is_met_by_the_transactions_own_row_has_read_up_to_that() {
+    let database =
+        Database::after("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (9)");
+    let mut open = database.begin();
+    for sql in ["UPDATE t SET id = 5 WHERE id = 1", "SELECT min(id) FROM t"] {
+        open.run(sql).unwrap();
+    }
+    let conflicts = |id| {
+        let rival = attempt(&database, &format!("INSERT INTO t VALUES ({id})")).2;
+        meets(&open.transaction.reads(), &rival, database.snapshot.catalog())
+    };
+    assert_eq!([0, 4, 6].map(conflicts), [true, true, false]);
 }
 
 #[test]

@@ -265,6 +265,11 @@ impl Stream {
         Some(self.0.proofs.required(max_staleness)?.position)
     }
 
+    /// A position that had been committed about `age` ago, if that is no more than some seconds.
+    pub fn committed_before(&self, age: Duration) -> Position {
+        self.0.proofs.committed_before(age)
+    }
+
     /// An answer that goes by this time, or a later one, goes by one that is at most `max_staleness` old.
     pub fn required_time(&self, max_staleness: Duration) -> Option<i64> {
         Some(self.0.proofs.required(max_staleness)?.time)

@@ -9,6 +9,7 @@ mod harm;
 mod malformed;
 mod pipelines;
 mod progress;
+mod ranges;
 mod reruns;
 mod serializability;
 mod sharing;

@@ -1,0 +1,134 @@
+//! Lets a long transaction commit although the leader has forgotten which rows changed meanwhile.
+//!
+//! The leader's memory is bounded, and what it forgets it takes for a conflict. The stores forget nothing that a
+//! transaction has pinned. So the gateway reads the same keys at the snapshot and at the head, and if a table's are
+//! alike, the leader need only check them from the head on. Failing to find that out costs nothing but precision.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout_at};
+use weir_cluster::Submission;
+use weir_log::Step;
+use weir_plan::{Prefix, Range, Read, RowOrder};
+use weir_store::Priority;
+use weir_types::{Position, TableId};
+
+use crate::Gateway;
+
+/// The leader tells rows apart for this long, unless it is new or a bulk write has pushed them out.
+const REMEMBERED: Duration = Duration::from_secs(5);
+/// Bounds on what it adds to one commit.
+const MAX_READS: usize = 1 << 16;
+const MAX_TIME: Duration = Duration::from_secs(2);
+/// How many lists are asked for together, and how many rows of each.
+const LISTS_AT_ONCE: usize = 64;
+const PAGE_ROWS: usize = 256;
+
+impl Gateway {
+    /// Whether `submission` is so old that the leader may have forgotten the writes since.
+    pub(crate) fn should_reread(&self, submission: &Submission) -> bool {
+        let (stream, snapshot) = (self.stream(), submission.snapshot);
+        let is_recent = |step: &Step| {
+            stream.head().entry.time.abs_diff(step.entry.time) < REMEMBERED.as_micros() as u64
+        };
+        (1..=MAX_READS).contains(&submission.reads.len())
+            && !stream.at(snapshot).is_some_and(|step| is_recent(&step))
+            && snapshot < stream.committed_before(REMEMBERED)
+    }
+
+    /// Marks the tables as [confirmed](Submission::confirmed) in which all that was read is as it was.
+    pub(crate) async fn reread(&self, submission: &mut Submission) {
+        let (head, deadline) = (self.stream().head().outline(), Instant::now() + MAX_TIME);
+        let mut tables = BTreeMap::<TableId, Vec<&Read>>::new();
+        for read in &submission.reads {
+            let table = match read {
+                Read::Schema(_) => continue,
+                Read::Table(table) => *table,
+                Read::Key(index, _) | Read::Presence(index, _) | Read::Range(index, ..) => {
+                    // An index that has gone could be of any table.
+                    let Some(index) = head.state.catalog.index(*index) else { return };
+                    index.table
+                }
+            };
+            tables.entry(table).or_default().push(read);
+        }
+        for (table, reads) in tables {
+            let comparison = self.compare(&reads, submission.snapshot, &head);
+            if let Ok(Some(())) = timeout_at(deadline, comparison).await {
+                submission.confirmed.insert(table, head.position);
+            }
+        }
+    }
+
+    /// Succeeds if each of `reads` gives the same at `head` as at `snapshot`.
+    async fn compare(&self, reads: &[&Read], snapshot: Position, head: &Step) -> Option<()> {
+        let catalog = &head.state.catalog;
+        for reads in reads.chunks(LISTS_AT_ONCE) {
+            let mut unread: Vec<_> =
+                reads.iter().map(|&read| Some((read, range_of(read)?))).collect::<Option<_>>()?;
+            while !unread.is_empty() {
+                let (reads, ranges): (Vec<_>, Vec<_>) = unread.drain(..).unzip();
+                let fetch = |at| self.shards().ranges((at, &head.state), &ranges, Priority::Write);
+                let (old, new) = futures::try_join!(fetch(snapshot), fetch(head.position)).ok()?;
+                let bytes = old.iter().chain(&new).map(|page| page.rows.heap_size()).sum();
+                let _lease = self.budget().charge(bytes).ok()?;
+                for (nth, (read, range)) in reads.into_iter().zip(&ranges).enumerate() {
+                    if let Read::Presence(..) = read {
+                        (!new[nth].rows.is_empty()).then_some(())?;
+                    } else if let Some(last) = common_part(&old[nth], &new[nth])? {
+                        let order = RowOrder::of(catalog.index(range.index)?, catalog);
+                        unread.push((read, range.after(&order.key(last))));
+                    }
+                }
+                crate::pace(bytes as u64).await;
+            }
+        }
+        Some(())
+    }
+}
+
+/// The first rows of what `read` covers, unless that is a whole table.
+fn range_of(read: &Read) -> Option<Range> {
+    match read {
+        Read::Key(index, key) | Read::Presence(index, key) if !key.is_empty() => {
+            Some(Range::head(*index, key.clone(), PAGE_ROWS))
+        }
+        Read::Range(index, key, range) => {
+            let bounds = Some(Box::new((range.start.clone(), range.end.clone())));
+            Some(Range { bounds, ..Range::head(*index, key.clone(), PAGE_ROWS) })
+        }
+        _ => None,
+    }
+}
+
+/// `None` if two pages show that their lists differ. Otherwise the last row of both, if more may follow it.
+fn common_part<'a>(old: &'a Prefix, new: &Prefix) -> Option<Option<&'a [u8]>> {
+    let (mut old_at, mut new_at, mut last) = (0, 0, None);
+    loop {
+        match (old.rows.next_at(&mut old_at), new.rows.next_at(&mut new_at)) {
+            (Some(old), Some(new)) => last = Some((old == new).then_some(old)?),
+            (None, None) if old.is_complete && new.is_complete => return Some(None),
+            (None, Some(_)) if old.is_complete => return None,
+            (Some(_), None) if new.is_complete => return None,
+            _ => return last.map(Some),
+        }
+    }
+}
+
+#[test]
+fn lists_are_alike_only_if_they_end_together() {
+    let page = |rows: &[u8], is_complete| {
+        let mut packer = weir_types::Packer::with_capacity(0);
+        rows.chunks(1).for_each(|row| packer.push(row));
+        Prefix { rows: packer.finish(), is_complete }
+    };
+    let (whole, goes_on) = (page(&[1, 2], true), Some(Some(&[2][..])));
+    assert_eq!(common_part(&whole, &page(&[1, 2], true)), Some(None));
+    assert_eq!(common_part(&whole, &page(&[1, 2], false)), goes_on);
+    assert_eq!(common_part(&page(&[1, 2], false), &page(&[1, 2, 3], true)), goes_on);
+    for other in [&[1][..], &[1, 3], &[1, 2, 3], &[]] {
+        assert_eq!(common_part(&whole, &page(other, true)), None);
+        assert_eq!(common_part(&page(other, true), &whole), None);
+    }
+}
