@@ -11,6 +11,7 @@ mod admin;
 mod advice;
 mod clock;
 mod disk;
+mod draws;
 mod encoded;
 mod freshness;
 mod pace;
@@ -23,6 +24,7 @@ pub use admin::{
     LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, shrink, status,
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
+pub use draws::{BlockSize, Drawn};
 pub use protocol::{Parting, Refusal};
 pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize, check_decoded_row_size, check_row_size};
 pub use stream::{Follower, Gap, Step, Stream, StreamConfig};

@@ -464,7 +464,7 @@ pub struct Sequence {
     pub max: i64,
     /// The serial or identity column that it is dropped along with.
     pub owner: Option<(TableId, usize)>,
-    /// Its `CACHE`, if it was given one. With 1, no worker reserves a value before it is asked for.
+    /// Its `CACHE`, if it was given one. Above 1, workers keep blocks of its values, which then do not rise with time.
     pub cache: Option<i64>,
 }
 

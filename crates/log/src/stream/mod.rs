@@ -4,6 +4,7 @@
 //! serves the workers below it in the tree, exactly as a voter serves those at the top.
 
 mod downlink;
+mod draws;
 mod parting;
 mod probes;
 mod roll_call;
@@ -101,6 +102,7 @@ struct Shared {
     complaints: Mutex<BTreeMap<Address, String>>,
     news: Mutex<News>,
     submissions: mpsc::Sender<Ticket>,
+    draws: mpsc::Sender<draws::Wish>,
     origin: u64,
     sequence: AtomicU64,
     position: Gauge,
@@ -132,6 +134,7 @@ impl Stream {
         let (position, time, state) = from.unwrap_or_default();
         let (address, incarnation) = (endpoint.address().clone(), host.wall_clock_micros());
         let (submissions, queue) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let (draws, wishes) = mpsc::channel(draws::QUEUED_DRAWS);
         let route = Mutex::new(Route::new(address.clone(), config.voters));
         let (zone, progress) = (config.zone, Progress::default());
         let own = Report {
@@ -168,6 +171,7 @@ impl Stream {
                 from_below: BTreeMap::new(),
             }),
             submissions,
+            draws,
             origin: host.random(),
             sequence: AtomicU64::new(0),
             position: host.metric("stream_position", "The last position received"),
@@ -181,6 +185,8 @@ impl Stream {
         shared.serve_roll_calls();
         shared.serve_probes();
         shared.serve_head();
+        shared.serve_draws();
+        tokio::spawn(shared.clone().forward_draws(wishes));
         tokio::spawn(shared.clone().compare_with_voters());
         tokio::spawn(shared.clone().confirm_periodically());
         tokio::spawn(shared.clone().confirm_on_demand());

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use weir_cluster::{Controller, Room, Roster, Status, Submission, SubmissionId};
 use weir_commit::Rooms;
 use weir_net::{Address, Endpoint, Host};
@@ -16,6 +16,7 @@ use weir_types::Position;
 
 use super::Member;
 use super::admission::Admission;
+use super::draws::Blocks;
 use super::intake::Intake;
 use super::peers::TellTime;
 use super::sequencer::{Queues, Sequencer};
@@ -37,6 +38,11 @@ const QUEUED_SUBMISSIONS: usize = 16_384;
 
 /// A leader with no proof this recent has lost its majority.
 const IN_TOUCH: Duration = Duration::from_secs(1);
+
+/// A leader takes itself for the only one for this long after a majority last confirmed that it leads. A new
+/// one waits as long before it does.
+const LEASE: Duration = Duration::from_millis(200);
+const _: () = assert!(LEASE.as_millis() >= 2 * PROOF_INTERVAL.as_millis(), "it is renewed in time");
 
 /// A worker silent for this long no longer sets the pace of writes.
 const REPORTING: Duration = Duration::from_millis(500);
@@ -81,6 +87,7 @@ pub struct Leadership {
     /// The placement's version, and a time by which that was committed.
     placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
+    pub blocks: Blocks,
     intake: Intake,
     max_unwritten_bytes: u64,
     /// The count of this voter's bytes at which most disks have only their reserve left.
@@ -111,6 +118,7 @@ impl Leadership {
             parted: Mutex::default(),
             placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
+            blocks: Blocks::default(),
             intake: Intake::new(intake_bytes),
             max_unwritten_bytes: intake_bytes as u64,
             last_byte,
@@ -123,7 +131,17 @@ impl Leadership {
     pub async fn run(&self, queues: Queues, endpoint: &Endpoint, voters: impl Fn() -> Arc<Roster>) {
         let others = (0..voters().seats().len()).filter(|&seat| seat as u64 != self.member.seat);
         let clocks = join_all(others.map(|seat| self.watch_clock(seat, endpoint, &voters)));
-        tokio::join!(biased; self.sequence(queues), self.prove(), self.control(), clocks);
+        tokio::join!(biased; self.sequence(queues), self.prove(), self.control(), self.renew_blocks(), clocks);
+    }
+
+    /// Waits until no other leader, earlier or later, can hold the [`LEASE`]. Only the order of draws rests on it.
+    pub async fn await_lease(&self) {
+        if self.elected.elapsed() < LEASE {
+            sleep_until(self.elected + LEASE).await;
+        }
+        if self.proofs.required(LEASE).is_none() {
+            self.proofs.begun_later(true).await;
+        }
     }
 
     /// Has the clock go on from the `time` of the log's last entry, once a majority have told theirs.

@@ -6,6 +6,7 @@
 mod admission;
 mod backoff;
 mod contents;
+mod draws;
 mod farewell;
 mod fitness;
 mod headroom;
@@ -47,6 +48,7 @@ use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
 use crate::LogDisk;
+use crate::draws::Draw;
 use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict};
 
 /// Workers are sent to a leader only if it was heard from this lately, about two heartbeats.
@@ -313,6 +315,15 @@ impl Shared {
             match timeout(HOLD, voter.find_leader()).await {
                 Ok(Ok(leadership)) => leadership.submit(request).await,
                 Ok(Err(leader)) => voter.relay(&leader, request).await.unwrap_or_default(),
+                Err(_) => Vec::new(),
+            }
+        });
+        self.serve(|voter, request: Draw| async move {
+            match timeout(HOLD, voter.find_leader()).await {
+                Ok(Ok(leadership)) => leadership.draw(request).await,
+                Ok(Err(leader)) => {
+                    voter.endpoint.call(&leader, request, 4 * HOLD).await.unwrap_or_default()
+                }
                 Err(_) => Vec::new(),
             }
         });

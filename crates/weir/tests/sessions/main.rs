@@ -11,6 +11,7 @@ mod pipelines;
 mod progress;
 mod ranges;
 mod reruns;
+mod sequences;
 mod serializability;
 mod sharing;
 mod transactions;
