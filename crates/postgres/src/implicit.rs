@@ -119,7 +119,7 @@ impl Transcript {
     }
 
     /// Whether it is complete, and all its replies can still be replaced.
-    fn is_unsent(&self, wire: &Wire) -> bool {
+    pub(crate) fn is_unsent(&self, wire: &Wire) -> bool {
         !self.incomplete && self.steps.first().is_some_and(|step| step.start >= wire.sent())
     }
 
@@ -327,7 +327,7 @@ impl Connection {
         Ok(())
     }
 
-    fn can_repeat(&self, has_ended: bool) -> bool {
+    pub(crate) fn can_repeat(&self, has_ended: bool) -> bool {
         !self.session.in_block()
             && !self.transcript.incomplete
             && self.session.has_run_in_order()

@@ -17,9 +17,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use weir_log::Step;
 use weir_plan::Catalog;
-use weir_txn::statement::Binding;
+use weir_txn::statement::{Binding, Prepared};
 use weir_txn::workspace::{Purpose, Workspace};
-use weir_types::{Position, Value};
+use weir_types::{Position, Result, Value};
 
 use super::view_reads::ViewReads;
 use super::{Company, Session};
@@ -35,6 +35,8 @@ pub(super) struct ReadBatch {
     pub upto: Position,
     /// The worker's time at its first read.
     pub began: i64,
+    /// Whether it has been made as fresh as a strict read, as far as that could be done.
+    is_latest: bool,
     clock: Clock,
     view_reads: ViewReads,
     rereads: usize,
@@ -108,6 +110,30 @@ impl Session {
         self.batch.as_ref().map_or(Position(u64::MAX), |batch| batch.upto)
     }
 
+    /// Whether `query` is to be strict, and its batch began with reads that were not.
+    pub fn batch_lags_behind(&self, query: &Prepared) -> bool {
+        self.batch
+            .as_ref()
+            .is_some_and(|batch| !batch.is_latest && self.needs_latest(&query.last_binding()))
+    }
+
+    /// Moves such a batch to the latest position, and says whether its answers are still true there.
+    pub async fn refresh_batch(&mut self) -> Result<bool> {
+        let guard = self.fresh_guard();
+        let refresh = async {
+            let latest = self.prove_latest().await?;
+            self.worker.reach(latest).await?;
+            if latest > self.ceiling() {
+                self.extend_batch(latest).await;
+            }
+            self.fix_batch_snapshot();
+            let batch = self.batch.as_mut().expect("a batch is open");
+            batch.is_latest = true;
+            Ok(batch.since >= latest)
+        };
+        guard.run(refresh).await
+    }
+
     /// Tries to show that the batch's answers are still true at `position`, which is past its range.
     pub(super) async fn extend_batch(&mut self, position: Position) -> bool {
         let batch = self.batch.as_mut().expect("a batch is open");
@@ -168,6 +194,7 @@ impl Session {
                 since,
                 upto: Position(u64::MAX),
                 began: now,
+                is_latest: self.horizon.as_ref().is_some_and(|horizon| horizon.is_latest),
                 clock: Clock::Unread,
                 view_reads: ViewReads::default(),
                 rereads: 0,

@@ -6,6 +6,9 @@
 //! floor rises no further than it must and the next read seldom has to wait. If the answer depends on the
 //! [time](super::time), that has a floor too.
 //!
+//! Under `auto`, a read of a materialized view is fresh within the staleness bound, by a proof that is at hand. Any
+//! other read asks for a new proof, which all that wait at this worker share.
+//!
 //! The reads at the start of a [batch](super::batch) come this way too, and must then share a position.
 
 use std::borrow::Cow;
@@ -34,6 +37,8 @@ const MAX_REPLANS: u32 = 8;
 pub(super) struct Horizon {
     /// Whatever is true here or later is fresh enough for that input.
     fresh: Position,
+    /// Whether that was [proved](Session::prove_latest) after the input arrived.
+    pub(super) is_latest: bool,
     /// The latest step seen, which tells the catalog in force up to there.
     step: Arc<Step>,
     now: i64,
@@ -122,7 +127,12 @@ impl Session {
         let stream = self.worker.stream();
         let fresh = stream.required(self.max_staleness(&stream.head()))?;
         // An earlier head may be from while this worker was marked down.
-        Some(Horizon { fresh, step: stream.head().outline(), now: self.worker.now() })
+        Some(Horizon {
+            fresh,
+            is_latest: false,
+            step: stream.head().outline(),
+            now: self.worker.now(),
+        })
     }
 
     pub(super) fn floor_for(&self, fresh: Position) -> Position {
@@ -130,7 +140,7 @@ impl Session {
             // As in any transaction, it is the first read that is fresh.
             _ if let Some(batch) = &self.batch => batch.since,
             _ if Bug::IgnoreSessionFloor.is_planted() => fresh,
-            Consistency::Session | Consistency::Strict => fresh.max(self.floor),
+            Consistency::Auto | Consistency::Session | Consistency::Strict => fresh.max(self.floor),
             Consistency::Bounded => fresh,
         }
     }
@@ -184,11 +194,18 @@ impl Session {
         locking: bool,
         company: Company,
     ) -> Result<Rows> {
-        let fresh = self.prove_freshness(locking).await?;
-        let floor = self.floor_for(fresh);
+        // A batch has its position already.
+        let may_choose = !locking && self.batch.is_none();
+        let mut is_latest = self.horizon.as_ref().is_some_and(|horizon| horizon.is_latest)
+            || may_choose && self.needs_latest(&statement.last_binding());
+        let mut fresh = match is_latest && !locking {
+            true => self.prove_latest().await?,
+            false => self.prove_freshness(locking).await?,
+        };
         let mut replans = 0..MAX_REPLANS;
         // Each turn but the last follows a change of the catalog.
         loop {
+            let floor = self.floor_for(fresh);
             let step = self.worker.reach(floor).await?;
             let catalog = &step.state.catalog;
             // Only an ordinary transaction can go on in a catalog that is no longer the latest.
@@ -199,9 +216,14 @@ impl Session {
             let is_alone = self.is_alone(company);
             let binding = self.rebind(statement, catalog).await?.form(is_alone).clone();
             self.check_only_reads(&binding)?;
+            // Its names may have come to mean other relations.
+            if may_choose && !is_latest && self.needs_latest(&binding) {
+                (fresh, is_latest) = (self.prove_latest().await?, true);
+                continue;
+            }
             // It is read after the step, so it is no earlier than that of any write there.
             let now = self.worker.now();
-            self.horizon = Some(Horizon { fresh, step: step.outline(), now });
+            self.horizon = Some(Horizon { fresh, is_latest, step: step.outline(), now });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
             let asked = match (&binding.view_read, &binding.timed_read) {
                 (Some(read), _) if self.batch_admits(&binding, company) => {
@@ -281,6 +303,29 @@ impl Session {
         }
         let max_staleness = self.max_staleness(&self.worker.stream().head());
         self.worker.await_proof(max_staleness).await
+    }
+
+    /// Whether `auto` makes a read of `binding` strict.
+    pub(super) fn needs_latest(&self, binding: &Binding) -> bool {
+        let (settings, usual) = (&self.settings.current, weir_cluster::Settings::default());
+        settings.consistency == Consistency::Auto
+            && settings.max_staleness <= Some(usual.max_staleness)
+            && binding.reads_data
+            && !binding.reads_materialized_view()
+    }
+
+    /// A position that covers all that was acknowledged before the input arrived. If the log is lost, and the
+    /// cluster's bound has been raised for that, one that meets the bound.
+    pub(super) async fn prove_latest(&mut self) -> Result<Position> {
+        if let Some(horizon) = self.horizon.as_ref().filter(|horizon| horizon.is_latest) {
+            return Ok(horizon.fresh);
+        }
+        let without_log = self.fresh_without_log();
+        tokio::select! {
+            biased;
+            latest = self.worker.stream().latest() => latest,
+            fresh = without_log => Ok(fresh),
+        }
     }
 
     /// Waits, without limit, until the log is lost and the session's bound is met all the same. Gives a position

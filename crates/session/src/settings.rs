@@ -39,8 +39,10 @@ pub(crate) const READ_ONLY: &str = "transaction_read_only";
 /// What a connection's reads promise, on top of bounded staleness.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Consistency {
-    /// It reads its own writes and never goes back in time.
+    /// `Strict` for a statement that reads no materialized view, unless the staleness bound is raised. Otherwise `Session`.
     #[default]
+    Auto,
+    /// It reads its own writes and never goes back in time.
     Session,
     /// It reads everything acknowledged or seen before the read was sent.
     Strict,
@@ -123,7 +125,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet(READ_ONLY, "off", Domain::Bool),
     // Every script of pg_dump 17 and later begins by turning it off.
     quiet("transaction_timeout", "0", Domain::Only(&["0ms", "0s", "0min", "0h", "0d"])),
-    quiet("weir.consistency", "session", Domain::Choice(&["session", "strict", "bounded"])),
+    quiet("weir.consistency", "auto", Domain::Choice(&["auto", "session", "strict", "bounded"])),
     quiet(COPY, "auto", Domain::Choice(&["auto", "staged"])),
     quiet(GIVE_UP_AFTER, "1min", Domain::Fixed),
     quiet(MAX_BACKFILL_RATE, "0", Domain::Fixed),
@@ -300,7 +302,8 @@ impl Values {
         self.consistency = match self.get("weir.consistency") {
             Some("strict") => Consistency::Strict,
             Some("bounded") => Consistency::Bounded,
-            _ => Consistency::Session,
+            Some("session") => Consistency::Session,
+            _ => Consistency::Auto,
         };
     }
 }

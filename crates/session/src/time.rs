@@ -36,7 +36,7 @@ impl Session {
         let fresh = || stream.required_time(self.max_staleness(&stream.head())).unwrap_or(now);
         let floor = match self.settings.current.consistency {
             Consistency::Strict => now,
-            Consistency::Session => fresh().max(self.time_seen),
+            Consistency::Auto | Consistency::Session => fresh().max(self.time_seen),
             Consistency::Bounded => fresh(),
         };
         // As in any transaction, it is the first read that is fresh.

@@ -180,6 +180,12 @@ impl Binding {
         self.view_read.is_none() && operators_of(&self.statement).any(is_system)
     }
 
+    /// Whether it is a query of a materialized view, among other things or not.
+    pub fn reads_materialized_view(&self) -> bool {
+        let is_kept = |plan: &Plan| matches!(plan, Plan::View { id, .. } if self.catalog.view(*id).is_none_or(|it| it.materialized));
+        self.view_read.is_some() || operators_of(&self.statement).any(is_kept)
+    }
+
     /// The form of it to run. Only a statement that is a transaction of its own may leave ties.
     pub fn form(self: &Arc<Self>, is_alone: bool) -> &Arc<Binding> {
         self.without_ties.as_ref().filter(|_| !is_alone).unwrap_or(self)

@@ -65,12 +65,12 @@ impl<C: Connect> Run<C> {
 
     /// Connects with random settings, to the given worker or to any.
     pub async fn connect(&self, worker: Option<usize>, timeout: Duration) -> Option<Connection> {
-        use Consistency::{Bounded, Session as Own, Strict};
+        use Consistency::{Auto, Bounded, Session as Own, Strict};
         let mut rng = self.fork_rng();
         let session = Session {
             id: self.sessions.replace(self.sessions.get() + 1),
             worker: worker.or_else(|| self.cluster.workers().choose(&mut rng).copied())?,
-            consistency: *[Own, Own, Bounded, Strict].choose(&mut rng)?,
+            consistency: *[Auto, Own, Bounded, Strict].choose(&mut rng)?,
             max_staleness: if rng.random_ratio(1, 5) {
                 RAISED_STALENESS
             } else {

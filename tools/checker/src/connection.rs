@@ -140,7 +140,7 @@ impl Connection {
             last_sound: Cell::new(began),
             lingers: Cell::new(!session.id.is_multiple_of(3)),
         };
-        if session.consistency != Consistency::Session {
+        if session.consistency != Consistency::Auto {
             let level = format!("{:?}", session.consistency).to_lowercase();
             connection.command(&format!("SET weir.consistency = '{level}'")).await.ok()?;
         }

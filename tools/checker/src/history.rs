@@ -3,11 +3,13 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::model::{Reply, Statement};
+use crate::connection::DEFAULT_STALENESS;
+use crate::model::{Query, Reply, Source, Statement};
 
 /// A value of `weir.consistency`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Consistency {
+    Auto,
     Bounded,
     Session,
     Strict,
@@ -40,16 +42,32 @@ impl Event {
         self.steps.iter().any(|(statement, _)| statement.writes())
     }
 
+    /// What its session's level comes to for this event. A transaction reads as of its first statement.
+    fn consistency(&self) -> Consistency {
+        let reads_tables = matches!(
+            self.steps.first(),
+            Some((Statement::Select(Query { source: Source::OneOff, .. }), _))
+        );
+        match self.session.consistency {
+            Consistency::Auto
+                if reads_tables && self.session.max_staleness <= DEFAULT_STALENESS =>
+            {
+                Consistency::Strict
+            }
+            Consistency::Auto => Consistency::Session,
+            level => level,
+        }
+    }
+
     /// Whether this event's place in the log is at or before that of one which was sent later.
     pub fn precedes(&self, later: &Event) -> bool {
         let Some(answered) = self.answered else { return false };
         let same_connection = self.session.id == later.session.id;
-        if later.writes() || later.session.consistency == Consistency::Strict {
+        if later.writes() || later.consistency() == Consistency::Strict {
             return same_connection || answered < later.sent;
         }
         let overdue = answered.saturating_add(later.session.max_staleness) < later.sent;
-        self.writes() && overdue
-            || same_connection && later.session.consistency == Consistency::Session
+        self.writes() && overdue || same_connection && later.consistency() == Consistency::Session
     }
 }
 

@@ -108,6 +108,7 @@ struct Shared {
     position: Gauge,
     received_bytes: Counter,
     parent_changes: Counter,
+    urgent_proofs: Counter,
 }
 
 /// The reports that the next request will carry up.
@@ -177,6 +178,8 @@ impl Stream {
             position: host.metric("stream_position", "The last position received"),
             received_bytes: host.metric("stream_bytes", "Bytes of entries received"),
             parent_changes: host.metric("stream_parent_changes", "Moves to another source"),
+            urgent_proofs: host
+                .metric("stream_urgent_proofs", "Proofs of freshness that somebody waited for"),
             host,
             endpoint,
         });

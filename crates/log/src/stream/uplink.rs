@@ -86,6 +86,7 @@ impl Shared {
     pub(super) async fn confirm_on_demand(self: Arc<Self>) {
         loop {
             self.proofs.demanded().await;
+            self.urgent_proofs.inc();
             let call = async |parent| self.confirm(&parent, true, HOLD + MAX_SLACK).await;
             // After any other failure, those who wait are served by the next periodic proof.
             if let Some(Ok(Confirmed::Pending)) = self.with_parent(call).await {

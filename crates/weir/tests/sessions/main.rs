@@ -8,6 +8,7 @@ mod guarantees;
 mod harm;
 mod malformed;
 mod pipelines;
+mod pools;
 mod progress;
 mod ranges;
 mod reruns;

@@ -1,7 +1,7 @@
 //! Each kind of violation, beside its nearest legal twin, on hand-made histories. Times are in ms.
 
 use super::*;
-use crate::history::Consistency::{Bounded, Session as Own, Strict};
+use crate::history::Consistency::{Auto, Bounded, Session as Own, Strict};
 use crate::history::Session;
 use crate::model::{Part, Post, Query, Shape, Source};
 
@@ -186,6 +186,24 @@ fn each_consistency_adds_what_it_says() {
         assert_eq!([Bounded, Own, Strict].map(|level| misses(1, level)), [None, broken, broken]);
         assert_eq!([Bounded, Own, Strict].map(|level| misses(2, level)), [None, None, broken]);
     }
+}
+
+#[test]
+fn auto_is_strict_for_tables_unless_the_bound_is_raised_and_otherwise_session() {
+    let misses = |(id, source, bound_s)| {
+        let mut step = balances(100, 100);
+        let Statement::Select(query) = &mut step.0 else { unreachable!() };
+        query.source = source;
+        let mut story = Story::new().at(1, Own, 0, &[deposit(0, 5)]).at(id, Auto, 20, &[step]);
+        story.0[2].session.max_staleness = Duration::from_secs(bound_s);
+        story.verdict()
+    };
+    let (table, view) = (Source::OneOff, Source::Keyed);
+    assert_eq!(
+        [(2, table, 1), (1, table, 4), (1, view, 1)].map(misses),
+        [Some(Kind::Consistency); 3]
+    );
+    assert_eq!([(2, table, 4), (2, view, 1)].map(misses), [None; 2]);
 }
 
 #[test]
