@@ -22,6 +22,16 @@ const REPLICATION: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub u32);
 
+impl WorkerId {
+    /// How many [slots](Self::slot) there are.
+    pub const SLOTS: u32 = 4095;
+
+    /// A small number above zero that no other member has, unless there are more members than slots.
+    pub fn slot(self) -> u32 {
+        self.0 % Self::SLOTS + 1
+    }
+}
+
 impl fmt::Display for WorkerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "w{}", self.0)
@@ -384,6 +394,10 @@ impl Placement {
             }
             return;
         }
+        let is_free =
+            |&id: &u32| self.workers.keys().all(|other| other.slot() != WorkerId(id).slot());
+        let free = (self.next_worker..).take(WorkerId::SLOTS as usize).find(is_free);
+        self.next_worker = free.unwrap_or(self.next_worker);
         Arc::make_mut(&mut self.by_address).insert(address.clone(), WorkerId(self.next_worker));
         let member = Member {
             address: address.clone(),

@@ -36,6 +36,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 pub trait Listener: Send + Sync {
     /// Waits for the next connection.
     async fn accept(&self) -> io::Result<Box<dyn Socket>>;
+
+    /// Likewise, and tells where it comes from, if the network is a real one.
+    async fn accept_from(&self) -> io::Result<(Box<dyn Socket>, Option<std::net::SocketAddr>)> {
+        Ok((self.accept().await?, None))
+    }
 }
 
 /// What differs between a real machine and a simulated one.
@@ -277,11 +282,15 @@ impl Machine for RealMachine {
 #[async_trait]
 impl Listener for TcpListener {
     async fn accept(&self) -> io::Result<Box<dyn Socket>> {
-        let (stream, _) = TcpListener::accept(self).await?;
+        Ok(self.accept_from().await?.0)
+    }
+
+    async fn accept_from(&self) -> io::Result<(Box<dyn Socket>, Option<std::net::SocketAddr>)> {
+        let (stream, peer) = TcpListener::accept(self).await?;
         let keepalive =
             TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-        without_delay(stream)
+        Ok((without_delay(stream)?, Some(peer)))
     }
 }
 

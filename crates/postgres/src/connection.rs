@@ -9,22 +9,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-use weir_net::Pending;
 use weir_session::{
-    Company, Formats, Input, Outcome, Portal, Prepared, Rows, Session, Source, TransactionStatus,
-    Worker, pace,
+    Company, Formats, Input, Outcome, Portal, Prepared, Registration, Rows, Session, Source,
+    TransactionStatus, Worker, pace,
 };
-use weir_types::{Error, Result, SqlState, Value, aside};
+use weir_types::{Error, Lease, Result, SqlState, Value, aside};
 
 use crate::backend::Signal;
-use crate::cancel::{CancelKey, Sessions};
 use crate::copy::Copied;
+use crate::ending::{is_termination, terminated};
 use crate::extended::{Header, Unconfirmed};
 use crate::frontend::{Message, violation};
 use crate::hit::Hit;
 use crate::implicit::Transcript;
 use crate::reply::Reply;
-use crate::startup::{self, Purpose};
+use crate::startup::{self, Arrival, Purpose};
 use crate::tentative::Tentative;
 use crate::wire::{Delivery, Wire};
 
@@ -45,6 +44,10 @@ pub(crate) struct Connection {
     pub written_ahead: VecDeque<Result<Outcome>>,
     /// Whether messages are being dropped until a Sync.
     skipping: bool,
+    /// Whether the session is to end, now that its last batch has been answered.
+    is_ending: bool,
+    /// Whether `pg_stat_activity` shows it as idle.
+    is_idle: bool,
     /// Whether the client has ever sent one read before it had the answer to another.
     pub pipelines: bool,
     /// How many reads were ahead when the input was last searched for more.
@@ -107,47 +110,71 @@ fn no_room() -> Error {
 
 impl Connection {
     /// Talks to a client until it leaves.
-    pub(crate) async fn serve(wire: Wire, worker: Worker, sessions: &Sessions, pending: Pending) {
-        let random = worker.host().random();
-        let key = CancelKey { process: (random >> 33) as i32, secret: random as i32 };
+    pub(crate) async fn serve(wire: Wire, worker: Worker, arrival: Arrival) {
         let mut connection = Connection {
             wire,
-            session: Session::new(worker.clone(), key.process),
+            session: Session::new(worker.clone()),
             tentative: None,
             unconfirmed: None,
             transcript: Transcript::default(),
             written_ahead: VecDeque::new(),
             skipping: false,
+            is_ending: false,
+            is_idle: true,
             pipelines: false,
             last_ahead: 0,
         };
         connection.wire.attach(&connection.session);
-        if let Err(error) = connection.converse(&worker, key, sessions, pending).await {
-            connection.wire.output.fatal(&error);
+        // A worker that stops waits for the registration to end, so that outlasts the last message.
+        let mut registration = None;
+        let outcome = match Box::pin(connection.open(&worker, arrival)).await {
+            Ok(Some(opened)) => {
+                registration.replace(opened);
+                connection.converse().await
+            }
+            other => other.map(drop),
+        };
+        if let Err(error) = outcome {
+            let is_ended = is_termination(&error, connection.session.interrupt());
+            connection.wire.output.fatal(&if is_ended { terminated() } else { error });
         }
+        // Its locks go first, so that whoever learns of its end finds them free.
+        drop(connection.session);
         // If the client has gone there is nobody left to tell.
         let _ = connection.wire.flush().await;
     }
 
-    async fn converse(
+    /// Lets the client log in, unless it has only come to cancel a statement. Gives what its session must hold.
+    async fn open(
         &mut self,
         worker: &Worker,
-        key: CancelKey,
-        sessions: &Sessions,
-        pending: Pending,
-    ) -> Result<()> {
+        arrival: Arrival,
+    ) -> Result<Option<(Registration, Lease)>> {
+        let Arrival { pending, client, max_connections } = arrival;
         let greeting = startup::greet(&mut self.wire, worker, &mut self.session, &pending);
-        let purpose = Box::pin(pending.run(greeting)).await;
+        let purpose = pending.run(greeting).await;
         drop(pending);
-        if let Purpose::Cancel(key) = purpose.ok_or_else(|| violation("startup timed out"))?? {
-            sessions.cancel(key);
-            return Ok(());
+        if let Purpose::Cancel { pid, secret } =
+            purpose.ok_or_else(|| violation("startup timed out"))??
+        {
+            worker.sessions().cancel(pid, secret);
+            return Ok(None);
         }
-        let _footprint = worker.session_budget().charge(CONNECTION_BYTES).map_err(|_| no_room())?;
-        let _registration = sessions.register(key, self.session.interrupt().clone())?;
-        self.wire.output.message(BackendKeyData::new(key.process, SecretKey::I32(key.secret)));
+        let footprint = worker.session_budget().charge(CONNECTION_BYTES).map_err(|_| no_room())?;
+        let registration = self.session.register(client, max_connections).await?;
+        self.wire.heed(self.session.interrupt().clone());
+        self.wire
+            .output
+            .message(BackendKeyData::new(registration.pid, SecretKey::I32(registration.secret)));
         self.ready();
+        Ok(Some((registration, footprint)))
+    }
+
+    async fn converse(&mut self) -> Result<()> {
         loop {
+            if self.is_ending {
+                return Err(terminated());
+            }
             if !self.skipping
                 && self.tentative.is_none()
                 && self.unconfirmed.is_none()
@@ -156,6 +183,10 @@ impl Connection {
                 let Hit { statement, params, formats, rows, is_last } = hit;
                 let (statement, params, formats) = (&statement, &params[..], &formats);
                 let request = Request { statement, params, formats, describes: false };
+                // Those in the middle of a pipeline are over before anyone could look.
+                if std::mem::take(&mut self.is_idle) || self.wire.input.is_empty() {
+                    self.session.show_running(statement.text());
+                }
                 // It has taken the place of the unnamed portal.
                 self.session.close_portal("");
                 let sent = match rows {
@@ -168,7 +199,7 @@ impl Connection {
                 };
                 match sent {
                     Ok(()) => {}
-                    Err(error) if self.wire.is_broken() => return Err(error),
+                    Err(error) if self.is_fatal(&error) => return Err(error),
                     Err(error) => self.fail(b'E', error),
                 }
                 if is_last {
@@ -181,6 +212,8 @@ impl Connection {
             }
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
+                self.session.show_idle();
+                self.is_idle = true;
                 self.transcript.rest(&self.session);
                 self.wire.leave_room();
                 // A reply that has not been sent can still be replaced, if its batch must be run again or its portal cannot start.
@@ -196,7 +229,7 @@ impl Connection {
                 };
                 match received {
                     Ok(()) => self.session.interrupt().reset(),
-                    Err(error) if self.wire.is_broken() => return Err(error),
+                    Err(error) if self.is_fatal(&error) => return Err(error),
                     // The frame was too large, but would have been ignored in any case.
                     Err(_) if self.skipping || header.tag == b'd' => {}
                     Err(error) => self.refuse(header, error),
@@ -213,10 +246,14 @@ impl Connection {
             match result {
                 Ok(()) if self.wire.is_full() && !self.holds_back() => self.flush().await?,
                 Ok(()) => {}
-                Err(error) if self.wire.is_broken() => return Err(error),
+                Err(error) if self.is_fatal(&error) => return Err(error),
                 Err(error) => self.refuse(Header::of(&frame), error),
             }
         }
+    }
+
+    fn is_fatal(&self, error: &Error) -> bool {
+        self.wire.is_broken() || is_termination(error, self.session.interrupt())
     }
 
     async fn flush(&mut self) -> Result<()> {
@@ -245,6 +282,10 @@ impl Connection {
     }
 
     async fn handle(&mut self, message: Message<'_>, frame: &[u8]) -> Result<()> {
+        if let Some(text) = self.text_of(&message) {
+            self.session.show_running(text);
+            self.is_idle = false;
+        }
         // Writes that are done already must not be refused.
         if let Some(text) = text_to_run(&message).filter(|_| self.written_ahead.is_empty())
             && !self.session.try_start_running(text)
@@ -322,16 +363,20 @@ impl Connection {
             }
     }
 
+    /// The text of the statement that `message` parses, binds or runs.
+    fn text_of<'a>(&'a self, message: &Message<'a>) -> Option<&'a str> {
+        match message {
+            Message::Bind(bind) => Some(self.session.statement(bind.statement).ok()?.text()),
+            Message::Execute { portal, .. } => {
+                Some(self.session.portal(portal).ok()?.statement.text())
+            }
+            other => text_to_run(other),
+        }
+    }
+
     /// Whether `message` is part of a statement that is just one of these `words`.
     fn is_one_of(&self, words: &[&str], message: &Message) -> bool {
-        let session = &self.session;
-        let text = match message {
-            Message::Bind(bind) => session.statement(bind.statement).map_or("", |it| it.text()),
-            Message::Execute { portal, .. } => {
-                session.portal(portal).map_or("", |it| it.statement.text())
-            }
-            other => text_to_run(other).unwrap_or_default(),
-        };
+        let text = self.text_of(message).unwrap_or_default();
         let word = text.trim_matches(|c: char| c == ';' || c.is_ascii_whitespace());
         words.iter().any(|other| word.eq_ignore_ascii_case(other))
     }
@@ -390,6 +435,8 @@ impl Connection {
             self.wire.output.message(ParameterStatus::new(name.to_owned(), value));
         }
         self.wire.ready(self.session.status());
+        // Writes that are done already are answered first.
+        self.is_ending = self.written_ahead.is_empty() && self.session.must_end();
     }
 
     pub(crate) fn send_notices(&mut self) {

@@ -4,9 +4,9 @@
 //! end of that client's connection. What statements mean is for [`weir_session::Session`] to know.
 
 mod backend;
-mod cancel;
 mod connection;
 mod copy;
+mod ending;
 mod extended;
 mod frontend;
 mod hit;
@@ -26,8 +26,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use weir_net::{Listener, PendingConnections};
 use weir_session::Worker;
 
-use crate::cancel::Sessions;
 use crate::connection::Connection;
+use crate::startup::Arrival;
 use crate::task_pool::TaskPool;
 use crate::wire::Wire;
 
@@ -36,24 +36,29 @@ pub const MAX_CONNECTIONS: usize = 1 << 14;
 /// How long to leave the listener alone after it fails, which is mostly for want of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Serves SQL clients on `listener`, for as long as the future is polled.
+/// Serves SQL clients on `listener`, until the worker's sessions have been drained.
 pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections: usize) {
-    let sessions = Sessions::new(max_connections);
     let open: Gauge = worker.host().metric("connections", "Open SQL connections");
     let unproven = PendingConnections::new(worker.host().max_pending());
     let mut tasks = TaskPool::new(worker.threads());
     loop {
-        match listener.accept().await {
-            Ok(socket) => {
+        let accepted = tokio::select! {
+            biased;
+            () = worker.sessions().until_drained() => return,
+            accepted = listener.accept_from() => accepted,
+        };
+        match accepted {
+            Ok((socket, client)) => {
                 let pending = unproven.admit().await;
-                let (worker, sessions, open) = (worker.clone(), sessions.clone(), open.clone());
+                let (worker, open) = (worker.clone(), open.clone());
                 open.inc();
                 let aside = worker.aside().clone();
                 tasks.spawn(Box::pin(aside.movable(
                     None,
                     Box::pin(async move {
                         let wire = Wire::new(socket, worker.buffer_budget().lease());
-                        Connection::serve(wire, worker, &sessions, pending).await;
+                        let arrival = Arrival { pending, client, max_connections };
+                        Connection::serve(wire, worker, arrival).await;
                         open.dec();
                     }),
                 )));

@@ -3,13 +3,14 @@
 //! TLS is agreed to if the node has certificates, and any later minor version is negotiated down to
 //! 3.0. Until a client has logged in, none of its messages may be longer than [`PACKET_BYTES`].
 
+use std::net::SocketAddr;
+
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
 use weir_net::{Pending, Trust};
 use weir_session::{Session, Worker};
 use weir_types::{Error, Result, SqlState};
 
-use crate::cancel::CancelKey;
 use crate::frontend::{Fields, violation};
 use crate::login::authenticate;
 use crate::wire::Wire;
@@ -22,10 +23,19 @@ const GSS: i32 = 1234 << 16 | 5680;
 /// The one database.
 const DATABASE: &str = "weir";
 
+/// A connection that has just been accepted.
+pub(crate) struct Arrival {
+    /// Its place among those who have yet to log in.
+    pub pending: Pending,
+    pub client: Option<SocketAddr>,
+    /// How many sessions the worker may have.
+    pub max_connections: usize,
+}
+
 /// Why a client has connected.
 pub(crate) enum Purpose {
     Session,
-    Cancel(CancelKey),
+    Cancel { pid: i32, secret: i32 },
 }
 
 /// Reads the client's opening, and configures `session` as it asks.
@@ -49,10 +59,7 @@ pub(crate) async fn greet(
                 wire.output.0.put_u8(b'N');
                 wire.flush().await?;
             }
-            CANCEL => {
-                let key = CancelKey { process: fields.i32()?, secret: fields.i32()? };
-                return Ok(Purpose::Cancel(key));
-            }
+            CANCEL => return Ok(Purpose::Cancel { pid: fields.i32()?, secret: fields.i32()? }),
             version => {
                 let (user, database) = start(wire, session, version, fields)?;
                 let role = authenticate(wire, worker, user, trust).await?;

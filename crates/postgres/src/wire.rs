@@ -27,6 +27,7 @@ use weir_session::{
 use weir_types::{Budget, Error, Result, SqlState};
 
 use crate::backend::Output;
+use crate::ending::EndingSocket;
 use crate::frontend::{announced_length, frame_length, violation};
 
 /// The least room offered to a read from the socket.
@@ -226,6 +227,12 @@ impl Wire {
     pub(crate) fn attach(&mut self, session: &Session) {
         (self.room.answer, self.replies) =
             (session.answer_room(), Some(session.reply_queue(QUEUED_ROW_BYTES).clone()));
+    }
+
+    /// From now on it stops waiting for the client when `interrupt` ends the session.
+    pub(crate) fn heed(&mut self, interrupt: Interrupt) {
+        let socket = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
+        self.socket = Box::new(EndingSocket { socket, interrupt });
     }
 
     /// Agrees to TLS, and goes on under it.

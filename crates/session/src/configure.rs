@@ -92,7 +92,11 @@ impl Session {
 
     /// The settings that drivers track, if they have changed since the last call.
     pub fn take_reports(&mut self) -> Vec<(&'static str, String)> {
-        self.reported.catch_up(&self.settings.current)
+        let reports = self.reported.catch_up(&self.settings.current);
+        if let Some((_, name)) = reports.iter().find(|(name, _)| *name == "application_name") {
+            self.guard.activity.set_application(name);
+        }
+        reports
     }
 
     /// The notices that the client wants, of those raised since the last call.

@@ -1,4 +1,4 @@
-//! `SELECT` of `setval`, `set_config` or `pg_sleep`, which act on the cluster or the session.
+//! `SELECT` of a function that acts on the cluster or on a session, such as `setval` or `pg_sleep`.
 //!
 //! An expression can neither wait nor reach the session. So a query computes the arguments, and the
 //! session makes the call, once for each of its rows.
@@ -55,6 +55,11 @@ impl Session {
                 let pause = Duration::try_from_secs_f64(seconds.clamp(0.0, MAX_SLEEP_S));
                 self.guard.run(sleep(pause.unwrap_or_default()).map(Ok)).await?;
                 Value::text("")
+            }
+            (Effect::CancelBackend, &Value::Int(pid), _) => self.signal(pid, None).await?.into(),
+            (Effect::TerminateBackend, &Value::Int(pid), wait) if !call.contains(&Value::Null) => {
+                let wait_ms = if let Value::Int(ms) = *wait { ms } else { 0 };
+                self.signal(pid, Some(wait_ms)).await?.into()
             }
             (Effect::SetConfig, Value::Text(name), value) => {
                 let name = name.to_ascii_lowercase();

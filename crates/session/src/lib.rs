@@ -4,6 +4,7 @@
 //! any error. A statement that is [alone](Company::Alone) outside a block is a transaction of its
 //! own, and never fails for a conflict.
 
+mod activity;
 mod ahead;
 mod batch;
 mod configure;
@@ -38,11 +39,10 @@ use weir_expr::Context;
 pub use weir_jobs::Load;
 use weir_plan::{Premise, RoleId};
 use weir_sql::{Arguments, Statement};
-use weir_txn::activity::Activity;
 use weir_txn::grant::MemoryGrant;
 pub use weir_txn::input::{Copying, Input};
 use weir_txn::interrupt::Guard;
-pub use weir_txn::interrupt::Interrupt;
+pub use weir_txn::interrupt::{Ending, Interrupt};
 use weir_txn::losses::Losses;
 pub use weir_txn::memory::{Admission, AdmissionQueue};
 pub use weir_txn::outcome::{
@@ -51,6 +51,7 @@ pub use weir_txn::outcome::{
 pub use weir_txn::pace;
 use weir_txn::running::RunningStatement;
 use weir_txn::schema::draft::Request;
+pub use weir_txn::sessions::Registration;
 pub use weir_txn::statement::{Prepared, Repetition, Script, Source};
 use weir_txn::writes;
 use weir_types::{Error, HashMap, Notice, Position, Result, SqlState, aside, fuel};
@@ -141,8 +142,8 @@ pub struct Session {
 }
 
 impl Session {
-    /// A session with the default settings, which has seen nothing. Its client knows it as `process_id`.
-    pub fn new(worker: Worker, process_id: i32) -> Session {
+    /// A session with the default settings, which has seen nothing.
+    pub fn new(worker: Worker) -> Session {
         Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
@@ -168,7 +169,7 @@ impl Session {
             first_deadline: None,
             lost_time: None,
             last_values: LastValues::default(),
-            guard: Guard { activity: Activity::new(process_id), ..Guard::default() },
+            guard: Guard::default(),
             parsing: None,
             running: None,
             answer_room: AnswerRoom::default(),
@@ -390,6 +391,7 @@ impl Session {
         if self.transaction.is_some() {
             return self.stage(request).await;
         }
+        self.guard.activity.detach();
         let (position, notices) = self.worker.migrations().run(request, self.guard.clone()).await?;
         self.floor = self.floor.max(position);
         self.note_present();

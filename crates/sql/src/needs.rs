@@ -72,6 +72,8 @@ impl Needs {
             Perform { effect: Effect::SetConfig | Effect::Sleep, .. }
             | DiscardAll
             | DiscardSequences => {}
+            // The worker of the other session decides.
+            Perform { effect: Effect::CancelBackend | Effect::TerminateBackend, .. } => {}
             // What these run is bound, and so checked, by itself.
             Declare { .. } | Fetch { .. } | Close(_) => {}
             Prepare { .. } | Execute { .. } | Deallocate(_) => {}

@@ -185,6 +185,10 @@ pub enum Statement {
 pub enum Effect {
     /// `setval`, of an oid, a `bigint` and perhaps a boolean.
     SetValue,
+    /// `pg_cancel_backend`, of an integer.
+    CancelBackend,
+    /// `pg_terminate_backend`, of an integer and perhaps a `bigint`.
+    TerminateBackend,
     /// `set_config`, of two strings and a boolean.
     SetConfig,
     /// `pg_sleep`, of a `double precision`.

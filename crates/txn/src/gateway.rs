@@ -22,6 +22,7 @@ use crate::metrics::Metrics;
 use crate::pins::Pins;
 use crate::schema::defaults::DefaultChanges;
 use crate::sequences::Sequences;
+use crate::sessions::Sessions;
 use crate::statement::ScriptCache;
 use crate::traffic::Traffic;
 use crate::writes::Claims;
@@ -85,6 +86,7 @@ struct Parts {
     default_changes: Mutex<DefaultChanges>,
     fan_out: Mutex<FanOut>,
     sequences: Sequences,
+    sessions: Sessions,
     shares: Shares,
     scripts: ScriptCache,
     claims: Claims,
@@ -147,6 +149,7 @@ impl Gateway {
             fan_out: Mutex::default(),
             system,
             sequences: Sequences::default(),
+            sessions: Sessions::default(),
             scripts: ScriptCache::new(shares.script_bytes),
             shares,
             threads,
@@ -173,7 +176,7 @@ impl Gateway {
 
     /// Whether clients should be sent here.
     pub fn is_ready(&self) -> bool {
-        self.is_fresh() && !self.stream().is_cut_off()
+        self.is_fresh() && !self.stream().is_cut_off() && !self.sessions().is_draining()
     }
 
     /// Prepares to stop: passes its lookups and its place in the tree to others, and goes on
@@ -240,6 +243,11 @@ impl Gateway {
 
     pub(crate) fn sequences(&self) -> &Sequences {
         &self.0.sequences
+    }
+
+    /// Its open sessions.
+    pub fn sessions(&self) -> &Sessions {
+        &self.0.sessions
     }
 
     /// The statements that its sessions have parsed lately.

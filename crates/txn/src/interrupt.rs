@@ -1,12 +1,14 @@
-//! Ways to stop a statement: a client's cancel request, `statement_timeout` and `lock_timeout`.
+//! Ways to stop a statement: a cancel request, the end of its session, `statement_timeout` and `lock_timeout`.
 //!
 //! A statement is stopped only where that is known to leave no effect. A write that has gone to the
 //! log is always seen through to its outcome, which may be that the log has let it be withdrawn.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::task::Waker;
 use std::time::Duration;
 
+use futures::task::AtomicWaker;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use weir_types::{Error, Result, SqlState, aside, fuel};
@@ -21,6 +23,19 @@ pub struct Interrupt(Arc<Flag>);
 struct Flag {
     raised: AtomicBool,
     changed: Notify,
+    /// The most urgent [`Ending`] that has been asked for, or zero.
+    ending: AtomicU8,
+    /// Whoever waits for the session's client.
+    connection: AtomicWaker,
+}
+
+/// How soon a session is to end.
+#[derive(Clone, Copy)]
+pub enum Ending {
+    /// It waits for no more input.
+    AfterReplies = 1,
+    /// Nor for its client to take output, and its statements are cancelled.
+    Now = 2,
 }
 
 impl Interrupt {
@@ -28,6 +43,23 @@ impl Interrupt {
     pub fn cancel(&self) {
         self.0.raised.store(true, Ordering::SeqCst);
         self.0.changed.notify_waiters();
+    }
+
+    /// Asks for the session to end. That is never taken back.
+    pub fn end(&self, ending: Ending) {
+        self.0.ending.fetch_max(ending as u8, Ordering::SeqCst);
+        self.0.changed.notify_waiters();
+        self.0.connection.wake();
+    }
+
+    /// Whether the session is to end at least so soon.
+    pub fn is_ending(&self, ending: Ending) -> bool {
+        self.0.ending.load(Ordering::SeqCst) >= ending as u8
+    }
+
+    /// Has `waker` woken when the session is next asked to end, in place of any other.
+    pub fn wake_at_end(&self, waker: &Waker) {
+        self.0.connection.register(waker);
     }
 
     /// Whether the two are of one session.
@@ -42,7 +74,7 @@ impl Interrupt {
 
     /// Fails if there is a request to stop, which is thereby used up.
     pub fn check(&self) -> Result<()> {
-        if self.0.raised.swap(false, Ordering::SeqCst) {
+        if self.0.raised.swap(false, Ordering::SeqCst) || self.is_ending(Ending::Now) {
             Err(canceled("user request"))
         } else {
             Ok(())

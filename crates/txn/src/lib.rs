@@ -23,6 +23,7 @@ mod reread;
 pub mod running;
 pub mod schema;
 mod sequences;
+pub mod sessions;
 pub mod size;
 pub mod statement;
 #[doc(hidden)]

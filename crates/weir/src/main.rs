@@ -15,6 +15,7 @@ mod allocator;
 mod backup;
 mod certs;
 mod client;
+mod container;
 mod folder;
 mod gate;
 mod http;

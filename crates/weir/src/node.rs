@@ -155,6 +155,9 @@ impl Node {
             failure = run => return failure,
             () = stop => tracing::info!("stopping"),
         }
+        if let Some(Role::Worker(worker)) = role.get() {
+            worker.sessions().drain().await;
+        }
         if let Some(role) = role.get()
             && tokio::time::timeout(HAND_OVER_WAIT, role.hand_over()).await.is_err()
         {

@@ -36,7 +36,7 @@ static EXCESSES: AtomicU64 = AtomicU64::new(0);
 /// The flags that `up` and `node` share.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Limits {
-    /// The most memory that a node uses, at least 128MiB [default: 2GiB, or 1GiB under `up`]
+    /// The most memory that a node uses, at least 128MiB [default: 2GiB, or 1GiB under `up`, but less if a container's limit demands it]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// How much of that may go to the caches of views [default: all that nothing else needs]
@@ -64,9 +64,21 @@ pub struct Memory {
     pub views: u64,
 }
 
+/// `usual`, or less if so many `nodes` would not then fit within `limit`. An eighth of that is left to the kernel,
+/// which charges its sockets and its dirty pages to the same account.
+fn default_total(usual: u64, nodes: u64, limit: Option<u64>) -> u64 {
+    limit.map_or(usual, |limit| (limit / 8 * 7 / nodes).clamp(LEAST_MEMORY, usual))
+}
+
 impl Limits {
+    /// The memory of each of so many `nodes` in this container, who get the `usual` if they can.
+    pub fn total(&self, usual: u64, nodes: u64) -> u64 {
+        let default = || default_total(usual, nodes, crate::container::memory_limit());
+        self.memory.map_or_else(default, |size| size.as_u64())
+    }
+
     pub fn memory(&self) -> Result<Memory> {
-        let total = self.memory.map_or(2 * GIB, |size| size.as_u64());
+        let total = self.total(2 * GIB, 1);
         ensure!(total >= LEAST_MEMORY, "--memory must be at least 128MiB");
         let usable = total - FIXED_OVERHEAD;
         let views = self.view_memory.map_or(usable, |size| size.as_u64().min(usable));
@@ -170,6 +182,16 @@ mod tests {
     fn memory(total: &str, views: &str) -> Result<Memory> {
         Limits { memory: total.parse().ok(), view_memory: views.parse().ok(), threads: None }
             .memory()
+    }
+
+    #[test]
+    fn the_default_fits_a_containers_limit() {
+        let limits = [None, Some(64 * GIB), Some(512 * MIB), Some(64 * MIB)];
+        assert_eq!(
+            limits.map(|limit| default_total(2 * GIB, 1, limit) / MIB),
+            [2048, 2048, 448, 128]
+        );
+        assert_eq!(default_total(GIB, 4, Some(GIB)), 224 * MIB);
     }
 
     #[test]

@@ -16,6 +16,7 @@ pub use weir_sql::STACK_BYTES;
 use weir_store::{Engine, EngineError};
 pub use weir_txn::Config;
 use weir_txn::Gateway;
+pub use weir_txn::sessions::{DRAIN_GRACE, DRAIN_SETTLING};
 pub use weir_views::Keeping;
 
 /// Starts a worker on what `engine` holds. It joins its cluster in the background.
@@ -36,5 +37,7 @@ pub fn start(
     };
     pace_backfills(&gateway, relief);
     survey::serve(&gateway);
+    let signalled = gateway.clone();
+    gateway.endpoint().serve(move |signal| std::future::ready(signalled.deliver(signal)));
     Ok(Worker::new(gateway, migrations))
 }

@@ -28,6 +28,7 @@ impl weir_txn::SystemTables for Tables {
             return Ok(rows);
         }
         Ok(match table.name() {
+            "pg_stat_activity" => survey::sessions(worker, table, catalog).await,
             "weir_backup" => vec![backup::row(step)?],
             "weir_health" => survey::health(worker, step).await,
             "weir_homes" => homes(worker, step),

@@ -375,7 +375,10 @@ impl Binder<'_> {
                     "current_setting of two arguments that are not constants",
                 ));
             }
-            ("setval" | "set_config" | "pg_sleep", _) => {
+            (
+                "setval" | "set_config" | "pg_sleep" | "pg_cancel_backend" | "pg_terminate_backend",
+                _,
+            ) => {
                 return Err(Error::unsupported(format!("{name} in this place"))
                     .with_hint("It must be all that a plain SELECT selects."));
             }

@@ -92,6 +92,10 @@ impl Binder<'_> {
             None => return Ok(None),
         };
         self.may_introspect(name)?;
+        let plan = match table.filter(|table| table.lists_sessions()) {
+            Some(table) => table.seen_by(self.session()?.role(), plan, self.catalog),
+            None => plan,
+        };
         let named = Relation::new(name, columns).declared_as(relation.alias.as_ref())?;
         Ok(Some(Source::new(plan, Scope::of(named))))
     }

@@ -42,6 +42,10 @@ impl Binder<'_> {
         };
         let name = ast::builtin_name(&call.funcname)?;
         let (effect, takes, ty): (_, [&[&str]; 3], _) = match (name, call.args.len()) {
+            ("pg_cancel_backend", 1) => (Effect::CancelBackend, [&["int4"], &[], &[]], Type::Bool),
+            ("pg_terminate_backend", 1 | 2) => {
+                (Effect::TerminateBackend, [&["int4"], &["int8"], &[]], Type::Bool)
+            }
             ("setval", 2 | 3) => {
                 (Effect::SetValue, [&["regclass", "oid"], &["int8"], &["bool"]], Type::Int8)
             }

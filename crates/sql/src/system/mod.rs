@@ -4,6 +4,7 @@
 //! made when a one-off query reads it: from the catalog that the statement sees, or by the worker
 //! that runs it. No definition may depend on one, since no change to one ever reaches the log.
 
+mod activity;
 pub(crate) mod definitions;
 pub(crate) mod objects;
 mod postgres;
@@ -136,6 +137,7 @@ static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     let schemas = [
         (Schema::Catalog, postgres::TABLES),
         (Schema::Catalog, WEIR),
+        (Schema::Catalog, activity::TABLES),
         (Schema::Information, standard::TABLES),
     ];
     let tables = schemas.into_iter().flat_map(|(schema, declarations)| {
@@ -186,7 +188,7 @@ impl SystemTable {
     /// Whether it tells of the running cluster, rather than of the catalog. The map of replicas is
     /// for applications, and gives away no address.
     pub(crate) fn is_for_operators(&self) -> bool {
-        matches!(self.source, Source::Worker) && self.name != "weir_homes"
+        matches!(self.source, Source::Worker) && self.name != "weir_homes" && !self.lists_sessions()
     }
 
     /// Its rows, unless only a worker knows them.
@@ -201,7 +203,7 @@ impl SystemTable {
     }
 
     /// A whole row, given the values of the columns that are not constant.
-    fn fill(&self, values: Vec<Value>) -> Row {
+    pub fn fill(&self, values: Vec<Value>) -> Row {
         let mut values = values.into_iter();
         let value = |column: &SystemColumn| {
             column.constant.clone().or_else(|| values.next()).expect("a value for each column")

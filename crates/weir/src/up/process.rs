@@ -9,7 +9,9 @@ use anyhow::{Context, Result};
 use bytesize::GIB;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
+use weir_worker::{DRAIN_GRACE, DRAIN_SETTLING};
 
 use super::POLL;
 use super::layout::{Layout, Member};
@@ -17,7 +19,7 @@ use crate::folder::Folder;
 use crate::node::EXIT_WITH_STDIN;
 use crate::resources::Limits;
 
-/// How long nodes have to stop before they are killed.
+/// How long nodes have to stop, once the workers have drained their sessions, before they are killed.
 const GRACE: Duration = Duration::from_secs(4);
 
 pub struct Process {
@@ -46,7 +48,8 @@ impl Process {
         flag("--http", member.http.to_string());
         flag("--log", voters.join(","));
         flag("--threads", limits.threads(layout.workers.into()).to_string());
-        flag("--memory", limits.memory.map_or(GIB, |size| size.as_u64()).to_string());
+        let nodes = voters.len() as u64 + u64::from(layout.workers);
+        flag("--memory", limits.total(GIB, nodes).to_string());
         if let Some(size) = limits.view_memory {
             flag("--view-memory", size.as_u64().to_string());
         }
@@ -93,9 +96,11 @@ impl Process {
 
 /// Stops the nodes, or for one that has exited its `successor`, and returns when they are gone.
 pub async fn stop(nodes: &mut [Process], successor: impl Fn(&Process) -> Option<u32>) {
-    let mut signal_all = |signal| {
+    let workers = nodes.iter().filter(|node| node.member.is_worker);
+    let sql_ports = Vec::from_iter(workers.map(|node| node.member.sql));
+    let mut signal_all = |signal, voters_too| {
         let mut any = false;
-        for node in &mut *nodes {
+        for node in nodes.iter_mut().filter(|node| voters_too || node.member.is_worker) {
             node.reap();
             let pid = if node.running { Some(node.child.id()) } else { successor(node) };
             let pid = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
@@ -103,10 +108,21 @@ pub async fn stop(nodes: &mut [Process], successor: impl Fn(&Process) -> Option<
         }
         any
     };
-    let deadline = Instant::now() + GRACE;
-    signal_all(Signal::TERM);
+    signal_all(Signal::TERM, false);
     // A node that was paused has to run in order to stop.
-    while signal_all(if Instant::now() < deadline { Signal::CONT } else { Signal::KILL }) {
+    signal_all(Signal::CONT, true);
+    // The workers' last commits need the log. Each closes its SQL port when those are over.
+    let drained = async {
+        for port in sql_ports {
+            while TcpStream::connect(port).await.is_ok() {
+                tokio::time::sleep(POLL).await;
+            }
+        }
+    };
+    let _ = timeout(DRAIN_GRACE + DRAIN_SETTLING, drained).await;
+    let deadline = Instant::now() + GRACE;
+    signal_all(Signal::TERM, true);
+    while signal_all(if Instant::now() < deadline { Signal::CONT } else { Signal::KILL }, true) {
         tokio::time::sleep(POLL).await;
     }
 }

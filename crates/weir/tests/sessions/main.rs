@@ -1,5 +1,6 @@
 //! What one connection can observe of a real cluster: the protocol, transactions and their promises.
 
+mod activity;
 mod bindings;
 mod client;
 mod commits;

@@ -3,8 +3,10 @@
 //! Any worker can take a [`Survey`]: it has a tally brought up the fan-out tree, and puts the names of
 //! its catalog to it. The dashboard, the system views and the cluster's metrics all show that.
 
+mod sessions;
 mod tables;
 mod tally;
+pub(crate) mod tree;
 
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use weir_txn::Gateway;
 use weir_types::{Key, ReaderId};
 use weir_views::Usage;
 
+pub(crate) use self::sessions::sessions;
 pub(crate) use self::tables::{health, hot_keys, operators, views, worker_activity};
 pub use self::tally::WorkerFacts;
 
@@ -105,7 +108,8 @@ impl Survey {
     }
 
     async fn take(worker: &Gateway, step: &Step) -> Survey {
-        let mut tally = tally::gather(worker).await;
+        let now = worker.stream().head().entry.time;
+        let mut tally = tree::gather(worker, tally::Count { now }).await;
         let views = readers(step).map(|(view, reader)| {
             ViewFacts::new(
                 (view, reader),
@@ -157,7 +161,8 @@ impl ViewFacts {
 
 /// Answers those who ask `worker` for a survey, or for its part in one.
 pub(crate) fn serve(worker: &Gateway) {
-    tally::serve(worker);
+    tree::serve::<tally::Count>(worker);
+    tree::serve::<sessions::ListSessions>(worker);
     let surveyor = worker.clone();
     worker.endpoint().serve(move |TakeSurvey| {
         let worker = surveyor.clone();
