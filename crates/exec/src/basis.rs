@@ -75,7 +75,7 @@ fn touched(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
     let mut tables = BTreeSet::from_iter(edited.filter_map(|pair| match pair.into_left() {
         Object::Table(table) => Some(table.id),
         Object::Index(index) => Some(index.table),
-        Object::View(_) | Object::Sequence(_) => None,
+        Object::View(_) | Object::Sequence(_) | Object::Enum(_) => None,
     }));
     let differs = |id: &&TableId| old.stale().contains_key(id) != new.stale().contains_key(id);
     let mut unvisited = old.stale().keys().chain(new.stale().keys()).filter(differs).collect_vec();

@@ -13,6 +13,7 @@ use weir_types::{
 };
 
 use crate::aggregate::division;
+use crate::builtins::accumulate_arrays;
 use crate::cast::{Method, convert};
 use crate::sum::Sum;
 use crate::{Aggregate, AggregateFunction, Context};
@@ -213,6 +214,9 @@ impl Accumulator {
             (State::Values(values), AggregateFunction::Max) => {
                 values.counts.keys().next_back().cloned().into()
             }
+            (State::Values(values), function) if function.is_bitwise() => {
+                finish_bits(values, aggregate)
+            }
             (State::Values(values), function) => {
                 let mut distinct: Vec<_> = values.counts.keys().collect();
                 distinct.dedup_by(|a, b| a.sql_cmp(b).is_eq());
@@ -234,6 +238,17 @@ impl Accumulator {
             | State::Keys(Bag { bytes, .. })
             | State::Rows(Bag { bytes, .. }) => *bytes,
         }
+    }
+}
+
+fn finish_bits(values: &Bag<Value>, aggregate: &Aggregate) -> Value {
+    let counted = values.counts.iter().filter_map(|(value, count)| Some((value.as_int()?, count)));
+    let all = counted.clone().map(|(bits, _)| bits);
+    match aggregate.function {
+        AggregateFunction::BitAnd => all.reduce(|a, b| a & b).into(),
+        AggregateFunction::BitOr => all.reduce(|a, b| a | b).into(),
+        _ if aggregate.distinct => all.reduce(|a, b| a ^ b).into(),
+        _ => counted.map(|(bits, count)| bits * (count & 1)).reduce(|a, b| a ^ b).into(),
     }
 }
 
@@ -290,6 +305,7 @@ fn in_order<'a>(rows: &'a Bag<Row>, aggregate: &Aggregate) -> Result<Vec<&'a [Va
 fn finish_ordered(rows: &[&[Value]], function: &AggregateFunction) -> Result<Value> {
     let document = |value: &Value| value.as_json().cloned().unwrap_or(Json::Null);
     let documents = || Json::Array(rows.iter().map(|row| document(&row[0])).collect());
+    let unnamed = || Error::new(SqlState::INVALID_PARAMETER_VALUE, "field name must not be null");
     match function {
         _ if rows.is_empty() => Ok(Value::Null),
         AggregateFunction::StringAgg => {
@@ -310,12 +326,21 @@ fn finish_ordered(rows: &[&[Value]], function: &AggregateFunction) -> Result<Val
             }
             JsonText::into_value(text + "]")
         }
+        AggregateFunction::JsonObjectAgg => {
+            let member = |row: &&[Value]| {
+                let name = Json::String(row[0].as_str()?.into());
+                Some(format!("{name} : {}", row[1].as_str().unwrap_or("null")))
+            };
+            let members: Option<Vec<_>> = rows.iter().map(member).collect();
+            JsonText::into_value(format!("{{ {} }}", members.ok_or_else(unnamed)?.join(", ")))
+        }
+        AggregateFunction::ArrayOfArrays => {
+            accumulate_arrays(&Vec::from_iter(rows.iter().map(|row| row[0].clone())))
+        }
         AggregateFunction::JsonbAgg => documents().into_value(),
         AggregateFunction::JsonbObjectAgg => {
             let members: Option<Vec<_>> =
                 rows.iter().map(|row| Some((row[0].as_str()?.into(), document(&row[1])))).collect();
-            let unnamed =
-                || Error::new(SqlState::INVALID_PARAMETER_VALUE, "field name must not be null");
             Json::object(members.ok_or_else(unnamed)?).into_value()
         }
         _ => Ok(Value::Array(rows.iter().map(|row| row[0].clone()).collect())),

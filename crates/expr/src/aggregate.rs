@@ -36,6 +36,16 @@ pub enum AggregateFunction {
     JsonbAgg,
     /// The names and documents as a `jsonb` object.
     JsonbObjectAgg,
+    /// The names and documents as a `json` object, with any names that repeat.
+    JsonObjectAgg,
+    /// The arrays as an array of one more dimension.
+    ArrayOfArrays,
+    /// The bits that all have.
+    BitAnd,
+    /// The bits that any has.
+    BitOr,
+    /// The bits that an odd number have.
+    BitXor,
 }
 
 impl AggregateFunction {
@@ -50,7 +60,11 @@ impl AggregateFunction {
             Self::BoolAnd => "bool_and",
             Self::BoolOr => "bool_or",
             Self::StringAgg => "string_agg",
-            Self::ArrayAgg => "array_agg",
+            Self::ArrayAgg | Self::ArrayOfArrays => "array_agg",
+            Self::BitAnd => "bit_and",
+            Self::BitOr => "bit_or",
+            Self::BitXor => "bit_xor",
+            Self::JsonObjectAgg => "json_object_agg",
             Self::JsonAgg => "json_agg",
             Self::JsonbAgg => "jsonb_agg",
             Self::JsonbObjectAgg => "jsonb_object_agg",
@@ -61,6 +75,16 @@ impl AggregateFunction {
     pub fn can_overflow(&self) -> bool {
         use AggregateFunction::{BoolAnd, BoolOr, Count, Max, Min, Sum};
         !matches!(self, Count | Sum(Type::Int8) | Min | Max | BoolAnd | BoolOr)
+            && !self.is_bitwise()
+    }
+
+    pub(crate) fn is_bitwise(&self) -> bool {
+        matches!(self, Self::BitAnd | Self::BitOr | Self::BitXor)
+    }
+
+    /// Whether it fails for a row whose first argument is NULL.
+    pub fn refuses_null(&self) -> bool {
+        matches!(self, Self::JsonObjectAgg | Self::JsonbObjectAgg | Self::ArrayOfArrays)
     }
 
     /// Whether the order of the rows can matter.
@@ -72,6 +96,8 @@ impl AggregateFunction {
                 | Self::JsonAgg
                 | Self::JsonbAgg
                 | Self::JsonbObjectAgg
+                | Self::JsonObjectAgg
+                | Self::ArrayOfArrays
         )
     }
 }

@@ -26,6 +26,13 @@ impl CastContext {
             (Unknown, _) => Self::Implicit,
             (Array(from), Array(to)) => Self::required(from, to)?,
             (Numbered(from), Numbered(to)) if from != to => return None,
+            (Record(from), Record(to)) if from.len() == to.len() => {
+                let mut fields = from.iter().zip(&**to);
+                fields.all(|(from, to)| is_alike(&from.1, &to.1)).then_some(Self::Implicit)?
+            }
+            (Record(_), Record(_) | Numbered(_)) | (Numbered(_), Record(_)) => return None,
+            (IntervalOf(_), _) => Self::required(&Interval, to)?,
+            (_, IntervalOf(_)) => Self::required(from, &Interval)?,
             (Int2Vector, Array(to)) => Self::required(&Int2, to)?,
             _ if from.oid() == to.oid() => Self::Implicit,
             _ if let (Some(from), Some(to)) = (number_rank(from), number_rank(to)) => {
@@ -40,10 +47,12 @@ impl CastContext {
             | (Int2 | Int4 | Int8 | Oid | RegClass | RegNamespace | RegType, Oid)
             | (Int2 | Int4 | Int8 | Oid, RegClass | RegNamespace | RegType)
             | (Date | Timestamp, Timestamp | TimestampTz)
+            | (Cidr, Inet)
             | (Time, Interval) => Self::Implicit,
             (Oid | RegClass | RegNamespace | RegType, Int4 | Int8)
             | (Timestamp | TimestampTz, Date | Time | Timestamp)
             | (Interval, Time)
+            | (Inet, Cidr)
             | (Json | Jsonb, Json | Jsonb)
             | (Text | Varchar(_) | Bpchar(_), Char)
             | (_, Text | Varchar(_) | Bpchar(_) | Name) => Self::Assignment,
@@ -55,6 +64,11 @@ impl CastContext {
             _ => return None,
         })
     }
+}
+
+/// Whether two types differ only in their modifiers, and in the names of fields.
+pub(crate) fn is_alike(a: &Type, b: &Type) -> bool {
+    a.oid() == b.oid() && CastContext::required(a, b).is_some()
 }
 
 /// A number converts implicitly to the types of higher rank.
@@ -103,12 +117,17 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
     use Type::*;
     match (from, to) {
         (Array(from), Array(to)) => is_identity(from, to),
+        (Record(from), Record(to)) => {
+            from.iter().zip(&**to).all(|(from, to)| is_identity(&from.1, &to.1))
+        }
         (Varchar(Some(from)), Varchar(Some(to))) => from <= to,
         (_, RegType) => from == to,
         (Int2, Int4 | Int8)
         | (Int4 | Oid | RegClass | RegNamespace | RegType, Int8)
         | (Oid | RegClass | RegNamespace | RegType, Oid | RegClass | RegNamespace)
         | (Float4, Float8)
+        | (Cidr, Inet)
+        | (IntervalOf(_), Interval)
         | (Numeric(_), Numeric(None))
         | (Text | Varchar(_), Bpchar(None))
         | (Timestamp | TimestampTz, Timestamp | TimestampTz) => true,
@@ -123,6 +142,9 @@ impl Cast {
         let padding = value.padding(&self.from);
         check_size(padding)?;
         fuel::spend(CALL_FUEL + rate * (value.fuel() + padding as u64))?;
+        if self.from.has_enum() {
+            check_labels(&value, &self.from)?;
+        }
         let result = match &self.zone {
             Some(zone) => convert_in(value, &self.from, &self.to, self.method, zone),
             None => convert(value, &self.from, &self.to, self.method),
@@ -138,6 +160,32 @@ impl Cast {
     }
 }
 
+/// Fails if `value` has a label that `ty` lacks, and so could not be printed.
+fn check_labels(value: &Value, ty: &Type) -> Result<()> {
+    match (value, ty.element().unwrap_or(ty)) {
+        (Value::Int(rank), Type::Enum(of)) => of.text_of(*rank).map(drop),
+        (Value::Array(all), _) => all.iter().try_for_each(|item| check_labels(item, ty)),
+        (Value::Record(all), Type::Record(fields)) => {
+            all.iter().zip(&**fields).try_for_each(|(field, (_, ty))| check_labels(field, ty))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The array of the same shape that has `f` of each element.
+fn map_elements(array: &[Value], f: &impl Fn(Value) -> Result<Value>) -> Result<Value> {
+    let mut size = 0;
+    let items = array.iter().map(|item| {
+        let item = match item {
+            Value::Array(inner) => map_elements(inner, f)?,
+            element => f(element.clone())?,
+        };
+        size += size_of::<Value>() + item.heap_size();
+        check_size(size).map(|()| item)
+    });
+    items.collect::<Result<_>>().map(Value::Array)
+}
+
 /// Converts to or from `timestamptz`, by way of the time that the clocks of `zone` show.
 fn convert_in(value: Value, from: &Type, to: &Type, method: Method, zone: &Zone) -> Result<Value> {
     use Type::*;
@@ -145,8 +193,7 @@ fn convert_in(value: Value, from: &Type, to: &Type, method: Method, zone: &Zone)
     match (&value, from, to) {
         (Value::Null, ..) => Ok(value),
         (Value::Array(elements), Array(from), Array(to)) => {
-            let elements = elements.iter().map(|e| convert_in(e.clone(), from, to, method, zone));
-            elements.collect::<Result<_>>().map(Value::Array)
+            map_elements(elements, &|element| convert_in(element, from, to, method, zone))
         }
         (Value::Text(text), ..) => Value::parse_text_in(to, text, zone),
         (Value::Timestamp(utc), TimestampTz, Timestamp | Date | Time) => {
@@ -154,14 +201,7 @@ fn convert_in(value: Value, from: &Type, to: &Type, method: Method, zone: &Zone)
         }
         (Value::Timestamp(local), Timestamp, _) => zone.to_utc(*local).map(Value::Timestamp),
         (Value::Date(date), ..) => zone.to_utc(datetime::midnight(*date)?).map(Value::Timestamp),
-        (Value::Array(_), ..) if !is_for_document => {
-            Value::from(value.shown_in(zone, false).to_text(&Text))
-                .fit(to, method == Method::Truncate)
-        }
-        _ => {
-            let shown = if from.element().is_some() { Type::array(Text) } else { Text };
-            convert(value.shown_in(zone, is_for_document), &shown, to, method)
-        }
+        _ => convert(value.shown_in(from, zone, is_for_document), &from.as_shown(), to, method),
     }
 }
 
@@ -169,7 +209,9 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
     use Type::*;
     let converted = match (&value, from, to) {
         (Value::Null, ..) => return Ok(value),
-        (Value::Array(_), ..) | (_, Json | Jsonb, _) if method == Method::Name => {
+        (Value::Array(_) | Value::Record(_), ..) | (_, Json | Jsonb, _)
+            if method == Method::Name =>
+        {
             let message = "key value must be scalar, not array, composite, or json";
             return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
@@ -185,14 +227,17 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
             ));
         }
         (Value::Array(elements), Array(from), Array(to)) => {
-            let mut size = 0;
-            let elements = elements.iter().map(|element| {
-                let element = convert(element.clone(), from, to, method)?;
-                size += size_of::<Value>() + element.heap_size();
-                check_size(size).map(|()| element)
-            });
-            Value::Array(elements.collect::<Result<_>>()?)
+            map_elements(elements, &|element| convert(element, from, to, method))?
         }
+        (Value::Record(fields), Record(from), Record(to)) => {
+            let fields = fields.iter().zip(from.iter().zip(&**to));
+            let fields = fields.map(|(field, ((_, from), (_, to)))| match is_identity(from, to) {
+                true => Ok(field.clone()),
+                false => convert(field.clone(), from, to, method),
+            });
+            Value::Record(fields.collect::<Result<_>>()?)
+        }
+        (Value::Int(rank), Enum(of), _) => Value::Text(of.text_of(*rank)?.clone()),
         _ if method == Method::Print => value.to_text(from).into(),
         (_, Char, Int4 | Bpchar(_)) | (_, Int4, Char) => {
             return Err(Error::unsupported(format_args!("a cast from {from} to {to}")));
@@ -207,6 +252,8 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
         }
         (Value::Text(_), ..) if to.is_string() => value,
         (Value::Text(text), ..) => parse(text, to, method)?,
+        (Value::Bytes(bytes), Inet, Cidr) => weir_types::Inet::of(bytes).network().into(),
+        (Value::Bytes(_), Inet, Text | Varchar(_) | Bpchar(_)) => value.to_text(&Cidr).into(),
         (Value::Bool(bool), _, Text | Varchar(_) | Bpchar(_)) => bool.to_string().into(),
         _ if to.is_string() || *to == Json => {
             let text = value.to_text(from);
@@ -220,7 +267,9 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
         }
         (Value::Int(oid), Oid | RegClass | RegNamespace | RegType, Int4) => (*oid as i32).into(),
         (Value::Int(int), _, Bool) => (*int != 0).into(),
-        (Value::Int(micros), Time, Interval) => weir_types::Interval::new(0, 0, *micros)?.into(),
+        (Value::Int(micros), Time, Interval | IntervalOf(_)) => {
+            weir_types::Interval::new(0, 0, *micros)?.into()
+        }
         (Value::Interval(interval), _, Time) if interval.micros < DAY - i64::MAX => {
             return Err(wraps_around());
         }

@@ -148,7 +148,7 @@ impl Expr {
                 let array = array.held(row, context, &mut room)?;
                 let Some(elements) = array.as_array() else { return Ok(Value::Null) };
                 let mut verdict = Some(false);
-                for element in elements {
+                for element in &*weir_types::array::flattened(elements) {
                     match compare(*comparison, &value, element)? {
                         Some(true) => return Ok(Value::Bool(true)),
                         Some(false) => {}

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use weir_types::{Error, HashMap, Result, Type, Value, fuel};
 
 use crate::Context;
-use crate::builtins::{self, Args};
+use crate::builtins::{self, Args, Ctype};
 
 /// The fuel for a call or a cast, apart from the size of its arguments and its result.
 pub(crate) const CALL_FUEL: u64 = 32;
@@ -122,6 +122,9 @@ struct Overload {
     body: Body,
     /// The fuel that it spends for each unit of its arguments' size.
     rate: u64,
+    ctype: Ctype,
+    /// Whether it takes a `text[]`, as a path or a list of names or patterns.
+    takes_list: bool,
 }
 
 /// The rate of a function or a cast that works a character or an element at a time. One that takes
@@ -133,8 +136,9 @@ fn rate(signature: &Signature) -> u64 {
         *signature.params.first().unwrap_or(&Slot::Element) == Slot::Exactly(Type::Jsonb);
     match signature.name {
         // These look at one part of a value, however large it is.
-        "array element" | "cardinality" | "array_length" | "array_upper" | "array_lower"
-        | "array_ndims" | "octet_length" | "jsonb_typeof" | "jsonb_array_length" => 0,
+        "array element" | "field of" | "array_dims" | "cardinality" | "array_length"
+        | "array_upper" | "array_lower" | "array_ndims" | "octet_length" | "jsonb_typeof"
+        | "jsonb_array_length" => 0,
         "->" | "->>" if of_jsonb => 0,
         // These try every pattern at each place of a template.
         "to_char" | "zoned to_char" => 128,
@@ -152,7 +156,15 @@ static BY_NAME: LazyLock<HashMap<&str, Vec<Overload>>> = LazyLock::new(|| {
     for &Builtin(declaration, kind, body) in builtins::all() {
         let signature = Signature::parse(declaration);
         let (name, rate) = (signature.name, rate(&signature));
-        by_name.entry(name).or_default().push(Overload { signature, kind, body, rate });
+        let mut add = |signature: Signature, ctype| {
+            let overloads = by_name.entry(signature.name).or_default();
+            let takes_list = signature.params.contains(&Slot::Exactly(Type::array(Type::Text)));
+            overloads.push(Overload { signature, kind, body, rate, ctype, takes_list });
+        };
+        add(signature, Ctype::Unicode);
+        if Ctype::matters_to(name, declaration) {
+            add(Signature::parse(format!("ascii {declaration}").leak()), Ctype::Ascii);
+        }
     }
     by_name
 });
@@ -177,6 +189,16 @@ impl Function {
         let id = self.signature().id;
         let may_have_twin = id.contains("timestamptz") || id.starts_with("to_timestamp");
         may_have_twin.then(|| Self::find(&format!("zoned {}, text)", id.trim_end_matches(')'))))?
+    }
+
+    /// If it goes by cases or classes of characters, its twin that knows only ASCII, as under `COLLATE "C"`.
+    pub fn ascii(self) -> Option<Self> {
+        Self::find(&format!("ascii {}", self.signature().id))
+    }
+
+    /// The type of an argument, unless it may have several.
+    pub fn parameter_type(self, index: usize) -> Option<&'static Type> {
+        if let Slot::Exactly(ty) = self.signature().param(index) { Some(ty) } else { None }
     }
 
     pub(crate) fn named(name: &str) -> impl Iterator<Item = Self> {
@@ -217,7 +239,9 @@ impl Function {
         }
         let size = if self.0.rate == 0 { 0 } else { values.iter().map(Value::fuel).sum() };
         fuel::spend(CALL_FUEL + self.0.rate * size)?;
-        let result = (self.0.body)(Args { values, context })?;
+        let flat = if self.0.takes_list { builtins::as_lists(self.name(), values)? } else { None };
+        let values = flat.as_deref().unwrap_or(values);
+        let result = (self.0.body)(Args { values, context, ctype: self.0.ctype })?;
         fuel::spend(result.fuel())?;
         Ok(result)
     }

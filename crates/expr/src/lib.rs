@@ -27,5 +27,5 @@ pub use cast::{Cast, CastContext};
 pub use eval::{Context, Effects, evaluate, evaluate_into};
 pub use expr::{Comparison, Expr};
 pub use function::Function;
-pub use resolve::{Resolver, Typed};
+pub use resolve::{Enums, Resolver, Typed};
 pub use sort::{SortKey, compare_rows};

@@ -116,6 +116,15 @@ impl Expr {
         copy
     }
 
+    /// Has every call in it know only the cases and classes of ASCII, as under `COLLATE "C"`.
+    pub fn restrict_to_ascii(&mut self) {
+        self.visit_mut(&mut |expr| {
+            if let Self::Call(function, _) = expr {
+                *function = function.ascii().unwrap_or(*function);
+            }
+        });
+    }
+
     /// Computes the constant parts. Those that fail stay, to fail only if they are reached.
     ///
     /// So do those that are costly or large, until the statement [runs](Self::bind). Plans are kept
@@ -267,7 +276,7 @@ impl Expr {
     fn most_fuel(&self) -> u64 {
         // A comparison stops at the end of the smaller value, but numbers are first given one scale.
         let against = |constant: &Value| match constant {
-            Value::Numeric(_) | Value::Json(_) | Value::Array(_) => None,
+            Value::Numeric(_) | Value::Json(_) | Value::Array(_) | Value::Record(_) => None,
             scalar => Some(NODE_FUEL + scalar.fuel() / 8),
         };
         // An operand that is not simply borrowed is measured.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_types::{IndexId, ReaderId, SequenceId, TableId, ViewId};
+use weir_types::{Enum, EnumId, IndexId, ReaderId, SequenceId, TableId, ViewId};
 
 use crate::{
     ForeignKey, Index, Reader, Role, RoleId, Roles, Sequence, SharedMap, Staleness, Table, Upkeep,
@@ -34,6 +34,8 @@ pub enum Object {
     View(Arc<View>),
     /// A sequence.
     Sequence(Arc<Sequence>),
+    /// An enum type.
+    Enum(Arc<Enum>),
 }
 
 /// The identity of an [`Object`].
@@ -47,6 +49,8 @@ pub enum ObjectId {
     View(ViewId),
     /// A sequence's.
     Sequence(SequenceId),
+    /// An enum's.
+    Enum(EnumId),
 }
 
 impl ObjectId {
@@ -56,6 +60,7 @@ impl ObjectId {
             ObjectId::Table(TableId(id))
             | ObjectId::Index(IndexId(id))
             | ObjectId::View(ViewId(id))
+            | ObjectId::Enum(EnumId(id))
             | ObjectId::Sequence(SequenceId(id)) => id,
         }
     }
@@ -68,6 +73,7 @@ impl Object {
             Object::Table(table) => ObjectId::Table(table.id),
             Object::Index(index) => ObjectId::Index(index.id),
             Object::View(view) => ObjectId::View(view.id),
+            Object::Enum(of) => ObjectId::Enum(of.id),
             Object::Sequence(sequence) => ObjectId::Sequence(sequence.id),
         }
     }
@@ -78,6 +84,7 @@ impl Object {
             Object::Table(table) => &table.name,
             Object::Index(index) => &index.name,
             Object::View(view) => &view.name,
+            Object::Enum(of) => &of.name,
             Object::Sequence(sequence) => &sequence.name,
         }
     }
@@ -88,6 +95,7 @@ impl Object {
             (Object::Table(a), Object::Table(b)) => Arc::ptr_eq(a, b),
             (Object::Index(a), Object::Index(b)) => Arc::ptr_eq(a, b),
             (Object::View(a), Object::View(b)) => Arc::ptr_eq(a, b),
+            (Object::Enum(a), Object::Enum(b)) => Arc::ptr_eq(a, b),
             (Object::Sequence(a), Object::Sequence(b)) => Arc::ptr_eq(a, b),
             _ => false,
         }
@@ -98,7 +106,7 @@ impl Object {
         match self {
             Object::Table(table) => table.derivation.is_none(),
             Object::Index(index) => index.ready,
-            Object::View(_) | Object::Sequence(_) => true,
+            Object::View(_) | Object::Sequence(_) | Object::Enum(_) => true,
         }
     }
 
@@ -132,7 +140,7 @@ macro_rules! put_edit_from {
         }
     )*};
 }
-put_edit_from!(Table, Index, View, Sequence);
+put_edit_from!(Table, Index, View, Sequence, Enum);
 
 /// Hands out ids that a catalog has never used. Applying an edit that uses one is what takes it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -203,7 +211,7 @@ impl Directory {
                     let window = table.derivation.as_ref().and_then(|d| d.window());
                     self.windows.extend(window.map(|_| table.id));
                 }
-                Object::Sequence(_) => {}
+                Object::Sequence(_) | Object::Enum(_) => {}
             }
         }
         self.names.assign(names);
@@ -439,3 +447,4 @@ accessors!(Table, TableId, table, table_named, all_tables);
 accessors!(Index, IndexId, index, index_named, indexes);
 accessors!(View, ViewId, view, view_named, views);
 accessors!(Sequence, SequenceId, sequence, sequence_named, sequences);
+accessors!(Enum, EnumId, enum_type, enum_named, enums);

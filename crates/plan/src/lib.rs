@@ -9,6 +9,7 @@ mod catalog;
 mod changes;
 mod constraint;
 mod display;
+mod enums;
 mod learned;
 mod lookup;
 mod object;

@@ -394,12 +394,15 @@ pub struct Definition {
     pub zone: Zone,
     /// Whether it computes anything that depends on the zone, such as the date of a `timestamptz`.
     pub uses_zone: bool,
+    /// Whether it takes the row of a relation as one value. Release 0.1 did not record this.
+    #[serde(default)]
+    pub takes_whole_rows: bool,
 }
 
 impl Definition {
-    /// Whether it may take a row whole, as `to_jsonb(t)` does. Only functions with this word in their names can.
+    /// Whether it may take a row whole, as `to_jsonb(t)` does. In 0.1, only functions with this word in their names could.
     pub fn may_take_whole_rows(&self) -> bool {
-        self.sql.contains("json")
+        self.takes_whole_rows || self.sql.contains("json")
     }
 }
 

@@ -305,7 +305,7 @@ fn is_users(object: &Object) -> bool {
     match object {
         Object::Table(table) => table.derivation.is_none(),
         Object::Index(index) => index.ready && !index.implicit,
-        Object::View(_) | Object::Sequence(_) => true,
+        Object::View(_) | Object::Sequence(_) | Object::Enum(_) => true,
     }
 }
 

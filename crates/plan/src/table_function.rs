@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr};
+use weir_types::array::flatten;
 use weir_types::datetime::{DAY, HOUR, Zone};
 use weir_types::{Error, Interval, Result, SqlState, Value};
 
@@ -26,6 +27,8 @@ pub enum TableFunctionKind {
     Series,
     /// The elements of some arrays, side by side, the shorter ones padded with NULLs.
     Unnest,
+    /// The same, but of only their first dimension, so that each array can hold a column of any type.
+    Columns,
 }
 
 impl TableFunctionKind {
@@ -33,7 +36,7 @@ impl TableFunctionKind {
     pub fn name(self) -> &'static str {
         match self {
             TableFunctionKind::Series => "generate_series",
-            TableFunctionKind::Unnest => "unnest",
+            TableFunctionKind::Unnest | TableFunctionKind::Columns => "unnest",
         }
     }
 }
@@ -43,7 +46,7 @@ type Rows = Box<dyn Iterator<Item = Vec<Value>> + Send>;
 impl TableFunction {
     /// The number of columns that it adds.
     pub fn width(&self) -> usize {
-        let values = if self.kind == TableFunctionKind::Unnest { self.args.len() } else { 1 };
+        let values = if self.kind == TableFunctionKind::Series { 1 } else { self.args.len() };
         values + usize::from(self.ordinality)
     }
 
@@ -55,7 +58,10 @@ impl TableFunction {
     ) -> Result<impl Iterator<Item = Vec<Value>> + Send + use<>> {
         let args = weir_expr::evaluate(&self.args, input, context)?.to_vec();
         let rows: Rows = match (self.kind, args.as_slice()) {
-            (TableFunctionKind::Unnest, _) => Box::new(side_by_side(args)),
+            (TableFunctionKind::Unnest, _) => {
+                Box::new(side_by_side(args.into_iter().map(flatten).collect()))
+            }
+            (TableFunctionKind::Columns, _) => Box::new(side_by_side(args)),
             _ if args.contains(&Value::Null) => Box::new(std::iter::empty()),
             (_, &[Value::Int(start), Value::Int(stop), Value::Int(step)]) => {
                 let numbers = series(start, stop, step, move |n| n.checked_add(step))?;

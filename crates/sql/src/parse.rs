@@ -8,6 +8,7 @@ use pg_query::protobuf::{RawStmt, SelectStmt, TransactionStmtKind};
 use pg_query::{NodeEnum, ParserOptions};
 use weir_types::{Error, Result, SqlState};
 
+use crate::position::{self, Origin};
 use crate::{ast, bulk, depth, footprint, rescan};
 
 /// One statement, parsed but not bound. Cheap to clone.
@@ -15,13 +16,15 @@ use crate::{ast, bulk, depth, footprint, rescan};
 pub struct Parsed {
     pub(crate) node: Option<Arc<NodeEnum>>,
     text: Arc<str>,
+    /// Its text is empty for a long `INSERT`, whose parts are parsed as texts of their own.
+    pub(crate) origin: Origin,
     /// For a long `INSERT`, the rows that are missing from `node`, as `VALUES` statements.
     pub(crate) later_rows: Vec<Arc<str>>,
 }
 
 impl Parsed {
     pub(crate) fn new(node: NodeEnum, text: &str) -> Parsed {
-        Parsed { node: Some(Arc::new(node)), text: text.into(), later_rows: Vec::new() }
+        Parsed { node: Some(Arc::new(node)), text: text.into(), ..Parsed::default() }
     }
 
     /// The statement as the client wrote it.
@@ -46,6 +49,7 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let has_many_rows = footprint::check(text)?;
     let (shown, hidden) = bulk::hide_rows(text, has_many_rows)?;
     let mut hidden = hidden.into_iter().peekable();
+    let (mut bytes_before, mut chars_before) = (0, 0);
     let statements = trees(&crate::ddl::respell(&shown))?.into_iter().filter_map(|raw| {
         let start = raw.stmt_location as usize;
         let end = if raw.stmt_len == 0 { text.len() } else { start + raw.stmt_len as usize };
@@ -55,6 +59,10 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
         while let Some(batch) = hidden.next_if(|batch| batch.start <= end) {
             parsed.later_rows.push(format!("VALUES {}", &text[batch][1..]).into());
         }
+        let at = own.as_ptr().addr() - text.as_ptr().addr();
+        chars_before += text[std::mem::replace(&mut bytes_before, at)..at].chars().count();
+        let text = if parsed.later_rows.is_empty() { parsed.text.clone() } else { Arc::default() };
+        parsed.origin = Origin { text, bytes_before, chars_before };
         Some(parsed)
     });
     let statements = Vec::from_iter(statements);
@@ -69,14 +77,23 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
 
 /// The tree of a text that is known to be one query, of no great length.
 pub(crate) fn query(text: &str) -> Result<SelectStmt> {
-    match trees(text)?.pop().and_then(|raw| raw.stmt?.node) {
+    let elsewhere = |mut error: Error| {
+        error.position = None;
+        error
+    };
+    match trees(text).map_err(elsewhere)?.pop().and_then(|raw| raw.stmt?.node) {
         Some(NodeEnum::SelectStmt(select)) => Ok(*select),
         _ => Err(ast::malformed()),
     }
 }
 
 fn trees(text: &str) -> Result<Vec<RawStmt>> {
-    let trees = pg_query::parse(text, ParserOptions::DEFAULT).map_err(refusal)?.protobuf.stmts;
+    let located = |error| {
+        let mut error = refusal(error);
+        error.position = position::of_syntax_error(text, &error.message);
+        error
+    };
+    let trees = pg_query::parse(text, ParserOptions::DEFAULT).map_err(located)?.protobuf.stmts;
     if depth::is_excessive(text, &trees) { Err(too_deep()) } else { Ok(trees) }
 }
 
@@ -99,6 +116,8 @@ fn refusal(error: pg_query::Error) -> Error {
             let unsupported = ["not supported", "not implemented", "not yet implemented"];
             let code = if unsupported.iter().any(|words| message.contains(words)) {
                 SqlState::FEATURE_NOT_SUPPORTED
+            } else if message.starts_with("frame ") {
+                SqlState::WINDOWING_ERROR
             } else if message.starts_with("invalid byte sequence") {
                 SqlState::CHARACTER_NOT_IN_REPERTOIRE
             } else {

@@ -75,6 +75,7 @@ codes! {
     INVALID_PASSWORD = "28P01",
     DEPENDENT_OBJECTS_STILL_EXIST = "2BP01",
     INVALID_CURSOR_NAME = "34000",
+    EXTERNAL_ROUTINE_INVOCATION_EXCEPTION = "39000",
     INVALID_SAVEPOINT_SPECIFICATION = "3B001",
     INVALID_CATALOG_NAME = "3D000",
     INVALID_SCHEMA_NAME = "3F000",
@@ -82,6 +83,7 @@ codes! {
     STATEMENT_COMPLETION_UNKNOWN = "40003",
     INSUFFICIENT_PRIVILEGE = "42501",
     SYNTAX_ERROR = "42601",
+    INVALID_NAME = "42602",
     NAME_TOO_LONG = "42622",
     DUPLICATE_COLUMN = "42701",
     AMBIGUOUS_COLUMN = "42702",
@@ -171,6 +173,9 @@ pub struct ErrorFields {
     pub column: Option<String>,
     /// The constraint that was violated.
     pub constraint: Option<String>,
+    /// What was being done, such as the line of a `COPY`. The gateway adds it, so it never travels.
+    #[serde(skip)]
+    pub context: Option<String>,
 }
 
 impl Error {
@@ -187,6 +192,7 @@ impl Error {
             table: None,
             column: None,
             constraint: None,
+            context: None,
         }))
     }
 

@@ -33,6 +33,8 @@ numbers! {
     ReaderId(u32);
     /// A sequence.
     SequenceId(u32);
+    /// An enum type.
+    EnumId(u32);
     /// A slice of every index, chosen by the hash of the index's first column.
     ShardId(u16);
 }

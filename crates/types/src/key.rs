@@ -12,12 +12,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::value::canonical;
-use crate::{Interval, Json, Numeric, ShardId, Text, Value};
+use crate::{Interval, Json, Numeric, ShardId, Text, Value, array};
 
 /// Ends a string or an array, and so sorts below anything that could continue one.
 const END: u8 = 0;
 /// Stands before the bytes `END` and `ESCAPE` in a string.
 const ESCAPE: u8 = 1;
+/// Stands between the elements of an array of several dimensions and its shape, which only breaks ties.
+const SHAPE: u8 = 1;
 
 const FALSE: u8 = 0x02;
 const TRUE: u8 = 0x03;
@@ -35,6 +37,7 @@ const INTERVAL: u8 = 0x37;
 const LEAST_JSON: u8 = 0x38;
 const JSON: u8 = 0x39;
 const ARRAY: u8 = 0x3a;
+const RECORD: u8 = 0x3b;
 const NULL: u8 = 0xfe;
 
 type Buffer = SmallVec<[u8; 24]>;
@@ -171,7 +174,18 @@ impl Key {
             }
             Value::Array(elements) => {
                 self.0.push(ARRAY);
-                elements.iter().for_each(|element| self.push(element));
+                array::flattened(elements).iter().for_each(|element| self.push(element));
+                if array::is_nested(elements) {
+                    let dimensions = array::dimensions(elements);
+                    self.0.push(SHAPE);
+                    self.push_int(dimensions.len() as i64);
+                    dimensions.iter().for_each(|&length| self.push_int(length as i64));
+                }
+                self.0.push(END);
+            }
+            Value::Record(fields) => {
+                self.0.push(RECORD);
+                fields.iter().for_each(|field| self.push(field));
                 self.0.push(END);
             }
         }
@@ -312,14 +326,23 @@ impl<'a> Reader<'a> {
             INTERVAL => Interval::from_span(i128::from_be_bytes(self.fixed()) ^ i128::MIN).into(),
             LEAST_JSON => Json::Array(Vec::new()).into(),
             JSON => self.json().into(),
-            ARRAY => {
-                let elements =
-                    std::iter::from_fn(|| (self.0[0] != END).then(|| self.value())).collect();
-                self.take(1);
-                Value::Array(elements)
-            }
+            ARRAY => match self.items() {
+                (elements, END) => elements.into(),
+                (elements, _) => {
+                    let (shape, _) = self.items();
+                    let lengths = shape[1..].iter().filter_map(Value::as_int);
+                    array::shaped(elements, &Vec::from_iter(lengths.map(|n| n as usize))).into()
+                }
+            },
+            RECORD => Value::Record(self.items().0.into()),
             tag => Value::Int(self.int(tag)),
         }
+    }
+
+    /// Some values, and the byte that ends them.
+    fn items(&mut self) -> (Vec<Value>, u8) {
+        let values = std::iter::from_fn(|| (self.0[0] > SHAPE).then(|| self.value())).collect();
+        (values, self.take(1)[0])
     }
 
     fn json(&mut self) -> Json {
@@ -373,8 +396,9 @@ impl Skipper<'_> {
                 self.bytes[self.at..].iter().position(|&byte| byte == END ^ self.mask)? + 1
             }
             JSON => return self.json(),
-            ARRAY => {
+            ARRAY | RECORD => {
                 while self.peek()? != END {
+                    self.at += usize::from(self.peek()? == SHAPE);
                     self.value()?;
                 }
                 1

@@ -3,13 +3,17 @@
 //! A [`Value`] does not know its [`Type`]. Types are settled when a statement is bound, and are
 //! needed again only where values meet a client.
 
+pub mod array;
 pub mod aside;
+mod charset;
 pub mod datetime;
 mod decode;
+mod enums;
 mod error;
 mod format;
 pub mod fuel;
 mod ids;
+mod inet;
 mod json;
 mod key;
 mod memory;
@@ -21,13 +25,16 @@ pub mod shared;
 mod ty;
 mod value;
 
+pub use charset::{Charset, Transcoder};
 pub use datetime::Interval;
 pub use decode::decode;
+pub use enums::{Enum, EnumType, Label};
 pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
 pub use format::{
     MAX_MISSING_BYTES, check_stored_row, compact_row, is_space, printed_row_size, utf8,
 };
-pub use ids::{IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
+pub use ids::{EnumId, IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
+pub use inet::Inet;
 pub use json::{Json, JsonText};
 pub use key::{Digest, Key};
 pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};

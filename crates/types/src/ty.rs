@@ -2,8 +2,12 @@
 
 use std::fmt;
 use std::mem::discriminant;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+
+use crate::datetime::IntervalModifier;
+use crate::{EnumId, EnumType};
 
 /// A SQL type, including its modifier.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,14 +64,27 @@ pub enum Type {
     RegNamespace,
     /// `int2vector`, an array of the system catalogs that is indexed from zero.
     Int2Vector,
-    /// An array's element and its place, held as an array of the two. It is the only `record`.
+    /// An array's element and its place, as a record with the fields `x` and `n`.
     Numbered(Box<Type>),
     /// `regtype`, held as an oid.
     RegType,
     /// The result of a function that returns nothing, held as empty text.
     Void,
-    /// A one-dimensional array, indexed from one.
+    /// An [array](crate::array) of any number of dimensions.
     Array(Box<Type>),
+    /// `inet`, held as an [`Inet`](crate::Inet)'s bytes.
+    Inet,
+    /// `cidr`, held likewise.
+    Cidr,
+    /// An `interval` with fields or a precision.
+    IntervalOf(IntervalModifier),
+    /// An enum, held as the rank of its label.
+    Enum(EnumType),
+    /// An enum in a parameter or a result, held as the text of its label. So a prepared statement
+    /// outlives a change of the labels.
+    Label(EnumId),
+    /// `record`: a row as a value, with the name and the type of each field.
+    Record(Arc<[(String, Type)]>),
 }
 
 /// The modifier of `numeric(precision, scale)`.
@@ -83,7 +100,7 @@ pub struct Precision {
 struct Entry(Type, u32, u32, i16, &'static str, &'static str);
 
 #[rustfmt::skip]
-static SCALARS: [Entry; 28] = [
+static SCALARS: [Entry; 30] = [
     Entry(Type::Unknown, 705, 0, -2, "unknown", "unknown"),
     Entry(Type::Bool, 16, 1000, 1, "bool", "boolean"),
     Entry(Type::Int2, 21, 1005, 2, "int2", "smallint"),
@@ -104,6 +121,8 @@ static SCALARS: [Entry; 28] = [
     Entry(Type::Interval, 1186, 1187, 16, "interval", "interval"),
     Entry(Type::Json, 114, 199, -1, "json", "json"),
     Entry(Type::Jsonb, 3802, 3807, -1, "jsonb", "jsonb"),
+    Entry(Type::Inet, 869, 1041, -1, "inet", "inet"),
+    Entry(Type::Cidr, 650, 651, -1, "cidr", "cidr"),
     Entry(Type::Oid, 26, 1028, 4, "oid", "oid"),
     Entry(Type::Name, 19, 1003, 64, "name", "name"),
     Entry(Type::Char, 18, 1002, 1, "char", "\"char\""),
@@ -114,6 +133,7 @@ static SCALARS: [Entry; 28] = [
     Entry(Type::Void, 2278, 0, 4, "void", "void"),
 ];
 
+static ENUM: Entry = Entry(Type::Unknown, 3500, 0, 4, "anyenum", "anyenum");
 static RECORD: Entry = Entry(Type::Unknown, 2249, 2287, -1, "record", "record");
 
 /// PostgreSQL counts the header of a variable-length value into most modifiers.
@@ -135,14 +155,61 @@ impl Type {
         matches!(self, Self::RegClass | Self::RegNamespace)
     }
 
-    /// Whether this is `timestamptz` or an array of it.
+    /// Whether this is `timestamptz`, or has one among its elements or fields.
     pub fn has_zone(&self) -> bool {
-        matches!(self.element().unwrap_or(self), Self::TimestampTz)
+        self.any_scalar(&|ty| matches!(ty, Self::TimestampTz))
     }
 
     /// Whether its values can be compared.
     pub fn has_equality(&self) -> bool {
-        !matches!(self.element().unwrap_or(self), Self::Json | Self::Void)
+        !self.any_scalar(&|ty| matches!(ty, Self::Json | Self::Void))
+    }
+
+    /// Whether this is a record or an array of them.
+    pub fn has_record(&self) -> bool {
+        matches!(self.element().unwrap_or(self), Self::Record(_) | Self::Numbered(_))
+    }
+
+    /// Whether it passes `test`, or any of its elements or fields does.
+    pub fn any_scalar(&self, test: &impl Fn(&Type) -> bool) -> bool {
+        match self {
+            Self::Array(element) => element.any_scalar(test),
+            Self::Record(fields) => fields.iter().any(|(_, ty)| ty.any_scalar(test)),
+            _ => test(self),
+        }
+    }
+
+    /// The type with `f` applied to it, or to each of its elements and fields.
+    #[must_use]
+    pub fn map_scalars(&self, f: &mut impl FnMut(&Type) -> Type) -> Type {
+        match self {
+            Self::Array(element) => Self::array(element.map_scalars(f)),
+            Self::Record(fields) => Self::Record(
+                fields.iter().map(|(name, ty)| (name.clone(), ty.map_scalars(f))).collect(),
+            ),
+            _ => f(self),
+        }
+    }
+
+    /// The names and types of the fields, if this is a record.
+    pub fn fields(&self) -> Option<Arc<[(String, Type)]>> {
+        match self {
+            Self::Record(fields) => Some(fields.clone()),
+            Self::Numbered(element) => {
+                Some([("x".into(), (**element).clone()), ("n".into(), Self::Int4)].into())
+            }
+            _ => None,
+        }
+    }
+
+    /// The type of a record's field, counted from zero. It is unknown if this is no record.
+    pub(crate) fn field(&self, place: usize) -> &Type {
+        match (self, place) {
+            (Self::Record(fields), _) => &fields[place].1,
+            (Self::Numbered(element), 0) => element,
+            (Self::Numbered(_), _) => &Self::Int4,
+            _ => &Self::Unknown,
+        }
     }
 
     /// Whether two of its values may be equal and yet not the same, as `1.0` and `1.00` are. A type
@@ -150,6 +217,8 @@ impl Type {
     pub fn has_spellings(&self) -> bool {
         match self {
             Self::Array(element) | Self::Numbered(element) => element.has_spellings(),
+            Self::Record(fields) => fields.iter().any(|(_, ty)| ty.has_spellings()),
+            Self::IntervalOf(_) => true,
             Self::Numeric(_) | Self::Float4 | Self::Float8 | Self::Interval | Self::Jsonb => true,
             _ => *self == Self::Unknown,
         }
@@ -201,7 +270,12 @@ impl Type {
 
     /// PostgreSQL's oid.
     pub fn oid(&self) -> u32 {
-        if self.element().is_some() { self.entry().2 } else { self.entry().1 }
+        let (scalar, array) = match self.element().unwrap_or(self) {
+            Self::Enum(of) => (of.id.0, of.id.array_oid()),
+            Self::Label(id) => (id.0, id.array_oid()),
+            other => (other.entry().1, other.entry().2),
+        };
+        if self.element().is_some() { array } else { scalar }
     }
 
     /// The modifier as the protocol encodes it; -1 for none.
@@ -211,6 +285,7 @@ impl Type {
                 (i32::from(p.precision) << 16 | i32::from(p.scale) & 0x7ff) + HEADER
             }
             Self::Varchar(Some(length)) | Self::Bpchar(Some(length)) => *length as i32 + HEADER,
+            Self::IntervalOf(modifier) => modifier.typmod(),
             Self::Array(element) => element.typmod(),
             _ => -1,
         }
@@ -223,8 +298,11 @@ impl Type {
     }
 
     /// The catalog name, such as `int4`; for an array, its element's. `Display` gives the SQL name.
-    pub fn name(&self) -> &'static str {
-        self.entry().4
+    pub fn name(&self) -> &str {
+        match self.element().unwrap_or(self) {
+            Self::Enum(of) => &of.name,
+            other => other.entry().4,
+        }
     }
 
     /// The same type without its modifier.
@@ -232,7 +310,7 @@ impl Type {
     pub fn base(&self) -> Self {
         match self {
             Self::Array(element) => Self::array(element.base()),
-            Self::Numbered(_) => self.clone(),
+            Self::Numbered(_) | Self::Record(_) | Self::Enum(_) | Self::Label(_) => self.clone(),
             _ => self.entry().0.clone(),
         }
     }
@@ -250,7 +328,9 @@ impl Type {
     fn entry(&self) -> &'static Entry {
         match self {
             Self::Array(element) => element.entry(),
-            Self::Numbered(_) => &RECORD,
+            Self::Numbered(_) | Self::Record(_) => &RECORD,
+            Self::Enum(_) | Self::Label(_) => &ENUM,
+            Self::IntervalOf(_) => Self::Interval.entry(),
             _ => SCALARS
                 .iter()
                 .find(|e| discriminant(&e.0) == discriminant(self))
@@ -268,6 +348,8 @@ impl fmt::Display for Type {
             Self::Varchar(Some(length)) | Self::Bpchar(Some(length)) => {
                 write!(f, "{name}({length})")
             }
+            Self::IntervalOf(modifier) => write!(f, "{name}{modifier}"),
+            Self::Enum(of) => f.write_str(&of.name),
             _ => f.write_str(name),
         }
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Interval, Json, Numeric, Result, SqlState, fuel};
+use crate::{Error, Interval, Json, Numeric, Result, SqlState, array, fuel};
 
 /// An immutable string that is cheap to clone, and needs no allocation up to 23 bytes.
 pub type Text = smol_str::SmolStr;
@@ -44,7 +44,7 @@ pub enum Value {
     Null,
     /// A boolean.
     Bool(bool),
-    /// An integer of any width, an oid or a time of day.
+    /// An integer of any width, an oid, a time of day or the rank of an enum's label.
     Int(i64),
     /// A `double precision`, or a `real` widened to one.
     Float(f64),
@@ -52,7 +52,7 @@ pub enum Value {
     Numeric(Numeric),
     /// A string of any character type.
     Text(Text),
-    /// A `bytea`.
+    /// A `bytea`, or a network address.
     Bytes(Arc<[u8]>),
     /// A `uuid`.
     Uuid([u8; 16]),
@@ -64,8 +64,10 @@ pub enum Value {
     Interval(Interval),
     /// A `jsonb`.
     Json(Arc<Json>),
-    /// A one-dimensional array.
+    /// An [array].
     Array(Arc<[Value]>),
+    /// The fields of a row that is taken as one value.
+    Record(Arc<[Value]>),
 }
 
 const _: () = assert!(size_of::<Value>() <= 24);
@@ -121,10 +123,13 @@ impl Value {
             (Self::Date(a), Self::Date(b)) => a.cmp(b),
             (Self::Interval(a), Self::Interval(b)) => a.span().cmp(&b.span()),
             (Self::Json(a), Self::Json(b)) => a.sql_cmp(b),
-            (Self::Array(a), Self::Array(b)) => {
-                let pairs = a.iter().zip(b.iter()).inspect(|_| fuel::count(fuel::COMPARED_ELEMENT));
-                let mut orders = pairs.map(|(a, b)| a.sql_cmp(b));
-                orders.find(|order| order.is_ne()).unwrap_or(a.len().cmp(&b.len()))
+            (Self::Array(a), Self::Array(b)) if array::is_nested(a) || array::is_nested(b) => {
+                let (of_a, of_b) = (array::dimensions(a), array::dimensions(b));
+                let by_elements = compare_items(&array::flattened(a), &array::flattened(b));
+                by_elements.then((of_a.len(), &of_a).cmp(&(of_b.len(), &of_b)))
+            }
+            (Self::Array(a), Self::Array(b)) | (Self::Record(a), Self::Record(b)) => {
+                compare_items(a, b)
             }
             _ => self.rank().cmp(&other.rank()),
         }
@@ -137,7 +142,7 @@ impl Value {
             Self::Numeric(numeric) => numeric.heap_size(),
             Self::Bytes(bytes) => ARC_HEADER + bytes.len(),
             Self::Json(json) => ARC_HEADER + size_of::<Json>() + json.heap_size(),
-            Self::Array(elements) => shared_slice_size(elements),
+            Self::Array(elements) | Self::Record(elements) => shared_slice_size(elements),
             _ => 0,
         }
     }
@@ -150,7 +155,9 @@ impl Value {
             Self::Bytes(bytes) => bytes.len() as u64,
             Self::Numeric(number) => number.fuel(),
             Self::Json(json) => json.fuel(),
-            Self::Array(elements) => elements.iter().map(|e| ELEMENT_FUEL + e.fuel()).sum(),
+            Self::Array(elements) | Self::Record(elements) => {
+                elements.iter().map(|e| ELEMENT_FUEL + e.fuel()).sum()
+            }
             _ => 0,
         }
     }
@@ -176,9 +183,16 @@ impl Value {
             Self::Interval(_) => 9,
             Self::Json(_) => 10,
             Self::Array(_) => 11,
-            Self::Null => 12,
+            Self::Record(_) => 12,
+            Self::Null => 13,
         }
     }
+}
+
+fn compare_items(a: &[Value], b: &[Value]) -> Ordering {
+    let pairs = a.iter().zip(b).inspect(|_| fuel::count(fuel::COMPARED_ELEMENT));
+    let mut orders = pairs.map(|(a, b)| a.sql_cmp(b));
+    orders.find(|order| order.is_ne()).unwrap_or(a.len().cmp(&b.len()))
 }
 
 pub(crate) fn shared_slice_size(values: &[Value]) -> usize {
@@ -202,7 +216,7 @@ impl Ord for Value {
             (Self::Numeric(a), Self::Numeric(b)) => a.cmp(b),
             (Self::Interval(a), Self::Interval(b)) => a.cmp(b),
             (Self::Json(a), Self::Json(b)) => a.cmp(b),
-            (Self::Array(a), Self::Array(b)) => a.cmp(b),
+            (Self::Array(a), Self::Array(b)) | (Self::Record(a), Self::Record(b)) => a.cmp(b),
             _ => Ordering::Equal,
         })
     }
@@ -243,7 +257,7 @@ impl Hash for Value {
             Self::Date(date) => date.hash(state),
             Self::Interval(interval) => interval.hash(state),
             Self::Json(json) => json.hash(state),
-            Self::Array(elements) => elements.hash(state),
+            Self::Array(elements) | Self::Record(elements) => elements.hash(state),
         }
     }
 }

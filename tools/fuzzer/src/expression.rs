@@ -22,6 +22,7 @@ const SCALARS: Templates = &[
         "{float4} = {float8}", "{numeric} = trim_scale({numeric})", "{varchar} = {text}", "{date} = {timestamp}",
         "{timestamptz} > {date}", "{text} LIKE 'a%'", "{text} ILIKE {text}", "{text} ~ '^[ab]'", "{jsonb} @> {jsonb}",
         "{jsonb} ? 'a'", "{int[]} && {int[]}", "{int[]} @> {int[]}", "{text[]} @> ARRAY[{text}]",
+        "{inet} <<= {inet}", "{text} ~* '^[[:alpha:]]'", "({int}, {U}) = ANY (ARRAY[({int}, {U})])", "{int} = ANY (ARRAY[[{int}], [{int}]])",
     ]),
     ("int", &[
         "{int} + {int}", "{int} - 1", "{int} * {int} % 4", "abs({int})", "{int} / 2", "{bool}::int", "{int2}::int",
@@ -37,15 +38,18 @@ const SCALARS: Templates = &[
         "{text} || {text}", "upper({text})", "left({text}, {int})", "{U}::text", "concat({U}, {int})", "{jsonb} ->> 'a'",
         "jsonb_typeof({jsonb})", "({text[]})[1]", "array_to_string({int[]}, '-')", "({numeric} * {numeric} / 7)::text",
         "to_char({timestamp}, 'YYYY-MM')", "encode({bytea}, 'hex')",
+        "initcap({text})", "ROW({U}, {text})::text", "ARRAY[[{int}, 1], [2, {int}]]::text", "host({inet})",
     ]),
     ("varchar", &["{text}::varchar(1)::varchar"]),
-    ("bytea", &["{bytea} || {bytea}"]),
+    ("bytea", &["{bytea} || {bytea}", "sha224({bytea})"]),
     ("uuid", &["md5({text})::uuid"]),
     ("date", &["{date} + {int} % 40", "{timestamp}::date"]),
     ("timestamp", &["date_trunc('day', {timestamp})", "{date} + interval '1 month'", "{timestamp} - {interval}", "{timestamptz} AT TIME ZONE 'Asia/Tokyo'"]),
     ("timestamptz", &["{timestamptz} + {interval}", "date_trunc('month', {timestamptz})", "{date}::timestamptz"]),
-    ("interval", &["{interval} + {interval}", "-{interval}"]),
-    ("jsonb", &["{jsonb} -> 'a'", "{jsonb} -> 0", "jsonb_build_object('a', {U})", "to_jsonb({int})"]),
+    ("interval", &["{interval} + {interval}", "-{interval}", "{interval}::interval day to second(1)::interval"]),
+    ("inet", &["broadcast({inet})", "network({inet})::inet"]),
+    ("mood", &["{mood}::text::mood", "(enum_range(NULL::mood))[{int}]"]),
+    ("jsonb", &["{jsonb} -> 'a'", "{jsonb} -> 0", "jsonb_build_object('a', {U})", "to_jsonb({int})", "to_jsonb(ROW({U}))"]),
     ("int[]", &["ARRAY[{int}, {int}]", "{int[]} || {int}", "array_remove({int[]}, {int})"]),
     ("text[]", &["ARRAY[{text}]", "{text[]} || {text[]}"]),
 ];
@@ -58,6 +62,7 @@ const SUBQUERIES: Templates = &[
         "{U} < ANY {?U}", "{U} >= ALL {?U}", "{U} <= {#U}",
     ]),
     ("int[]", &["ARRAY(SELECT c0 FROM {?int} s ORDER BY 1)"]),
+    ("text[]", &["ARRAY(SELECT key || value FROM jsonb_each_text(jsonb_build_object('a', {jsonb}, 'b', {int})) ORDER BY 1)"]),
 ];
 
 /// `{F}` stands where a `FILTER` may.
@@ -77,6 +82,12 @@ const AGGREGATES: Templates = &[
     ("int[]", &["array_agg({int} ORDER BY {U} DESC, {=}){F}", "array_agg(DISTINCT {int} ORDER BY {=}){F}"]),
     ("text[]", &["array_agg({text} ORDER BY {=} NULLS FIRST){F}"]),
     ("jsonb", &["jsonb_agg({jsonb} ORDER BY {=}){F}"]),
+    ("inet mood", &["min({T}){F}", "max({T}){F}"]),
+    ("int int2 int8", &["bit_or({T}){F}", "bit_xor({T}){F}"]),
+    ("int text date mood", &["mode() WITHIN GROUP (ORDER BY {T}){F}", "percentile_disc(0.5) WITHIN GROUP (ORDER BY {T} DESC){F}"]),
+    ("float8", &["percentile_cont(0.25) WITHIN GROUP (ORDER BY {int}){F}"]),
+    ("int8", &["count(DISTINCT ({int}, {U})){F}"]),
+    ("text", &["json_object_agg('k', {int} ORDER BY {=}){F}::text", "array_agg(ARRAY[{int}, 1] ORDER BY {=}){F}::text"]),
 ];
 
 /// What an expression may mention, and how much more may be nested in it.

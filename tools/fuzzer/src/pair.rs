@@ -100,6 +100,7 @@ impl Pair {
             client.batch_execute("ROLLBACK")?;
             let views = (0..crate::VIEWS_PER_ROUND).map(|index| format!("v{index}"));
             client.batch_execute(&format!("DROP TABLE IF EXISTS {} CASCADE", TABLES.join(", ")))?;
+            client.batch_execute("DROP TYPE IF EXISTS mood CASCADE")?;
             // What is left reads no table, and may be a view of either kind.
             for view in views {
                 let drop = |kind| format!("DROP {kind} IF EXISTS {view} CASCADE");

@@ -36,7 +36,7 @@ impl Schema {
 
     /// The statements that create the tables.
     pub fn create(&self, dice: &Dice) -> Vec<String> {
-        let mut statements = Vec::new();
+        let mut statements = Vec::from(types::CREATE_ENUM.map(String::from));
         for (table, key) in self.tables.iter().zip(&self.primary_keys) {
             let column = |Column { name, ty }: &Column| match dice.one_in(4) {
                 true => format!("{name} {ty} DEFAULT {}", types::literal(dice, ty)),

@@ -26,9 +26,15 @@ const VALUES: &[(Type, &[&str])] = &[
     ("timestamptz", &["2020-01-31 00:00+00", "2020-01-31 02:00+02", "1999-12-31 23:59:59.5-08", "2200-01-01 00:00+00"]),
     ("interval", &["0", "1 day", "7.001 seconds", "-2 days", "3 days 1.003 seconds"]),
     ("jsonb", &["null", "1", "\"a\"", "[]", "[1, 2]", "{}", "{\"a\": 1, \"b\": [true]}", "{\"a\": {\"b\": null}}"]),
+    ("inet", &["10.0.0.1", "10.0.0.1/8", "10.0.0.0/8", "9.0.0.1", "::1"]),
+    ("mood", &["sad", "ok", "ok", "happy"]),
     ("int[]", &["{}", "{1}", "{1,2}", "{2,NULL,2}"]),
     ("text[]", &["{}", "{a}", "{a,\"b c\"}", "{NULL}"]),
 ];
+
+/// Makes the enum `mood`, whose order is neither that of the alphabet nor that of its labels' ages.
+pub const CREATE_ENUM: [&str; 2] =
+    ["CREATE TYPE mood AS ENUM ('sad', 'happy')", "ALTER TYPE mood ADD VALUE 'ok' BEFORE 'happy'"];
 
 /// A column of a table or a view, or anything else that an expression may mention.
 #[derive(Clone)]

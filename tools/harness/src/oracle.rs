@@ -45,7 +45,7 @@ impl Postgres {
             command.current_dir(root.path()).arg("-D").arg(&data);
             command
         };
-        let initdb = ["--username=weir", "--auth=trust", "--locale=C", "-EUTF8", "--no-sync"];
+        let initdb = ["--username=weir", "--auth=trust", "--locale=C.UTF-8", "-EUTF8", "--no-sync"];
         run(command("initdb").args(initdb))?;
 
         let ports = Ports::claim(1)?;

@@ -1,45 +1,44 @@
-//! Functions of one-dimensional arrays.
+//! Functions of the elements of arrays. Those of their shapes are in [`super::dimensions`].
 
+use weir_types::array::{dimensions, flattened, is_nested, shaped};
 use weir_types::{Error, HashSet, Key, Result, SqlState, Value, check_size};
 
 use super::string::join;
-use super::{Args, count, ok};
+use super::{Args, ok};
 use crate::eval::order;
 use crate::function::{Builtin, lenient, strict};
 
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
-    strict("array element(T[], int4) -> T", |a| ok(usize::try_from(a.int(1) - 1).ok().and_then(|index| a.array(0).get(index)).cloned())),
-    strict("array slice(T[], int4, int4) -> T[]", |a| collect(a.array(0).iter().take(a.int(2).max(0) as usize).skip(a.int(1).max(1) as usize - 1).cloned())),
-    strict("cardinality(T[]) -> int4", |a| count(a.array(0).len())),
-    strict("array_length(T[], int4) -> int4", |a| ok(length(a))),
-    strict("array_upper(T[], int4) -> int4", |a| ok(length(a))),
-    strict("array_lower(T[], int4) -> int4", |a| ok(length(a).map(|_| 1))),
-    strict("array_ndims(T[]) -> int4", |a| ok(length(a).map(|_| 1))),
     lenient("||(T[], T[]) -> T[]", concatenate),
     lenient("||(T[], T) -> T[]", append),
     lenient("||(T, T[]) -> T[]", prepend),
     lenient("array_cat(T[], T[]) -> T[]", concatenate),
     lenient("array_append(T[], T) -> T[]", append),
     lenient("array_prepend(T, T[]) -> T[]", prepend),
-    lenient("array_remove(T[], T) -> T[]", |a| rewrite(a, |_| None)),
-    lenient("array_replace(T[], T, T) -> T[]", |a| rewrite(a, |a| Some(a.values[2].clone()))),
+    lenient("array_remove(T[], T) -> T[]", |a| refuse_nested(a, "removing elements from").and_then(|()| rewrite(a, |_| None))),
+    lenient("array_replace(T[], T, T) -> T[]", replace),
     lenient("array_position(T[], T, int4?) -> int4", position),
-    lenient("array_positions(T[], T) -> int4[]", |a| unless_null(a, || collect(positions(a)?.into_iter().map(Value::Int)))),
-    strict("@>(T[], T[]) -> bool", |a| ok(a.array(1).iter().all(member_of(a.array(0))))),
-    strict("<@(T[], T[]) -> bool", |a| ok(a.array(0).iter().all(member_of(a.array(1))))),
-    strict("&&(T[], T[]) -> bool", |a| ok(a.array(0).iter().any(member_of(a.array(1))))),
+    lenient("array_positions(T[], T) -> int4[]", |a| unless_null(a, || collect(search(a)?.into_iter().map(Value::Int)))),
+    strict("@>(T[], T[]) -> bool", |a| ok(flattened(a.array(1)).iter().all(member_of(a.array(0))))),
+    strict("<@(T[], T[]) -> bool", |a| ok(flattened(a.array(0)).iter().all(member_of(a.array(1))))),
+    strict("&&(T[], T[]) -> bool", |a| ok(flattened(a.array(0)).iter().any(member_of(a.array(1))))),
     strict("trim_array(T[], int4) -> T[]", trim),
     lenient("array_to_string(printed[], text, text?) -> text", to_string),
     lenient("string_to_array(text, text, text?) -> text[]", from_string),
     lenient("rows of string_to_table(text, text, text?) -> text[]", from_string),
-    strict("rows of generate_subscripts(T[], int4) -> int4[]", |a| collect((1..=length(a).unwrap_or(0)).map(Value::Int))),
 ];
 
 /// An array of these elements, unless it grows too large.
 pub(super) fn collect(elements: impl IntoIterator<Item = Value>) -> Result<Value> {
+    try_collect(elements.into_iter().map(Ok))
+}
+
+/// The same, for elements that may fail.
+pub(super) fn try_collect(elements: impl Iterator<Item = Result<Value>>) -> Result<Value> {
     let mut size = 0;
-    let checked = elements.into_iter().map(|element| {
+    let checked = elements.map(|element| {
+        let element = element?;
         size += size_of::<Value>() + element.heap_size();
         check_size(size).map(|()| element)
     });
@@ -48,32 +47,63 @@ pub(super) fn collect(elements: impl IntoIterator<Item = Value>) -> Result<Value
 
 /// The elements of an argument; none if it is NULL.
 fn elements(a: Args, index: usize) -> impl Iterator<Item = Value> {
-    a.values[index].as_array().unwrap_or_default().iter().cloned()
+    let all = flattened(items(a, index));
+    (0..all.len()).map(move |at| all[at].clone())
+}
+
+/// The items in the first dimension of an argument; none if it is NULL.
+fn items(a: Args<'_>, index: usize) -> &[Value] {
+    a.values[index].as_array().unwrap_or_default()
 }
 
 fn unless_null(a: Args, body: impl FnOnce() -> Result<Value>) -> Result<Value> {
     if a.values[0].is_null() { Ok(Value::Null) } else { body() }
 }
 
-/// The length in the dimension asked for. An empty array has no dimensions.
-fn length(a: Args) -> Option<i64> {
-    (a.maybe_int(1).unwrap_or(1) == 1 && !a.array(0).is_empty()).then(|| a.array(0).len() as i64)
-}
-
-fn concatenate(a: Args) -> Result<Value> {
-    if a.present().next().is_none() {
-        Ok(Value::Null)
-    } else {
-        collect(elements(a, 0).chain(elements(a, 1)))
+fn refuse_nested(a: Args, action: &str) -> Result<()> {
+    match is_nested(items(a, 0)) {
+        true => Err(Error::unsupported(format_args!("{action} multidimensional arrays"))),
+        false => Ok(()),
     }
 }
 
+/// An array that has one dimension less than the other becomes one of its items.
+fn concatenate(a: Args) -> Result<Value> {
+    let (left, right) = (items(a, 0), items(a, 1));
+    let (left, right) = match (&dimensions(left)[..], &dimensions(right)[..]) {
+        _ if a.present().next().is_none() => return Ok(Value::Null),
+        ([], _) | (_, []) => (left, right),
+        ([_, inner @ ..], [_, other @ ..]) if inner == other => (left, right),
+        ([_, inner @ ..], other) if inner == other => (left, &a.values[1..]),
+        (other, [_, inner @ ..]) if inner == other => (&a.values[..1], right),
+        _ => {
+            let message = "cannot concatenate incompatible arrays";
+            return Err(Error::new(SqlState::ARRAY_SUBSCRIPT_ERROR, message));
+        }
+    };
+    collect(left.iter().chain(right).cloned())
+}
+
 fn append(a: Args) -> Result<Value> {
-    collect(elements(a, 0).chain([a.values[1].clone()]))
+    collect(flat(items(a, 0))?.iter().chain(&a.values[1..]).cloned())
 }
 
 fn prepend(a: Args) -> Result<Value> {
-    collect([a.first()].into_iter().chain(elements(a, 1)))
+    collect(a.values[..1].iter().chain(flat(items(a, 1))?).cloned())
+}
+
+fn flat(array: &[Value]) -> Result<&[Value]> {
+    let message = "argument must be empty or one-dimensional array";
+    if is_nested(array) { Err(Error::new(SqlState::DATA_EXCEPTION, message)) } else { Ok(array) }
+}
+
+fn replace(a: Args) -> Result<Value> {
+    let replaced = rewrite(a, |a| Some(a.values[2].clone()))?;
+    ok(replaced.as_array().map(|all| shaped(all.to_vec(), &dimensions(items(a, 0)))))
+}
+
+fn search(a: Args) -> Result<Vec<i64>> {
+    refuse_nested(a, "searching for elements in").and_then(|()| positions(a))
 }
 
 /// Replaces or removes the elements that equal the second argument.
@@ -96,6 +126,7 @@ fn positions(a: Args) -> Result<Vec<i64>> {
 }
 
 fn position(a: Args) -> Result<Value> {
+    let found = search(a)?;
     // PostgreSQL looks at the start only if the search could succeed.
     let may_be_there = elements(a, 0).any(|element| element.is_null() || !a.values[1].is_null());
     if a.values.get(2).is_some_and(Value::is_null) && may_be_there {
@@ -104,19 +135,19 @@ fn position(a: Args) -> Result<Value> {
             "initial position must not be null",
         ));
     }
-    ok(positions(a)?.into_iter().find(|&at| Some(at) >= a.maybe_int(2)))
+    ok(found.into_iter().find(|&at| Some(at) >= a.maybe_int(2)))
 }
 
 /// A test for being in an array, which NULL never passes.
 fn member_of(array: &[Value]) -> impl Fn(&Value) -> bool {
-    let members: HashSet<_> = array.iter().map(|element| Key::of([element])).collect();
+    let members: HashSet<_> = flattened(array).iter().map(|element| Key::of([element])).collect();
     move |value| !value.is_null() && members.contains(&Key::of([value]))
 }
 
 fn trim(a: Args) -> Result<Value> {
     let length = a.array(0).len();
     match usize::try_from(a.int(1)).ok().and_then(|dropped| length.checked_sub(dropped)) {
-        Some(kept) => collect(elements(a, 0).take(kept)),
+        Some(kept) => collect(a.array(0)[..kept].iter().cloned()),
         None => Err(Error::new(
             SqlState::ARRAY_SUBSCRIPT_ERROR,
             format!("number of elements to trim must be between 0 and {length}"),

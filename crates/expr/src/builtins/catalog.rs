@@ -1,6 +1,7 @@
 //! What the binder makes functions of the catalog from. None can be called from SQL, and none
 //! knows a catalog: the binder passes in what they need of it.
 
+use weir_types::datetime::IntervalModifier;
 use weir_types::{Error, Precision, Result, Type, Value, check_size};
 
 use super::{Args, ok};
@@ -10,7 +11,7 @@ use crate::function::{Builtin, lenient, strict};
 pub(super) static TABLE: &[Builtin] = &[
     strict("entry for(T, T[], T[]) -> T", |a| ok(a.array(1).binary_search(&a.values[0]).ok().and_then(|at| a.array(2).get(at)).cloned())),
     strict("name parts(text) -> text[]", name_parts),
-    strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| vec![x.clone(), n.into()].into()).collect::<Vec<Value>>())),
+    strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| Value::Record([x.clone(), n.into()].into())).collect::<Vec<Value>>())),
     strict("vector subscripts(int2vector, int4) -> int4[]", |a| ok((0..a.array(0).len() as i64).filter(|_| a.int(1) == 1).map(Value::Int).collect::<Vec<_>>())),
     strict("type named(text) -> regtype", type_named),
     lenient("type name(oid, int4) -> text", |a| ok(a.maybe_int(0).map(|oid| type_name(oid, a.maybe_int(1))).transpose()?)),
@@ -75,6 +76,11 @@ fn type_name(oid: i64, modifier: Option<i64>) -> Result<String> {
         }
         (time @ (Type::Time | Type::Timestamp | Type::TimestampTz), Some(digits @ 0..)) => {
             time.to_string().replacen(' ', &format!("({digits}) "), 1)
+        }
+        (Type::Interval, Some(typmod))
+            if let Some(of) = IntervalModifier::of_typmod(typmod as i32) =>
+        {
+            Type::IntervalOf(of).to_string()
         }
         (other, Some(0..)) => {
             return Err(Error::unsupported(format_args!("a modifier of the type {other}")));

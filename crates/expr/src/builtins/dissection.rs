@@ -75,7 +75,7 @@ impl Dissector {
         let nfa = thompson::Config::new().nfa_size_limit(Some(2 * MAX_COMPILED_BYTES));
         let dfa = DFA::builder()
             .thompson(nfa.reverse(part.is_backward))
-            .configure(DFA::config().skip_cache_capacity_check(true).match_kind(MatchKind::All))
+            .configure(super::matcher::dfa_config().match_kind(MatchKind::All))
             .build(&pattern);
         let dfa = Rc::new(dfa.inspect_err(|_| fuel::count(fuel::PAGE)).map_err(|_| too_complex())?);
         let states = |dfa: &DFA| dfa.get_nfa().states().len();

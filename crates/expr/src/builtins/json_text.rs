@@ -14,6 +14,8 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("->>(json, int4) -> text", |a| unquoted(element(document(a)?, a.int(1)))),
     strict("#>(json, text[]) -> json", |a| ok(at_path(a)?.map(|part| spelled(a, part)))),
     strict("#>>(json, text[]) -> text", text_at_path),
+    strict("json_extract_path(json, text...) -> json", |a| ok(descend(document(a)?, &a.values[1..])?.map(JsonText::as_str))),
+    strict("json_extract_path_text(json, text...) -> text", |a| unquoted(descend(document(a)?, &a.values[1..])?)),
     strict("json_typeof(json) -> text", |a| ok(JsonText::new(a.text(0))?.kind())),
     strict("json_array_length(json) -> int4", array_length),
     strict("to_json(document) -> json", |a| Ok(a.first())),
@@ -32,7 +34,7 @@ fn unquoted(part: Option<JsonText>) -> Result<Value> {
 }
 
 /// The values that have this name, in order.
-fn named<'a>(json: JsonText<'a>, name: &str) -> impl Iterator<Item = JsonText<'a>> {
+pub(super) fn named<'a>(json: JsonText<'a>, name: &str) -> impl Iterator<Item = JsonText<'a>> {
     let is_wanted = move |own: JsonText| own.unquoted().is_ok_and(|own| own.as_str() == Some(name));
     json.members().filter(move |(own, _)| is_wanted(*own)).map(|(_, value)| value)
 }

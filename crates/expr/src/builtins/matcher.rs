@@ -13,10 +13,11 @@ use std::rc::Rc;
 use regex::{Regex, RegexBuilder};
 use regex_automata::hybrid::LazyStateID;
 use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson;
+use regex_automata::nfa::thompson::{self, pikevm::PikeVM};
 use regex_automata::{Anchored, Input, MatchKind};
 use weir_types::{Error, HashMap, Result, fuel};
 
+use super::ctype::Alphabet;
 use super::dissection::{Dissector, PartCaches};
 use super::regexp::Translation;
 
@@ -40,9 +41,12 @@ pub(super) const COMPILE_FUEL: u64 = 1 << 10;
 /// A worst case of up to this much is paid without a walk.
 const SHORT_FUEL: u64 = 1 << 16;
 
+/// A pattern, its flags, and the characters that it is compiled for.
+type Source = (String, String, Alphabet);
+
 thread_local! {
     /// Compiling costs far more than matching one row. What is remembered never changes a result.
-    static COMPILED: RefCell<HashMap<(String, String), Rc<Matcher>>> = RefCell::default();
+    static COMPILED: RefCell<HashMap<Source, Rc<Matcher>>> = RefCell::default();
 }
 
 /// A compiled regular expression.
@@ -60,6 +64,8 @@ pub(super) struct Matcher {
 /// The same pattern, for searches that go on past a match.
 struct Longest {
     dfa: DFA,
+    /// Present if the DFA may give up.
+    nfa: Option<PikeVM>,
     groups: Dissector,
 }
 
@@ -111,13 +117,14 @@ impl Matcher {
     pub fn cached(
         pattern: &str,
         flags: &str,
+        alphabet: Alphabet,
         compile: impl FnOnce() -> Result<Matcher>,
     ) -> Result<Rc<Matcher>> {
         if pattern.len().max(flags.len()) > MAX_PATTERN_BYTES {
             return Err(too_complex());
         }
         COMPILED.with_borrow_mut(|compiled| {
-            let key = (pattern.to_owned(), flags.to_owned());
+            let key = (pattern.to_owned(), flags.to_owned(), alphabet);
             if let Some(matcher) = compiled.get(&key) {
                 fuel::spend_unless_cached(matcher.compile_fuel, true)?;
                 return Ok(matcher.clone());
@@ -146,7 +153,7 @@ impl Matcher {
         let regex = regex.inspect_err(|_| fuel::count(fuel::PAGE)).map_err(|_| too_complex())?;
         let dfa = DFA::builder()
             .thompson(thompson::Config::new().nfa_size_limit(Some(2 * MAX_COMPILED_BYTES)))
-            .configure(DFA::config().skip_cache_capacity_check(true))
+            .configure(dfa_config())
             .build(pattern)
             .map_err(|_| too_complex())?;
         let states = dfa.get_nfa().states().len();
@@ -226,13 +233,29 @@ impl Matcher {
         if let Some(longest) = &self.longest {
             let input = Input::new(text).range(whole.start..).anchored(Anchored::Yes);
             let walk = self.walk(&longest.dfa, &mut caches.longest, &input)?;
-            whole.end = walk.and_then(|walk| walk.end).ok_or_else(too_complex)?;
+            let end = match &walk {
+                Some(walk) => walk.end,
+                None => self.longest_without_dfa(longest, &input)?,
+            };
+            // Without a DFA nothing can be dissected, so the library's groups stand if its match does.
+            if walk.is_none() && end == Some(whole.end) {
+                return Ok(Some(Found { text, whole, groups }));
+            }
+            whole.end = end.ok_or_else(too_complex)?;
             groups.fill(None);
             if wanted == Wanted::Groups {
                 longest.groups.dissect(&mut caches.parts, (text, whole.clone()), &mut groups)?;
             }
         }
         Ok(Some(Found { text, whole, groups }))
+    }
+
+    /// Where the longest match ends that starts with `input`.
+    fn longest_without_dfa(&self, longest: &Longest, input: &Input) -> Result<Option<usize>> {
+        self.pay_for_groups(input.get_span().len())?;
+        let nfa = longest.nfa.as_ref().ok_or_else(too_complex)?;
+        let found = nfa.find(&mut nfa.create_cache(), input.clone());
+        Ok(found.map(|found| found.end()))
     }
 
     /// Following a state also copies the bounds of the groups.
@@ -275,11 +298,23 @@ impl Matcher {
 impl Longest {
     fn new(translation: Translation, first: &DFA) -> Result<Longest> {
         let dfa = DFA::builder()
-            .configure(DFA::config().skip_cache_capacity_check(true).match_kind(MatchKind::All))
+            .configure(dfa_config().match_kind(MatchKind::All))
             .build_from_nfa(first.get_nfa().clone())
             .map_err(|_| too_complex())?;
-        Ok(Longest { dfa, groups: Dissector::new(translation) })
+        let build = || {
+            PikeVM::builder()
+                .configure(PikeVM::config().match_kind(MatchKind::All))
+                .build(&translation.pattern)
+                .map_err(|_| too_complex())
+        };
+        let nfa = first.get_nfa().look_set_any().contains_word_unicode().then(build).transpose()?;
+        Ok(Longest { dfa, nfa, groups: Dissector::new(translation) })
     }
+}
+
+/// A DFA gives up beyond ASCII if its pattern looks for the edges of Unicode's words.
+pub(super) fn dfa_config() -> regex_automata::hybrid::dfa::Config {
+    DFA::config().skip_cache_capacity_check(true).unicode_word_boundary(true)
 }
 
 /// The state that follows a byte, unless the DFA gives up.
@@ -308,7 +343,9 @@ pub(super) fn too_complex() -> Error {
 fn a_walk_finds_the_matches_that_the_library_does() {
     let text = "ab é  aab\nb ".repeat(2000);
     for pattern in ["a+", r"\s+", "^b|b$", r"\ya", "", "é", "x", "(a|ab)(b?) $", "(?n)^"] {
-        let matcher = Matcher::new(super::regexp::translate(pattern, "").unwrap()).unwrap();
+        let translation =
+            super::regexp::translate(pattern, "", Alphabet::of(&text, <_>::default()));
+        let matcher = Matcher::new(translation.unwrap()).unwrap();
         let ours = matcher.all(&text, Wanted::Whole).map(|found| found.unwrap().whole);
         assert!(ours.eq(matcher.regex.find_iter(&text).map(|found| found.range())), "{pattern}");
         assert_eq!(matcher.is_match(&text), Ok(matcher.regex.is_match(&text)), "{pattern}");

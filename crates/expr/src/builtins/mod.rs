@@ -8,25 +8,35 @@
 mod array;
 mod calendar;
 mod catalog;
+mod crypto;
+mod ctype;
 mod datetime;
+mod dimensions;
 mod dissection;
+mod inet;
 mod json;
+mod json_rows;
 mod json_text;
 mod lacking;
 mod matcher;
 mod math;
 mod pattern;
+mod percentile;
 mod picture;
+mod record;
 mod regexp;
 mod string;
 mod template;
+mod uuid;
 mod zoned;
 
-use weir_types::{Error, Interval, Json, Numeric, Result, SequenceId, SqlState, Value};
+use weir_types::{Error, Inet, Interval, Json, Numeric, Result, SequenceId, SqlState, Value};
 
 use crate::Context;
 use crate::function::{Builtin, lenient, strict, volatile};
+pub(crate) use ctype::Ctype;
 pub(crate) use datetime::wraps_around;
+pub(crate) use dimensions::{accumulate_arrays, as_lists};
 pub(crate) use math::checked_float;
 pub use string::quote_ident;
 
@@ -39,7 +49,6 @@ static GENERAL: &[Builtin] = &[
     lenient("num_nonnulls(printed...) -> int4", |a| count(a.present().count())),
     lenient("num_nulls(printed...) -> int4", |a| count(a.values.len() - a.present().count())),
     volatile("random() -> float8", |a| ok((a.context.effects()?.random() >> 11) as f64 / (1_u64 << 53) as f64)),
-    volatile("gen_random_uuid() -> uuid", random_uuid),
     volatile("current value(regclass) -> int8", |a| a.maybe_int(0).map_or(Ok(Value::Null), |oid| ok(a.context.effects()?.last_value(Some(SequenceId(oid as u32)))?))),
     volatile("lastval() -> int8", |a| ok(a.context.effects()?.last_value(None)?)),
     // No advisory lock can be taken, but pools release them all before they lend a connection again.
@@ -52,13 +61,20 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         GENERAL,
         array::TABLE,
         catalog::TABLE,
+        crypto::TABLE,
         datetime::TABLE,
+        dimensions::TABLE,
+        inet::TABLE,
         json::TABLE,
+        json_rows::TABLE,
         json_text::TABLE,
         lacking::TABLE,
         math::TABLE,
         pattern::TABLE,
+        percentile::TABLE,
+        record::TABLE,
         string::TABLE,
+        uuid::TABLE,
         zoned::TABLE,
     ];
     tables.into_iter().flatten()
@@ -69,6 +85,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
 pub(crate) struct Args<'a> {
     pub values: &'a [Value],
     pub context: &'a Context<'a>,
+    pub ctype: Ctype,
 }
 
 macro_rules! accessors {
@@ -89,11 +106,13 @@ impl<'a> Args<'a> {
         numeric -> &'a Numeric: Value::Numeric(number) => number;
         text -> &'a str: Value::Text(text) => text;
         bytes -> &'a [u8]: Value::Bytes(bytes) => bytes;
+        inet -> Inet: Value::Bytes(bytes) => Inet::of(bytes);
+        uuid -> [u8; 16]: Value::Uuid(uuid) => *uuid;
         date -> i32: Value::Date(date) => *date;
         timestamp -> i64: Value::Timestamp(micros) => *micros;
         interval -> Interval: Value::Interval(interval) => *interval;
         json -> &'a Json: Value::Json(json) => json;
-        array -> &'a [Value]: Value::Array(elements) => elements;
+        array -> &'a [Value]: Value::Array(elements) | Value::Record(elements) => elements;
     }
 
     fn first(self) -> Value {
@@ -126,14 +145,4 @@ fn count(count: usize) -> Result<Value> {
 
 fn invalid(message: impl Into<String>) -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
-}
-
-fn random_uuid(a: Args) -> Result<Value> {
-    let effects = a.context.effects()?;
-    let mut uuid =
-        (u128::from(effects.random()) << 64 | u128::from(effects.random())).to_be_bytes();
-    // Version 4, of the standard variant.
-    uuid[6] = uuid[6] & 0x0f | 0x40;
-    uuid[8] = uuid[8] & 0x3f | 0x80;
-    Ok(Value::Uuid(uuid))
 }

@@ -8,7 +8,8 @@ use std::rc::Rc;
 
 use weir_types::{Error, Result, SqlState, Value, check_size, fuel};
 
-use super::array::collect;
+use super::array::{collect, try_collect};
+use super::ctype::Alphabet;
 use super::matcher::{Found, Matcher, Wanted};
 use super::regexp::translate;
 use super::{Args, count, ok};
@@ -18,14 +19,14 @@ use crate::function::{Builtin, lenient, strict};
 pub(super) static TABLE: &[Builtin] = &[
     strict("~~(text, text) -> bool", |a| ok(like(a.text(0), a.text(1))?)),
     strict("!~~(text, text) -> bool", |a| ok(!like(a.text(0), a.text(1))?)),
-    strict("~~*(text, text) -> bool", |a| ok(ilike(a.text(0), a.text(1))?)),
-    strict("!~~*(text, text) -> bool", |a| ok(!ilike(a.text(0), a.text(1))?)),
+    strict("~~*(text, text) -> bool", |a| ok(ilike(a, a.text(0), a.text(1))?)),
+    strict("!~~*(text, text) -> bool", |a| ok(!ilike(a, a.text(0), a.text(1))?)),
     lenient("~~ ANY(text, text[]) -> bool", |a| quantified(a, true, like)),
     lenient("~~ ALL(text, text[]) -> bool", |a| quantified(a, false, like)),
-    lenient("~~* ANY(text, text[]) -> bool", |a| quantified(a, true, ilike)),
-    lenient("~~* ALL(text, text[]) -> bool", |a| quantified(a, false, ilike)),
+    lenient("~~* ANY(text, text[]) -> bool", |a| quantified(a, true, |text, pattern| ilike(a, text, pattern))),
+    lenient("~~* ALL(text, text[]) -> bool", |a| quantified(a, false, |text, pattern| ilike(a, text, pattern))),
     lenient("!~~ ALL(text, text[]) -> bool", |a| quantified(a, false, |text, pattern| Ok(!like(text, pattern)?))),
-    lenient("!~~* ALL(text, text[]) -> bool", |a| quantified(a, false, |text, pattern| Ok(!ilike(text, pattern)?))),
+    lenient("!~~* ALL(text, text[]) -> bool", |a| quantified(a, false, |text, pattern| Ok(!ilike(a, text, pattern)?))),
     strict("like_escape(text, text) -> text", like_escape),
     strict("similar_to_escape(text, text?) -> text", similar_to_escape),
 
@@ -40,11 +41,12 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("substring(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0), Wanted::Groups)?.and_then(|found| groups(&found).next()))),
     strict("regexp_replace(text, text, text, text?) -> text", regexp_replace),
     strict("regexp_split_to_array(text, text, text?) -> text[]", regexp_split),
+    strict("rows of regexp_matches(text, text, text?) -> text[]", regexp_matches),
     strict("rows of regexp_split_to_table(text, text, text?) -> text[]", regexp_split),
 ];
 
-fn ilike(text: &str, pattern: &str) -> Result<bool> {
-    like(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase())
+fn ilike(a: Args, text: &str, pattern: &str) -> Result<bool> {
+    like(&a.ctype.lowercase(text), &a.ctype.lowercase(pattern))
 }
 
 /// The pattern is cut at each `%` into segments. The first must match at the start and the last at
@@ -130,7 +132,7 @@ fn after_earliest<'a>(mut text: &'a str, segment: &str) -> Result<Option<&'a str
     Ok(None)
 }
 
-fn quantified(a: Args, any: bool, test: fn(&str, &str) -> Result<bool>) -> Result<Value> {
+fn quantified(a: Args, any: bool, test: impl Fn(&str, &str) -> Result<bool>) -> Result<Value> {
     let Some(patterns) = a.values[1].as_array() else { return Ok(Value::Null) };
     let mut verdict = Some(!any);
     for pattern in patterns {
@@ -213,13 +215,25 @@ fn flagged(a: Args) -> Result<Rc<Matcher>> {
 
 /// The expression in the second argument.
 fn regex(a: Args, flags: &str) -> Result<Rc<Matcher>> {
-    Matcher::cached(a.text(1), flags, || Matcher::new(translate(a.text(1), flags)?))
+    let pattern = a.text(1);
+    let names_class = pattern.contains('\\') || pattern.contains("[:");
+    let alphabet = Alphabet::of(if names_class { a.text(0) } else { "" }, a.ctype);
+    Matcher::cached(pattern, flags, alphabet, || Matcher::new(translate(pattern, flags, alphabet)?))
 }
 
 /// What the groups matched, or the whole match if there are none.
 fn groups(found: &Found) -> impl Iterator<Item = Value> {
     let count = found.group_count();
     (count.min(1)..=count).map(|number| found.group(number).into())
+}
+
+/// An item for each match, which is the array of its groups.
+fn regexp_matches(a: Args) -> Result<Value> {
+    let flags = a.maybe_text(2).unwrap_or("");
+    let limit = if flags.contains('g') { usize::MAX } else { 1 };
+    let regex = regex(a, &flags.replace('g', ""))?;
+    let matches = regex.all(a.text(0), Wanted::Groups).take(limit);
+    try_collect(matches.map(|found| collect(groups(&found?))))
 }
 
 fn regexp_replace(a: Args) -> Result<Value> {

@@ -2,22 +2,20 @@
 //!
 //! The two look alike and differ in dozens of details, so nothing is passed through: the pattern is
 //! parsed, and every character, class and flag is written out in a form that has only one meaning.
-//! Classes and case are those of collation C, which knows only ASCII.
+//! Classes and cases are those of an [`Alphabet`].
 
 use std::fmt::Write;
 use std::ops::Range;
 
-use weir_types::{Error, Result, SqlState, is_space};
+use weir_types::{Error, Result, SqlState, fuel, is_space};
 
+use super::ctype::{Alphabet, CASE_FUEL};
 use super::invalid;
 
 const MAX_REPETITIONS: u32 = 255;
 const MAX_DEPTH: usize = 20;
-
-#[rustfmt::skip]
-const CLASSES: [&str; 14] = [
-    "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct", "space", "upper", "xdigit", "word",
-];
+/// No later character has another case.
+const LAST_CASED: char = '\u{1e943}';
 
 /// A pattern in the library's syntax.
 pub(super) struct Translation {
@@ -114,12 +112,13 @@ enum Item {
     /// A class, in a form that may stand between brackets.
     Class(String),
     /// A condition on the place, which matches no character.
-    Anchor(&'static str),
+    Anchor(String),
 }
 
 #[derive(Default)]
 struct Translator<'a> {
     rest: &'a str,
+    alphabet: Alphabet,
     flags: Flags,
     out: String,
     prefers_long: bool,
@@ -129,8 +128,8 @@ struct Translator<'a> {
 }
 
 /// Translates a pattern under the option letters that a function was given.
-pub(super) fn translate(pattern: &str, options: &str) -> Result<Translation> {
-    let mut translator = Translator { rest: pattern, ..Translator::default() };
+pub(super) fn translate(pattern: &str, options: &str, alphabet: Alphabet) -> Result<Translation> {
+    let mut translator = Translator { rest: pattern, alphabet, ..Translator::default() };
     for letter in options.chars() {
         let unknown = || invalid(format!("invalid regular expression option: \"{letter}\""));
         translator.flags.set(letter)?.ok_or_else(unknown)?;
@@ -218,21 +217,21 @@ impl Translator<'_> {
             if self.quantifier()?.is_some() {
                 return Err(malformed("quantifier operand invalid"));
             } else if self.eat("[[:<:]]") {
-                self.out += r"(?-u:\b{start})";
+                self.out += &self.boundary(r"\b{start}");
                 continue;
             } else if self.eat("[[:>:]]") {
-                self.out += r"(?-u:\b{end})";
+                self.out += &self.boundary(r"\b{end}");
                 continue;
             }
             let next = if self.rest.starts_with(['|', ')']) { None } else { self.next() };
             let item = match next {
                 None => return Ok(Branch { text: start..self.out.len(), groups }),
-                Some('^') => {
-                    Item::Anchor(if self.flags.anchors_at_newline { "(?m:^)" } else { r"\A" })
-                }
-                Some('$') => {
-                    Item::Anchor(if self.flags.anchors_at_newline { "(?m:$)" } else { r"\z" })
-                }
+                Some('^') => Item::Anchor(
+                    if self.flags.anchors_at_newline { "(?m:^)" } else { r"\A" }.into(),
+                ),
+                Some('$') => Item::Anchor(
+                    if self.flags.anchors_at_newline { "(?m:$)" } else { r"\z" }.into(),
+                ),
                 Some('.') => Item::Class(
                     if self.flags.stops_at_newline { r"[^\n]" } else { "(?s:.)" }.into(),
                 ),
@@ -247,7 +246,7 @@ impl Translator<'_> {
             match item {
                 // No quantifier may follow, which the top of the loop sees to.
                 Item::Anchor(text) => {
-                    self.out += text;
+                    self.out += &text;
                     continue;
                 }
                 Item::Class(text) => self.out += &text,
@@ -275,17 +274,33 @@ impl Translator<'_> {
     }
 
     fn literal(&mut self, c: char) {
-        let folds = self.flags.ignores_case && c.is_ascii_alphabetic();
+        let ctype = self.alphabet.ctype;
+        let folds = self.flags.ignores_case && ctype.lower(c) != ctype.upper(c);
         self.out += &if folds { format!("[{}]", self.range(c, c)) } else { spelled(c) };
     }
 
     /// A range of characters as it stands between brackets, with its other case if that is ignored.
     fn range(&self, first: char, last: char) -> String {
         let mut text = format!("{}-{}", spelled(first), spelled(last));
-        let letters =
-            (first..=last.min('z')).filter(|c| self.flags.ignores_case && c.is_ascii_alphabetic());
-        text.extend(letters.flat_map(|c| [c.to_ascii_lowercase(), c.to_ascii_uppercase()]));
+        // If the fuel has run out, compiling fails before the pattern is used.
+        let cased = first..=last.min(LAST_CASED);
+        if self.flags.ignores_case && fuel::spend(CASE_FUEL * cased.size_hint().0 as u64).is_ok() {
+            let ctype = self.alphabet.ctype;
+            let cases = cased.flat_map(|c| [ctype.lower(c), ctype.upper(c)]);
+            text.extend(cases.filter(|c| !(first..=last).contains(c)));
+        }
         text
+    }
+
+    fn class(&self, name: &str) -> Result<String> {
+        let has_any_case = self.flags.ignores_case && matches!(name, "lower" | "upper");
+        let class = self.alphabet.class(if has_any_case { "alpha" } else { name });
+        class.ok_or_else(|| malformed("invalid character class"))
+    }
+
+    /// A test for the edge of a word. The library's DFAs have only the one for ASCII.
+    fn boundary(&self, test: &str) -> String {
+        if self.alphabet.has_letters { format!("(?:{test})") } else { format!("(?-u:{test})") }
     }
 
     /// Reads and writes out a quantifier, if one is next.
@@ -338,16 +353,16 @@ impl Translator<'_> {
         Ok(match self.next().ok_or_else(bad)? {
             'd' => class("[0-9]"),
             'D' => class("[^0-9]"),
-            's' => class("[[:space:]]"),
-            'S' => class("[^[:space:]]"),
-            'w' => class("[[:word:]]"),
-            'W' => class("[^[:word:]]"),
-            'A' => Item::Anchor(r"\A"),
-            'Z' => Item::Anchor(r"\z"),
-            'm' => Item::Anchor(r"(?-u:\b{start})"),
-            'M' => Item::Anchor(r"(?-u:\b{end})"),
-            'y' => Item::Anchor(r"(?-u:\b)"),
-            'Y' => Item::Anchor(r"(?-u:\B)"),
+            's' => Item::Class(self.class("space")?),
+            'S' => Item::Class(format!("[^{}]", self.class("space")?)),
+            'w' => Item::Class(self.class("word")?),
+            'W' => Item::Class(format!("[^{}]", self.class("word")?)),
+            'A' => Item::Anchor(r"\A".into()),
+            'Z' => Item::Anchor(r"\z".into()),
+            'm' => Item::Anchor(self.boundary(r"\b{start}")),
+            'M' => Item::Anchor(self.boundary(r"\b{end}")),
+            'y' => Item::Anchor(self.boundary(r"\b")),
+            'Y' => Item::Anchor(self.boundary(r"\B")),
             'a' => Item::Char('\x07'),
             'b' => Item::Char('\x08'),
             'B' => Item::Char('\\'),
@@ -416,14 +431,7 @@ impl Translator<'_> {
             '[' if self.eat(":") => {
                 let name;
                 (name, self.rest) = self.rest.split_once(":]").ok_or_else(unclosed)?;
-                match name {
-                    "lower" | "upper" if self.flags.ignores_case => {
-                        Ok(Item::Class("[:alpha:]".into()))
-                    }
-                    "cntrl" => Ok(Item::Class(r"[:cntrl:]\x{80}-\x{9f}".into())),
-                    _ if CLASSES.contains(&name) => Ok(Item::Class(format!("[:{name}:]"))),
-                    _ => Err(malformed("invalid character class")),
-                }
+                self.class(name).map(Item::Class)
             }
             c => Ok(Item::Char(c)),
         }

@@ -1,12 +1,11 @@
-//! Functions of strings and of `bytea`. Positions count characters from one, and case follows
-//! collation C, which knows only ASCII.
+//! Functions of strings and of `bytea`. Positions count characters from one.
 
 use base64::engine::general_purpose::{GeneralPurpose, PAD, STANDARD as BASE64};
 use base64::{Engine, alphabet};
 use md5::Md5;
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
-use weir_types::{Error, Result, SqlState, Type, Value, check_size, utf8};
+use weir_types::{Charset, Error, Result, SqlState, Type, Value, check_size};
 
 use super::{Args, count, invalid, ok};
 use crate::function::{Builtin, lenient, strict};
@@ -23,9 +22,9 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("char_length(text) -> int4", |a| count(a.text(0).chars().count())),
     strict("character_length(text) -> int4", |a| count(a.text(0).chars().count())),
     strict("octet_length(text) -> int4", |a| count(a.text(0).len())),
-    strict("lower(text) -> text", |a| ok(a.text(0).to_ascii_lowercase())),
-    strict("upper(text) -> text", |a| ok(a.text(0).to_ascii_uppercase())),
-    strict("initcap(text) -> text", initcap),
+    strict("lower(text) -> text", |a| ok(a.ctype.lowercase(a.text(0)))),
+    strict("upper(text) -> text", |a| ok(a.ctype.uppercase(a.text(0)))),
+    strict("initcap(text) -> text", |a| ok(a.ctype.initcap(a.text(0)))),
     strict("substr(text, int4, int4?) -> text", substring),
     strict("substring(text, int4, int4?) -> text", substring),
     strict("left(text, int4) -> text", |a| ok(split_at(a.text(0), a.int(1), a.int(1) < 0).0)),
@@ -65,8 +64,8 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("sha256(bytea) -> bytea", |a| ok(Sha256::digest(a.bytes(0)).to_vec())),
     strict("encode(bytea, text) -> text", encode),
     strict("decode(text, text) -> bytea", decode),
-    strict("convert_to(text, name) -> bytea", |a| only_utf8(a).and_then(|()| ok(a.text(0).as_bytes().to_vec()))),
-    strict("convert_from(bytea, name) -> text", |a| only_utf8(a).and_then(|()| ok(utf8(a.bytes(0))?))),
+    strict("convert_to(text, name) -> bytea", |a| ok(Charset::named(a.text(1))?.encode(a.text(0))?.into_owned())),
+    strict("convert_from(bytea, name) -> text", |a| Charset::named(a.text(1))?.decode(a.bytes(0)).and_then(|text| check_size(text.len()).map(|()| text.into()))),
 ];
 
 /// Joins the values that are not NULL.
@@ -131,14 +130,6 @@ fn overlay(a: Args) -> Result<Value> {
 
 fn position(a: Args) -> Result<Value> {
     count(a.text(0).find(a.text(1)).map_or(0, |at| a.text(0)[..at].chars().count() + 1))
-}
-
-fn initcap(a: Args) -> Result<Value> {
-    let words = a.text(0).chars().scan(false, |in_word, c| {
-        let continues = std::mem::replace(in_word, c.is_ascii_alphanumeric());
-        Some(if continues { c.to_ascii_lowercase() } else { c.to_ascii_uppercase() })
-    });
-    ok(words.collect::<String>())
 }
 
 fn trimmed(a: Args) -> impl Fn(char) -> bool {
@@ -335,11 +326,4 @@ fn decode_base64(text: &str) -> Result<Value> {
 
 fn unknown_encoding(a: Args) -> Error {
     invalid(format!("unrecognized encoding: \"{}\"", a.text(1)))
-}
-
-fn only_utf8(a: Args) -> Result<()> {
-    match a.text(1).to_ascii_lowercase().as_str() {
-        "utf8" | "utf-8" => Ok(()),
-        _ => Err(Error::unsupported(format_args!("the encoding \"{}\"", a.text(1)))),
-    }
 }

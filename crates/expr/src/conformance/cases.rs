@@ -24,6 +24,8 @@ const ZONES: [&str; 7] = [
 ];
 
 const PROBE: &str = "
+    create extension pgcrypto;
+    create extension \"uuid-ossp\";
     create function probe(query text) returns text language plpgsql as $$
     declare answer text;
     begin

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use bytes::BytesMut;
 use postgres::types::FromSql;
 use weir_harness::Postgres;
-use weir_types::datetime::{Zone, midnight};
+use weir_types::datetime::{IntervalModifier, Zone, midnight};
 use weir_types::{Interval, Precision, Result, Type, Value};
 
 use crate::cast::number_rank;
@@ -25,7 +25,7 @@ use values::Generator;
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 11] = [
+const INTERNAL: [&str; 21] = [
     "bucket of",
     "is minus zero",
     "sum of copies",
@@ -37,6 +37,16 @@ const INTERNAL: [&str; 11] = [
     "vector subscripts",
     "type named",
     "json of row",
+    "row of",
+    "field of",
+    "null fields",
+    "sorted mode",
+    "sorted percentile_cont",
+    "sorted percentile_disc",
+    "member as scalar",
+    "member as scalars",
+    "member as document",
+    "member as documents",
 ];
 
 /// The types whose values need no catalog.
@@ -54,9 +64,19 @@ fn column_types() -> Vec<Type> {
     types().into_iter().filter(|ty| !is_of_catalogs(ty)).chain(modified_types()).collect()
 }
 
-fn modified_types() -> [Type; 5] {
+fn modified_types() -> [Type; 7] {
+    let interval =
+        |fields, digits| Type::IntervalOf(IntervalModifier::new(fields, digits).unwrap());
     let numeric = |precision, scale| Type::Numeric(Some(Precision { precision, scale }));
-    [numeric(5, 2), numeric(2, -1), numeric(2, 4), Type::Varchar(Some(3)), Type::Bpchar(Some(3))]
+    [
+        numeric(5, 2),
+        numeric(2, -1),
+        numeric(2, 4),
+        Type::Varchar(Some(3)),
+        Type::Bpchar(Some(3)),
+        interval(0x408, None),
+        interval(0x7fff, Some(2)),
+    ]
 }
 
 fn text(text: String) -> Operand {
@@ -78,8 +98,13 @@ fn syntax(name: &str, operands: &[Operand]) -> String {
     match (name, sql.as_slice()) {
         (_, [only]) if is_operator(name) => format!("{name} {only}"),
         _ if is_operator(name) => sql.join(&format!(" {name} ")),
-        ("array element", [array, index]) => format!("{array}[{index}]"),
-        ("array slice", [array, from, to]) => format!("{array}[{from}:{to}]"),
+        ("array element", [array, indexes @ ..]) => format!("{array}[{}]", indexes.join("][")),
+        ("array slice", [array, bounds @ ..]) => {
+            let ranges =
+                Vec::from_iter(bounds.as_chunks::<2>().0.iter().map(|pair| pair.join(":")));
+            format!("{array}[{}]", ranges.join("]["))
+        }
+        ("array of arrays", _) => format!("array[{list}]"),
         ("nullif" | "greatest" | "least" | "coalesce", _) => format!("{name}({list})"),
         ("type name", _) => format!("format_type({list})"),
         ("size name", _) => format!("pg_size_pretty({list})"),
@@ -103,8 +128,13 @@ impl Cases {
         self.add(name, syntax(name, operands), |resolver| {
             let mut args = typed(operands);
             let call = match name {
-                "array element" => resolver.subscript(args.remove(0), args.remove(0)),
-                "array slice" => resolver.slice(args.remove(0), Some(args.remove(0)), args.pop()),
+                "array element" => resolver.element(args.remove(0), args),
+                "array slice" => {
+                    let bounds =
+                        args[1..].as_chunks::<2>().0.iter().map(|pair| pair.clone().map(Some));
+                    resolver.slice(args[0].clone(), bounds.collect())
+                }
+                "array of arrays" => resolver.array(args),
                 _ if is_operator(name) => resolver.operator(name, args),
                 _ => resolver.function(name, args),
             };
@@ -125,7 +155,8 @@ impl Cases {
 
     /// The types of some call that fits a signature.
     fn parameter_types(&mut self, signature: &Signature) -> Vec<Type> {
-        let most = if signature.takes(usize::MAX) { 4 } else { 7 };
+        let most =
+            if signature.takes(usize::MAX) { 5 - usize::from(signature.takes(4)) } else { 7 };
         let counts: Vec<_> = (0..=most).filter(|&count| signature.takes(count)).collect();
         let mut scalars = column_types();
         scalars.retain(|ty| ty.element().is_none());
@@ -167,7 +198,9 @@ impl Cases {
 fn functions() -> Vec<Function> {
     let is_named = |function: &Function| {
         let name = function.name();
-        !name.starts_with("zoned ") && name != "time rounded" && !INTERNAL.contains(&name)
+        let is_twin = name.starts_with("zoned ") || name.starts_with("ascii ");
+        // The rows of `json_each` and its kin are records, which the binder gives a type.
+        !is_twin && !name.contains("_each") && name != "time rounded" && !INTERNAL.contains(&name)
     };
     let mut all: Vec<_> = Function::all().filter(|f| !f.is_volatile() && is_named(f)).collect();
     all.sort_by_key(|function| format!("{function:?}"));
@@ -341,6 +374,57 @@ fn input_agrees() {
         }
     });
     assert_eq!(always_refused, [""; 0]);
+}
+
+#[test]
+fn intervals_with_fields_agree() {
+    let modifier = |(fields, digits)| IntervalModifier::new(fields, digits);
+    let rounded = [(0x7fff, Some(0)), (0x1000, Some(3)), (0x1800, Some(1))];
+    let all =
+        Vec::from_iter((0..0x2000).map(|mask| (mask, None)).chain(rounded).filter_map(modifier));
+    compare(|cases| {
+        for ty in all.iter().copied().map(Type::IntervalOf) {
+            for _ in 0..40 {
+                let text = match cases.one_in(2) {
+                    true => cases.word("1¦-1.55555¦1 2¦1-2¦1:2¦-1:2¦61:2¦1 2:3¦1:2:3.45¦1:2.5¦14 mons 3¦P1Y2M3DT4H5M6.7S"),
+                    false => cases.input(&Type::Interval),
+                };
+                cases.cast(&ty.to_string(), Operand::new(&Type::Unknown, text.into()), &ty);
+            }
+        }
+    });
+}
+
+/// Each version of Unicode adds characters, so these are from blocks that have long been complete.
+#[test]
+fn cases_and_classes_agree() {
+    let blocks = [
+        '\u{1}'..='\u{17f}',
+        'Ǆ'..='ǲ',
+        'Ά'..='ӿ',
+        '؟'..='٩',
+        'ᾀ'..='\u{2064}',
+        'Ⅰ'..='ⅿ',
+        '\u{3000}'..='ん',
+        '😀'..='😏',
+    ];
+    let chars = Vec::from_iter(blocks.into_iter().flatten());
+    let classes =
+        "alnum alpha ascii blank cntrl digit graph lower print punct space upper xdigit word";
+    let classes = classes.split(' ').map(|class| format!("[[:{class}:]]"));
+    let others = [r"\w", r"\S", "(?i)[à-öα-ω]", "(?i)Ж"].map(String::from);
+    let patterns = Vec::from_iter(classes.chain(others));
+    compare(|cases| {
+        for part in chars.chunks(16).map(|part| text(String::from_iter(part))) {
+            for name in ["lower", "upper", "initcap"] {
+                cases.call(name, std::slice::from_ref(&part));
+            }
+            for pattern in &patterns {
+                let rest = [pattern.as_str(), "_", "g"].map(|it| text(it.into()));
+                cases.call("regexp_replace", &[std::slice::from_ref(&part), &rest].concat());
+            }
+        }
+    });
 }
 
 /// An aggregate's value over rows, each of which ends with its place in the order.

@@ -36,7 +36,15 @@ impl Generator {
             ("decode", 0) => {
                 self.words(6, "00¦fF¦YWJj¦MTIz¦/A¦+¦=¦==¦Q¦ ¦\n¦\u{c}¦\\\\¦\\001¦\\¦\\x¦é")
             }
-            ("convert_to" | "convert_from", 1) => self.word("UTF8¦utf-8¦LATIN1¦nonsense"),
+            ("convert_to" | "convert_from", 1) => {
+                self.word("UTF8¦utf-8¦LATIN1¦win1252¦KOI8R¦nonsense")
+            }
+            ("digest", 1) | ("hmac", 2) => {
+                self.word("md5¦sha1¦SHA224¦sha256¦sha-256¦sha384¦sha512")
+            }
+            ("crypt", 1) => {
+                self.word("$2a$04$abcdefghijklmnopqrstuv¦$2a$04$0123456789./ABCDEFGHIO and more")
+            }
             ("format", 0) => self.words(
                 4,
                 "%s¦%s¦%I¦%L¦%%¦%2$s¦%1$L¦%0$s¦%1$%¦%5s¦%-s¦%*s¦%z¦%¦ ¦é¦$¦%9999999999$s",

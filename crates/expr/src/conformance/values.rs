@@ -71,7 +71,8 @@ impl Generator {
             Type::Uuid => format!("{:032x}", self.0.random::<u128>()),
             Type::Date | Type::Timestamp | Type::TimestampTz => self.timestamp(),
             Type::Time => self.time(),
-            Type::Interval => self.interval(),
+            Type::Interval | Type::IntervalOf(_) => self.interval(),
+            Type::Inet | Type::Cidr => self.address(),
             Type::Json | Type::Jsonb => self.json(3),
             Type::Array(element) => {
                 let element = |g: &mut Self| match g.one_in(8) {
@@ -81,15 +82,36 @@ impl Generator {
                         g.value(element).replace('\\', "\\\\").replace('"', "\\\"")
                     ),
                 };
+                if self.one_in(5) {
+                    let width = self.between(1, 2);
+                    let row =
+                        |g: &mut Self| format!("{{{}}}", g.list((width, width), ",", element));
+                    return format!("{{{}}}", self.list((1, 2), ",", row));
+                }
                 format!("{{{}}}", self.list((0, 4), ",", element))
             }
             Type::RegType => self.word("int4¦text¦_int8¦timestamptz¦bpchar"),
             Type::Int2Vector => self.list((0, 3), " ", |g| g.integer(16)),
             Type::Void => String::new(),
-            Type::RegClass | Type::RegNamespace | Type::Numbered(_) => {
+            Type::RegClass
+            | Type::RegNamespace
+            | Type::Numbered(_)
+            | Type::Record(_)
+            | Type::Enum(_)
+            | Type::Label(_) => {
                 unreachable!("{ty} needs a catalog")
             }
         }
+    }
+
+    fn address(&mut self) -> String {
+        if self.one_in(3) {
+            let address = self.word("::¦::1¦::2:3¦::ffff:1.2.3.4¦2001:DB8::¦2001:db8::8:0:0:1¦1:0:0:2:0:0:0:3¦1:2:3:4:5:6:0:8¦ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff");
+            return address + &self.word("¦¦/0¦/32¦/64¦/127¦/128¦/129");
+        }
+        let least = self.pick(&[1, 4, 4]);
+        self.list((least, 4), ".", |g| g.word("0¦0¦0¦1¦10¦10¦128¦192¦224¦255"))
+            + &self.word("¦¦/0¦/8¦/9¦/16¦/24¦/31¦/32")
     }
 
     fn integer(&mut self, bits: u32) -> String {

@@ -3,18 +3,22 @@
 //! A conversion that leaves the value as it is adds nothing to the expression, so `int4 = int8` and
 //! `varchar = text` remain equalities between columns, which planners can trace to indexes.
 
+mod aggregate;
+mod composite;
+mod enums;
 mod overload;
 mod padding;
 mod zone;
 
-use std::sync::LazyLock;
-
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, Value};
 
-use crate::cast::{Method, is_identity, number_rank};
+use crate::cast::{Method, is_alike, is_identity, number_rank};
 use crate::function::{Signature, Slot};
-use crate::{Aggregate, AggregateFunction, CastContext, Comparison, Expr, Function};
+use crate::{CastContext, Comparison, Expr, Function};
+#[cfg(test)]
+pub(crate) use aggregate::AGGREGATES;
+pub use enums::Enums;
 use overload::{Category, Miss};
 
 /// An expression and its type. [`Type::Unknown`] goes with a string literal, NULL or a parameter.
@@ -33,46 +37,20 @@ pub struct Resolver {
     pub is_definition: bool,
     /// Whether another `zone` could have given another expression.
     pub used_zone: bool,
+    /// Whether the call at hand is under `COLLATE "C"`.
+    pub is_ascii: bool,
+    /// The enums that its types may refer to.
+    pub enums: Enums,
 }
 
-pub(crate) static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new(|| {
-    use AggregateFunction::*;
-    const NUMERIC: Type = Type::Numeric(None);
-    let table = [
-        ("count(T?) -> int8", Count),
-        ("sum(int2) -> int8", Sum(Type::Int8)),
-        ("sum(int4) -> int8", Sum(Type::Int8)),
-        ("sum(int8) -> numeric", Sum(NUMERIC)),
-        ("sum(numeric) -> numeric", Sum(NUMERIC)),
-        ("sum(float4) -> float4", Sum(Type::Float4)),
-        ("sum(float8) -> float8", Sum(Type::Float8)),
-        ("sum(interval) -> interval", Sum(Type::Interval)),
-        ("avg(int2) -> numeric", Avg(NUMERIC)),
-        ("avg(int4) -> numeric", Avg(NUMERIC)),
-        ("avg(int8) -> numeric", Avg(NUMERIC)),
-        ("avg(numeric) -> numeric", Avg(NUMERIC)),
-        ("avg(float8) -> float8", Avg(Type::Float8)),
-        ("avg(interval) -> interval", Avg(Type::Interval)),
-        ("min(T) -> T", Min),
-        ("max(T) -> T", Max),
-        ("bool_and(bool) -> bool", BoolAnd),
-        ("every(bool) -> bool", BoolAnd),
-        ("bool_or(bool) -> bool", BoolOr),
-        ("string_agg(text, text) -> text", StringAgg),
-        ("array_agg(T) -> T[]", ArrayAgg),
-        ("json_agg(document) -> json", JsonAgg),
-        ("jsonb_agg(document) -> jsonb", JsonbAgg),
-        ("jsonb_object_agg(document, document) -> jsonb", JsonbObjectAgg),
-    ];
-    table
-        .into_iter()
-        .map(|(declaration, function)| (Signature::parse(declaration), function))
-        .collect()
-});
-
 /// Functions whose arguments are names and values by turns.
-const TAKE_MEMBERS: [&str; 4] =
-    ["json_build_object", "jsonb_build_object", "jsonb_object_agg", "json of row"];
+const TAKE_MEMBERS: [&str; 5] = [
+    "json_build_object",
+    "jsonb_build_object",
+    "json_object_agg",
+    "jsonb_object_agg",
+    "json of row",
+];
 
 /// Functions of any type that compare its values.
 #[rustfmt::skip]
@@ -92,7 +70,8 @@ impl Resolver {
         if self.params.len() <= index {
             self.params.resize(index + 1, Type::Unknown);
         }
-        (Expr::Param(index), self.params[index].clone())
+        let ty = self.params[index].clone();
+        (self.convert((Expr::Param(index), ty.on_wire()), ty.clone(), Method::Assign), ty)
     }
 
     /// A number as written in a statement: an `integer`, a `bigint` or a `numeric`, whichever fits first.
@@ -114,7 +93,8 @@ impl Resolver {
                     self.params[index] = to.base();
                 }
                 if self.params[index] != Type::Unknown {
-                    return self.cast((expr, self.params[index].clone()), to, context);
+                    let param = self.param(index);
+                    return self.cast(param, to, context);
                 }
             }
             (Expr::Literal(Value::Text(text)), Type::Unknown)
@@ -131,8 +111,13 @@ impl Resolver {
             }
             (Expr::Literal(Value::Text(text)), Type::Unknown) if *to != Type::Unknown => {
                 self.used_zone |= to.has_zone() && self.literal_zone.is_none();
+                // The fields of an interval say what a bare number counts.
+                let read_as = match to {
+                    Type::IntervalOf(_) => to.clone(),
+                    _ => self.enums.for_literal(&to.base()),
+                };
                 let zone = self.literal_zone.as_ref().unwrap_or(&self.zone);
-                let value = Value::parse_text_in(&to.base(), text, zone)?;
+                let value = Value::parse_text_in(&read_as, text, zone)?;
                 return self.cast((Expr::Literal(value), to.base()), to, context);
             }
             _ => {}
@@ -197,80 +182,6 @@ impl Resolver {
         let exprs =
             branches.into_iter().map(|branch| self.cast(branch, &ty, CastContext::Implicit));
         Ok((exprs.collect::<Result<_>>()?, ty))
-    }
-
-    /// `ARRAY[elements]`.
-    pub fn array(&mut self, elements: Vec<Typed>) -> Result<Typed> {
-        if elements.is_empty() {
-            return Err(Error::new(
-                SqlState::INDETERMINATE_DATATYPE,
-                "cannot determine type of empty array",
-            ));
-        }
-        let (elements, ty) = self.unify("ARRAY", elements)?;
-        Ok((folded(Expr::Array(elements)), array_of(ty)?))
-    }
-
-    /// `value[index]`, on an array or a `jsonb`.
-    pub fn subscript(&mut self, value: Typed, index: Typed) -> Result<Typed> {
-        match &value.1 {
-            Type::Jsonb => {
-                // A subscript is a step of a path, whichever type it has.
-                if !matches!(index.1, Type::Unknown | Type::Int2 | Type::Int4)
-                    && !index.1.is_string()
-                {
-                    let message = format!("subscript type {} is not supported", index.1.base());
-                    return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
-                }
-                let step = self.cast(index, &Type::Text, CastContext::Explicit)?;
-                self.operator(
-                    "#>",
-                    vec![value, (folded(Expr::Array(vec![step])), Type::array(Type::Text))],
-                )
-            }
-            Type::Int2Vector => {
-                let index = self.operator("+", vec![index, (Expr::literal(1), Type::Int4)])?;
-                self.subscript((value.0, Type::array(Type::Int2)), index)
-            }
-            Type::Array(_) => {
-                let index = self.cast(index, &Type::Int4, CastContext::Assignment)?;
-                self.function("array element", vec![value, (index, Type::Int4)])
-            }
-            other => {
-                let message = format!(
-                    "cannot subscript type {other} because it does not support subscripting"
-                );
-                Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
-            }
-        }
-    }
-
-    /// An `int2vector`, even one that was cast to an array of integers, as an array indexed from one.
-    /// This is for uses that see no subscripts, since otherwise the conversion is refused.
-    pub fn only_elements(operand: Typed) -> Typed {
-        match operand {
-            (expr, Type::Int2Vector) => (expr, Type::array(Type::Int2)),
-            (Expr::Cast(cast, vector), ty)
-                if cast.from == Type::Int2Vector && ty.element().is_some_and(Type::is_integer) =>
-            {
-                (*vector, ty)
-            }
-            other => other,
-        }
-    }
-
-    /// `array[from:to]`.
-    pub fn slice(&mut self, array: Typed, from: Option<Typed>, to: Option<Typed>) -> Result<Typed> {
-        if Category::of(&array.1) != Category::Array {
-            let message = format!("cannot take a slice of type {}", array.1);
-            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
-        }
-        let mut args = vec![array];
-        for (bound, absent) in [(from, 1), (to, i32::MAX)] {
-            let bound = bound.unwrap_or((Expr::literal(absent), Type::Int4));
-            args.push((self.cast(bound, &Type::Int4, CastContext::Assignment)?, Type::Int4));
-        }
-        self.function("array slice", args)
     }
 
     /// Converts two operands so that [`Value::sql_cmp`] compares them as the operator `symbol` should.
@@ -368,6 +279,12 @@ impl Resolver {
                 let is_null = folded(value.clone().is_null());
                 return Ok((folded(Expr::when(is_null, oid.clone(), oid)), Type::RegType));
             }
+            ("enum_first" | "enum_last" | "enum_range", _) => {
+                return self.enum_function(name, args);
+            }
+            ("row_to_json", [(_, Type::Record(_))]) | ("array_to_json", [(_, Type::Array(_))]) => {
+                return self.function("to_json", args);
+            }
             ("age", [_]) => {
                 args.insert(0, (self.today(), Type::Date));
             }
@@ -392,6 +309,9 @@ impl Resolver {
             let name = function.name().trim_start_matches("rows of ");
             return Err(Error::unsupported(format_args!("{name}({})", types.join(", "))));
         }
+        // The type `name` has collation C.
+        let is_ascii = self.is_ascii || types.contains(&Type::Name);
+        let function = is_ascii.then(|| function.ascii()).flatten().unwrap_or(function);
         let (args, ty) = self.arguments(function.signature(), args)?;
         Ok((self.call(function, args), ty))
     }
@@ -399,53 +319,6 @@ impl Resolver {
     /// Refuses a function or an aggregate that only PostgreSQL has, however it is called.
     pub fn refuse_if_absent(name: &str) -> Result<()> {
         if overload::is_absent(name) { Err(Miss::None.of_function(name, &[])) } else { Ok(()) }
-    }
-
-    /// Whether a name is that of an aggregate function.
-    pub fn is_aggregate(name: &str) -> bool {
-        AGGREGATES.iter().any(|(signature, _)| signature.name == name)
-    }
-
-    /// A call of an aggregate function, and its type. `count(*)` has no arguments.
-    pub fn aggregate(&mut self, name: &str, args: Vec<Typed>) -> Result<(Aggregate, Type)> {
-        let types = types_of(&args);
-        match (name, &types[..]) {
-            ("array_agg", [Type::Unknown]) => return Err(Miss::Several.of_function(name, &types)),
-            ("string_agg", [Type::Bytea, _] | [_, Type::Bytea]) => {
-                return Err(Error::unsupported("string_agg of bytea"));
-            }
-            (_, [Type::Void | Type::Int2Vector, ..]) if name != "count" => {
-                return Err(Error::unsupported(format_args!("{name} of {}", types[0])));
-            }
-            _ => {}
-        }
-        let named = AGGREGATES.iter().filter(|(signature, _)| signature.name == name);
-        let chosen =
-            overload::choose(named.map(|(signature, function)| (signature, function)), &types);
-        let (signature, function) = chosen.map_err(|miss| miss.of_function(name, &types))?;
-        let (args, ty) = self.arguments(signature, args)?;
-        let ty = match (function, ty) {
-            (
-                AggregateFunction::Min | AggregateFunction::Max,
-                Type::Varchar(_) | Type::Name | Type::Char,
-            ) => Type::Text,
-            (
-                AggregateFunction::Min | AggregateFunction::Max,
-                Type::RegType | Type::RegClass | Type::RegNamespace,
-            ) => Type::Oid,
-            (
-                AggregateFunction::Min | AggregateFunction::Max,
-                Type::Bool | Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb,
-            ) => {
-                return Err(Miss::None.of_function(name, &types));
-            }
-            (_, ty) => ty,
-        };
-        let mut aggregate = Aggregate::new(function.clone(), args);
-        if types.first().is_some_and(|ty| ty.element().is_some()) {
-            aggregate.break_lines();
-        }
-        Ok((aggregate, ty))
     }
 
     fn null_if(&mut self, value: Typed, other: Typed) -> Result<Typed> {
@@ -493,6 +366,7 @@ impl Resolver {
             Slot::Array | Slot::PrintedArray if overload::takes_arrays_as_they_are(signature) => {
                 args.iter().all(|(_, ty)| Category::of(ty) != Category::Array)
             }
+            Slot::Element => signature.name == "array_fill" && args[index].1 == Type::Unknown,
             Slot::Document => !signature.takes(2) && args[index].1 == Type::Unknown,
             _ => false,
         };
@@ -548,7 +422,10 @@ fn folded(mut expr: Expr) -> Expr {
 
 fn array_of(element: Type) -> Result<Type> {
     match element {
-        Type::Array(_) => Err(Error::unsupported("an array of more than one dimension")),
+        Type::Array(_) => {
+            let message = format!("could not find array type for data type {element}");
+            Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
+        }
         _ => Ok(Type::array(element)),
     }
 }
@@ -563,6 +440,7 @@ fn compared_as(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> 
             return Err(Error::unsupported(format_args!("comparing values of type {left}")));
         }
         (Type::RegType, Type::Unknown) | (Type::Unknown, Type::RegType) => both(Type::Oid),
+        (Type::Cidr, Type::Cidr | Type::Unknown) | (Type::Unknown, Type::Cidr) => both(Type::Inet),
         (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => both(Type::Interval),
         _ if left.is_integer() && right.is_integer() => Some((left.clone(), right.clone())),
         (Type::Float4, other) | (other, Type::Float4)
@@ -574,7 +452,7 @@ fn compared_as(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> 
         | (Type::Varchar(_) | Type::Unknown, Type::Bpchar(_)) => both(Type::Bpchar(None)),
         (Type::Varchar(_), Type::Unknown) | (Type::Unknown, Type::Varchar(_)) => both(Type::Text),
         _ if left.is_string() && right.is_string() => both(Type::Text),
-        (Type::Array(a), Type::Array(b)) if a != b => None,
+        (Type::Array(a), Type::Array(b)) if !is_alike(a, b) => None,
         (Type::Array(a), Type::Int2Vector) | (Type::Int2Vector, Type::Array(a))
             if **a != Type::Int2 =>
         {

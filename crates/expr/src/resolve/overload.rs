@@ -17,6 +17,7 @@ pub(super) enum Category {
     Number,
     String,
     Moment,
+    Network,
     Array,
     Polymorphic,
     /// Types that PostgreSQL has not classified.
@@ -30,6 +31,7 @@ impl Category {
         match ty {
             Type::Oid | Type::RegClass | Type::RegNamespace | Type::RegType => Self::Number,
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => Self::Moment,
+            Type::Inet | Type::Cidr => Self::Network,
             Type::Array(_) | Type::Int2Vector => Self::Array,
             Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => Self::Other,
             _ if ty.is_string() && *ty != Type::Char => Self::String,
@@ -50,7 +52,13 @@ impl Category {
 fn is_preferred(ty: &Type) -> bool {
     matches!(
         ty,
-        Type::Float8 | Type::Oid | Type::Text | Type::TimestampTz | Type::Interval | Type::Bool
+        Type::Float8
+            | Type::Oid
+            | Type::Text
+            | Type::TimestampTz
+            | Type::Interval
+            | Type::Bool
+            | Type::Inet
     )
 }
 
@@ -144,6 +152,7 @@ pub(super) fn takes_arrays_as_they_are(signature: &Signature) -> bool {
             | "array_upper"
             | "array_lower"
             | "array_ndims"
+            | "array_dims"
             | "trim_array"
             | "array_to_string"
             | "rows of generate_subscripts"

@@ -21,7 +21,11 @@ pub(super) fn scalar(ty: &Type) -> &Type {
 
 /// Whether a function sees the padding of a first argument of type `ty`.
 pub(super) fn is_seen(signature: &Signature, ty: &Type) -> bool {
-    let name = signature.name.trim_end_matches(" ANY").trim_end_matches(" ALL");
+    let name = signature
+        .name
+        .trim_start_matches("ascii ")
+        .trim_end_matches(" ANY")
+        .trim_end_matches(" ALL");
     matches!(ty, Type::Bpchar(_)) && SEEING.contains(&name)
 }
 
@@ -83,7 +87,7 @@ impl Resolver {
 
     /// Refuses a type whose values would have to be compared without padding, and kept with it.
     pub fn refuse_unknown_length(ty: &Type) -> Result<()> {
-        if *scalar(ty) == Type::Bpchar(None) {
+        if ty.any_scalar(&|ty| *ty == Type::Bpchar(None)) {
             return Err(Error::unsupported("telling apart character values of no one length")
                 .with_hint("Cast them to text, or to one character(n)."));
         }

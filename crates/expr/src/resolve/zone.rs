@@ -26,6 +26,7 @@ impl Resolver {
             return expr;
         }
         let zone = self.zone_between(&from, &to);
+        let (from, to) = (self.enums.labelled(&from), self.enums.labelled(&to));
         folded(Expr::Cast(Box::new(Cast { from, to, method, zone }), Box::new(expr)))
     }
 

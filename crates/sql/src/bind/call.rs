@@ -12,7 +12,7 @@ use weir_types::{Error, Result, SequenceId, Type, Value};
 
 use super::deferred::{Deferred, Kind};
 use super::introspect::{internal, search};
-use super::scope::WholeRow;
+use super::ordered_set::is_ordered_set;
 use super::select::require_groupable;
 use super::session::unknown_setting;
 use super::spread::Spread;
@@ -22,7 +22,15 @@ use crate::ast::{self, bail, cast, refuse};
 use crate::symbol::{Symbol, innermost_level};
 
 /// Set-returning functions whose rows the resolver can compute as an array.
-const ARRAY_BACKED: [&str; 6] = [
+const ARRAY_BACKED: [&str; 14] = [
+    "json_array_elements",
+    "json_array_elements_text",
+    "json_each",
+    "json_each_text",
+    "json_object_keys",
+    "jsonb_each",
+    "jsonb_each_text",
+    "regexp_matches",
     "generate_subscripts",
     "jsonb_array_elements",
     "jsonb_array_elements_text",
@@ -49,13 +57,15 @@ impl Binder<'_> {
         if name.contains(' ') {
             bail!(UNDEFINED_FUNCTION, "function \"{name}\" does not exist");
         }
-        refuse(call.agg_within_group, "WITHIN GROUP")?;
         refuse(call.func_variadic, "VARIADIC")?;
+        if call.agg_within_group || is_ordered_set(name) {
+            return self.ordered_set(name, call);
+        }
         if let Some(spread) = Spread::named(name) {
             return self.spread(spread, name, call);
         }
         if Resolver::is_aggregate(name) {
-            let operands = self.arguments(name, &call.args)?;
+            let operands = self.exprs(&call.args)?;
             return self.aggregate_call(name, operands, call);
         }
         if let Some(window) = &call.over {
@@ -64,20 +74,20 @@ impl Binder<'_> {
         if is_window_function(name) {
             bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
         }
-        if let ("row_to_json", [row]) = (name, &call.args[..])
-            && let Some(document) = self.row_as_document("json of row", row)?
-        {
-            reject_aggregate_syntax(name, call)?;
-            return Ok(document);
+        if super::json_record::takes(name).is_some() {
+            bail!(
+                SYNTAX_ERROR,
+                "a column definition list is required for functions returning \"record\""
+            );
         }
         Resolver::refuse_if_absent(name)?;
         reject_aggregate_syntax(name, call)?;
-        let mut args = self.arguments(name, &call.args)?;
+        let mut args = self.exprs(&call.args)?;
         if IGNORE_SUBSCRIPTS.contains(&name) {
             args = args.into_iter().map(Resolver::only_elements).collect();
         }
         if let Some(value) = self.catalog_function(name, &args)? {
-            return Ok(value);
+            return self.with_own_types(name, &args, value);
         }
         if let Some((kind, args, ty)) = self.table_function(name, &args)? {
             return Ok((self.defer(Kind::SetFunction(kind), args)?, ty));
@@ -86,26 +96,6 @@ impl Binder<'_> {
             Some(value) => Ok(value),
             None => self.resolver.function(name, args),
         }
-    }
-
-    /// A function that makes documents may be given a whole row.
-    fn arguments(&mut self, name: &str, nodes: &[Node]) -> Result<Vec<Typed>> {
-        let builder = match name {
-            "to_json" | "json_agg" => "json of row",
-            "to_jsonb" | "jsonb_agg" => "jsonb_build_object",
-            _ => return self.exprs(nodes),
-        };
-        let argument =
-            |node| self.row_as_document(builder, node)?.map_or_else(|| self.expr(node), Ok);
-        nodes.iter().map(argument).collect()
-    }
-
-    fn row_as_document(&mut self, builder: &str, node: &Node) -> Result<Option<Typed>> {
-        let Some(WholeRow { fields, exists }) = self.whole_row(node)? else { return Ok(None) };
-        let pairs =
-            fields.into_iter().flat_map(|(name, value)| [(Expr::literal(name), Type::Text), value]);
-        let (document, ty) = self.resolver.function(builder, pairs.collect())?;
-        Ok(Some((Expr::when(exists, document, Expr::NULL), ty)))
     }
 
     /// The aggregate `name` of `operands`, with the clauses that `call` has.
@@ -157,18 +147,8 @@ impl Binder<'_> {
                 "count(*) must be used to call a parameterless aggregate function"
             );
         }
-        let row = match &call.args[..] {
-            [only] => self.whole_row(only)?,
-            _ => None,
-        };
-        let (mut aggregate, ty) = self.resolver.aggregate(name, operands.clone())?;
-        let written = match row {
-            Some(row) => {
-                aggregate.break_lines();
-                row.fields.into_iter().map(|(_, value)| value).collect()
-            }
-            None => operands,
-        };
+        let written = operands.clone();
+        let (mut aggregate, ty) = self.resolver.aggregate(name, operands)?;
         aggregate.distinct = call.agg_distinct;
         if let Some(filter) = &call.agg_filter {
             aggregate.filter = Some(self.condition(filter, "FILTER")?);
@@ -269,7 +249,18 @@ impl Binder<'_> {
             _ if ARRAY_BACKED.contains(&name) => {
                 let (array, ty) =
                     self.resolver.function(&format!("rows of {name}"), args.to_vec())?;
-                return Ok(ty.element().map(|element| (Unnest, vec![array], element.clone())));
+                let element = ty.element().expect("its rows are an array").clone();
+                let (kind, ty) = match name {
+                    "regexp_matches" => (Columns, ty),
+                    _ if name.contains("_each") => (
+                        Unnest,
+                        Type::Record(
+                            [("key".into(), Type::Text), ("value".into(), element)].into(),
+                        ),
+                    ),
+                    _ => (Unnest, element),
+                };
+                return Ok(Some((kind, vec![array], ty)));
             }
             _ => return Ok(None),
         };

@@ -33,7 +33,16 @@ impl Step {
 impl Binder<'_> {
     pub(super) fn chain(&mut self, node: &NodeEnum, later_rows: &[Arc<str>]) -> Result<Statement> {
         self.is_outermost = true;
-        let main = self.step(node, later_rows)?;
+        let mut main = self.step(node, later_rows)?;
+        if let Statement::Insert(weir_plan::Insert { returning: Some(list), .. })
+        | Statement::Update(weir_plan::Update { returning: Some(list), .. })
+        | Statement::Delete(weir_plan::Delete { returning: Some(list), .. }) = &mut main
+        {
+            for (expr, column) in list.exprs.iter_mut().zip(&mut list.columns) {
+                let value = (std::mem::replace(expr, Expr::NULL), column.ty.clone());
+                (*expr, column.ty) = self.resolver.on_wire(value);
+            }
+        }
         Ok(self.with_steps(main))
     }
 
@@ -105,7 +114,7 @@ impl Binder<'_> {
         let rows = statement.columns().map(|columns| {
             let args = (MAX_PARAMS + earlier..).take(columns.len()).map(Expr::Param).collect();
             let function =
-                TableFunction { kind: TableFunctionKind::Unnest, args, ordinality: true };
+                TableFunction { kind: TableFunctionKind::Columns, args, ordinality: true };
             let plan = Plan::FlatMap { input: Box::new(Plan::unit()), function };
             let outputs = columns.iter().map(|column| (&*column.name, column.ty.clone()));
             Rows { order: Order::position(columns.len()), ..Rows::new(plan, outputs) }

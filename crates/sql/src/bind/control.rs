@@ -185,7 +185,7 @@ impl Binder<'_> {
                 let exists = match object {
                     Object::Table(table) => table.column_named(name).is_some(),
                     Object::View(view) => view.query.columns.iter().any(|it| it.name == name),
-                    Object::Index(_) | Object::Sequence(_) => true,
+                    Object::Index(_) | Object::Sequence(_) | Object::Enum(_) => true,
                 };
                 if !exists {
                     let of = object.name();

@@ -298,6 +298,8 @@ impl Binder<'_> {
             let Deferred { args, kind } = self.deferred[call].clone();
             let nested = args.iter().any(|arg| self.has(arg, Kind::is_set_function));
             refuse(nested, "a set-returning function inside another")?;
+            let takes_arrays = kind == Kind::SetFunction(TableFunctionKind::Columns);
+            refuse(takes_arrays, "regexp_matches beside another set-returning function")?;
             let series = kind != Kind::SetFunction(TableFunctionKind::Unnest);
             refuse(series, "generate_series beside another set-returning function")?;
             arrays.extend(self.realize_all(stage, args)?);

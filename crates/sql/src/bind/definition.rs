@@ -100,6 +100,9 @@ pub(crate) fn new_view(
     catalog: &Catalog,
 ) -> Result<(ViewQuery, Definition)> {
     let (bound, mut definition) = view(Text::New(node, zone), materialized, catalog)?;
+    if let Some(column) = bound.query.columns.iter().find(|column| column.ty.has_record()) {
+        bail!(INVALID_TABLE_DEFINITION, "column \"{}\" has pseudo-type {}", column.name, column.ty);
+    }
     let again = |definition: &Definition| view(Text::Kept(definition), materialized, catalog);
     if !again(&definition).is_ok_and(|(again, _)| again.query == bound.query) {
         definition.sql = query_as_written(statement)?;
@@ -143,6 +146,8 @@ impl<'a> Binder<'a> {
             Text::New(_, zone) => zone,
             Text::Kept(definition) => {
                 binder.vocabulary = Some(&definition.vocabulary);
+                binder.resolver.enums.as_written =
+                    super::enums::as_written(&definition.vocabulary, catalog);
                 &definition.zone
             }
         };
@@ -171,6 +176,7 @@ impl<'a> Binder<'a> {
         match text {
             Text::New(node, zone) => {
                 let bound = bind(self, node)?;
+                self.mentions.extend(self.resolver.enums.used.iter().map(|&id| ObjectId::Enum(id)));
                 let named = self.uses.union(&self.mentions);
                 let definition = Definition {
                     sql: write(node)?,
@@ -179,6 +185,7 @@ impl<'a> Binder<'a> {
                         .map(names)
                         .collect(),
                     zone: zone.clone(),
+                    takes_whole_rows: self.takes_whole_rows.get(),
                     uses_zone: self.resolver.used_zone,
                 };
                 Ok((bound, definition))
@@ -381,10 +388,11 @@ impl<'a> Binder<'a> {
 
     /// The relation that the text which is being bound means by `name`.
     pub(super) fn named(&self, name: &str) -> Option<&'a Object> {
-        match self.vocabulary {
+        let found = match self.vocabulary {
             Some(all) => self.catalog.object(all.iter().find(|known| known.relation == name)?.of),
             None => self.catalog.named(name),
-        }
+        };
+        found.filter(|object| !matches!(object, Object::Enum(_)))
     }
 
     fn known_names(&self, id: ObjectId) -> Option<&'a Names> {
@@ -399,6 +407,7 @@ pub(super) fn names(object: &Object) -> Names {
             table.columns.iter().map(|c| (!c.dropped).then(|| c.name.clone())).collect()
         }
         Object::View(view) => view.query.columns.iter().map(|c| Some(c.name.clone())).collect(),
+        Object::Enum(of) => of.labels.iter().map(|label| Some(label.text.to_string())).collect(),
         Object::Index(_) | Object::Sequence(_) => Vec::new(),
     };
     Names { of: object.id(), relation: object.name().to_owned(), columns }

@@ -1,17 +1,17 @@
 //! Expressions. This file walks the syntax; [`Resolver`] chooses the overloads and the casts.
 
 use pg_query::protobuf::{
-    AConst, AIndirection, BoolExpr, BoolExprType, BoolTestType, BooleanTest, CaseExpr,
-    CollateClause, ColumnRef, MinMaxOp, NullTest, NullTestType, TypeCast, a_const,
+    AConst, BoolExpr, BoolExprType, BoolTestType, BooleanTest, CaseExpr, CollateClause, ColumnRef,
+    MinMaxOp, NullTest, NullTestType, TypeCast, a_const,
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, Typed};
 use weir_plan::Column;
 use weir_types::{Error, Result, SqlState, Type};
 
-use super::{Binder, types};
+use super::{Binder, record, types};
 use crate::ast::{self, bail, cast};
-use crate::limits;
+use crate::{limits, position};
 
 /// The protocol counts parameters in sixteen bits.
 pub(super) const MAX_PARAMS: usize = 65535;
@@ -21,6 +21,25 @@ const MAX_SUBSCRIPTS: usize = 16;
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
+        // A `COLLATE "C"` holds for each call above it, for as long as the results are strings.
+        let is_beside_ascii = std::mem::take(&mut self.resolver.is_ascii);
+        let value = self.bare_expr(node).map_err(|error| self.blame(node, error))?;
+        let passes_on = value.1.is_string() && !matches!(node.node, Some(NodeEnum::SubLink(_)));
+        self.resolver.is_ascii = is_beside_ascii || self.resolver.is_ascii && passes_on;
+        Ok(value)
+    }
+
+    /// Reports `error` at `node`, unless it has a place already.
+    pub(super) fn blame(&self, node: &Node, error: Error) -> Error {
+        self.mark(position::location(node, &error), error)
+    }
+
+    /// The text of a definition that the catalog has kept is not the client's, so it has no places.
+    pub(super) fn mark(&self, location: i32, error: Error) -> Error {
+        if self.vocabulary.is_some() { error } else { position::mark(error, location) }
+    }
+
+    fn bare_expr(&mut self, node: &Node) -> Result<Typed> {
         let boolean = |expr| (expr, Type::Bool);
         match ast::node(node)? {
             NodeEnum::AConst(constant) => literal(constant),
@@ -36,7 +55,9 @@ impl Binder<'_> {
             NodeEnum::FuncCall(call) => self.call(call),
             NodeEnum::SqlvalueFunction(function) => self.keyword_function(function),
             NodeEnum::SubLink(link) => self.sublink(link),
-            NodeEnum::AIndirection(indirection) => self.subscripts(indirection),
+            NodeEnum::AIndirection(path) => {
+                self.subscripts(ast::required(&path.arg)?, &path.indirection)
+            }
             NodeEnum::CoalesceExpr(coalesce) => self.function("coalesce", &coalesce.args),
             NodeEnum::MinMaxExpr(extreme) => {
                 let name = if extreme.op() == MinMaxOp::IsLeast { "least" } else { "greatest" };
@@ -49,7 +70,7 @@ impl Binder<'_> {
             NodeEnum::SetToDefault(_) => {
                 bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")
             }
-            NodeEnum::RowExpr(_) => Err(Error::unsupported("a row outside a comparison")),
+            NodeEnum::RowExpr(row) => self.row(&row.args),
             NodeEnum::NamedArgExpr(_) => Err(Error::unsupported("a named argument")),
             NodeEnum::GroupingFunc(call) => self.grouping(&call.args),
             NodeEnum::CurrentOfExpr(_) => Err(Error::unsupported("WHERE CURRENT OF")),
@@ -73,7 +94,7 @@ impl Binder<'_> {
     /// The boolean operand of `construct`.
     pub(super) fn condition(&mut self, node: &Node, construct: &str) -> Result<Expr> {
         let value = self.expr(node)?;
-        self.resolver.condition(construct, value)
+        self.resolver.condition(construct, value).map_err(|error| self.blame(node, error))
     }
 
     /// `value`, converted for storing in `column`.
@@ -131,7 +152,11 @@ impl Binder<'_> {
 
     fn null_test(&mut self, test: &NullTest) -> Result<Expr> {
         let negated = test.nulltesttype() == NullTestType::IsNotNull;
-        let operands = self.row_or_value(ast::required(&test.arg)?)?.into_iter();
+        let operand = ast::required(&test.arg)?;
+        let NodeEnum::RowExpr(row) = ast::node(operand)? else {
+            return Ok(Resolver::null_test(self.expr(operand)?, negated));
+        };
+        let operands = self.row_values(&row.args)?.into_iter();
         Ok(Expr::and(operands.map(|(e, _)| if negated { !e.is_null() } else { e.is_null() })))
     }
 
@@ -152,28 +177,46 @@ impl Binder<'_> {
         let name = cast.type_name.as_ref().ok_or_else(ast::malformed)?;
         let operand = ast::required(&cast.arg)?;
         // The system tables hold functions by name, which a `regproc` is compared with.
-        if ast::builtin_name(&name.names)? == "regproc"
+        if ast::builtin_name(&name.names) == Ok("regproc")
             && let Some(function) = ast::constant_text(operand)
         {
             return Ok((Expr::literal(function.trim_start_matches("pg_catalog.")), Type::Name));
         }
-        let ty = types::type_name(name, self.catalog)?;
+        let ty = self.type_name(name)?;
         if let (NodeEnum::AArrayExpr(array), Some(element)) = (ast::node(operand)?, ty.element()) {
-            let mut elements = Vec::new();
-            for value in self.exprs(&array.elements)? {
-                ast::refuse(value.1.element().is_some(), "an array of more than one dimension")?;
-                elements.push(self.resolver.cast(value, element, CastContext::Explicit)?);
-            }
-            return Ok((Expr::Array(elements), ty));
+            return Ok((self.array_of(element, &array.elements)?, ty));
         }
         let value = self.expr(operand)?;
-        let value = self.cast(value, &ty, CastContext::Explicit)?;
+        let value = self.explicit_cast(value, &ty)?;
         Ok((types::time_precision(name).into_iter().fold(value, Expr::rounded_time), ty))
+    }
+
+    /// `ARRAY[items]::element[]`, which casts each item rather than find them a common type.
+    fn array_of(&mut self, element: &Type, items: &[Node]) -> Result<Expr> {
+        let (array, mut values) = (Type::array(element.clone()), Vec::new());
+        for item in items {
+            values.push(match ast::node(item)? {
+                NodeEnum::AArrayExpr(inner) => {
+                    (self.array_of(element, &inner.elements)?, array.clone())
+                }
+                _ => self.expr(item)?,
+            });
+        }
+        let is_nested = values.iter().any(|(_, ty)| ty.element().is_some());
+        let to = if is_nested { &array } else { element };
+        let exprs =
+            values.into_iter().map(|value| self.resolver.cast(value, to, CastContext::Explicit));
+        let exprs = exprs.collect::<Result<Vec<_>>>()?;
+        Ok(if is_nested {
+            super::introspect::internal("array of arrays(T[]...)", exprs)
+        } else {
+            Expr::Array(exprs)
+        })
     }
 
     fn collate(&mut self, collate: &CollateClause) -> Result<Typed> {
         let name = ast::builtin_name(&collate.collname)?;
-        if !matches!(name, "C" | "POSIX" | "default" | "ucs_basic") {
+        if !matches!(name, "C" | "POSIX" | "default" | "ucs_basic" | "C.utf8" | "C.UTF-8") {
             return Err(Error::unsupported(format!("collation \"{name}\""))
                 .with_hint("Strings compare by their bytes, as under collation \"C\"."));
         }
@@ -181,6 +224,7 @@ impl Binder<'_> {
         if !ty.element().unwrap_or(&ty).is_string() {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {ty}");
         }
+        self.resolver.is_ascii = matches!(name, "C" | "POSIX" | "ucs_basic");
         Ok((expr, ty))
     }
 
@@ -210,29 +254,38 @@ impl Binder<'_> {
         Ok((case, ty))
     }
 
-    fn subscripts(&mut self, indirection: &AIndirection) -> Result<Typed> {
-        if indirection.indirection.len() > MAX_SUBSCRIPTS {
+    /// `operand`, with each of the subscripts and fields in `steps` taken in turn.
+    pub(super) fn subscripts(&mut self, operand: &Node, steps: &[Node]) -> Result<Typed> {
+        if steps.len() > MAX_SUBSCRIPTS {
             return Err(limits::too_complex());
         }
-        let mut value = self.expr(ast::required(&indirection.arg)?)?;
-        let several = indirection.indirection.len() > 1 && value.1.element().is_some();
-        ast::refuse(several, "an array of more than one dimension")?;
-        for step in &indirection.indirection {
-            let NodeEnum::AIndices(indices) = ast::node(step)? else {
-                value = Self::field(value, &ast::constant_text(step).unwrap_or_default())?;
-                continue;
-            };
-            if indices.is_slice && value.1 == Type::Int2Vector {
-                return Err(Error::unsupported("a slice of an int2vector"));
-            }
-            let from = indices.lidx.as_deref().map(|bound| self.expr(bound)).transpose()?;
-            let to = indices.uidx.as_deref().map(|bound| self.expr(bound)).transpose()?;
-            value = match to {
-                Some(index) if !indices.is_slice => self.resolver.subscript(value, index)?,
-                to => self.resolver.slice(value, from, to)?,
+        let mut value = self.expr(operand)?;
+        let is_subscript = |step: &Node| matches!(step.node, Some(NodeEnum::AIndices(_)));
+        for run in steps.chunk_by(|a, b| is_subscript(a) && is_subscript(b)) {
+            value = match ast::constant_text(&run[0]) {
+                _ if is_subscript(&run[0]) => self.subscripted(value, run)?,
+                Some(name) => record::field(value, &name)?,
+                None => return Err(Error::unsupported("row expansion via \"*\" in this place")),
             };
         }
         Ok(value)
+    }
+
+    /// An array takes one of `subscripts` for each dimension. If any is a slice, all are.
+    fn subscripted(&mut self, value: Typed, subscripts: &[Node]) -> Result<Typed> {
+        let (mut bounds, mut is_slice) = (Vec::new(), false);
+        for subscript in subscripts {
+            let indices = cast!(subscript, AIndices);
+            let from = indices.lidx.as_deref().map(|bound| self.expr(bound)).transpose()?;
+            let to = indices.uidx.as_deref().map(|bound| self.expr(bound)).transpose()?;
+            is_slice |= indices.is_slice;
+            bounds.push([from, to]);
+        }
+        if is_slice {
+            ast::refuse(value.1 == Type::Int2Vector, "a slice of an int2vector")?;
+            return self.resolver.slice(value, bounds);
+        }
+        self.resolver.element(value, bounds.into_iter().flatten().flatten().collect())
     }
 }
 

@@ -96,7 +96,9 @@ impl<'a> Binder<'a> {
     /// One item. The scopes from `base` on are those of the items before it.
     pub(super) fn item(&mut self, item: &Node, base: usize) -> Result<Source> {
         match ast::node(item)? {
-            NodeEnum::RangeVar(relation) => self.named_item(relation),
+            NodeEnum::RangeVar(relation) => {
+                self.named_item(relation).map_err(|error| self.blame(item, error))
+            }
             NodeEnum::JoinExpr(join) => self.join(join, base),
             NodeEnum::RangeSubselect(subquery) if subquery.lateral => {
                 self.laterally(base, |binder| binder.subquery_item(subquery))
@@ -120,6 +122,7 @@ impl<'a> Binder<'a> {
     /// The user's relation that a statement changes or maintains.
     pub(super) fn object(&self, relation: &RangeVar) -> Result<&'a Object> {
         self.lookup(relation, relation_name(relation))
+            .map_err(|error| self.mark(relation.location, error))
     }
 
     fn lookup(&self, relation: &RangeVar, own_name: Result<&str>) -> Result<&'a Object> {
@@ -181,6 +184,7 @@ impl<'a> Binder<'a> {
             Object::Table(table) => self.table_item(table, relation),
             Object::View(view) => self.view_item(view, alias),
             Object::Sequence(_) => Err(Error::unsupported("reading a sequence as a table")),
+            Object::Enum(_) => unreachable!("a type is not a relation"),
             Object::Index(_) => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         }
     }
@@ -205,11 +209,20 @@ impl<'a> Binder<'a> {
 
     fn function_item(&mut self, item: &RangeFunction) -> Result<Source> {
         refuse(item.is_rowsfrom, "ROWS FROM")?;
-        refuse(!item.coldeflist.is_empty(), "a column definition list")?;
         let [function] = &item.functions[..] else { return Err(ast::malformed()) };
         let node = cast!(function, List).items.first().ok_or_else(ast::malformed)?;
         let name = &self.headings.of(node).to_owned();
-        let (kind, args, types) = self.row_function(node, name)?;
+        let (kind, args, types, fields) = match self.json_record(node, &item.coldeflist)? {
+            Some((objects, fields)) => {
+                (Some(TableFunctionKind::Unnest), vec![objects], vec![Type::Json], Some(fields))
+            }
+            None => {
+                let (kind, args, types) = self.row_function(node, name)?;
+                let fields = super::record::fields(&(Expr::Column(0), types[0].clone()))
+                    .filter(|_| types.len() == 1);
+                (kind, args, types, fields)
+            }
+        };
         for arg in &args {
             self.require_per_row(arg, "functions in FROM")?;
         }
@@ -225,11 +238,20 @@ impl<'a> Binder<'a> {
             stage.plan.project(args)
         };
 
-        let order = kind.map_or_else(Order::default, |_| Order::position(types.len()));
-
         let alias = item.alias.as_ref();
+        if let Some(mut fields) = fields {
+            let order = kind.map_or_else(Order::default, |_| Order::position(fields.len()));
+            let number = (kind.is_some() || ordinality).then_some(Expr::Column(1));
+            let plan = plan
+                .project(fields.iter().map(|(_, (expr, _))| expr.clone()).chain(number).collect());
+            fields.extend(ordinality.then(|| ("ordinality".to_owned(), (Expr::NULL, Type::Int8))));
+            let relation =
+                Relation::new(name, fields.into_iter().map(|(name, (_, ty))| (name, ty)));
+            return Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order });
+        }
+        let order = kind.map_or_else(Order::default, |_| Order::position(types.len()));
         let heading = match alias {
-            _ if name.starts_with("jsonb_array_elements") => "value",
+            _ if name.starts_with("json") && name.contains("_array_elements") => "value",
             Some(alias) if types.len() == 1 => &alias.aliasname,
             _ => name,
         };

@@ -5,7 +5,7 @@
 //! each such expression depend on the outer row, as `CASE WHEN reached THEN 1 / y END`. It is then
 //! correlated, and decorrelation computes it only where an outer row and an inner row have met.
 
-use weir_expr::{Aggregate, AggregateFunction, Cast, Comparison, Expr};
+use weir_expr::{Aggregate, Cast, Comparison, Expr};
 use weir_plan::{Plan, Top};
 use weir_types::Result;
 
@@ -185,10 +185,9 @@ impl Guard {
         }
         plan.exprs_mut().into_iter().for_each(|expr| self.expr(expr, is_last));
         if let Plan::Aggregate { aggregates, .. } = plan {
-            // A guard yields NULL, which this one refuses as a name.
-            let refuses_null = AggregateFunction::JsonbObjectAgg;
+            // A guard yields NULL, which these refuse.
             for call in
-                aggregates.iter_mut().filter(|call| self.is_used && call.function == refuses_null)
+                aggregates.iter_mut().filter(|call| self.is_used && call.function.refuses_null())
             {
                 call.filter =
                     Some(Expr::and(call.filter.take().into_iter().chain([self.reached.clone()])));

@@ -74,6 +74,8 @@ impl Binder<'_> {
         for column in &insert.cols {
             let column = cast!(column, ResTarget);
             refuse(!column.indirection.is_empty(), "assigning to part of a column")?;
+            self.column_of(table, &column.name)
+                .map_err(|error| self.mark(column.location, error))?;
             names.push(column.name.as_str());
         }
         let destination = Destination {
@@ -126,7 +128,9 @@ impl Binder<'_> {
         for (item, &column) in items.iter().zip(&destination.columns) {
             if !is_default(item) {
                 let value = self.expr(item)?;
-                let value = self.assign(value, &table.columns[column])?;
+                let value = self
+                    .assign(value, &table.columns[column])
+                    .map_err(|error| self.blame(item, error))?;
                 destination.set(&mut row, column, value)?;
             } else {
                 self.rely_on([Premise::Default(table.id, column)]);

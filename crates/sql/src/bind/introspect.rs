@@ -13,7 +13,6 @@ use weir_types::{Error, Result, SqlState, Type, Value};
 use super::Binder;
 use super::from::Source;
 use super::scope::{Relation, Scope};
-use crate::ast::bail;
 use crate::system::objects::{Kind, constraints, relations};
 use crate::system::{Schema, SystemTable, definitions};
 
@@ -322,20 +321,5 @@ impl Binder<'_> {
         let oid = self.oid_named(text, to);
         self.budget.charge_made(&oid)?;
         Ok(Expr::Coalesce(vec![oid, missing]))
-    }
-
-    /// `(value).field`, of a row of `information_schema._pg_expandarray`.
-    pub(super) fn field((expr, ty): Typed, field: &str) -> Result<Typed> {
-        let Type::Numbered(element) = ty else {
-            return Err(Error::unsupported("selecting a field of a composite value"));
-        };
-        let (place, ty) = match field {
-            "x" => (1, *element),
-            "n" => (2, Type::Int4),
-            _ => {
-                bail!(UNDEFINED_COLUMN, "could not identify column \"{field}\" in record data type")
-            }
-        };
-        Ok((internal("array element(T[], int4)", [expr, Expr::literal(place)]), ty))
     }
 }

@@ -92,11 +92,16 @@ impl Binder<'_> {
             let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
             shared.push(self.share(name, sides)?);
         }
+        let on_left = left.scope.relations.len();
         let mut scope = left.scope.merged(right.scope)?;
         let condition = match &join.quals {
             Some(node) => self.within(scope.clone(), |binder| binder.condition(node, "JOIN/ON"))?,
             None => Expr::and(shared.iter().map(|both| both.equality.clone())),
         };
+        for (place, relation) in scope.relations.iter_mut().enumerate() {
+            let kept_by = if place < on_left { JoinType::JoinLeft } else { JoinType::JoinRight };
+            relation.may_be_absent |= ![JoinType::JoinInner, kept_by].contains(&join.jointype());
+        }
         self.require_per_row(&condition, "JOIN conditions")?;
         let on = Condition { test: condition, order: &order };
         let plan = self.join_plans(join.jointype(), left.plan, right.plan, on, &spellings);

@@ -7,6 +7,7 @@ mod control;
 mod copy;
 mod deferred;
 mod definition;
+mod enums;
 mod expr;
 mod frame;
 mod from;
@@ -16,10 +17,13 @@ mod guard;
 mod insert;
 mod introspect;
 mod join;
+mod json_record;
 mod name;
 mod operator;
 mod order;
+mod ordered_set;
 mod query;
+mod record;
 mod recursion;
 mod restate;
 mod scope;
@@ -50,6 +54,7 @@ use self::deferred::Deferred;
 pub(crate) use self::definition::{
     Text, ViewQuery, check, default, is_untyped, new_view, predicate, view,
 };
+pub(crate) use self::enums::enum_named;
 pub(crate) use self::from::{name_in_public, relation_name};
 use self::name::Headings;
 use self::order::Order;
@@ -108,6 +113,8 @@ pub fn bind(
     params: &[Type],
     environment: &dyn Environment,
 ) -> Result<Bound> {
+    let enums = enums::of(catalog);
+    let params: Vec<Type> = params.iter().map(|ty| enums.off_wire(ty)).collect::<Result<_>>()?;
     let attempt = |sharing, breaks_ties| {
         let mut binder = Binder { sharing, breaks_ties, ..Binder::new(catalog, Some(environment)) };
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
@@ -128,7 +135,7 @@ pub fn bind(
     let (binder, statement) = best_attempt(false);
     let mut statement = statement.or_else(|error| {
         Needs::only(binder.needed_first.take()).check(environment.role(), catalog)?;
-        Err(error)
+        Err(parsed.origin.locate(error))
     })?;
     let mut without_ties = None;
     match statement {
@@ -138,7 +145,7 @@ pub fn bind(
         Statement::Chain { .. } if binder.has_left_ties => statement = best_attempt(true).1?,
         _ => {}
     }
-    let params = binder.resolver.params;
+    let params = Vec::from_iter(binder.resolver.params.iter().map(Type::on_wire));
     if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
         bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
     }
@@ -173,6 +180,8 @@ struct Binder<'a> {
     deferred: Vec<Deferred>,
     /// Whether a volatile part that is written like an earlier one is that one, as in `ORDER BY`.
     repeats_targets: bool,
+    /// Whether it takes the row of a relation as one value.
+    takes_whole_rows: std::cell::Cell<bool>,
     headings: Headings,
     /// The relations that it takes rows or values from.
     uses: BTreeSet<ObjectId>,
@@ -204,7 +213,7 @@ impl<'a> Binder<'a> {
         Binder {
             catalog,
             environment,
-            resolver: Resolver::default(),
+            resolver: Resolver { enums: enums::of(catalog), ..Resolver::default() },
             budget: Budget::default(),
             scopes: Vec::new(),
             ctes: Vec::new(),
@@ -215,6 +224,7 @@ impl<'a> Binder<'a> {
             sharing: Sharing::default(),
             deferred: Vec::new(),
             repeats_targets: false,
+            takes_whole_rows: false.into(),
             headings: Headings::default(),
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),
@@ -258,7 +268,7 @@ impl<'a> Binder<'a> {
             NodeEnum::ExplainStmt(explain) => self.explain(explain, parsed)?,
             other if let Some(ddl) = Ddl::new(other, parsed.text(), &self.resolver.zone) => {
                 self.resolver.used_zone = true;
-                Statement::Ddl(ddl)
+                Statement::Ddl(ddl.written_at(&parsed.origin))
             }
             other => control::bind(other, parsed.text(), self.catalog)?,
         })

@@ -40,6 +40,7 @@ fn own_name<'a>(node: &'a Node, headings: &'a Headings) -> Option<&'a str> {
         NodeEnum::AExpr(operation) if operation.kind() == AExprKind::AexprNullif => Some("nullif"),
         NodeEnum::AArrayExpr(_) => Some("array"),
         NodeEnum::GroupingFunc(_) => Some("grouping"),
+        NodeEnum::RowExpr(_) => Some("row"),
         NodeEnum::CoalesceExpr(_) => Some("coalesce"),
         NodeEnum::MinMaxExpr(extreme) if extreme.op() == MinMaxOp::IsLeast => Some("least"),
         NodeEnum::MinMaxExpr(_) => Some("greatest"),

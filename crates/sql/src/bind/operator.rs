@@ -22,7 +22,7 @@ impl Binder<'_> {
             return self.resolver.operator(symbol, vec![operand]);
         };
         let test = match operation.kind() {
-            AexprOp if is_row(left) => {
+            AexprOp if is_row(left) && suits_row(right) => {
                 let left = self.row_or_value(left)?;
                 let right = self.compared_with_row(right, left.len())?;
                 self.compare_rows(symbol, left, right)?
@@ -55,7 +55,7 @@ impl Binder<'_> {
     /// The values of a row constructor, or else the one value of an expression.
     pub(super) fn row_or_value(&mut self, node: &Node) -> Result<Vec<Typed>> {
         match ast::node(node)? {
-            NodeEnum::RowExpr(row) => self.exprs(&row.args),
+            NodeEnum::RowExpr(row) => self.row_values(&row.args),
             _ => Ok(vec![self.expr(node)?]),
         }
     }
@@ -76,8 +76,7 @@ impl Binder<'_> {
             NodeEnum::AConst(constant) if constant.val.is_none() => {
                 Ok(vec![(Expr::NULL, Type::Unknown); width])
             }
-            NodeEnum::RowExpr(_) | NodeEnum::SubLink(_) => self.row_beside_row(node),
-            _ => Err(Error::unsupported("comparing a row with a value")),
+            _ => self.row_beside_row(node),
         }
     }
 
@@ -113,14 +112,17 @@ impl Binder<'_> {
     }
 
     fn not_distinct(&mut self, left: &Node, right: &Node) -> Result<Expr> {
-        ast::refuse(is_row(left) != is_row(right), "IS DISTINCT FROM between a row and a value")?;
+        if is_row(left) != is_row(right) {
+            let (left, right) = (self.expr(left)?, self.expr(right)?);
+            return self.resolver.not_distinct(left, right);
+        }
         let pairs = pair_up(self.row_or_value(left)?, self.row_or_value(right)?)?;
         let tests = pairs.into_iter().map(|(a, b)| self.resolver.not_distinct(a, b));
         Ok(Expr::and(tests.collect::<Result<Vec<_>>>()?))
     }
 
     fn in_list(&mut self, value: &Node, list: &[Node]) -> Result<Expr> {
-        if !is_row(value) {
+        if !is_row(value) || !list.iter().all(suits_row) {
             let (value, list) = (self.expr(value)?, self.exprs(list)?);
             // Without a common type, the value is repeated for each item.
             self.budget.charge((limits::size(&value.0) - 1) * (list.len() - 1))?;
@@ -152,6 +154,16 @@ impl Binder<'_> {
 
     fn between(&mut self, value: &Node, bounds: &Node, symmetric: bool) -> Result<Expr> {
         let [low, high] = &cast!(bounds, List).items[..] else { return Err(ast::malformed()) };
+        if [value, low, high].into_iter().all(is_row) {
+            ast::refuse(symmetric, "BETWEEN SYMMETRIC of rows")?;
+            let row = self.row_or_value(value)?;
+            let again = row.iter().map(|value| self.repeat(value)).collect::<Result<_>>()?;
+            let (low, high) = (self.row_or_value(low)?, self.row_or_value(high)?);
+            return Ok(Expr::and([
+                self.compare_rows(">=", row, low)?,
+                self.compare_rows("<=", again, high)?,
+            ]));
+        }
         let (value, low, high) = (self.expr(value)?, self.expr(low)?, self.expr(high)?);
         let mut ranges = Vec::new();
         if symmetric {
@@ -171,6 +183,14 @@ impl Binder<'_> {
 
 fn is_row(node: &Node) -> bool {
     matches!(node.node, Some(NodeEnum::RowExpr(_)))
+}
+
+/// Whether a row constructor is compared with `node` column by column, rather than as one value.
+fn suits_row(node: &Node) -> bool {
+    match &node.node {
+        Some(NodeEnum::AConst(constant)) => constant.val.is_none(),
+        other => matches!(other, Some(NodeEnum::RowExpr(_) | NodeEnum::SubLink(_))),
+    }
 }
 
 fn pair_up(left: Vec<Typed>, right: Vec<Typed>) -> Result<Vec<(Typed, Typed)>> {

@@ -124,13 +124,14 @@ impl Binder<'_> {
     pub(super) fn with_names_for_oids(&mut self, mut rows: Rows) -> Result<Rows> {
         let width = rows.plan.width();
         let mut exprs = columns(0..width);
-        for (at, column) in rows.columns.iter_mut().enumerate().filter(|(_, c)| c.ty.names_object())
-        {
-            // The order is still the oids'.
+        for (at, column) in rows.columns.iter_mut().enumerate() {
+            if !self.is_sent_as_text(&column.ty) {
+                continue;
+            }
+            // The order is still that of the oids or the ranks.
             rows.order = rows.order.map_columns(|c| if c == at { exprs.len() } else { c });
             exprs.push(Expr::Column(at));
-            exprs[at] =
-                self.name_of((Expr::Column(at), std::mem::replace(&mut column.ty, Type::Text)))?;
+            (exprs[at], column.ty) = self.as_sent((Expr::Column(at), column.ty.clone()))?;
         }
         if exprs.len() > width {
             rows.plan = rows.plan.project(exprs);

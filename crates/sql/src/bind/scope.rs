@@ -7,8 +7,7 @@
 use std::collections::BTreeMap;
 
 use pg_query::protobuf::Alias;
-use pg_query::{Node, NodeEnum};
-use weir_expr::{Expr, Typed};
+use weir_expr::{Expr, Resolver, Typed};
 use weir_plan::{Premise, Table};
 use weir_types::{Error, Result, SqlState, TableId, Type};
 
@@ -34,6 +33,8 @@ pub(super) struct Relation {
     pub key: Vec<usize>,
     /// Whether it is a function's result, so that its name alone stands for its only value.
     pub scalar: bool,
+    /// Whether an outer join may put NULLs in place of its row.
+    pub may_be_absent: bool,
     /// Whether it has gained or renamed columns since the definition that is being bound was written.
     pub is_outdated: bool,
     /// The tables that its fields have their names from.
@@ -84,13 +85,6 @@ impl Relation {
         }
         Ok(self)
     }
-}
-
-/// A relation's row, taken as one value.
-pub(super) struct WholeRow {
-    pub fields: Vec<(String, Typed)>,
-    /// False where an outer join found none.
-    pub exists: Expr,
 }
 
 /// The names for one row.
@@ -211,31 +205,14 @@ impl Binder<'_> {
         self.relation_as_value(parts)
     }
 
-    /// What `t` or `t.*` is as one value: the result of a function that has only one column.
+    /// What `t` or `t.*` is as one value: a record, or the result of a function that has only one column.
     pub(super) fn relation_as_value(&self, name: &[&str]) -> Result<Typed> {
-        match self.qualifier(name) {
-            Ok((level, relation)) if relation.scalar => {
-                Ok(self.reference(level, &relation.fields[0]))
-            }
-            _ => Err(Error::unsupported("a reference to a whole row")
-                .with_hint("Name the columns, as in jsonb_build_object('id', t.id).")),
-        }
-    }
-
-    /// The row that `node` stands for, if it is `t` or `t.*`, and it can be told from an outer
-    /// join's padding.
-    pub(super) fn whole_row(&self, node: &Node) -> Result<Option<WholeRow>> {
-        let NodeEnum::ColumnRef(reference) = ast::node(node)? else { return Ok(None) };
-        let starred = super::expr::star_qualifier(reference);
-        let name = ast::names(starred.unwrap_or(&reference.fields))?;
-        let is_column = starred.is_none() && self.column(&name).is_ok();
-        let (false, Ok((level, relation))) = (is_column, self.qualifier(&name)) else {
-            return Ok(None);
-        };
+        let (level, relation) = self.qualifier(name)?;
         if relation.scalar {
-            return Ok(None);
+            return Ok(self.reference(level, &relation.fields[0]));
         }
-        // In PostgreSQL the document would follow the change, whereas `*` would not.
+        self.takes_whole_rows.set(true);
+        // In PostgreSQL the record would follow the change, whereas `*` would not.
         if relation.is_outdated {
             return Err(Error::unsupported(
                 "a change to the columns of a row that a view or a constraint takes whole",
@@ -244,14 +221,20 @@ impl Binder<'_> {
         }
         let key = relation.fields.iter().find(|field| relation.key.contains(&field.column));
         let exists = match key {
-            _ if self.scopes[level.0].relations.len() == 1 => Expr::TRUE,
+            _ if !relation.may_be_absent => Expr::TRUE,
             Some(key) => !self.reference(level, key).0.is_null(),
-            None => return Ok(None),
+            None => {
+                return Err(Error::unsupported(
+                    "a whole row that an outer join may lack, and that has no primary key,",
+                )
+                .with_hint("Name the columns, as in jsonb_build_object('id', t.id)."));
+            }
         };
         self.budget.charge(relation.fields.len() * ROW_FIELD_NODES)?;
-        let mut fields = self.star(&name)?;
+        let mut fields = self.star(name)?;
         fields.iter_mut().zip(&relation.declared).for_each(|(field, own)| field.0.clone_from(own));
-        Ok(Some(WholeRow { fields, exists }))
+        let (record, ty) = Resolver::record(fields)?;
+        Ok((if exists == Expr::TRUE { record } else { Expr::when(exists, record, Expr::NULL) }, ty))
     }
 
     /// The columns of `*` or `qualifier.*`.

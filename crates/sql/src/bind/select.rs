@@ -162,6 +162,8 @@ impl Binder<'_> {
                 let qualifier = ast::names(qualifier)?;
                 targets.extend(self.star(&qualifier)?);
                 self.note_star(reference.location, &qualifier)?;
+            } else if let Some(fields) = self.expanded_record(node)? {
+                targets.extend(fields);
             } else {
                 let value = self.expr(node)?;
                 let name =
@@ -368,7 +370,7 @@ impl Binder<'_> {
 }
 
 fn require_equality(ty: &Type) -> Result<()> {
-    if *ty.element().unwrap_or(ty) == Type::Json {
+    if ty.any_scalar(&|ty| *ty == Type::Json) {
         bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
     }
     Ok(())

@@ -32,7 +32,7 @@ impl Sharing {
 
     /// Whether the statement that failed with `error` is worth binding again, with sharing on.
     pub fn would_mend(&self, error: &Error) -> bool {
-        self.has_candidate && *error == volatile_twice()
+        self.has_candidate && error.message == volatile_twice().message
     }
 
     /// Takes note of a volatile subquery that is the same for all rows of the queries from `level` inward.

@@ -1,9 +1,13 @@
 //! Names of types.
 
+use std::sync::Arc;
+
 use pg_query::protobuf::TypeName;
 use weir_plan::{Catalog, Object};
-use weir_types::{Error, Precision, Result, Type};
+use weir_types::datetime::IntervalModifier;
+use weir_types::{Enum, Error, Precision, Result, Type};
 
+use super::Binder;
 use crate::ast::{self, bail, refuse};
 
 /// The names in PostgreSQL's `pg_type`, which tell a type that Weir lacks from a misspelling.
@@ -11,11 +15,38 @@ const POSTGRES_TYPES: &str = include_str!("postgres_types.txt");
 
 const MAX_LENGTH: i32 = 10 << 20;
 
+impl Binder<'_> {
+    /// The type that the text which is being bound means by `name`.
+    pub(super) fn type_name(&mut self, name: &TypeName) -> Result<Type> {
+        let own = self.enum_named(&ast::names(&name.names)?);
+        self.resolver.enums.used.extend(own.map(|own| own.id));
+        resolve(name, own, self.catalog).map_err(|error| self.mark(name.location, error))
+    }
+}
+
 /// The type that `name` names.
 pub(crate) fn type_name(name: &TypeName, catalog: &Catalog) -> Result<Type> {
+    Binder::new(catalog, None).type_name(name)
+}
+
+/// `own` is the enum of that name, if there is one.
+fn resolve(name: &TypeName, own: Option<&Arc<Enum>>, catalog: &Catalog) -> Result<Type> {
     refuse(name.setof, "SETOF")?;
     refuse(name.pct_type, "%TYPE")?;
-    refuse(name.array_bounds.len() > 1, "an array of more than one dimension")?;
+    let base = own.map_or_else(|| built_in(name, catalog), |own| Ok(own.ty()))?;
+    let modifiers = name.typmods.iter().map(|node| ast::constant_text(node)?.parse().ok());
+    let Some(modifiers) = modifiers.collect::<Option<Vec<i32>>>() else {
+        bail!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers");
+    };
+    refuse(
+        time_precision(name).is_some_and(|digits| digits < 6) && !name.array_bounds.is_empty(),
+        "an array of rounded times",
+    )?;
+    let ty = modified(base, &modifiers)?;
+    Ok(if name.array_bounds.is_empty() || ty.element().is_some() { ty } else { Type::array(ty) })
+}
+
+fn built_in(name: &TypeName, catalog: &Catalog) -> Result<Type> {
     if let [word] | ["public", word] = ast::names(&name.names)?[..]
         && (name.names.len() > 1 || Type::from_name(word).is_none())
         && let Some(Object::Table(_) | Object::View(_)) = catalog.named(word)
@@ -31,16 +62,7 @@ pub(crate) fn type_name(name: &TypeName, catalog: &Catalog) -> Result<Type> {
         }
         bail!(UNDEFINED_OBJECT, "type \"{word}\" does not exist");
     };
-    let modifiers = name.typmods.iter().map(|node| ast::constant_text(node)?.parse().ok());
-    let Some(modifiers) = modifiers.collect::<Option<Vec<i32>>>() else {
-        bail!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers");
-    };
-    refuse(
-        time_precision(name).is_some_and(|digits| digits < 6) && !name.array_bounds.is_empty(),
-        "an array of rounded times",
-    )?;
-    let ty = modified(base, &modifiers)?;
-    Ok(if name.array_bounds.is_empty() || ty.element().is_some() { ty } else { Type::array(ty) })
+    Ok(base)
 }
 
 /// The `p` of `timestamp(p)` or `time(p)`. It is no part of the type: whoever asks must round.
@@ -57,9 +79,13 @@ fn modified(base: Type, modifiers: &[i32]) -> Result<Type> {
         (Type::Bpchar(_), &[length]) => Type::Bpchar(Some(string_length(length, "char")?)),
         (Type::Numeric(_), &[precision]) => numeric(precision, 0)?,
         (Type::Numeric(_), &[precision, scale]) => numeric(precision, scale)?,
+        (Type::Interval, &[fields] | &[fields, _])
+            if let Some(of) = IntervalModifier::new(fields, modifiers.get(1).copied()) =>
+        {
+            Type::IntervalOf(of)
+        }
         (Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval, _) => {
-            return Err(Error::unsupported(format!("a precision or fields on the type {base}"))
-                .with_hint("Times are kept to the microsecond."));
+            bail!(INVALID_PARAMETER_VALUE, "invalid type modifier")
         }
         _ => bail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{}\"", base.name()),
     })

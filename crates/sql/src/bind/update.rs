@@ -73,7 +73,9 @@ impl Binder<'_> {
             let assignment = cast!(assignment, ResTarget);
             refuse(!assignment.indirection.is_empty(), "assigning to part of a column")?;
             let (name, node) = (&assignment.name, ast::required(&assignment.val)?);
-            let number = self.column_of(table, name)?;
+            let number = self
+                .column_of(table, name)
+                .map_err(|error| self.mark(assignment.location, error))?;
             let column = &table.columns[number];
             let value = match ast::node(node)? {
                 NodeEnum::MultiAssignRef(part) => {

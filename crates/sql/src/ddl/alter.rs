@@ -151,7 +151,12 @@ impl Editor {
         Ok(())
     }
 
-    fn drop_column(&mut self, table: &Table, number: usize, behavior: DropBehavior) -> Result<()> {
+    pub(super) fn drop_column(
+        &mut self,
+        table: &Table,
+        number: usize,
+        behavior: DropBehavior,
+    ) -> Result<()> {
         let in_key = self.catalog.primary_key(table).names(number);
         refuse(in_key, "dropping a column of the primary key")?;
         let mut without = Table::clone(table);
@@ -298,6 +303,7 @@ fn renamed(object: Object, name: String) -> Edit {
         Object::Table(old) => Table { name, ..Arc::unwrap_or_clone(old) }.into(),
         Object::Index(old) => Index { name, ..Arc::unwrap_or_clone(old) }.into(),
         Object::View(old) => View { name, ..Arc::unwrap_or_clone(old) }.into(),
+        Object::Enum(_) => unreachable!("a type is not a relation"),
         Object::Sequence(old) => Sequence { name, ..Arc::unwrap_or_clone(old) }.into(),
     }
 }

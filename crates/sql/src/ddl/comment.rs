@@ -36,7 +36,9 @@ impl Editor {
             (object, _) if kind_of(&object) != kind => return Err(wrong_kind(object.name(), kind)),
             (Object::Table(table), _) => self.edit_table(table.id, |table| table.comment = comment),
             (Object::View(view), _) => self.put(View { comment, ..View::clone(&view) }),
-            (Object::Index(_) | Object::Sequence(_), _) => unreachable!("it is of another kind"),
+            (Object::Index(_) | Object::Sequence(_) | Object::Enum(_), _) => {
+                unreachable!("it is of another kind")
+            }
         }
         Ok(())
     }

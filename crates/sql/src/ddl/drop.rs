@@ -136,7 +136,7 @@ impl Editor {
             dependents.extend(match part {
                 Object::Index(index) => self.foreign_keys_to(&index),
                 Object::Sequence(sequence) => self.defaults_from(sequence.id),
-                Object::Table(_) | Object::View(_) => Vec::new(),
+                Object::Table(_) | Object::View(_) | Object::Enum(_) => Vec::new(),
             });
         }
         Ok(dependents)
@@ -181,7 +181,7 @@ impl Editor {
                 }
                 defaults
             }
-            Object::View(_) => Vec::new(),
+            Object::View(_) | Object::Enum(_) => Vec::new(),
         });
         Ok(dependents)
     }

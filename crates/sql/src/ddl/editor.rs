@@ -89,9 +89,9 @@ impl Editor {
 
     /// The relation that a statement names, which must exist.
     pub fn relation(&self, name: &str) -> Result<Object> {
-        self.catalog.named(name).cloned().ok_or_else(|| {
-            Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
-        })
+        self.catalog.named(name).filter(|it| !matches!(it, Object::Enum(_))).cloned().ok_or_else(
+            || Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")),
+        )
     }
 
     /// The reader that `CREATE INDEX` on a view gave this name.
@@ -193,6 +193,7 @@ pub(super) fn kind_of(object: &Object) -> &'static str {
         Object::Index(_) => "index",
         Object::View(view) if view.materialized => "materialized view",
         Object::View(_) => "view",
+        Object::Enum(_) => "type",
         Object::Sequence(_) => "sequence",
     }
 }

@@ -188,7 +188,7 @@ fn check_classes(elements: &[Node], relation: &Object) -> Result<()> {
             Object::View(view) => {
                 view.query.columns.iter().find(|it| it.name == element.name).map(|it| &it.ty)
             }
-            Object::Index(_) | Object::Sequence(_) => None,
+            Object::Index(_) | Object::Sequence(_) | Object::Enum(_) => None,
         };
         if let ([class], Some(ty)) = (&ast::names(&element.opclass)?[..], ty)
             && !matches!(ty, Type::Text | Type::Varchar(_))

@@ -13,6 +13,7 @@ mod constraint;
 mod dependents;
 mod drop;
 mod editor;
+mod enums;
 mod index;
 mod renew;
 mod restore;
@@ -41,6 +42,7 @@ pub use self::restore::{MARKER as RESTORE_MARKER, fence_of, image, superseded};
 pub use self::size::check_size;
 pub use self::view::learn;
 pub use self::widen::widens;
+use crate::position::Origin;
 
 /// Says what one way of reading a view needs. What it makes gets its ids from the function that it is given.
 pub type Advise = fn(&View, &Reader, &Catalog, &mut dyn FnMut() -> u32) -> Result<Advice>;
@@ -54,6 +56,7 @@ pub struct Ddl {
     replace: bool,
     /// Its text, if it makes a view.
     view_text: Arc<str>,
+    origin: Origin,
     /// The time zone of the session that sent it.
     zone: Zone,
 }
@@ -62,6 +65,7 @@ impl Ddl {
     /// The statement, if `node` is one that changes the schema.
     pub(crate) fn new(node: &NodeEnum, text: &str, zone: &Zone) -> Option<Ddl> {
         let tag = match node {
+            _ if let Some(tag) = enums::tag(node) => tag,
             NodeEnum::CreateStmt(_) => "CREATE TABLE",
             NodeEnum::CommentStmt(_) => "COMMENT",
             NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
@@ -96,7 +100,18 @@ impl Ddl {
         let replace = !or_replace(text).is_empty();
         let is_view = matches!(node, NodeEnum::ViewStmt(_) | NodeEnum::CreateTableAsStmt(_));
         let view_text = if is_view { text } else { "" }.into();
-        Some(Ddl { node: Arc::new(node.clone()), tag, replace, view_text, zone: zone.clone() })
+        Some(Ddl {
+            node: Arc::new(node.clone()),
+            tag,
+            replace,
+            view_text,
+            origin: Origin::default(),
+            zone: zone.clone(),
+        })
+    }
+
+    pub(crate) fn written_at(self, origin: &Origin) -> Ddl {
+        Ddl { origin: origin.clone(), ..self }
     }
 
     /// The command tag that reports its success.
@@ -141,6 +156,7 @@ impl Ddl {
         let mut editor = Editor::new(catalog, now, advise);
         editor.zone = self.zone.clone();
         match &*self.node {
+            node if enums::tag(node).is_some() => editor.change_type(node),
             NodeEnum::CreateStmt(create) => editor.create_table(create),
             NodeEnum::CommentStmt(comment) => editor.comment(comment),
             NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),
@@ -159,7 +175,8 @@ impl Ddl {
             NodeEnum::GrantStmt(grant) => editor.grant(grant),
             NodeEnum::CallStmt(call) => editor.restore(call),
             _ => Err(Error::unsupported(self.tag)),
-        }?;
+        }
+        .map_err(|error| self.origin.locate(error))?;
         Ok(editor.finish())
     }
 }

@@ -64,7 +64,7 @@ fn columns_of(object: &Object) -> Vec<Column> {
     match object {
         Object::Table(table) => table.columns.clone(),
         Object::View(view) => view_columns(view),
-        Object::Index(_) | Object::Sequence(_) => Vec::new(),
+        Object::Index(_) | Object::Sequence(_) | Object::Enum(_) => Vec::new(),
     }
 }
 
@@ -110,6 +110,7 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
         match object {
             Object::Table(table) if table.derivation.is_some() => {}
             Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),
+            Object::Enum(_) => {}
             Object::Sequence(_) => add(oid, name, Kind::Sequence, None),
             Object::Index(index) if index.ready && !index.implicit => {
                 let on = catalog.object(weir_plan::ObjectId::Table(index.table));

@@ -42,7 +42,7 @@ pub(super) static TABLES: &[Declaration] = &[
         contypid:oid=0 conindid:oid conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char
         confmatchtype:char conislocal:bool=t coninhcount:int4=0 connoinherit:bool=f conperiod:bool=f
         conkey:int2[] confkey:int2[] conbin:text", Source::Catalog(constraint_rows)),
-    Declaration(1247, "pg_type", "oid:oid typname:name typnamespace:oid=11 typowner:oid=10 typlen:int2
+    Declaration(1247, "pg_type", "oid:oid typname:name typnamespace:oid typowner:oid=10 typlen:int2
         typtype:char typcategory:char typisdefined:bool=t typdelim:char=, typrelid:oid=0 typelem:oid
         typarray:oid typinput:name typstorage:char typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1
         typndims:int4=0 typcollation:oid typdefault:text=NULL typacl:text[]=NULL", Source::Catalog(types)),
@@ -81,7 +81,7 @@ pub(super) static TABLES: &[Declaration] = &[
         Source::Catalog(sequence_names)),
 
     Declaration(1261, "pg_auth_members", "roleid:oid member:oid grantor:oid admin_option:bool", Empty),
-    Declaration(3501, "pg_enum", "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name", Empty),
+    Declaration(3501, "pg_enum", "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name", Source::Catalog(enum_labels)),
     Declaration(3079, "pg_extension", "oid:oid extname:name extowner:oid extnamespace:oid extversion:text", Empty),
     Declaration(3118, "pg_foreign_table", "ftrelid:oid ftserver:oid ftoptions:text[]", Empty),
     Declaration(2611, "pg_inherits", "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool", Empty),
@@ -285,9 +285,25 @@ fn constraint_rows(catalog: &Catalog) -> Vec<Vec<Value>> {
     rows.collect()
 }
 
-fn types(_: &Catalog) -> Vec<Vec<Value>> {
+fn enum_labels(catalog: &Catalog) -> Vec<Vec<Value>> {
     let mut rows = Vec::new();
-    for ty in Type::scalars() {
+    for of in catalog.enums() {
+        for (label, nth) in of.in_order().into_iter().zip(1_u32..) {
+            rows.push(row![
+                of.id.0.wrapping_shl(12) | (nth - 1),
+                of.id.0,
+                f64::from(nth),
+                label.text.as_str()
+            ]);
+        }
+    }
+    rows
+}
+
+fn types(catalog: &Catalog) -> Vec<Vec<Value>> {
+    let mut rows = Vec::new();
+    for ty in Type::scalars().chain(catalog.enums().map(|of| of.ty())) {
+        let schema = if ty.has_enum() { Schema::Public } else { Schema::Catalog }.oid();
         let (array, name) = (Type::array(ty.clone()), ty.name());
         let category = match ty {
             _ if array.oid() == 0 => "P",
@@ -295,17 +311,36 @@ fn types(_: &Catalog) -> Vec<Vec<Value>> {
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
             Type::Interval => "T",
             Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => "U",
+            Type::Inet | Type::Cidr => "I",
+            Type::Enum(_) => "E",
             Type::Int2Vector => "A",
             _ if ty.is_string() => "S",
             _ => "N",
         };
-        let (kind, length) = (if category == "P" { "p" } else { "b" }, i32::from(ty.len()));
-        let mut scalar = row![ty.oid(), name, length, kind, category, 0, array.oid()];
-        scalar.extend(row![format!("{name}in"), storage(&ty), collation(&ty)]);
+        let (kind, input) = match category {
+            "E" => ("e", "enum_"),
+            "P" => ("p", name),
+            _ => ("b", name),
+        };
+        let mut scalar =
+            row![ty.oid(), name, schema, i32::from(ty.len()), kind, category, 0, array.oid()];
+        scalar.extend(row![format!("{input}in"), storage(&ty), collation(&ty)]);
         rows.push(scalar);
         if array.oid() != 0 {
             let (oid, name) = (array.oid(), format!("_{name}"));
-            rows.push(row![oid, name, -1, "b", "A", ty.oid(), 0, "array_in", "x", collation(&ty)]);
+            rows.push(row![
+                oid,
+                name,
+                schema,
+                -1,
+                "b",
+                "A",
+                ty.oid(),
+                0,
+                "array_in",
+                "x",
+                collation(&ty)
+            ]);
         }
     }
     rows

@@ -87,6 +87,7 @@ fn type_description(column: &Column) -> Vec<Value> {
     let ty = &column.ty;
     let (name, catalog_name) = match ty.element() {
         Some(element) => ("ARRAY".to_owned(), format!("_{}", element.name())),
+        None if ty.has_enum() => ("USER-DEFINED".to_owned(), ty.name().to_owned()),
         None => (ty.base().to_string(), ty.name().to_owned()),
     };
     let length = if let Type::Varchar(length) | Type::Bpchar(length) = ty { *length } else { None };

@@ -128,6 +128,7 @@ impl Footprint {
 
     fn put(&mut self, object: &Object, base: &Catalog) {
         self.claims.insert(Claim::Name(object.name().to_owned()));
+        self.needs.extend(object.enums().into_iter().map(ObjectId::Enum));
         match base.object(object.id()) {
             Some(old) => {
                 self.claims.insert(Claim::Object(object.id()));
@@ -157,7 +158,7 @@ impl Footprint {
                         .then(|| Claim::ConstraintName(index.table, index.name.clone())),
                 );
             }
-            Object::Sequence(_) => {}
+            Object::Sequence(_) | Object::Enum(_) => {}
         }
     }
 
@@ -258,7 +259,7 @@ pub fn reshapes(edits: &[Edit], base: &Catalog, table: TableId) -> bool {
     let is_its = |object: &Object| match object {
         Object::Table(other) => other.id == table,
         Object::Index(index) => index.table == table,
-        Object::View(_) | Object::Sequence(_) => false,
+        Object::View(_) | Object::Sequence(_) | Object::Enum(_) => false,
     };
     edits.iter().any(|edit| match edit {
         Edit::Put(object) => is_its(object),
@@ -279,6 +280,7 @@ fn extends(new: &Object, old: &Object) -> bool {
             (&new.query, &new.definition) == (&old.query, &old.definition)
                 && old.readers.iter().all(|old| new.readers.iter().any(|new| new.id == old.id))
         }
+        (Object::Enum(new), Object::Enum(old)) => new == old,
         (Object::Index(new), Object::Index(old)) => new.is_exclusive() == old.is_exclusive(),
         _ => true,
     }

@@ -5,6 +5,7 @@
 //! session's [`Zone`] only when it is read, written or converted.
 
 mod interval;
+mod modifier;
 mod parse;
 mod parse_interval;
 mod token;
@@ -14,6 +15,7 @@ use std::fmt::{self, Write};
 
 use crate::{Error, Result, SqlState};
 pub use interval::{Interval, Unit};
+pub use modifier::IntervalModifier;
 pub(crate) use parse::{parse_date, parse_time, parse_timestamp};
 pub use zone::{Zone, offset_text};
 

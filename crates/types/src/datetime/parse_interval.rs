@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use super::token::{Fault, Token, clock, fraction, is_digit, take_while, tokens};
-use super::{DAY, HOUR, Interval, MINUTE, SECOND, Unit};
+use super::{DAY, HOUR, Interval, IntervalModifier, MINUTE, SECOND, Unit};
 use crate::{Error, Result, Type};
 
 /// What PostgreSQL allows for the tokens of an interval.
@@ -18,6 +18,7 @@ struct Sum {
     micros: i64,
     /// Each unit may be given once.
     used: Vec<Unit>,
+    modifier: IntervalModifier,
 }
 
 fn add_to<T: Copy + Into<i128> + TryFrom<i128>>(field: &mut T, amount: i128) -> Result<(), Fault> {
@@ -63,7 +64,11 @@ impl Sum {
     }
 
     fn add_clock(&mut self, sign: i64, text: &str) -> Result<(), Fault> {
-        let fields = clock(text)?.into_iter().zip([HOUR, MINUTE, SECOND, 1]);
+        let mut fields = clock(text)?;
+        if self.modifier.starts_at_minutes() && text.matches([':', '.']).count() == 1 {
+            fields = clock(&format!("0:{text}"))?;
+        }
+        let fields = fields.into_iter().zip([HOUR, MINUTE, SECOND, 1]);
         // The sign counts from the start, so that the least interval reads back, as it does not in PostgreSQL.
         let mut micros = 0_i64;
         add_to(
@@ -111,10 +116,11 @@ impl Sum {
         self.use_up([unit]).map(|()| unit)
     }
 
-    /// Reads from the end, since a unit follows its number. A last number is seconds, and one
-    /// before hours or a clock is days.
-    fn of_words(text: &str) -> Result<Self, Fault> {
-        let (mut sum, mut unit, mut is_ago) = (Self::default(), Some(Unit::Micros(SECOND)), false);
+    /// Reads from the end, since a unit follows its number. A last number is in the modifier's
+    /// unit, and one before hours or a clock is days.
+    fn of_words(text: &str, modifier: IntervalModifier) -> Result<Self, Fault> {
+        let mut sum = Self { modifier, ..Self::default() };
+        let (mut unit, mut is_ago) = (Some(modifier.unit()), false);
         for token in tokens(text, ROOM)?.into_iter().rev() {
             let (sign, text) = match token {
                 Token::Word("ago") => {
@@ -194,7 +200,15 @@ impl FromStr for Interval {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let sum = match (Sum::of_words(&text.to_ascii_lowercase()), text.strip_prefix('P')) {
+        Self::parse_as(text, IntervalModifier::default())
+    }
+}
+
+impl Interval {
+    /// Reads the text of an interval whose type has this modifier, which is not yet applied.
+    pub(crate) fn parse_as(text: &str, modifier: IntervalModifier) -> Result<Self> {
+        let words = Sum::of_words(&text.to_ascii_lowercase(), modifier);
+        let sum = match (words, text.strip_prefix('P')) {
             (Err(Fault::Syntax), Some(iso)) if !iso.is_empty() => Sum::of_iso(iso),
             (sum, _) => sum,
         };

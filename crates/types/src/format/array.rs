@@ -1,8 +1,9 @@
-//! The text format of arrays: `{1,NULL,"a b"}`.
+//! The text formats of arrays and records: `{1,NULL,"a b"}`, `{{1,2},{3,4}}` and `(1,,"a b")`.
 
 use std::fmt::{self, Write};
 
-use super::{dimensions_unsupported, is_space};
+use super::{bounds_unsupported, is_space};
+use crate::array::{check_dimensions, dimensions};
 use crate::{Error, Result, SqlState, Type, Value};
 
 pub(super) fn write(out: &mut impl Write, ty: &Type, elements: &[Value]) -> fmt::Result {
@@ -10,6 +11,12 @@ pub(super) fn write(out: &mut impl Write, ty: &Type, elements: &[Value]) -> fmt:
     out.write_char('{')?;
     for (index, element) in elements.iter().enumerate() {
         out.write_str(if index == 0 { "" } else { "," })?;
+        if let Value::Array(inner) = element
+            && *ty != Type::Int2Vector
+        {
+            write(out, ty, inner)?;
+            continue;
+        }
         let text = element.to_text(ty);
         if element.is_null() {
             out.write_str("NULL")?;
@@ -23,50 +30,125 @@ pub(super) fn write(out: &mut impl Write, ty: &Type, elements: &[Value]) -> fmt:
     out.write_char('}')
 }
 
-pub(super) fn parse(ty: &Type, text: &str) -> Result<Vec<Value>> {
-    let malformed = || {
-        Error::new(
-            SqlState::INVALID_TEXT_REPRESENTATION,
-            format!("malformed array literal: \"{text}\""),
-        )
-    };
-    let trimmed = text.trim_matches(is_space);
-    let is_bound = |c| matches!(c, '0'..='9' | ':' | '-' | '+');
-    if trimmed.strip_prefix('[').is_some_and(|rest| {
-        rest.starts_with(is_bound) && rest.trim_start_matches(is_bound).starts_with(']')
-    }) {
-        return Err(dimensions_unsupported());
-    }
-    let inside =
-        trimmed.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).ok_or_else(malformed)?;
-    let mut rest = inside.trim_start_matches(is_space);
-    if rest.starts_with('{') {
-        return Err(dimensions_unsupported());
-    }
-    let (mut elements, mut size) = (Vec::new(), 0);
-    // A bad element is reported only if the array around it is well formed.
-    let mut failure = None;
-    while !rest.is_empty() {
-        if !elements.is_empty() {
-            rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_start_matches(is_space);
+pub(super) fn write_record(out: &mut impl Write, ty: &Type, fields: &[Value]) -> fmt::Result {
+    let is_special = |c: char| is_space(c) || matches!(c, '(' | ')' | ',' | '"' | '\\');
+    out.write_char('(')?;
+    for (place, field) in fields.iter().enumerate() {
+        out.write_str(if place == 0 { "" } else { "," })?;
+        let text = field.to_text(ty.field(place));
+        if text.is_empty() && !field.is_null() || text.contains(is_special) {
+            write!(out, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\""))?;
+        } else {
+            out.write_str(&text)?;
         }
-        if rest.starts_with('{') {
-            return Err(dimensions_unsupported());
-        }
-        let element = match take_element(&mut rest).ok_or_else(malformed)? {
-            Some(text) if failure.is_none() => {
-                Value::parse_text(ty, &text).unwrap_or_else(|error| {
-                    failure = Some(error);
-                    Value::Null
-                })
+    }
+    out.write_char(')')
+}
+
+/// Reads an array, each of whose elements `read` makes of its text.
+pub(super) fn parse(text: &str, read: &dyn Fn(&str) -> Result<Value>) -> Result<Value> {
+    let mut parser = Parser { text, rest: text, read, size: 0, failure: None };
+    let bounds = parser.bounds()?;
+    let array = parser.level(1)?;
+    let lengths = dimensions(&array).into_iter().map(|length| length as i64);
+    let fits = bounds.is_empty() || bounds.iter().map(|(low, high)| high - low + 1).eq(lengths);
+    if !fits || !parser.rest.is_empty() {
+        return Err(parser.malformed());
+    }
+    if bounds.iter().any(|&(low, _)| low != 1) {
+        return Err(bounds_unsupported());
+    }
+    parser.failure.map_or(Ok(array.into()), Err)
+}
+
+struct Parser<'a> {
+    text: &'a str,
+    rest: &'a str,
+    read: &'a dyn Fn(&str) -> Result<Value>,
+    size: usize,
+    /// A bad element is reported only if the array around it is well formed.
+    failure: Option<Error>,
+}
+
+impl Parser<'_> {
+    fn malformed(&self) -> Error {
+        let message = format!("malformed array literal: \"{}\"", self.text);
+        Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+    }
+
+    /// Takes `mark`, if it is next, with the space around it.
+    fn eat(&mut self, mark: char) -> bool {
+        let after = self.rest.trim_start_matches(is_space).strip_prefix(mark);
+        after.map(|after| self.rest = after.trim_start_matches(is_space)).is_some()
+    }
+
+    fn expect(&mut self, mark: char) -> Result<()> {
+        if self.eat(mark) { Ok(()) } else { Err(self.malformed()) }
+    }
+
+    /// Reads the `[1:2][1:3]=` that may come first.
+    fn bounds(&mut self) -> Result<Vec<(i64, i64)>> {
+        let mut bounds = Vec::new();
+        while let Some(after) = self.rest.trim_start_matches(is_space).strip_prefix('[') {
+            check_dimensions(bounds.len() + 1)?;
+            let is_bound = |c| matches!(c, '0'..='9' | ':' | '-' | '+');
+            let split = after.split_once(']').filter(|(it, _)| it.chars().all(is_bound));
+            let (inside, rest) = split.ok_or_else(|| self.malformed())?;
+            let (low, high) = inside.split_once(':').unwrap_or(("1", inside));
+            let (Ok(low), Ok(high)) = (low.parse::<i32>(), high.parse::<i32>()) else {
+                return Err(if inside.is_empty() {
+                    self.malformed()
+                } else {
+                    bounds_unsupported()
+                });
+            };
+            if high < low {
+                let message = "upper bound cannot be less than lower bound";
+                return Err(Error::new(SqlState::ARRAY_SUBSCRIPT_ERROR, message));
             }
+            bounds.push((low.into(), high.into()));
+            self.rest = rest;
+        }
+        if !bounds.is_empty() {
+            self.expect('=')?;
+        }
+        Ok(bounds)
+    }
+
+    /// Reads from an opening brace to its closing one.
+    fn level(&mut self, depth: usize) -> Result<Vec<Value>> {
+        check_dimensions(depth)?;
+        self.expect('{')?;
+        self.size += 2 * size_of::<Value>();
+        let mut items: Vec<Value> = Vec::new();
+        while !self.eat('}') {
+            if !items.is_empty() {
+                self.expect(',')?;
+            }
+            let item = match self.rest.starts_with('{') {
+                true => self.level(depth + 1)?.into(),
+                false => self.element()?,
+            };
+            let shape = |item: &Value| item.as_array().map(dimensions);
+            if items.first().is_some_and(|first| shape(first) != shape(&item)) {
+                return Err(self.malformed());
+            }
+            items.push(item);
+        }
+        if items.is_empty() && depth > 1 { Err(self.malformed()) } else { Ok(items) }
+    }
+
+    fn element(&mut self) -> Result<Value> {
+        let element = match take_element(&mut self.rest).ok_or_else(|| self.malformed())? {
+            Some(text) if self.failure.is_none() => (self.read)(&text).unwrap_or_else(|error| {
+                self.failure = Some(error);
+                Value::Null
+            }),
             _ => Value::Null,
         };
-        size += element.size_as_element();
-        crate::check_size(size)?;
-        elements.push(element);
+        self.size += element.size_as_element();
+        crate::check_size(self.size).map(|()| element)
     }
-    failure.map_or(Ok(elements), Err)
 }
 
 /// Takes an element and the space after it: its text, or none for NULL. Fails if it is malformed.
@@ -83,7 +165,7 @@ fn take_element(rest: &mut &str) -> Option<Option<String>> {
                 (kept, literal) = (text.len(), true);
             }
             Some('"') if quoted => break,
-            Some(',') | None if !quoted && kept > 0 => {
+            Some(',' | '}') if !quoted && kept > 0 => {
                 chars = before;
                 break;
             }

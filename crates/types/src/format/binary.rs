@@ -2,9 +2,10 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
-use super::{NAME_BYTES, dimensions_unsupported, utf8};
+use super::{NAME_BYTES, bounds_unsupported, utf8};
+use crate::array::{check_dimensions, dimensions, flattened, shaped};
 use crate::datetime::{self, DAY};
-use crate::{Error, Interval, Numeric, Result, SqlState, Type, Value};
+use crate::{Error, Inet, Interval, Numeric, Result, SqlState, Type, Value};
 
 /// Days from 1970 to 2000.
 const EPOCH: i32 = 10_957;
@@ -50,14 +51,11 @@ impl Value {
                     micros => datetime::timestamp(EPOCH.into(), micros)?,
                 })
             }
-            Type::Interval => {
+            Type::Inet | Type::Cidr => Inet::parse_binary(ty, bytes).ok_or_else(malformed)?.into(),
+            Type::Interval | Type::IntervalOf(_) => {
                 let mut fields = &exactly::<16>(bytes)?[..];
-                Interval {
-                    micros: fields.get_i64(),
-                    days: fields.get_i32(),
-                    months: fields.get_i32(),
-                }
-                .into()
+                let (micros, days, months) = (fields.get_i64(), fields.get_i32(), fields.get_i32());
+                Self::Interval(Interval { months, days, micros }).fit(ty, false)?
             }
             Type::Jsonb => Self::parse_text(
                 ty,
@@ -72,6 +70,9 @@ impl Value {
             }
             Type::Unknown
             | Type::Numbered(_)
+            | Type::Record(_)
+            | Type::Enum(_)
+            | Type::Label(_)
             | Type::Text
             | Type::Varchar(_)
             | Type::Bpchar(_)
@@ -87,6 +88,7 @@ impl Value {
         match (self, ty) {
             (Self::Null, _) => {}
             (Self::Bool(bool), _) => out.put_u8((*bool).into()),
+            (Self::Int(_), Type::Enum(_)) => self.write_text(ty, out),
             (Self::Int(int), Type::Int2) => out.put_i16(*int as i16),
             (
                 Self::Int(int),
@@ -98,6 +100,9 @@ impl Value {
             (Self::Numeric(number), _) => number.write_binary(out),
             (Self::Text(text), Type::Char) => out.put_u8(text.bytes().next().unwrap_or(0)),
             (Self::Text(_), _) => self.write_text(ty, out),
+            (Self::Bytes(bytes), Type::Inet | Type::Cidr) => {
+                out.put_slice(&Inet::of(bytes).to_binary(ty))
+            }
             (Self::Bytes(bytes), _) => out.put_slice(bytes),
             (Self::Uuid(uuid), _) => out.put_slice(uuid),
             (Self::Date(infinite @ (i32::MIN | i32::MAX)), _) => out.put_i32(*infinite),
@@ -115,26 +120,42 @@ impl Value {
             }
             (Self::Array(elements), Type::Int2Vector) => write_array(&Type::Int2, elements, out),
             (Self::Array(elements), _) => write_array(ty.element().unwrap_or(ty), elements, out),
+            (Self::Record(fields), _) => {
+                out.put_i32(fields.len() as i32);
+                for (place, field) in fields.iter().enumerate() {
+                    out.put_u32(ty.field(place).oid());
+                    write_item(ty.field(place), field, out);
+                }
+            }
         }
     }
 }
 
-fn write_array(ty: &Type, elements: &[Value], out: &mut BytesMut) {
-    out.put_i32((!elements.is_empty()).into());
+fn write_array(ty: &Type, array: &[Value], out: &mut BytesMut) {
+    let (mut lengths, mut elements) = (dimensions(array), flattened(array));
+    // Each `int2vector` is held as an array, but is one element.
+    if *ty == Type::Int2Vector {
+        lengths.truncate(1);
+        elements = array.into();
+    }
+    out.put_i32(lengths.len() as i32);
     out.put_i32(elements.iter().any(Value::is_null).into());
     out.put_u32(ty.oid());
-    if !elements.is_empty() {
-        out.put_i32(elements.len() as i32);
+    for length in lengths {
+        out.put_i32(length as i32);
         out.put_i32(1);
     }
-    for element in elements {
-        out.put_i32(-1);
-        let start = out.len();
-        if !element.is_null() {
-            element.write_binary(ty, out);
-            let length = (out.len() - start) as i32;
-            out[start - 4..start].copy_from_slice(&length.to_be_bytes());
-        }
+    elements.iter().for_each(|element| write_item(ty, element, out));
+}
+
+/// Writes an element or a field after its length.
+fn write_item(ty: &Type, item: &Value, out: &mut BytesMut) {
+    out.put_i32(-1);
+    let start = out.len();
+    if !item.is_null() {
+        item.write_binary(ty, out);
+        let length = (out.len() - start) as i32;
+        out[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
 }
 
@@ -150,13 +171,16 @@ fn parse_array(ty: &Type, mut bytes: &[u8]) -> Result<Vec<Value>> {
             format!("binary data has array element type {oid} instead of expected {}", ty.oid()),
         ));
     }
-    let (count, first) =
-        if dimensions == 0 { (0, 1) } else { (int(&mut bytes)?, int(&mut bytes)?) };
-    if dimensions < 0 || count < 0 {
-        return Err(malformed());
-    }
-    if !(0..=1).contains(&dimensions) || first != 1 && count != 0 {
-        return Err(dimensions_unsupported());
+    let dimensions = usize::try_from(dimensions).map_err(|_| malformed())?;
+    check_dimensions(dimensions)?;
+    let (mut lengths, mut count) = (Vec::new(), dimensions.min(1));
+    for _ in 0..dimensions {
+        let length = usize::try_from(int(&mut bytes)?).map_err(|_| malformed())?;
+        if int(&mut bytes)? != 1 && length != 0 {
+            return Err(bounds_unsupported());
+        }
+        count = count.saturating_mul(length);
+        lengths.push(length);
     }
     let (mut elements, mut size) = (Vec::new(), 0);
     for _ in 0..count {
@@ -167,11 +191,11 @@ fn parse_array(ty: &Type, mut bytes: &[u8]) -> Result<Vec<Value>> {
                 Value::parse_binary(ty, bytes.split_off(..length).ok_or_else(malformed)?)?
             }
         };
-        size += element.size_as_element();
+        size += element.size_as_element() + 2 * size_of::<Value>() * (dimensions - 1);
         crate::check_size(size)?;
         elements.push(element);
     }
-    if bytes.is_empty() { Ok(elements) } else { Err(malformed()) }
+    if bytes.is_empty() { Ok(shaped(elements, &lengths)) } else { Err(malformed()) }
 }
 
 #[cfg(test)]

@@ -85,6 +85,9 @@ impl Value {
                 }
                 _ => Ok(text[..text.len().min(1)].into()),
             },
+            (Self::Interval(interval), Type::IntervalOf(modifier)) => {
+                Ok(modifier.apply(*interval)?.into())
+            }
             (Self::Text(_), Type::Void) => Ok("".into()),
             _ => Ok(self),
         }
@@ -101,7 +104,9 @@ impl Value {
             Self::Bytes(bytes) => bytes.len(),
             Self::Numeric(number) => number.printed_size(),
             Self::Json(json) => json.printed_size(),
-            Self::Array(all) => all.iter().map(|it| ELEMENT_BYTES + it.unpadded_size()).sum(),
+            Self::Array(all) | Self::Record(all) => {
+                all.iter().map(|it| ELEMENT_BYTES + it.unpadded_size()).sum()
+            }
             _ => 0,
         }
     }
@@ -115,7 +120,12 @@ impl Value {
     pub fn padding(&self, ty: &Type) -> usize {
         match (self, ty.element().unwrap_or(ty)) {
             (Self::Text(_), Type::Bpchar(Some(length))) => *length as usize,
-            (Self::Array(all), Type::Bpchar(Some(length))) => all.len() * *length as usize,
+            (Self::Array(all), Type::Bpchar(Some(_)) | Type::Record(_)) => {
+                all.iter().map(|element| element.padding(ty)).sum()
+            }
+            (Self::Record(all), Type::Record(fields)) => {
+                all.iter().zip(&**fields).map(|(field, (_, ty))| field.padding(ty)).sum()
+            }
             _ => 0,
         }
     }
@@ -158,6 +168,6 @@ pub fn utf8(bytes: &[u8]) -> Result<&str> {
     Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
 }
 
-fn dimensions_unsupported() -> Error {
-    Error::unsupported("an array of more than one dimension, or not indexed from one,")
+fn bounds_unsupported() -> Error {
+    Error::unsupported("an array that is not indexed from one")
 }

@@ -11,7 +11,7 @@ use super::{array, is_space, utf8};
 use crate::datetime::{
     Zone, parse_date, parse_time, parse_timestamp, write_date, write_time, write_timestamp,
 };
-use crate::{Error, Json, JsonText, Numeric, Result, SqlState, Type, Value};
+use crate::{Error, Inet, Interval, Json, JsonText, Numeric, Result, SqlState, Type, Value};
 
 impl Value {
     /// Reads the text format, applying the type's modifier.
@@ -40,6 +40,7 @@ impl Value {
             | Type::Bpchar(_)
             | Type::Name
             | Type::Char
+            | Type::Label(_)
             | Type::Void => utf8(text.as_bytes())?.into(),
             Type::Bytea => parse_bytea(text)?.into(),
             Type::Uuid => Self::Uuid(parse_uuid(text).ok_or_else(invalid)?),
@@ -49,9 +50,12 @@ impl Value {
                 Self::Timestamp(parse_timestamp(ty, text, None)?)
             }
             Type::Interval => Self::Interval(text.parse()?),
+            Type::IntervalOf(modifier) => Interval::parse_as(text, *modifier)?.into(),
+            Type::Inet | Type::Cidr => Inet::parse(ty, text)?.into(),
+            Type::Enum(of) => Self::Int(of.rank_of(text)?),
             Type::Json => JsonText::new(text).map(|_| text.into())?,
             Type::Jsonb => parse_jsonb(text)?.into(),
-            Type::Array(element) => array::parse(element, text)?.into(),
+            Type::Array(element) => array::parse(text, &|text| Self::parse_text(element, text))?,
             Type::Int2Vector => {
                 crate::check_size(text.len() * size_of::<Value>())?;
                 let words = text.split(' ').map(|word| word.trim_start_matches(is_space));
@@ -65,7 +69,9 @@ impl Value {
                 }
                 Self::Array(words.map(|word| parse_int(&Type::Int2, word)).collect::<Result<_>>()?)
             }
-            Type::Numbered(_) => return Err(Error::unsupported("input of a record")),
+            Type::Numbered(_) | Type::Record(_) => {
+                return Err(Error::unsupported("input of a record"));
+            }
         };
         value.fit(ty, false)
     }
@@ -77,30 +83,32 @@ impl Value {
         match ty {
             _ if !ty.has_zone() || zone.is_utc() => Self::parse_text(ty, text),
             Type::TimestampTz => read(text),
-            _ => {
-                let texts = array::parse(&Type::Text, text)?;
-                let times = texts.iter().map(|text| text.as_str().map_or(Ok(Self::Null), read));
-                times.collect::<Result<_>>().map(Self::Array)
-            }
+            Type::Array(element) if **element == Type::TimestampTz => array::parse(text, &read),
+            _ => Self::parse_text(ty, text),
         }
     }
 
     /// Like [`write_text`](Self::write_text), for a session in `zone`.
     pub fn write_text_in(&self, ty: &Type, zone: &Zone, out: &mut BytesMut) {
         if ty.has_zone() && !zone.is_utc() {
-            self.shown_in(zone, false).write_text(&Type::Text, out);
+            self.shown_in(ty, zone, false).write_text(&ty.as_shown(), out);
         } else {
             self.write_text(ty, out);
         }
     }
 
-    /// A `timestamptz` as [`Zone::show`] has it, or an array of them as an array of such strings.
+    /// The value with each `timestamptz` as [`Zone::show`] has it. Its type is then [`Type::as_shown`].
     #[must_use]
-    pub fn shown_in(&self, zone: &Zone, iso: bool) -> Value {
+    pub fn shown_in(&self, ty: &Type, zone: &Zone, iso: bool) -> Value {
+        let ty = ty.element().unwrap_or(ty);
         match self {
-            Self::Timestamp(utc) => zone.show(*utc, iso).into(),
+            Self::Timestamp(utc) if *ty == Type::TimestampTz => zone.show(*utc, iso).into(),
             Self::Array(all) => {
-                Self::Array(all.iter().map(|one| one.shown_in(zone, iso)).collect())
+                Self::Array(all.iter().map(|one| one.shown_in(ty, zone, iso)).collect())
+            }
+            Self::Record(all) => {
+                let show = |(place, one): (usize, &Value)| one.shown_in(ty.field(place), zone, iso);
+                Self::Record(all.iter().enumerate().map(show).collect())
             }
             _ => self.clone(),
         }
@@ -126,6 +134,9 @@ impl Value {
             (Self::Int(oid), Type::RegType) if let Some(named) = Type::from_oid(*oid as u32) => {
                 write!(out, "{named}")
             }
+            (Self::Int(rank), Type::Enum(of)) if let Ok(label) = of.text_of(*rank) => {
+                out.write_str(label)
+            }
             (Self::Int(0), Type::RegType) => out.write_char('-'),
             (Self::Int(int), _) => out.write_str(itoa::Buffer::new().format(*int)),
             (Self::Float(float), _) if float.is_infinite() => {
@@ -139,6 +150,8 @@ impl Value {
                 out.write_str(&" ".repeat((*length as usize).saturating_sub(text.chars().count())))
             }
             (Self::Text(text), _) => out.write_str(text),
+            (Self::Bytes(bytes), Type::Inet) => write!(out, "{}", Inet::of(bytes)),
+            (Self::Bytes(bytes), Type::Cidr) => write!(out, "{:#}", Inet::of(bytes)),
             (Self::Bytes(bytes), _) => write!(out, "\\x{}", hex::encode(bytes)),
             (Self::Uuid(uuid), _) => {
                 let hex = hex::encode(uuid);
@@ -164,11 +177,17 @@ impl Value {
             (Self::Array(all), Type::Int2Vector) => {
                 out.write_str(&all.iter().map(Value::to_string).collect::<Vec<_>>().join(" "))
             }
-            (Self::Array(pair), Type::Numbered(element)) => {
-                write!(out, "({},{})", pair[0].to_text(element), pair[1])
-            }
+            (Self::Record(fields), _) => array::write_record(out, ty, fields),
             (Self::Array(elements), _) => array::write(out, ty.element().unwrap_or(ty), elements),
         }
+    }
+}
+
+impl Type {
+    /// The type of what [`Value::shown_in`] gives.
+    #[must_use]
+    pub fn as_shown(&self) -> Type {
+        self.map_scalars(&mut |ty| if *ty == Type::TimestampTz { Type::Text } else { ty.clone() })
     }
 }
 

@@ -76,9 +76,16 @@ impl Json {
                     .expect("strings accept all text");
                 Self::String(text.into())
             }
-            (Value::Array(elements), Type::Array(ty)) => Self::Array(
-                elements.iter().map(|element| Self::of(element, ty)).collect::<Result<_>>()?,
-            ),
+            (Value::Array(all), Type::Array(element)) => {
+                let ty = if crate::array::is_nested(all) { ty } else { element };
+                Self::Array(all.iter().map(|item| Self::of(item, ty)).collect::<Result<_>>()?)
+            }
+            (Value::Record(all), _) if let Some(fields) = ty.fields() => {
+                let members = all.iter().zip(&*fields);
+                let members =
+                    members.map(|(field, (name, ty))| Ok((name.into(), Self::of(field, ty)?)));
+                Self::object(members.collect::<Result<Vec<_>>>()?)
+            }
             _ => Self::String(value.to_text(ty).into()),
         })
     }

@@ -35,13 +35,24 @@ impl<'a> JsonText<'a> {
             (Value::Text(text), Type::Json) => text.to_string(),
             (Value::Float(float), _) if float.is_finite() => value.to_text(ty),
             (Value::Array(elements), _) => {
-                let (mut text, ty) = (String::from("["), ty.element().unwrap_or(&Type::Int2));
+                let element = ty.element().unwrap_or(&Type::Int2);
+                let ty = if crate::array::is_nested(elements) { ty } else { element };
+                let mut text = String::from("[");
                 for (index, element) in elements.iter().enumerate() {
                     text.push_str(if index == 0 { "" } else { "," });
                     text.push_str(&Self::of(element, ty)?);
                     check_size(text.len())?;
                 }
                 text + "]"
+            }
+            (Value::Record(all), _) if let Some(fields) = ty.fields() => {
+                let mut text = String::from("{");
+                for (field, (name, ty)) in all.iter().zip(&*fields) {
+                    text.push_str(if text.len() == 1 { "" } else { "," });
+                    text += &format!("{}:{}", Json::String(name.into()), Self::of(field, ty)?);
+                    check_size(text.len())?;
+                }
+                text + "}"
             }
             _ => Json::of(value, ty)?.to_string(),
         })

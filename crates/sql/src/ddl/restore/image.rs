@@ -22,7 +22,7 @@ const FIRST_TAGGED: u32 = 7;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Image {
     pub ids: Ids,
-    /// Tables, indexes and sequences.
+    /// Tables, indexes, sequences and enums.
     pub stored: Vec<Object>,
     pub views: Vec<(View, Vec<Key>)>,
     pub roles: Vec<Arc<Role>>,
@@ -44,7 +44,7 @@ pub fn image(catalog: &Catalog) -> Result<String> {
     }
     let stored = catalog.objects().filter_map(|object| match object {
         Object::Table(table) if table.derivation.is_some() => None,
-        Object::Table(_) | Object::Sequence(_) => Some(object.clone()),
+        Object::Table(_) | Object::Sequence(_) | Object::Enum(_) => Some(object.clone()),
         Object::Index(index) if !index.implicit => {
             Some(Object::Index(Arc::new(Index { heir_of: None, ..Index::clone(index) })))
         }
@@ -67,6 +67,25 @@ impl Image {
         format!("{FORMAT}:{}:{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(bytes))
     }
 
+    /// Release 0.1 knew only ASCII's cases and classes. Its rows met its checks and its partial indexes in that
+    /// sense, and might not in Unicode's. Views and defaults hold no rows to it, and so follow today's queries.
+    fn with_ascii_conditions(mut self) -> Image {
+        for object in &mut self.stored {
+            match object {
+                Object::Table(table) => Arc::make_mut(table)
+                    .checks
+                    .iter_mut()
+                    .for_each(|check| check.expr.restrict_to_ascii()),
+                Object::Index(index) => Arc::make_mut(index)
+                    .partial
+                    .iter_mut()
+                    .for_each(|it| it.predicate.restrict_to_ascii()),
+                _ => {}
+            }
+        }
+        self
+    }
+
     pub fn decode(text: &str) -> Result<Image> {
         let damaged = || Error::new(SqlState::INVALID_PARAMETER_VALUE, "the schema is damaged");
         let (format, rest) = text.split_once(':').ok_or_else(damaged)?;
@@ -85,7 +104,9 @@ impl Image {
         let bytes = bytes.filter(|bytes| checksum.parse() == Ok(crc32fast::hash(bytes)));
         let bytes = bytes.ok_or_else(damaged)?;
         let image = match layout {
-            Some(json) => Layout::parse(json).and_then(|layout| layout.decode(&bytes)),
+            Some(json) => Layout::parse(json)
+                .and_then(|layout| layout.decode(&bytes))
+                .map(Image::with_ascii_conditions),
             None => tagged::decode(&bytes),
         };
         image.map_err(|error| damaged().with_detail(format!("It cannot be read: {error}.")))

@@ -1,0 +1,143 @@
+//! The names of enums: in casts and declarations, and as the values of `regtype`.
+
+use std::sync::Arc;
+
+use weir_expr::{CastContext, Enums, Expr, Typed, quote_ident};
+use weir_plan::{Catalog, Names, ObjectId};
+use weir_types::{Enum, Label, Result, Type, Value};
+
+use super::Binder;
+use super::introspect::{internal, search};
+
+/// The enums that a statement can see in `catalog`.
+pub(super) fn of(catalog: &Catalog) -> Enums {
+    Enums { current: catalog.enums().cloned().collect(), ..Enums::default() }
+}
+
+/// The enums that a definition used, with the labels that they had when it was written.
+pub(super) fn as_written(vocabulary: &[Names], catalog: &Catalog) -> Vec<Arc<Enum>> {
+    let old = |names: &Names| {
+        let ObjectId::Enum(id) = names.of else { return None };
+        let now = catalog.enum_type(id)?;
+        let labels = now.labels.iter().zip(names.columns.iter().flatten());
+        let labels = labels.map(|(label, text)| Label { text: text.into(), rank: label.rank });
+        Some(Arc::new(Enum { labels: labels.collect(), ..Enum::clone(now) }))
+    };
+    vocabulary.iter().filter_map(old).collect()
+}
+
+/// The enum that a name means. A built-in type hides one that is not qualified.
+pub(crate) fn enum_named<'a>(name: &[&str], catalog: &'a Catalog) -> Option<&'a Arc<Enum>> {
+    match *name {
+        [word] if Type::from_name(word).is_some() => None,
+        [word] | ["public", word] => catalog.enum_named(word),
+        _ => None,
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// The enum that the text which is being bound means by `name`.
+    pub(super) fn enum_named(&self, name: &[&str]) -> Option<&'a Arc<Enum>> {
+        let Some(vocabulary) = self.vocabulary else { return enum_named(name, self.catalog) };
+        if matches!(*name, ["pg_catalog", _])
+            || matches!(*name, [word] if Type::from_name(word).is_some())
+        {
+            return None;
+        }
+        vocabulary.iter().find_map(|known| match known.of {
+            ObjectId::Enum(id) if name.last() == Some(&&*known.relation) => {
+                self.catalog.enum_type(id)
+            }
+            _ => None,
+        })
+    }
+
+    /// Whether a `regtype` may stand for a type that only the catalog can name.
+    pub(super) fn has_own_types(&self) -> bool {
+        self.environment.is_some() && !self.resolver.enums.current.is_empty()
+    }
+
+    /// The name of the type with this `oid`. That of a built-in one is `otherwise`.
+    pub(super) fn name_of_type(&mut self, oid: Expr, otherwise: Expr) -> Result<Expr> {
+        let names = self.catalog.enums().flat_map(|of| {
+            let name = quote_ident(&of.name);
+            [(of.id.array_oid(), format!("{name}[]")), (of.id.0, name)]
+        });
+        let name = Expr::Coalesce(vec![search(oid, names), otherwise]);
+        self.budget.charge_made(&name).map(|()| name)
+    }
+
+    /// The oid of the type with this `name`. That of a built-in one is `otherwise`.
+    fn oid_of_type(&mut self, name: Expr, otherwise: Expr) -> Result<Expr> {
+        let mut spellings = Vec::new();
+        for of in self.catalog.enums() {
+            for (oid, name) in
+                [(of.id.0, of.name.clone()), (of.id.array_oid(), format!("{}[]", of.name))]
+            {
+                spellings.extend(
+                    Type::from_name(&name).is_none().then(|| (vec![Value::text(&name)], oid)),
+                );
+                spellings.push((vec!["public".into(), name.into()], oid));
+            }
+        }
+        let oid = Expr::Coalesce(vec![
+            search(internal("name parts(text)", [name]), spellings),
+            otherwise,
+        ]);
+        self.budget.charge_made(&oid).map(|()| oid)
+    }
+
+    /// A cast that the statement asks for.
+    pub(super) fn explicit_cast(&mut self, value: Typed, to: &Type) -> Result<Expr> {
+        let context = CastContext::Explicit;
+        match (&value.1, to) {
+            _ if !self.has_own_types() => self.cast(value, to, context),
+            (Type::RegType, _) if to.is_string() => {
+                let built_in = self.cast(value.clone(), &Type::Text, context)?;
+                let name = self.name_of_type(value.0, built_in)?;
+                self.cast((name, Type::Text), to, context)
+            }
+            (from, Type::RegType) if from.is_string() || *from == Type::Unknown => {
+                let name = self.cast(value, &Type::Text, context)?;
+                let built_in = self.cast((name.clone(), Type::Text), to, context)?;
+                self.oid_of_type(name, built_in)
+            }
+            _ => self.cast(value, to, context),
+        }
+    }
+
+    /// The answer of the catalog function `name`, given the one that knows only built-in types.
+    pub(super) fn with_own_types(
+        &mut self,
+        name: &str,
+        args: &[Typed],
+        (answer, ty): Typed,
+    ) -> Result<Typed> {
+        let answer = match name {
+            _ if !self.has_own_types() => answer,
+            "format_type" => {
+                let oid = self.cast(args[0].clone(), &Type::Oid, CastContext::Assignment)?;
+                self.name_of_type(oid, answer)?
+            }
+            "to_regtype" => {
+                let name = self.cast(args[0].clone(), &Type::Text, CastContext::Assignment)?;
+                self.oid_of_type(name, answer)?
+            }
+            _ => answer,
+        };
+        Ok((answer, ty))
+    }
+
+    /// Whether a result of this type is sent as something other than what is held.
+    pub(super) fn is_sent_as_text(&self, ty: &Type) -> bool {
+        ty.names_object() || ty.has_enum() || *ty == Type::RegType && self.has_own_types()
+    }
+
+    /// Such a result, as it is sent.
+    pub(super) fn as_sent(&mut self, value: Typed) -> Result<Typed> {
+        match value.1.has_enum() {
+            true => Ok(self.resolver.on_wire(value)),
+            false => Ok((self.explicit_cast(value, &Type::Text)?, Type::Text)),
+        }
+    }
+}
