@@ -113,6 +113,16 @@ pub struct CopyFormat {
     pub null: String,
     /// Whether the first line holds the columns' names.
     pub header: bool,
+    /// Whether those names are checked.
+    pub matches_header: bool,
+    /// The encoding of its text.
+    pub charset: weir_types::Charset,
+    /// The fields of CSV that are quoted whatever they hold, counted from zero.
+    pub force_quote: Vec<usize>,
+    /// Those that are NULL even if `null` is quoted.
+    pub force_null: Vec<usize>,
+    /// Those that are not NULL, though `null` is not quoted.
+    pub force_not_null: Vec<usize>,
     /// Whether a value may be in its [compact form](weir_types::compact_row), as in a backup. Only for text.
     pub compact: bool,
 }

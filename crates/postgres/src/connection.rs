@@ -519,15 +519,19 @@ impl Connection {
             Some(company) => company,
             None => self.company().await?,
         };
-        let input = match copied {
-            Copied::Held(rows) => Input::Rows(copying, rows.into()),
+        let batch = match copied {
+            Copied::Held(batch) => batch,
             Copied::Staged(load) => {
                 let commits = company == Company::Alone && was_idle;
                 return Box::pin(self.session.end_load(*load, commits)).await.map(Ran::Done);
             }
         };
         // Its rows cannot be asked for again.
-        let outcome = self.run_with(request.statement, &input, company).await?.or_outdated()?;
+        let input = Input::Rows(copying.clone(), batch.rows.clone());
+        let outcome = match self.run_with(request.statement, &input, company).await {
+            Ok(ran) => ran.or_outdated()?,
+            Err(error) => return Err(Box::pin(batch.blame(copying.plan(), error)).await),
+        };
         if self.session.in_implicit_transaction() {
             self.transcript.keep_copied(input, lease);
         }

@@ -5,8 +5,10 @@ use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
 use weir_session::{Gathered, Lease};
 use weir_types::datetime::Zone;
 use weir_types::fuel::{self, Meter};
-use weir_types::{Error, Result, Row, SqlState, Value, utf8};
+use weir_types::{Error, Result, Row, Transcoder, Value, utf8};
 
+use super::blame::{Batch, at_line, showing};
+use super::fields::{LineSearch, csv_field, malformed, text_field};
 use super::{COMPACT_MARKER, SIGNATURE};
 
 /// A line that ends the data.
@@ -16,23 +18,27 @@ const SMALL_VALUE_BYTES: usize = 4 << 10;
 /// A buffer of up to this size is kept for the lines to come.
 const LONG_LINE_BYTES: usize = 1 << 20;
 
-fn malformed(message: impl Into<String>) -> Error {
-    Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
-}
-
 pub(super) struct Decoder<'a> {
+    table: &'a str,
     format: &'a CopyFormat,
     columns: &'a [OutputColumn],
     zone: Zone,
+    /// Present if the data is not in UTF-8.
+    transcoder: Option<Transcoder>,
+    /// Why nothing after `pending` could be converted.
+    bad_character: Option<Error>,
     /// The data since the last whole record.
     pending: BytesMut,
     search: LineSearch,
     /// How many records have been taken, a header included.
     records: u64,
+    /// How many lines have ended within quoted fields.
+    quoted_lines: u64,
     /// Whether the end-of-data marker has been seen.
     ended: bool,
     is_paused: bool,
     rows: Vec<Row>,
+    lines: Vec<u64>,
     room: Room<'a>,
     pending_leased: usize,
     wire_bytes: usize,
@@ -72,58 +78,20 @@ impl Room<'_> {
     }
 }
 
-/// How far the end of a line has been looked for, so that a long line is gone over only once.
-#[derive(Default)]
-struct LineSearch {
-    offset: usize,
-    quoted: bool,
-    escaped: bool,
-    /// How the first line ended. As in PostgreSQL, all must end alike.
-    ending: Option<&'static [u8]>,
-}
-
-impl LineSearch {
-    /// The length of the first line of `data`, and how it ends. `is_all` says that no more will come.
-    fn find(
-        &mut self,
-        data: &[u8],
-        encoding: CopyEncoding,
-        is_all: bool,
-    ) -> Option<(usize, &'static [u8])> {
-        for (offset, &byte) in data.iter().enumerate().skip(self.offset) {
-            match encoding {
-                _ if self.escaped => self.escaped = false,
-                _ if matches!(byte, b'\n' | b'\r') && !self.quoted => {
-                    let ending: &[u8] = match data[offset..] {
-                        [b'\r'] if !is_all => {
-                            self.offset = offset;
-                            return None;
-                        }
-                        [b'\r', b'\n', ..] => b"\r\n",
-                        [b'\r', ..] => b"\r",
-                        _ => b"\n",
-                    };
-                    self.offset = 0;
-                    return Some((offset, ending));
-                }
-                CopyEncoding::Csv { quote, .. } if byte == quote => self.quoted = !self.quoted,
-                CopyEncoding::Csv { escape, .. } => self.escaped = self.quoted && byte == escape,
-                CopyEncoding::Text | CopyEncoding::Binary => self.escaped = byte == b'\\',
-            }
-        }
-        self.offset = data.len();
-        None
-    }
-}
-
 impl<'a> Decoder<'a> {
     pub(super) fn new(
+        table: &'a str,
         format: &'a CopyFormat,
         columns: &'a [OutputColumn],
         zone: Zone,
         lease: &'a mut Lease,
     ) -> Self {
         Decoder {
+            table,
+            transcoder: (!format.charset.is_utf8()).then(|| format.charset.transcoder()),
+            bad_character: None,
+            quoted_lines: 0,
+            lines: Vec::new(),
             format,
             columns,
             zone,
@@ -159,14 +127,28 @@ impl<'a> Decoder<'a> {
         if self.ended {
             return self.check_after_end(data);
         }
-        self.pending.extend_from_slice(data);
-        self.wire_bytes += data.len();
+        self.receive(data, false);
         if let Some(growth) = self.pending.len().checked_sub(self.pending_leased) {
             self.room.cover(growth)?;
             self.room.held += growth;
             self.pending_leased += growth;
         }
         self.take_records(false)
+    }
+
+    /// Adds `data` to what is pending, as UTF-8.
+    fn receive(&mut self, data: &[u8], is_last: bool) {
+        let before = self.pending.len();
+        match &mut self.transcoder {
+            None => self.pending.extend_from_slice(data),
+            Some(_) if self.bad_character.is_some() => {}
+            Some(transcoder) => {
+                let (text, outcome) = transcoder.convert(data, is_last);
+                self.pending.extend_from_slice(text.as_bytes());
+                self.bad_character = outcome.err();
+            }
+        }
+        self.wire_bytes += self.pending.len() - before;
     }
 
     fn take_records(&mut self, is_all: bool) -> Result<()> {
@@ -178,6 +160,9 @@ impl<'a> Decoder<'a> {
                 self.is_paused = true;
                 break;
             }
+        }
+        if let Some(error) = self.bad_character.clone().filter(|_| !self.ended && !self.is_paused) {
+            return Err(self.locate(error));
         }
         // The room of a very long line is needed for its row.
         if self.pending_leased > LONG_LINE_BYTES.max(4 * self.pending.len()) {
@@ -207,14 +192,18 @@ impl<'a> Decoder<'a> {
     }
 
     /// The rows so far. The lease stays as large, for those that will take their place.
-    pub(super) fn take(&mut self) -> Vec<Row> {
+    pub(super) fn take(&mut self) -> Batch {
         self.room.lease.release(&self.rows);
         self.room.held -= Lease::weight(&self.rows);
         self.wire_bytes = 0;
-        std::mem::take(&mut self.rows)
+        Batch {
+            rows: std::mem::take(&mut self.rows).into(),
+            lines: std::mem::take(&mut self.lines),
+        }
     }
 
-    pub(super) fn finish(mut self) -> Result<Vec<Row>> {
+    pub(super) fn finish(mut self) -> Result<Batch> {
+        self.receive(&[], true);
         self.take_records(true)?;
         if !self.ended {
             let rest = self.pending.split();
@@ -222,20 +211,26 @@ impl<'a> Decoder<'a> {
                 CopyEncoding::Binary if self.records == 0 => Err(unsigned()),
                 _ if rest.is_empty() => Ok(()),
                 CopyEncoding::Binary => Err(malformed("unexpected EOF in COPY data")),
-                _ if self.search.quoted => Err(malformed("unterminated CSV quoted field")),
+                _ if self.search.quoted => check_encoding(&rest).and(Err(showing(
+                    malformed("unterminated CSV quoted field"),
+                    None,
+                    Some(&rest),
+                ))),
                 CopyEncoding::Text if rest == END_MARKER => Ok(()),
                 _ => self.line(&rest),
             };
             result.map_err(|error| self.locate(error))?;
         }
-        Ok(self.rows)
+        Ok(Batch { rows: self.rows.into(), lines: self.lines })
     }
 
     fn locate(&self, error: Error) -> Error {
-        let binary = self.format.encoding == CopyEncoding::Binary;
-        let place = format!("COPY data, line {}.", self.records + u64::from(!binary));
-        let detail = error.detail.as_ref().map_or(place.clone(), |more| format!("{place} {more}"));
-        error.with_detail(detail)
+        at_line(error, self.table, self.line_number())
+    }
+
+    /// The line that the record at hand starts on, counted from one.
+    fn line_number(&self) -> u64 {
+        self.records + self.quoted_lines + u64::from(self.format.encoding != CopyEncoding::Binary)
     }
 
     /// Takes one record from `pending`, if a whole one is there.
@@ -267,6 +262,7 @@ impl<'a> Decoder<'a> {
         }
         let usual = *self.search.ending.get_or_insert(ending);
         if ending != usual {
+            check_encoding(&self.pending[..end])?;
             let stray = if ending.starts_with(b"\r") && usual != b"\r" {
                 "carriage return"
             } else {
@@ -281,39 +277,112 @@ impl<'a> Decoder<'a> {
         decoded.map(|()| Some(end + ending.len()))
     }
 
+    /// Decodes a record of text or CSV. As in PostgreSQL, one of several lines is known by its last.
     fn line(&mut self, line: &[u8]) -> Result<()> {
-        if self.format.header && self.records == 0 {
-            return Ok(());
+        let newline = self.search.ending.map_or(b'\n', |ending| ending[0]);
+        let breaks = match self.format.encoding {
+            CopyEncoding::Csv { .. } if line.contains(&newline) => {
+                line.split(|&it| it == newline).count() - 1
+            }
+            _ => 0,
+        };
+        check_encoding(if self.format.compact { &[] } else { line })?;
+        self.quoted_lines += breaks as u64;
+        let decoded = match self.format.header && self.records == 0 {
+            true if self.format.matches_header => self.match_header(line),
+            true => Ok(()),
+            false => self.values(line).and_then(|values| self.keep(values)),
+        };
+        // It will be decoded again.
+        self.quoted_lines -= if self.lacks_room() { breaks as u64 } else { 0 };
+        decoded.map_err(|error| match line.starts_with("\u{feff}".as_bytes()) {
+            true => showing(error, None, Some(line))
+                .with_hint("The data starts with a byte order mark. Save it without one."),
+            false => showing(error, None, Some(line)),
+        })
+    }
+
+    /// Takes the next field of a line into `field`, and gives it as it was written.
+    fn next_field<'l>(
+        &self,
+        rest: &mut Option<&'l [u8]>,
+        field: &mut Vec<u8>,
+    ) -> Result<Option<&'l [u8]>> {
+        let Some(data) = *rest else { return Ok(None) };
+        field.clear();
+        let length = match self.format.encoding {
+            CopyEncoding::Csv { quote, escape } => {
+                csv_field(data, self.format.delimiter, quote, escape, field)
+            }
+            _ => text_field(data, self.format.delimiter, field)?,
+        };
+        *rest = data.get(length + 1..);
+        Ok(Some(&data[..length]))
+    }
+
+    fn count_fields(&self, line: &[u8]) -> Result<usize> {
+        let (mut rest, mut field, mut count) = (Some(line), Vec::new(), 0);
+        while self.next_field(&mut rest, &mut field)?.is_some() {
+            count += 1;
         }
+        Ok(count)
+    }
+
+    fn match_header(&self, line: &[u8]) -> Result<()> {
+        let (count, wanted) = (self.count_fields(line)?, self.columns.len());
+        if count != wanted {
+            return Err(malformed(format!(
+                "wrong number of fields in header line: got {count}, expected {wanted}"
+            )));
+        }
+        let (mut rest, mut field) = (Some(line), Vec::new());
+        for (nth, OutputColumn { name, .. }) in (1..).zip(self.columns) {
+            let is_null =
+                self.next_field(&mut rest, &mut field)? == Some(self.format.null.as_bytes());
+            let found = match is_null {
+                true => format!("null value (\"{}\")", self.format.null),
+                false if field == name.as_bytes() => continue,
+                false => format!("\"{}\"", String::from_utf8_lossy(&field)),
+            };
+            return Err(malformed(format!(
+                "column name mismatch in header line field {nth}: got {found}, expected \"{name}\""
+            )));
+        }
+        Ok(())
+    }
+
+    fn values(&mut self, line: &[u8]) -> Result<Vec<Value>> {
+        let extra = || malformed("extra data after last expected column");
         let mut values = Vec::with_capacity(self.columns.len());
-        let (mut field, mut leased) = (Vec::new(), 0);
-        let mut rest = Some(line);
-        for column in self.columns {
+        let (mut rest, mut field, mut leased) = (Some(line), Vec::new(), 0);
+        for (place, column) in self.columns.iter().enumerate() {
             let missing = || malformed(format!("missing data for column \"{}\"", column.name));
-            let data = rest.ok_or_else(missing)?;
-            field.clear();
-            let length = match self.format.encoding {
-                CopyEncoding::Csv { quote, escape } => {
-                    csv_field(data, self.format.delimiter, quote, escape, &mut field)
-                }
-                _ => text_field(data, self.format.delimiter, &mut field)?,
-            };
-            // The marker counts only as written, so quoting or escaping it gives the string.
-            let value = match &data[..length] == self.format.null.as_bytes() {
-                true => Value::Null,
-                // The marker has been unescaped to one byte.
-                false if self.format.compact && data.starts_with(COMPACT_MARKER) => {
-                    Value::parse_compact(&column.ty, &field[1..])?
-                }
-                false => Value::parse_text_in(&column.ty, utf8(&field)?, &self.zone)?,
-            };
-            values.push(self.room.cover_value(value, &mut leased)?);
-            rest = data.get(length + 1..);
+            let written = self.next_field(&mut rest, &mut field)?.ok_or_else(missing)?;
+            match self.value(place, written, &field) {
+                Ok(value) => values.push(self.room.cover_value(value, &mut leased)?),
+                // A stray delimiter is the likelier cause.
+                Err(_) if self.count_fields(line)? > self.columns.len() => return Err(extra()),
+                Err(error) => return Err(showing(error, Some(&column.name), Some(&field))),
+            }
         }
-        if rest.is_some() {
-            return Err(malformed("extra data after last expected column"));
+        if rest.is_some() { Err(extra()) } else { Ok(values) }
+    }
+
+    fn value(&self, place: usize, written: &[u8], field: &[u8]) -> Result<Value> {
+        let (format, ty) = (self.format, &self.columns[place].ty);
+        // The marker counts only as written, so quoting or escaping it gives the string.
+        let is_null = match written == format.null.as_bytes() {
+            true => !format.force_not_null.contains(&place),
+            false => format.force_null.contains(&place) && field == format.null.as_bytes(),
+        };
+        match is_null {
+            true => Ok(Value::Null),
+            // The marker has been unescaped to one byte.
+            false if format.compact && written.starts_with(COMPACT_MARKER) => {
+                Value::parse_compact(ty, &field[1..])
+            }
+            false => Value::parse_text_in(ty, utf8(field)?, &self.zone),
         }
-        self.keep(values)
     }
 
     /// Decodes a binary tuple, if all of it is there, and returns its length.
@@ -339,7 +408,10 @@ impl<'a> Decoder<'a> {
         }
         let (length, mut leased) = (self.pending.len() - data.len(), 0);
         let values = fields.into_iter().zip(self.columns).map(|(field, column)| {
-            let value = field.map(|bytes| Value::parse_binary(&column.ty, bytes));
+            let value = field.map(|bytes| {
+                Value::parse_binary(&column.ty, bytes)
+                    .map_err(|error| showing(error, Some(&column.name), None))
+            });
             self.room.cover_value(value.unwrap_or(Ok(Value::Null))?, &mut leased)
         });
         let values = values.collect::<Result<_>>()?;
@@ -351,8 +423,19 @@ impl<'a> Decoder<'a> {
         let row: Row = values.into_iter().collect();
         self.room.hold(Lease::weight(std::slice::from_ref(&row)))?;
         self.rows.push(row);
+        self.lines.push(self.line_number());
         Ok(())
     }
+}
+
+fn check_encoding(line: &[u8]) -> Result<()> {
+    utf8(line).map(drop).map_err(|error| match line.contains(&0) {
+        true => {
+            error.with_hint("The data may be in UTF-16, which COPY cannot read. Save it as UTF-8.")
+        }
+        false => error
+            .with_hint("If the data is not in UTF-8, name its encoding, as in ENCODING 'WIN1252'."),
+    })
 }
 
 fn unsigned() -> Error {
@@ -375,56 +458,6 @@ fn binary_header(data: &[u8]) -> Result<Option<usize>> {
     Ok((rest.len() >= extension).then(|| data.len() - rest.len() + extension))
 }
 
-/// Unescapes the text field that `data` starts with into `field`, and returns its length in `data`.
-fn text_field(data: &[u8], delimiter: u8, field: &mut Vec<u8>) -> Result<usize> {
-    let mut rest = data;
-    loop {
-        let (byte, length) = match *rest {
-            [] | [b'\\'] => return Ok(data.len()),
-            [byte, ..] if byte == delimiter => return Ok(data.len() - rest.len()),
-            [b'\\', b'.', ..] => {
-                return Err(malformed("end-of-copy marker is not alone on its line"));
-            }
-            [b'\\', b'0'..=b'7', ..] => numeric_escape(rest, 1, 8),
-            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => numeric_escape(rest, 2, 16),
-            [b'\\', letter, ..] => {
-                let control = b"btnvfr".iter().position(|&known| known == letter);
-                (control.map_or(letter, |index| 0x08 + index as u8), 2)
-            }
-            [byte, ..] => (byte, 1),
-        };
-        field.push(byte);
-        rest = &rest[length..];
-    }
-}
-
-/// The byte and the length of `\123` or `\x53`, whose digits come after `prefix` bytes.
-fn numeric_escape(data: &[u8], prefix: usize, radix: u32) -> (u8, usize) {
-    let digits =
-        data.iter().take(4).skip(prefix).map_while(|&byte| char::from(byte).to_digit(radix));
-    let (value, length) =
-        digits.fold((0, prefix), |(value, n), digit| (value * radix + digit, n + 1));
-    (value as u8, length)
-}
-
-/// Unquotes the CSV field that `data` starts with into `field`, and returns its length in `data`.
-fn csv_field(data: &[u8], delimiter: u8, quote: u8, escape: u8, field: &mut Vec<u8>) -> usize {
-    let (mut offset, mut quoted) = (0, false);
-    loop {
-        match data[offset..] {
-            [] => return offset,
-            [byte, ..] if byte == delimiter && !quoted => return offset,
-            [byte, next, ..] if quoted && byte == escape && (next == quote || next == escape) => {
-                field.push(next);
-                offset += 1;
-            }
-            [byte, ..] if byte == quote => quoted = !quoted,
-            [byte, ..] => field.push(byte),
-        }
-        offset += 1;
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use weir_types::Type;
@@ -437,7 +470,18 @@ mod tests {
     fn format(encoding: CopyEncoding) -> CopyFormat {
         let text = encoding == CopyEncoding::Text;
         let (delimiter, null) = if text { (b'\t', "\\N") } else { (b',', "") };
-        CopyFormat { encoding, delimiter, null: null.to_owned(), header: false, compact: false }
+        CopyFormat {
+            encoding,
+            delimiter,
+            null: null.to_owned(),
+            header: false,
+            matches_header: false,
+            charset: <_>::default(),
+            force_quote: Vec::new(),
+            force_null: Vec::new(),
+            force_not_null: Vec::new(),
+            compact: false,
+        }
     }
 
     fn columns() -> Vec<OutputColumn> {
@@ -449,9 +493,9 @@ mod tests {
     fn decode(format: &CopyFormat, data: &[u8], piece: usize) -> Result<Vec<Row>> {
         let columns = columns();
         let mut lease = weir_session::Budget::new(1 << 16).lease();
-        let mut decoder = Decoder::new(format, &columns, Zone::default(), &mut lease);
+        let mut decoder = Decoder::new("t", format, &columns, Zone::default(), &mut lease);
         data.chunks(piece).try_for_each(|piece| decoder.push(piece))?;
-        decoder.finish()
+        Ok(decoder.finish()?.rows.to_vec())
     }
 
     fn row(id: i64, body: Option<&str>) -> Row {
@@ -489,7 +533,7 @@ mod tests {
             for piece in [100, 30_000, data.len()] {
                 let budget = weir_session::Budget::new(BUDGET);
                 let (mut lease, mut taken, mut refusals) = (budget.lease(), Vec::new(), 0);
-                let mut decoder = Decoder::new(&format, &columns, Zone::default(), &mut lease);
+                let mut decoder = Decoder::new("t", &format, &columns, Zone::default(), &mut lease);
                 for mut piece in data.chunks(piece) {
                     // It gets nothing but what it has waited for.
                     while budget
@@ -498,13 +542,13 @@ mod tests {
                         .is_err()
                     {
                         assert!(decoder.lacks_room());
-                        taken.extend(decoder.take());
+                        taken.extend_from_slice(&decoder.take().rows);
                         let (lease, bytes) = decoder.room_wanted();
                         lease.resize(bytes).unwrap();
                         (piece, refusals) = (&[], refusals + 1);
                     }
                 }
-                taken.extend(decoder.finish().unwrap());
+                taken.extend_from_slice(&decoder.finish().unwrap().rows);
                 assert!(taken == rows && refusals > 0, "{encoding:?} by {piece}");
             }
         }

@@ -3,10 +3,10 @@
 use bytes::{BufMut, BytesMut};
 use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
 use weir_types::datetime::Zone;
-use weir_types::{Type, Value};
+use weir_types::{Result, Type, Value, utf8};
 
 use super::{COMPACT_MARKER, SIGNATURE};
-use crate::backend::put_field;
+use crate::backend::{Output, put_field};
 
 pub(super) struct Encoder<'a> {
     format: &'a CopyFormat,
@@ -29,7 +29,7 @@ impl<'a> Encoder<'a> {
             if index > 0 {
                 out.put_u8(self.format.delimiter);
             }
-            self.escape(column.name.as_bytes(), out);
+            self.escape(column.name.as_bytes(), false, out);
         }
         out.put_u8(b'\n');
     }
@@ -52,17 +52,34 @@ impl<'a> Encoder<'a> {
                 out.put_slice(self.format.null.as_bytes());
             } else if let Value::Bytes(form) = value
                 && self.format.compact
-                && column.ty != Type::Bytea
+                && !matches!(column.ty, Type::Bytea | Type::Inet | Type::Cidr)
             {
                 out.put_slice(COMPACT_MARKER);
-                self.escape(form, out);
+                self.escape(form, false, out);
             } else {
                 self.scratch.clear();
                 value.write_text_in(&column.ty, &self.zone, &mut self.scratch);
-                self.escape(&self.scratch, out);
+                self.escape(&self.scratch, self.format.force_quote.contains(&index), out);
             }
         }
         out.put_u8(b'\n');
+    }
+
+    /// Sends the line that `write` makes, in the encoding that was asked for.
+    pub(super) fn send(
+        &mut self,
+        output: &mut Output,
+        write: impl FnOnce(&mut Self, &mut BytesMut),
+    ) -> Result<()> {
+        if self.format.charset.is_utf8() {
+            output.frame(b'd', |body| write(self, body));
+            return Ok(());
+        }
+        let mut line = BytesMut::new();
+        write(self, &mut line);
+        let encoded = self.format.charset.encode(utf8(&line)?)?;
+        output.frame(b'd', |body| body.put_slice(&encoded));
+        Ok(())
     }
 
     pub(super) fn binary_trailer(&mut self, out: &mut BytesMut) {
@@ -79,7 +96,7 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    fn escape(&self, field: &[u8], out: &mut BytesMut) {
+    fn escape(&self, field: &[u8], is_forced: bool, out: &mut BytesMut) {
         let delimiter = self.format.delimiter;
         let CopyEncoding::Csv { quote, escape } = self.format.encoding else {
             for &byte in field {
@@ -94,7 +111,7 @@ impl<'a> Encoder<'a> {
         let ambiguous = field == self.format.null.as_bytes()
             || (self.columns.len() == 1 && field == b"\\.")
             || field.iter().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(byte));
-        if !ambiguous {
+        if !ambiguous && !is_forced {
             return out.put_slice(field);
         }
         out.put_u8(quote);

@@ -1,14 +1,17 @@
 //! The COPY sub-protocol. Rows coming in are gathered whole and written by one statement or, if they
 //! are too many, staged in batches. Either way a COPY that fails changes nothing. Rows going out stream.
 
+mod blame;
 mod decode;
 mod encode;
+mod fields;
 
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
-use weir_plan::{CopyEncoding, CopyFormat};
+use weir_plan::{CopyEncoding, CopyFormat, CopyIn};
 use weir_session::{CopyOut, Copying, Lease, Load, Tag, pace};
 use weir_types::{Error, Result, Row, SqlState, aside, compact_row};
 
+pub(crate) use self::blame::Batch;
 use self::decode::Decoder;
 use self::encode::Encoder;
 use crate::backend::Signal;
@@ -34,15 +37,18 @@ const BATCH_BYTES: usize = 1 << 20;
 
 /// All the rows of a COPY.
 pub(crate) enum Copied {
-    Held(Vec<Row>),
+    Held(Batch),
     Staged(Box<Load>),
 }
 
-async fn stage(load: &mut Load, rows: &[Row]) -> Result<()> {
+async fn stage(load: &mut Load, copy: &CopyIn, taken: Batch) -> Result<()> {
+    let rows = &taken.rows;
     let bytes: usize = rows.iter().map(Row::heap_size).sum();
     let batches = bytes.div_ceil(BATCH_BYTES).max(1);
     for batch in rows.chunks(rows.len().div_ceil(batches).clamp(1, BATCH_ROWS)) {
-        load.add(batch).await?;
+        if let Err(error) = load.add(batch).await {
+            return Err(taken.blame(copy, error).await);
+        }
     }
     Ok(())
 }
@@ -54,8 +60,13 @@ impl Connection {
         let (format, count, formats) = formats(&copy.format, copy.fields.len());
         self.wire.output.message(CopyInResponse::new(format, count, formats));
         self.wire.flush().await?;
-        let mut decoder =
-            Decoder::new(&copy.format, &copy.fields, self.session.zone().clone(), lease);
+        let mut decoder = Decoder::new(
+            &copy.bound.name,
+            &copy.format,
+            &copy.fields,
+            self.session.zone().clone(),
+            lease,
+        );
         let mut load: Option<Box<Load>> = None;
         loop {
             let Some(frame) = self.wire.take_frame()? else {
@@ -71,7 +82,7 @@ impl Connection {
                         match (pushed, &mut load) {
                             // A load cannot be run again, so it waits. A restore must take whatever was written.
                             (Err(_), Some(load)) if decoder.lacks_room() => {
-                                stage(load, &decoder.take()).await?;
+                                stage(load, copy, decoder.take()).await?;
                                 let (lease, bytes) = decoder.room_wanted();
                                 Box::pin(load.make_room(lease, bytes)).await?;
                             }
@@ -90,13 +101,13 @@ impl Connection {
                         || gathered.wire_bytes >= BATCH_BYTES
                         || gathered.memory_bytes >= 2 * BATCH_BYTES;
                     if let Some(load) = load.as_mut().filter(|_| is_full) {
-                        stage(load, &decoder.take()).await?;
+                        stage(load, copy, decoder.take()).await?;
                     }
                 }
                 Message::CopyDone => {
                     let rows = decoder.finish()?;
                     let Some(mut load) = load else { return Ok(Copied::Held(rows)) };
-                    stage(&mut load, &rows).await?;
+                    stage(&mut load, copy, rows).await?;
                     return Ok(Copied::Staged(load));
                 }
                 Message::CopyFail(reason) => {
@@ -121,7 +132,7 @@ impl Connection {
         self.wire.output.message(CopyOutResponse::new(whole, count, formats));
         let mut encoder = Encoder::new(&format, &columns, self.session.zone().clone());
         if format.header {
-            self.wire.output.frame(b'd', |body| encoder.header(body));
+            encoder.send(&mut self.wire.output, |encoder, line| encoder.header(line))?;
         }
         let (mut count, mut delivery) =
             (0, crate::wire::Delivery::of(&rows, self.session.budget()));
@@ -133,8 +144,10 @@ impl Connection {
                 let row = compacted.as_deref().unwrap_or(row);
                 let fuel = delivery.admit(row, &columns, &mut self.session).await?;
                 let values = (0..columns.len()).map(|index| &row[index]);
-                let encode = || self.wire.output.frame(b'd', |body| encoder.row(values, body));
-                aside::if_over(fuel, encode).await;
+                let encode = || {
+                    encoder.send(&mut self.wire.output, |encoder, line| encoder.row(values, line))
+                };
+                aside::if_over(fuel, encode).await?;
                 count += 1;
             } else {
                 delivery.leave_room();

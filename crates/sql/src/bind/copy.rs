@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, DefElem};
-use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{
     CopyEncoding, CopyFormat, CopyIn, ObjectId, OutputColumn, Premise, Privilege, Sequence,
 };
-use weir_types::{Error, Result};
+use weir_types::{Charset, Error, Result};
 
 use super::Binder;
 use super::query::Rows;
@@ -16,6 +16,7 @@ use crate::Statement;
 use crate::ast::{self, bail, cast, refuse};
 
 const MAX_NULL_BYTES: usize = 256;
+const ONLY_CSV: [&str; 5] = ["quote", "escape", "force_quote", "force_null", "force_not_null"];
 
 impl Binder<'_> {
     pub(super) fn copy(&mut self, copy: &CopyStmt) -> Result<Statement> {
@@ -43,8 +44,9 @@ impl Binder<'_> {
             }
             _ => return Err(Error::unsupported("COPY of the rows that a write returns")),
         };
-        let (format, rows) = (format(&copy.options)?, self.with_names_for_oids(rows)?);
+        let rows = self.with_names_for_oids(rows)?;
         let query = self.finish(rows)?;
+        let format = format(copy, &query.columns)?;
         Ok(self.with_steps(Statement::CopyOut { query, shared: Vec::new(), format }))
     }
 
@@ -53,14 +55,17 @@ impl Binder<'_> {
         let (mut row, mut fields) = (self.defaults(table)?, Vec::new());
         let listed = self.listed_columns(table, &ast::names(&copy.attlist)?)?;
         self.need_first(ObjectId::Table(table.id), Privilege::Insert);
-        let format = format(&copy.options)?;
         self.rely_on(copy.attlist.is_empty().then_some(Premise::Columns(table.id)));
         self.take_defaults(table, |column| listed.contains(&column));
         for number in listed {
             let column = &table.columns[number];
             row[number] = column.rounded(Expr::Column(fields.len()));
-            fields.push(OutputColumn { name: column.name.clone(), ty: column.ty.clone() });
+            fields.push(OutputColumn {
+                name: column.name.clone(),
+                ty: column.ty.refreshed(&self.resolver.enums.current),
+            });
         }
+        let format = format(copy, &fields)?;
         let sequences = self.sequences_of(&row);
         Ok(CopyIn { table: table.id, bound: table.clone(), fields, row, sequences, format })
     }
@@ -79,9 +84,9 @@ impl Binder<'_> {
     }
 }
 
-fn format(nodes: &[Node]) -> Result<CopyFormat> {
+fn format(copy: &CopyStmt, fields: &[OutputColumn]) -> Result<CopyFormat> {
     let mut options: Vec<&DefElem> = Vec::new();
-    for node in nodes {
+    for node in &copy.options {
         let option = cast!(node, DefElem);
         check_option(option)?;
         if options.iter().any(|earlier| earlier.defname == option.defname) {
@@ -101,7 +106,7 @@ fn format(nodes: &[Node]) -> Result<CopyFormat> {
             let quote = byte("quote", b'"')?;
             (CopyEncoding::Csv { quote, escape: byte("escape", quote)? }, b',', "")
         }
-        "text" | "binary" if let Some(option) = given("quote").or(given("escape")) => {
+        "text" | "binary" if let Some(option) = ONLY_CSV.into_iter().find_map(given) => {
             bail!(FEATURE_NOT_SUPPORTED, "COPY {} available only in CSV mode", option.defname)
         }
         "text" => (CopyEncoding::Text, b'\t', "\\N"),
@@ -122,22 +127,66 @@ fn format(nodes: &[Node]) -> Result<CopyFormat> {
     if clashes || null.as_bytes().contains(&delimiter) {
         bail!(INVALID_PARAMETER_VALUE, "COPY delimiter cannot be \"{}\"", char::from(delimiter));
     }
-    refuse(text("header").is_ok_and(|h| h.as_deref() == Some("match")), "HEADER MATCH")?;
-    let header = given("header").map(ast::option_flag).transpose()?.unwrap_or(false);
+    let matches_header =
+        matches!(text("header"), Ok(Some(word)) if word.eq_ignore_ascii_case("match"));
+    let header = matches_header || given("header").map(ast::option_flag).transpose()? == Some(true);
+    let is_for_input = matches_header || given("force_null").or(given("force_not_null")).is_some();
+    refuse(is_for_input && !copy.is_from, "HEADER MATCH, FORCE_NULL or FORCE_NOT_NULL in COPY TO")?;
+    refuse(given("force_quote").is_some() && copy.is_from, "FORCE_QUOTE in COPY FROM")?;
+    let charset = text("encoding")?.map_or(Ok(Charset::default()), |name| Charset::named(&name))?;
+    // As in PostgreSQL, the option has no bearing on binary data.
+    let charset = if encoding == CopyEncoding::Binary { Charset::default() } else { charset };
+    let listed = |name| given(name).map_or(Ok(Vec::new()), |option| listed_fields(option, fields));
+    let (force_quote, force_null, force_not_null) =
+        (listed("force_quote")?, listed("force_null")?, listed("force_not_null")?);
     let compact = given("weir_compact").map(ast::option_flag).transpose()?.unwrap_or(false);
     refuse(compact && options.len() > 1, "weir_compact with another COPY option")?;
-    Ok(CopyFormat { encoding, delimiter, null, header, compact })
+    Ok(CopyFormat {
+        encoding,
+        delimiter,
+        null,
+        header,
+        matches_header,
+        charset,
+        force_quote,
+        force_null,
+        force_not_null,
+        compact,
+    })
+}
+
+/// The places of the `fields` that an option names.
+fn listed_fields(option: &DefElem, fields: &[OutputColumn]) -> Result<Vec<usize>> {
+    let names = match option.arg.as_deref().map(ast::node).transpose()? {
+        Some(NodeEnum::AStar(_)) => return Ok((0..fields.len()).collect()),
+        Some(NodeEnum::List(list)) => ast::names(&list.items)?,
+        _ => bail!(
+            INVALID_PARAMETER_VALUE,
+            "argument to option \"{}\" must be a list of column names",
+            option.defname
+        ),
+    };
+    let place = |name: &str| match fields.iter().position(|field| field.name == name) {
+        Some(place) => Ok(place),
+        None => bail!(
+            INVALID_COLUMN_REFERENCE,
+            "{} column \"{name}\" not referenced by COPY",
+            option.defname.to_uppercase()
+        ),
+    };
+    names
+        .into_iter()
+        .map(place)
+        .collect::<Result<std::collections::BTreeSet<_>>>()
+        .map(Vec::from_iter)
 }
 
 fn check_option(option: &DefElem) -> Result<()> {
     match option.defname.as_str() {
-        "format" | "delimiter" | "null" | "header" | "quote" | "escape" | "weir_compact" => Ok(()),
+        "format" | "delimiter" | "null" | "header" | "encoding" | "weir_compact" => Ok(()),
+        name if ONLY_CSV.contains(&name) => Ok(()),
         // Weir's rows never need vacuuming, which is all that freezing asks for.
         "freeze" => ast::option_flag(option).map(drop),
-        "encoding" => {
-            let name = ast::option_text(option)?.to_lowercase().replace('-', "");
-            refuse(name != "utf8", "an encoding other than UTF8")
-        }
         other => Err(Error::unsupported(format!("the COPY option {other}"))),
     }
 }
