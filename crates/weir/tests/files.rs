@@ -1,0 +1,228 @@
+//! Files as people save them, given to `COPY` and `weir migrate`, and the places that errors name.
+
+use std::io::{Read, Write};
+use std::process::Command;
+
+use postgres::error::ErrorPosition;
+use postgres::{Client, SimpleQueryMessage};
+use weir_harness::{Cluster, Options, Postgres};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+
+fn start() -> Cluster {
+    Cluster::start(Options { voters: 1, workers: 1, ..Options::new(WEIR) }).unwrap()
+}
+
+fn rows(client: &mut Client, sql: &str) -> String {
+    let row = |message: &SimpleQueryMessage| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some(Vec::from_iter((0..row.len()).map(|at| row.get(at).unwrap_or("NULL"))).join("|"))
+        }
+        _ => None,
+    };
+    Vec::from_iter(client.simple_query(sql).unwrap().iter().filter_map(row)).join(" ")
+}
+
+/// Fails unless `observe` sees the same on Weir as on PostgreSQL.
+fn agree(observe: impl Fn(&mut Client) -> Vec<String>) {
+    let (cluster, postgres) = (start(), Postgres::start().unwrap());
+    let [ours, theirs] =
+        [cluster.workers[0].connect().unwrap(), postgres.connect().unwrap()].map(|mut client| {
+            client
+                .batch_execute("CREATE TABLE t (id int PRIMARY KEY CHECK (id < 9), s text)")
+                .unwrap();
+            observe(&mut client)
+        });
+    let differing = ours.iter().zip(&theirs).filter(|(ours, theirs)| ours != theirs);
+    let differing =
+        Vec::from_iter(differing.map(|(a, b)| format!("Weir:       {a}\nPostgreSQL: {b}")));
+    assert!(differing.is_empty(), "\n{}", differing.join("\n"));
+}
+
+/// The text of a line that broke a constraint is left out, since Weir shows only its values.
+fn place_of(error: &postgres::error::DbError) -> Option<&str> {
+    let place = error.where_()?;
+    if error.code().code().starts_with("23") { place.split(':').next() } else { Some(place) }
+}
+
+#[test]
+fn copy_reads_what_postgres_reads_and_names_the_same_lines() {
+    let files: &[(&str, &[u8])] = &[
+        ("HEADER", b"\xff\xfei\0d\0,\0s\0\r\0\n\x001\0,\0a\0"),
+        ("HEADER", b"\xff\xfei\0d\0"),
+        ("HEADER", b"i\0d\0"),
+        ("HEADER", b"\xef\xbb\xbfid,s\r\n1,a\r\n"),
+        ("HEADER", b"id,caf\xe9\n1,a\n"),
+        ("HEADER off", b"\xef\xbb\xbf1,a\n"),
+        ("HEADER MATCH", b"id,\"s\"\n1,a"),
+        ("HEADER MATCH", b"\xef\xbb\xbfid,s\n1,a\n"),
+        ("HEADER MATCH", b"id,S\n1,a\n"),
+        ("HEADER MATCH", b"id,\n1,a\n"),
+        ("HEADER MATCH", b"id;s\n1;a\n"),
+        ("ENCODING 'WIN1252'", b"1,caf\xe9 \x80\n"),
+        ("ENCODING 'windows-1252'", b"1,a\n2,\x81\n3,c\n"),
+        ("ENCODING 'latin1'", b"1,caf\xe9 \x80\n"),
+        ("ENCODING 'SJIS'", b"1,\x95\x5c\x8e\xa6\n"),
+        ("ENCODING 'SJIS'", b"1,a\n2,\x95"),
+        ("FORCE_NULL (s)", b"1,\"\"\n2,\n"),
+        ("FORCE_NOT_NULL (s)", b"1,\"\"\n2,\n"),
+        ("HEADER", b"id,s\n1,\"a\nb\"\nx,c\n"),
+        ("HEADER", b"id,s\n1,a\n\n2,b\n"),
+        ("HEADER", b"id,s\nx,a,b\n"),
+        ("HEADER", b"id,s\n1,a\r\n"),
+        ("HEADER", b"id,s\n1,a\n,b\n"),
+        ("HEADER", b"id,s\n1,a\n9,b\n"),
+        ("HEADER", b"id,s\n1,a\n2,b\n1,c\n"),
+    ];
+    agree(|client| {
+        let load = |(options, data): &(&str, &[u8])| {
+            let mut writer =
+                client.copy_in(&format!("COPY t FROM STDIN (FORMAT csv, {options})")).unwrap();
+            data.chunks(1)
+                .for_each(|byte| writer.write_all(byte).and_then(|()| writer.flush()).unwrap());
+            let error = writer.finish().err();
+            let error =
+                error.as_ref().map(|it| it.as_db_error().map(|it| (it.code(), place_of(it))));
+            format!(
+                "{}: {error:?} {}",
+                data.escape_ascii(),
+                rows(client, "SELECT * FROM t ORDER BY id; DELETE FROM t")
+            )
+        };
+        let mut seen = Vec::from_iter(files.iter().map(load));
+        let (out, mut bytes) = (
+            "COPY (SELECT 'é', 1) TO STDOUT (FORMAT csv, ENCODING 'LATIN9', FORCE_QUOTE *)",
+            Vec::new(),
+        );
+        client.copy_out(out).unwrap().read_to_end(&mut bytes).unwrap();
+        seen.push(bytes.escape_ascii().to_string());
+        seen
+    });
+}
+
+#[test]
+fn every_byte_of_a_code_page_is_the_same_character() {
+    let names = "LATIN1 LATIN2 LATIN3 LATIN4 LATIN6 LATIN7 LATIN8 LATIN9 LATIN10 ISO_8859_5 ISO_8859_6 ISO_8859_7 \
+                 ISO_8859_8 KOI8R WIN866 WIN874 WIN1250 WIN1251 WIN1252 WIN1253 WIN1254 WIN1256 WIN1257 WIN1258";
+    agree(|client| {
+        let convert = client.prepare("SELECT convert_from($1, $2)").unwrap();
+        let read = |(name, byte): (&str, u8)| {
+            let row = client.query_one(&convert, &[&vec![byte], &name]);
+            format!(
+                "{name} {byte:x} {:?}",
+                row.as_ref().map(|row| row.get::<_, &str>(0)).map_err(|error| error.code())
+            )
+        };
+        names
+            .split(' ')
+            .flat_map(|name| (0x7f..=0xff).map(move |byte| (name, byte)))
+            .map(read)
+            .collect()
+    });
+}
+
+#[test]
+fn errors_have_the_same_positions() {
+    let statements = [
+        "SELECT 'é', absent FROM t",
+        "SELECT 'é'; -- Ünï\n SELECT id FROM t WHERE s + 1 > 2",
+        "SELECT lower(id) FROM t",
+        "SELECT * FROM t JOIN absent USING (id)",
+        "SELECT 'x'::int",
+        "SELECT 1::absent",
+        "SELECT 1 FROM t WHERE id = 'x'",
+        "SELECT 1 FROM t WHERE s",
+        "INSERT INTO absent VALUES (1)",
+        "INSERT INTO t (id, absent) VALUES (1, 2)",
+        "INSERT INTO t VALUES (1, 'a'), ('x', 'b')",
+        "UPDATE t SET absent = 1",
+        "DELETE FROM absent",
+        "CREATE TABLE u (id int PRIMARY KEY, a absent)",
+        "CREATE VIEW v AS\nSELECT id,\n  absent FROM t",
+        "CREATE TABLE u (id int PRIMARY KEY CHECK (absent > 0))",
+        "select 'é,', 1, 2,, 3, 4",
+        "select 1; selec 2",
+        "SELECT (1)) + (2)",
+        "SELECT 1 FROM",
+        "SELECT 1, 'open",
+    ];
+    agree(|client| {
+        let place = |sql: &&str| match client
+            .batch_execute(sql)
+            .unwrap_err()
+            .as_db_error()
+            .unwrap()
+            .position()
+        {
+            Some(ErrorPosition::Original(position)) => format!("{sql}: {position}"),
+            _ => format!("{sql}: nowhere"),
+        };
+        statements.iter().map(place).collect()
+    });
+}
+
+/// Runs a file that has this name and these bytes. Gives what is said of its failure, if it fails.
+fn migrate(cluster: &Cluster, name: &str, bytes: &[u8], options: &[&str]) -> Result<(), String> {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join(name), bytes).unwrap();
+    let url = format!("--url=postgresql://weir@{}/weir", cluster.workers[0].sql());
+    let output = Command::new(WEIR)
+        .current_dir(&folder)
+        .args(["migrate", name, &url])
+        .args(options)
+        .output()
+        .unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+}
+
+#[test]
+fn migrate_goes_on_from_where_it_stopped_and_runs_nothing_twice() {
+    let cluster = start();
+    let client = &mut cluster.workers[0].connect().unwrap();
+    let run = |text: &str| migrate(&cluster, "a.sql", text.as_bytes(), &[]);
+    let broken = "SET timezone = 'Asia/Tokyo';
+        CREATE TABLE t (id serial PRIMARY KEY, s text);
+        INSERT INTO t (s) VALUES ('a'); CREATE INDEX CONCURRENTLY ON t (s);
+        BEGIN; INSERT INTO t VALUES (10, 'b');
+        INSERT INTO t -- The next line is the faulty one.
+          VALUES (11, absent('timezone'));
+        COMMIT;\n";
+    for _ in 0..2 {
+        let said = run(broken).unwrap_err();
+        assert!(said.contains("a.sql:6"), "{said}");
+        assert_eq!(rows(client, "SELECT s FROM t"), "a");
+    }
+    let mended = broken.replace("absent", "current_setting");
+    let longer = format!(
+        "-- More.\r\n{}UPDATE t SET s = s || '!' -- The end.",
+        mended.replace('\n', "\r\n")
+    );
+    [&mended, &mended, &longer, &longer, &mended].iter().for_each(|text| run(text).unwrap());
+    let said = run(&longer.replace("'a'", "'z'")).unwrap_err();
+    assert!(said.contains("a.sql:4: the statements from here on have been edited"), "{said}");
+    assert_eq!(rows(client, "SELECT s FROM t ORDER BY id"), "a! b! Asia/Tokyo!");
+    assert_eq!(rows(client, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), "2");
+}
+
+#[test]
+fn migrate_reads_files_as_psql_does() {
+    let cluster = start();
+    let dump = "\u{feff}\\restrict key\r\nCREATE TABLE t (id int PRIMARY KEY, s text);\r\nCOPY t (id, s)\r\nFROM stdin;\r\n\
+                1\tit's; --\r\n2\t\\N\r\n\\.\r\nINSERT INTO t VALUES (3, 'from stdin;\n\\x');\r\n\\unrestrict key";
+    migrate(&cluster, "dump.sql", dump.as_bytes(), &[]).unwrap();
+    let latin = b"SELECT 1;\nINSERT INTO t VALUES (4, 'caf\xe9');";
+    let faulty: [(&[u8], &str); 5] = [
+        (latin, "x.sql:2: not UTF8"),
+        (b"\xff\xfeS\0", "x.sql:1: not UTF8"),
+        (b"DELETE FROM t;\n\nSELECT 1,\n,2;", "x.sql:4: 42601"),
+        (b"DELETE FROM t;\n\\i other.sql\n", "x.sql:2: 0A000"),
+        (b"COPY t FROM stdin;\n5\ta\nx\tb\n\\.\n", "x.sql:3"),
+    ];
+    for (bytes, expected) in faulty {
+        let said = migrate(&cluster, "x.sql", bytes, &[]).unwrap_err();
+        assert!(said.contains(expected), "{said}");
+    }
+    migrate(&cluster, "x.sql", latin, &["--encoding=latin1"]).unwrap();
+    let client = &mut cluster.workers[0].connect().unwrap();
+    assert_eq!(rows(client, "SELECT s FROM t ORDER BY id"), "it's; -- NULL from stdin;\n\\x café");
+}
