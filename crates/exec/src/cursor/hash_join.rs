@@ -105,7 +105,7 @@ impl<'a> HashJoin<'a> {
         if *kind != if is_left { SeekKind::InLeft } else { SeekKind::InRight } {
             return Ok(Keys::One(with(&value)));
         }
-        let elements = value.as_array().unwrap_or_default();
+        let elements = weir_types::array::flattened(value.as_array().unwrap_or_default());
         Ok(Keys::Several(elements.iter().filter_map(with).sorted().dedup().collect()))
     }
 
