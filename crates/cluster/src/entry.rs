@@ -52,6 +52,34 @@ pub struct SubmissionId {
     pub sequence: u64,
 }
 
+/// A session, or one of Weir's own jobs, as the lock table knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LockOwner {
+    /// The session's pid, or 0.
+    pub pid: i32,
+    /// No other owner has it.
+    pub id: SubmissionId,
+}
+
+impl LockOwner {
+    /// One that sorts before all others.
+    pub const MIN: LockOwner =
+        LockOwner { pid: i32::MIN, id: SubmissionId { origin: 0, sequence: 0 } };
+}
+
+/// The locks that a submission comes with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockHolder {
+    /// Whose they are. They are not in its way.
+    pub owner: LockOwner,
+    /// Counts that owner's transactions.
+    pub transaction: u64,
+    /// Whether it relies on any, and so must be refused if they have been lost.
+    pub has_locks: bool,
+    /// Whether the transaction's locks are released if it is accepted.
+    pub ends: bool,
+}
+
 /// A request to append to the log. One with nothing but reads only validates them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Submission {
@@ -76,6 +104,10 @@ pub struct Submission {
     pub amendments: Vec<Amendment>,
     /// What follows from its changes for the stored tables.
     pub derived: Derived,
+    /// What it read at earlier snapshots, each with its position. That must not have changed either.
+    pub earlier_reads: Vec<(Position, Vec<Read>)>,
+    /// Its locks, if it may have any.
+    pub holder: Option<LockHolder>,
     /// What it asks for if it conflicts.
     pub precedence: Option<Precedence>,
     /// Whether it stands for a commit that is yet to come, as one that is waiting for a migration. It then has its
@@ -120,6 +152,8 @@ impl Submission {
             changes: vec![],
             amendments: vec![],
             derived: Derived::default(),
+            earlier_reads: vec![],
+            holder: None,
             precedence: None,
             is_waiting: false,
         }
@@ -176,6 +210,8 @@ impl Submission {
             changes,
             amendments,
             derived,
+            earlier_reads: _,
+            holder: _,
             is_waiting: _,
         } = self;
         // An update that changed nothing at its snapshot may change the newer row that it is redone on.

@@ -21,7 +21,7 @@ mod status;
 mod tree;
 
 pub use controller::Controller;
-pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
+pub use entry::{Command, Entry, LockHolder, LockOwner, Precedence, Submission, SubmissionId};
 pub use lineage::{Lineage, Stamp, Term};
 pub use migration::{
     Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting,

@@ -5,6 +5,8 @@
 //! are written in the log beside the entry: they are then backed by a majority, and a delayed copy
 //! of a refused submission is refused again by any later leader.
 
+mod locking;
+
 use std::borrow::Borrow;
 use std::collections::{BTreeSet, VecDeque};
 use std::{fmt, sync::Arc};
@@ -25,6 +27,7 @@ use super::span::{Span, Token};
 use super::stored::{Builds, Coalesced, Known, with_all_above};
 use super::windows::Recent;
 use crate::encoded::Encoded;
+use crate::locks::LockService;
 use crate::verdict::{Envelope, Refusal, Verdict};
 
 /// What the voters agree on at one position. Only `entry` goes down the stream.
@@ -40,6 +43,8 @@ pub struct Proposal {
     pub floor: Position,
     /// The voters from here on, if the entry changes them.
     pub voters: Option<Arc<Roster>>,
+    /// Whether a [lock](crate::locks) that was last confirmed before this entry can no longer be reclaimed.
+    pub revokes_locks: bool,
 }
 
 impl fmt::Display for Proposal {
@@ -62,6 +67,7 @@ pub struct Checker {
     recent: Recent,
     space: Space,
     last_work: u64,
+    locks: LockService,
 }
 
 /// An entry being filled.
@@ -92,6 +98,7 @@ impl Checker {
             recent: Recent::new(position),
             space: Space::new(position),
             last_work: 0,
+            locks: LockService::new(position),
         }
     }
 
@@ -118,8 +125,26 @@ impl Checker {
         self.position = self.position.next();
         self.reservations.expire(wall_clock_micros);
         let voters_before = self.state.voters.clone();
+        let (position, mut batch) = (self.position, self.batch(history, wall_clock_micros));
+        let revokes_locks =
+            batch.with_locks(|locks, log| locks.tick(position, wall_clock_micros, log));
+        let verdicts =
+            envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
+        batch.with_locks(|locks, log| locks.settle(log));
+        let Batch { mut entry, changes, stored, span, refused, .. } = batch;
+        entry.changes = changes.into_iter().chain(stored.finish()).collect();
+        self.writes.close(position, &entry.changes, history.max_row_bytes());
+        self.proposed.push_back(span);
+        self.last_work = entry.work(&self.state.catalog);
+        let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
+        let entry = Encoded::of(&entry);
+        (Proposal { position, entry, refused, floor, voters, revokes_locks }, verdicts)
+    }
+
+    /// An empty entry at the last position.
+    fn batch<'a>(&'a mut self, history: &'a History, wall_clock_micros: i64) -> Batch<'a> {
         let spans = self.proposed.iter().chain(history.newest_first());
-        let mut batch = Batch {
+        Batch {
             dropped: spans.flat_map(|span| &span.dropped).cloned().collect(),
             entry: Entry { time: wall_clock_micros, ..Entry::default() },
             changes: Vec::new(),
@@ -129,17 +154,7 @@ impl Checker {
             checker: self,
             history,
             wall_clock_micros,
-        };
-        let verdicts =
-            envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
-        let Batch { mut entry, changes, stored, span, refused, .. } = batch;
-        entry.changes = changes.into_iter().chain(stored.finish()).collect();
-        self.writes.close(self.position, &entry.changes, history.max_row_bytes());
-        self.proposed.push_back(span);
-        self.last_work = entry.work(&self.state.catalog);
-        let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
-        let (position, entry) = (self.position, Encoded::of(&entry));
-        (Proposal { position, entry, refused, floor, voters }, verdicts)
+        }
     }
 }
 
@@ -207,6 +222,7 @@ impl Batch<'_> {
         if submission.is_waiting {
             return self.keep_waiting(submission);
         }
+        self.check_own_locks(&mut submission)?;
         let mut conflict =
             self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
         let mut is_amended = false;
@@ -220,6 +236,9 @@ impl Batch<'_> {
         }
         if conflict.is_none() {
             conflict = self.rederive(&mut submission, is_amended).err();
+        }
+        if conflict.is_none() {
+            self.check_others_locks(&submission, born)?;
         }
         if conflict.is_some() && submission.precedence.is_some() {
             // To reserve only its keys would let it lose to the same writes each time.
@@ -258,6 +277,7 @@ impl Batch<'_> {
             reservations.settle(&submission, self.wall_clock_micros);
         }
         room?;
+        self.release_locks(&submission);
         self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
         let mut derived = submission.derived;

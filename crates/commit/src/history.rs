@@ -44,6 +44,8 @@ pub struct History {
     age_micros: i64,
     max_tokens: usize,
     max_verdicts: usize,
+    /// The last entry that [revoked](crate::Proposal::revokes_locks) locks, or may have.
+    pub(super) locks_revoked: Position,
 }
 
 impl History {
@@ -55,6 +57,7 @@ impl History {
             faded_indexes: BTreeMap::new(),
             spans: VecDeque::new(),
             age_micros: 0,
+            locks_revoked: start,
             max_tokens: (memory_bytes / 3 * 2 / TOKEN_BYTES) as usize,
             max_verdicts: (memory_bytes / 3 / VERDICT_BYTES) as usize,
         }
@@ -86,6 +89,11 @@ impl History {
         span.migrate(&entry.commands, state);
         span.verdicts.extend(entry.ids.iter().map(|&id| (id, Ok(position))));
         span.verdicts.extend(refused.iter().map(|(id, refusal)| (*id, Err(refusal.clone()))));
+    }
+
+    /// Notes that the entry which was recorded last [revokes](crate::Proposal::revokes_locks) locks.
+    pub fn note_revocation(&mut self) {
+        self.locks_revoked = self.last();
     }
 
     /// The last position recorded.

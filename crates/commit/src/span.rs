@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
 use weir_plan::{Catalog, Constraint, Premise, Read, Table};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId, ViewId};
@@ -18,7 +19,7 @@ use super::dropped::{Dropped, Source};
 use crate::verdict::Verdict;
 
 /// Stands for the rows with certain values in the leading columns of an index.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Token([u64; 2]);
 
 /// Tells the tokens of one index from those of the others.
@@ -40,7 +41,9 @@ impl From<&Source> for Salt {
 }
 
 impl Token {
-    pub fn new(salt: impl Into<Salt>, prefix: &[u8]) -> Self {
+    pub(crate) const MAX: Token = Token([u64::MAX; 2]);
+
+    pub(crate) fn new(salt: impl Into<Salt>, prefix: &[u8]) -> Self {
         Self::hash(prefix, salt.into().0)
     }
 
@@ -50,12 +53,12 @@ impl Token {
     }
 
     /// Stands for all the rows of `table` being replaced at once, with no change for each.
-    pub fn of_renewal(table: TableId) -> Self {
+    pub(crate) fn of_renewal(table: TableId) -> Self {
         Self::hash(&[], u64::from(table.0))
     }
 
     /// The token that `read`, which is of `key` in some index, depends on.
-    pub fn of_read(read: &Read, index: impl Into<Salt>, key: &Key) -> Self {
+    pub(crate) fn of_read(read: &Read, index: impl Into<Salt>, key: &Key) -> Self {
         match read {
             Read::Presence(..) => Self::of_loss(index.into(), key.as_bytes()),
             _ => Self::new(index, key.as_bytes()),

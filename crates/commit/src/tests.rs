@@ -1,5 +1,6 @@
 //! The conflict check, against a log that is only a list.
 
+mod locks;
 mod presence;
 mod ranges;
 mod space;
@@ -141,6 +142,9 @@ impl Log {
             self.state.apply(&entry);
             let step = entry.time - self.last_entry.time;
             self.history.record(&entry, &proposal.refused, step, &before, &self.state);
+            if proposal.revokes_locks {
+                self.history.note_revocation();
+            }
             self.changes.extend(entry.changes.iter());
             self.last_entry = entry;
         }

@@ -5,6 +5,7 @@ use weir_cluster::{Stamp, Submission, SubmissionId};
 use weir_types::{Error, Position, SqlState};
 
 use crate::encoded::Encoded;
+use crate::locks::Lock;
 
 /// Why a submission has no position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub enum Refusal {
     /// It has no verdict yet, since another has precedence, or the room on the disks is in doubt. A
     /// [`Stream`](crate::Stream) never gives this out, but sends the submission again.
     Deferred,
+    /// It would change rows that others have locked. It had no effect, and must wait for these locks.
+    Locked(Vec<Lock>),
 }
 
 impl Refusal {
@@ -30,12 +33,20 @@ impl Refusal {
     pub fn withdrawn() -> Refusal {
         Refusal::Rejected(Error::new(SqlState::QUERY_CANCELED, "the write was withdrawn"))
     }
+
+    /// That of a transaction whose locks the leader no longer has.
+    pub fn lost_locks() -> Refusal {
+        let error = Error::new(SqlState::SERIALIZATION_FAILURE, "the transaction lost its locks")
+            .with_detail("Its worker was out of touch with the log's leader.")
+            .with_hint("The transaction might succeed if retried.");
+        Refusal::Rejected(error)
+    }
 }
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::Conflict { .. } => Error::new(
+            Refusal::Conflict { .. } | Refusal::Locked(_) => Error::new(
                 SqlState::SERIALIZATION_FAILURE,
                 "could not serialize access due to concurrent update",
             )

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp};
 use weir_commit::Encoded;
+use weir_commit::locks::{LockCall, LockReply};
 pub use weir_commit::{Envelope, Refusal, Verdict};
 use weir_net::{Address, Request};
 use weir_types::Position;
@@ -21,6 +22,11 @@ pub const HOLD: Duration = Duration::from_millis(150);
 
 /// Generous, because verdicts wait out an overload. A dead peer is noticed sooner.
 pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The leader holds a call about locks for about this long, if that only waits for outcomes.
+pub const LOCK_POLL_HOLD: Duration = Duration::from_millis(250);
+const LOCK_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks for the entries that follow one, waiting a little if there are none. This is the only way
 /// into another epoch.
@@ -66,6 +72,8 @@ pub struct Beat {
     pub applied: Position,
     /// The share of the time that its threads have lately had work.
     pub busy: f32,
+    /// Whether it has locks that a new leader should let it reclaim.
+    pub has_locks: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -163,6 +171,26 @@ impl Request for Submit {
     const METHOD: &'static str = "log.submit";
     const ANY_NODE: bool = true;
     type Reply = Vec<Option<Verdict>>;
+}
+
+/// A call about locks. Any node passes it on toward the leader, which answers with its own address.
+#[derive(Serialize, Deserialize)]
+pub struct CallLocks(pub LockCall);
+
+/// The reply to a [`CallLocks`]. If there is none, the caller must ask again.
+pub type LockAnswer = Option<(Address, LockReply)>;
+
+impl CallLocks {
+    /// How long to wait for its answer.
+    pub fn timeout(&self) -> Duration {
+        if self.0.operations.is_empty() { LOCK_POLL_TIMEOUT } else { LOCK_CALL_TIMEOUT }
+    }
+}
+
+impl Request for CallLocks {
+    const METHOD: &'static str = "log.locks";
+    const ANY_NODE: bool = true;
+    type Reply = LockAnswer;
 }
 
 /// A submission in a queue. Dropping it tells whoever sent it to ask again.

@@ -19,6 +19,7 @@ mod premise;
 mod range;
 mod recursion;
 mod role;
+mod row_lock;
 mod shared_map;
 mod stored;
 mod table_function;
@@ -46,6 +47,7 @@ pub use premise::{
 pub use range::{KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
 pub use role::{Privilege, Role, RoleId, Roles};
+pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use shared_map::SharedMap;
 pub use stored::{
     Advice, Corrections, Derivation, Derived, Edge, Fact, Groups, Part, Question, Staleness,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 use weir_types::{IndexId, Key, TableId};
 
-use crate::{OutputColumn, Plan, Sequence, Table};
+use crate::{Catalog, OutputColumn, Plan, Sequence, Table};
 
 /// `INSERT`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -156,4 +156,16 @@ pub enum Read {
     Presence(IndexId, Key),
     /// Like `Key`, but only the rows in a range of the index's order. The key may have no columns.
     Range(IndexId, Key, Box<crate::KeyRange>),
+}
+
+impl Read {
+    /// The table that it is of, unless that is known only by an index which `catalog` lacks.
+    pub fn table(&self, catalog: &Catalog) -> Option<TableId> {
+        match self {
+            Read::Table(table) | Read::Schema(table) => Some(*table),
+            Read::Key(index, _) | Read::Presence(index, _) | Read::Range(index, ..) => {
+                Some(catalog.index(*index)?.table)
+            }
+        }
+    }
 }

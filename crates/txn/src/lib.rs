@@ -13,6 +13,7 @@ mod gateway;
 pub mod grant;
 pub mod input;
 pub mod interrupt;
+pub mod locks;
 pub mod losses;
 pub mod memory;
 pub mod metrics;

@@ -5,6 +5,8 @@
 
 mod downlink;
 mod draws;
+mod lock_calls;
+mod lock_lease;
 mod parting;
 mod probes;
 mod roll_call;
@@ -16,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::{collections::BTreeMap, time::Duration};
 
+pub use lock_lease::{LockLease, OnLoss};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use route::Route;
@@ -103,6 +106,7 @@ struct Shared {
     news: Mutex<News>,
     submissions: mpsc::Sender<Ticket>,
     draws: mpsc::Sender<draws::Wish>,
+    locks: LockLease,
     origin: u64,
     sequence: AtomicU64,
     position: Gauge,
@@ -173,6 +177,7 @@ impl Stream {
             }),
             submissions,
             draws,
+            locks: LockLease::default(),
             origin: host.random(),
             sequence: AtomicU64::new(0),
             position: host.metric("stream_position", "The last position received"),
@@ -190,6 +195,7 @@ impl Stream {
         shared.serve_head();
         shared.serve_draws();
         tokio::spawn(shared.clone().forward_draws(wishes));
+        shared.start_lock_calls();
         tokio::spawn(shared.clone().compare_with_voters());
         tokio::spawn(shared.clone().confirm_periodically());
         tokio::spawn(shared.clone().confirm_on_demand());
@@ -402,6 +408,11 @@ impl Stream {
         while is_up(&head.state.placement) {
             head = self.wait_for(head.position.next()).await;
         }
+    }
+
+    /// This worker's locks at the leader.
+    pub fn locks(&self) -> &LockLease {
+        &self.0.locks
     }
 
     /// An id that no other submission has.

@@ -139,7 +139,8 @@ impl Shared {
             news.last_sent = Some(Instant::now());
             let busy = news.meter.read(self.host.busy_time());
             let applied = news.own.progress.applied.min(news.views_applied);
-            beats.push(Beat { report: Report::clone(&news.own), received, applied, busy });
+            let (report, has_locks) = (Report::clone(&news.own), self.locks.has_any());
+            beats.push(Beat { report, received, applied, busy, has_locks });
         }
         beats
     }

@@ -7,10 +7,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use weir_cluster::{Controller, Room, Roster, Status, Submission, SubmissionId};
 use weir_commit::Rooms;
+use weir_commit::locks::LockReply;
 use weir_net::{Address, Endpoint, Host};
 use weir_types::Position;
 
@@ -18,6 +19,7 @@ use super::Member;
 use super::admission::Admission;
 use super::draws::Blocks;
 use super::intake::Intake;
+use super::lock_polls::LockTicket;
 use super::peers::TellTime;
 use super::sequencer::{Queues, Sequencer};
 use super::types::{LeaderId, term};
@@ -25,7 +27,7 @@ use crate::clock::{ClusterClock, Reading};
 use crate::freshness::{Moment, Proof, Proofs, SPREAD};
 use crate::pace;
 use crate::protocol::{
-    CompareHead, Confirm, Confirmed, Envelope, HOLD, Parting, Submit, Ticket, Verdict,
+    CallLocks, CompareHead, Confirm, Confirmed, Envelope, HOLD, Parting, Submit, Ticket, Verdict,
 };
 
 const PROOF_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +37,8 @@ const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const QUEUED_SUBMISSIONS: usize = 16_384;
+/// A worker has two under way at most.
+const QUEUED_LOCK_CALLS: usize = 2048;
 
 /// A leader with no proof this recent has lost its majority.
 const IN_TOUCH: Duration = Duration::from_secs(1);
@@ -57,6 +61,7 @@ struct Heard {
     applied: Position,
     busy: f32,
     room: Room,
+    has_locks: bool,
 }
 
 /// What the controller asks of the sequencer.
@@ -74,6 +79,7 @@ pub struct Leadership {
     pub member: Member,
     commands: mpsc::Sender<Ticket>,
     writes: mpsc::Sender<Ticket>,
+    locks: mpsc::Sender<LockTicket>,
     proofs: Proofs,
     clock: watch::Sender<ClusterClock>,
     /// The origin of the controller's clock.
@@ -99,6 +105,7 @@ impl Leadership {
     pub fn new(id: LeaderId, host: Host, member: Member, intake_bytes: usize) -> (Self, Queues) {
         let (commands, queued_commands) = mpsc::channel(QUEUED_SUBMISSIONS);
         let (writes, queued_writes) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let (locks, queued_locks) = mpsc::channel(QUEUED_LOCK_CALLS);
         let voters = member.ledger.applied().voters.seats().len();
         let room = member.storage.room().unwrap_or(u64::MAX);
         let last_byte = member.storage.bytes_queued().0.saturating_add(room).into();
@@ -110,6 +117,7 @@ impl Leadership {
             member,
             commands,
             writes,
+            locks,
             elected: Instant::now(),
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
@@ -124,7 +132,10 @@ impl Leadership {
             last_byte,
             is_waiting_for_room: AtomicBool::new(false),
         };
-        (leadership, Queues { commands: queued_commands, writes: queued_writes })
+        (
+            leadership,
+            Queues { commands: queued_commands, writes: queued_writes, locks: queued_locks },
+        )
     }
 
     /// Leads until it is dropped.
@@ -221,14 +232,28 @@ impl Leadership {
             .await
     }
 
+    pub async fn call_locks(&self, request: CallLocks) -> Option<LockReply> {
+        let (patience, (reply, replied)) = (request.timeout(), oneshot::channel());
+        self.locks.try_send(LockTicket { call: request.0, reply }).ok()?;
+        timeout(patience, replied).await.ok()?.ok()
+    }
+
+    /// The workers that are up, and have not said that they are without locks.
+    pub fn possible_lock_holders(&self) -> Vec<Address> {
+        let (state, heard) = (self.member.ledger.applied().state, self.heard.lock());
+        let up = state.placement.workers.values().filter(|member| member.up);
+        let may_hold = |address: &Address| heard.get(address).is_none_or(|it| it.has_locks);
+        up.map(|member| member.address.clone()).filter(may_hold).collect()
+    }
+
     pub async fn confirm(&self, request: Confirm) -> Confirmed {
         // What a worker holds of another history must not count toward dropping entries, or replicas.
         let lineage = self.member.ledger.applied().state.lineage.clone();
         let is_current = lineage.term() == term(self.id);
         for beat in request.beats.into_iter().filter(|b| is_current && lineage.has(b.received)) {
             let (received, applied) = (beat.received.position, beat.applied);
-            let (busy, room) = (beat.busy, beat.report.room);
-            let heard = Heard { at: Instant::now(), received, applied, busy, room };
+            let (busy, room, has_locks) = (beat.busy, beat.report.room, beat.has_locks);
+            let heard = Heard { at: Instant::now(), received, applied, busy, room, has_locks };
             self.heard.lock().insert(beat.report.address.clone(), heard);
             self.controller.lock().observe(beat.report, self.elected.elapsed());
         }

@@ -167,8 +167,12 @@ impl Ledger {
         self.0.notes.lock().add(&after, &entry, proposal.as_ref());
         let state = after.state.clone();
         self.0.applied.send_replace(after);
+        let revokes_locks = proposal.as_ref().is_some_and(|proposal| proposal.revokes_locks);
         let refused = proposal.map(|proposal| proposal.refused).unwrap_or_default();
         history.record(&entry, &refused, entry.time - before.time, &before.state.catalog, &state);
+        if revokes_locks {
+            history.note_revocation();
+        }
     }
 
     async fn save_base(&self, base: &Checkpoint) {

@@ -14,6 +14,7 @@ pub(crate) mod intake;
 mod leadership;
 mod ledger;
 mod loans;
+mod lock_polls;
 mod peers;
 mod record;
 mod recovery;
@@ -49,7 +50,9 @@ use weir_types::Position;
 
 use crate::LogDisk;
 use crate::draws::Draw;
-use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict};
+use crate::protocol::{
+    CallLocks, Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict,
+};
 
 /// Workers are sent to a leader only if it was heard from this lately, about two heartbeats.
 const LEADER_ALIVE: Duration = Duration::from_millis(120);
@@ -327,6 +330,18 @@ impl Shared {
                 Err(_) => Vec::new(),
             }
         });
+        self.serve(|voter, request: CallLocks| async move {
+            match timeout(HOLD, voter.find_leader()).await.ok()? {
+                Ok(leadership) => {
+                    let reply = leadership.call_locks(request).await?;
+                    Some((voter.endpoint.address().clone(), reply))
+                }
+                Err(leader) => {
+                    let patience = request.timeout();
+                    voter.call_leader(&leader, request, patience).await?
+                }
+            }
+        });
         self.serve(|voter, request: Confirm| async move {
             match timeout(HOLD, voter.find_leader()).await {
                 Ok(Ok(leadership)) => leadership.confirm(request).await,
@@ -342,9 +357,18 @@ impl Shared {
         });
     }
 
-    /// Passes submissions on, giving up as soon as another voter leads.
     async fn relay(&self, leader: &Address, request: Submit) -> Option<Vec<Option<Verdict>>> {
         let _stay = self.relayed.admit_relayed(&request)?;
+        self.call_leader(leader, request, SUBMIT_TIMEOUT).await
+    }
+
+    /// Passes a request on, giving up as soon as another voter leads.
+    async fn call_leader<R: Request>(
+        &self,
+        leader: &Address,
+        request: R,
+        patience: Duration,
+    ) -> Option<R::Reply> {
         let replaced = async {
             while self.find_leader().await.err().as_ref() == Some(leader) {
                 sleep(LEADER_POLL).await;
@@ -352,7 +376,7 @@ impl Shared {
         };
         tokio::select! {
             biased;
-            reply = self.endpoint.call(leader, request, SUBMIT_TIMEOUT) => reply.ok(),
+            reply = self.endpoint.call(leader, request, patience) => reply.ok(),
             () = replaced => None,
         }
     }

@@ -11,11 +11,12 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use weir_commit::{Checker, Proposal};
 use weir_types::Position;
 
 use super::leadership::Leadership;
+use super::lock_polls::{LockPolls, LockTicket};
 use super::types::LogId;
 use crate::encoded::{Encoded, process};
 use crate::pace::MIN_INTERVAL;
@@ -34,6 +35,8 @@ pub struct Queues {
     /// Each gets an entry to itself, and none waits for slow workers: it may be what cures them.
     pub commands: mpsc::Receiver<Ticket>,
     pub writes: mpsc::Receiver<Ticket>,
+    /// These are answered between entries, and wait for none.
+    pub locks: mpsc::Receiver<LockTicket>,
 }
 
 pub struct Sequencer<'a> {
@@ -42,6 +45,7 @@ pub struct Sequencer<'a> {
     /// Each gives out the verdicts of one entry, or `None` if it did not commit in its place.
     in_flight: FuturesOrdered<BoxFuture<'static, Option<()>>>,
     last_proposed: Instant,
+    polls: LockPolls,
 }
 
 impl<'a> Sequencer<'a> {
@@ -54,6 +58,7 @@ impl<'a> Sequencer<'a> {
             refused: Vec::new(),
             floor: nowhere,
             voters: None,
+            revokes_locks: false,
         };
         let id = send(leadership, barrier).await?.await?;
         let end = Some(leadership.member.ledger.applied()).filter(|applied| applied.id == id)?;
@@ -64,6 +69,7 @@ impl<'a> Sequencer<'a> {
             checker,
             in_flight: FuturesOrdered::new(),
             last_proposed: Instant::now(),
+            polls: LockPolls::default(),
         })
     }
 
@@ -74,6 +80,7 @@ impl<'a> Sequencer<'a> {
         self.in_flight.next().await??;
         // Writes that wait for the disks. Other entries go on, since they may be what makes room.
         let mut held = Vec::new();
+        let mut last_paced = Instant::now();
         loop {
             let policy = self.leadership.policy();
             let interval = policy.interval.max(MIN_INTERVAL);
@@ -99,8 +106,14 @@ impl<'a> Sequencer<'a> {
                 }
                 () = sleep_until(next_due), if has_room && !is_due => continue,
                 () = sleep_until(self.last_proposed + IDLE_INTERVAL), if has_room => Vec::new(),
-                () = sleep(PACE_INTERVAL), if !is_admitted => {
+                () = sleep_until(last_paced + PACE_INTERVAL), if !is_admitted => {
+                    last_paced = Instant::now();
                     self.leadership.take_pace();
+                    continue;
+                }
+                ticket = queues.locks.recv() => {
+                    let history = self.leadership.member.ledger.history().await;
+                    self.polls.receive(ticket?, &mut self.checker.lock(), &history);
                     continue;
                 }
             };
@@ -117,8 +130,12 @@ impl<'a> Sequencer<'a> {
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let now = self.leadership.now();
         checker.lock().observe(self.leadership.rooms());
-        let check = move || checker.lock().propose(&history, envelopes, now, floor);
-        let (proposal, verdicts) = process(host, bytes, check).await;
+        checker.lock().await_claims(|| self.leadership.possible_lock_holders());
+        let check = move || (checker.lock().propose(&history, envelopes, now, floor), history);
+        let ((proposal, verdicts), history) = process(host, bytes, check).await;
+        // Those who waited for these commits' locks can get ready while the entry is being written.
+        self.polls.answer(&mut self.checker.lock(), &history);
+        drop(history);
 
         let metrics = &member.metrics;
         let conflicts =

@@ -31,8 +31,14 @@ fn base(id: LogId) -> Checkpoint {
 fn append(storage: &Storage, term: u64, indexes: std::ops::RangeInclusive<u64>) {
     for index in indexes {
         let (position, entry) = (Position(index), Encoded::of(&vec![index; 300]));
-        let proposal =
-            Proposal { position, entry, refused: vec![], floor: Position(0), voters: None };
+        let proposal = Proposal {
+            position,
+            entry,
+            refused: vec![],
+            floor: Position(0),
+            voters: None,
+            revokes_locks: false,
+        };
         storage.write(Record::Entry(RaftEntry {
             log_id: id(term, index),
             payload: EntryPayload::Normal(proposal),
@@ -128,8 +134,14 @@ async fn with_large_entries() -> Storage {
     let storage = founded(disk.clone()).await;
     for index in 1..=3 {
         let (position, entry) = (Position(index), Encoded::of(&"x".repeat(2 * BATCH_BYTES)));
-        let proposal =
-            Proposal { position, entry, refused: vec![], floor: Position(0), voters: None };
+        let proposal = Proposal {
+            position,
+            entry,
+            refused: vec![],
+            floor: Position(0),
+            voters: None,
+            revokes_locks: false,
+        };
         let payload = EntryPayload::Normal(proposal);
         storage.write(Record::Entry(RaftEntry { log_id: id(1, index), payload }));
     }

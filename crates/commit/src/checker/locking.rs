@@ -1,0 +1,210 @@
+//! Where the conflict check and the [locks](crate::locks) meet.
+
+use std::collections::BTreeSet;
+
+use weir_cluster::{LockHolder, LockOwner, Stamp, Submission, SubmissionId};
+use weir_net::Address;
+use weir_plan::{Catalog, KeyLock, LockStrength, Read};
+use weir_types::{Change, PackedRow, Position};
+
+use super::{Batch, Checker};
+use crate::History;
+use crate::locks::{Lock, LockCall, LockReply, LockService, LogView, Obstacle, Purpose, Resource};
+use crate::verdict::Refusal;
+
+/// A refusal names at most so many of the locks that are in the way, since it is written in the log.
+const MAX_NAMED_LOCKS: usize = 16;
+/// The lock table holds one lock for so many tokens of the history, which makes it a third of the size.
+const TOKENS_PER_LOCK: usize = 8;
+
+impl Checker {
+    /// Does what a worker asks about locks.
+    pub fn receive(&mut self, history: &History, call: LockCall) {
+        self.batch(history, 0).with_locks(|locks, log| locks.receive(call, log));
+    }
+
+    /// What to tell the `worker` with this `lease` now.
+    pub fn reply(&self, history: &History, worker: &Address, lease: SubmissionId) -> LockReply {
+        self.locks.reply(worker, lease, self.committed(history))
+    }
+
+    /// The workers for which [`reply`](Self::reply) has had something new since the last call.
+    pub fn take_lock_news(&mut self) -> BTreeSet<Address> {
+        self.locks.take_news()
+    }
+
+    /// Says which workers may still have locks to reclaim. It asks only while writes are waiting for those.
+    pub fn await_claims(&mut self, workers: impl FnOnce() -> Vec<Address>) {
+        if self.locks.is_in_grace() {
+            self.locks.await_only(workers());
+        }
+    }
+
+    fn committed(&self, history: &History) -> Stamp {
+        Stamp { term: self.state.lineage.term(), position: history.last() }
+    }
+}
+
+impl LogView for Batch<'_> {
+    fn committed(&self) -> Stamp {
+        self.checker.committed(self.history)
+    }
+
+    fn has_revoked_nothing_since(&self, stamp: Stamp) -> bool {
+        (self.history.locks_revoked..=self.committed().position).contains(&stamp.position)
+            && self.checker.state.lineage.has(stamp)
+    }
+
+    fn changed(&self, reads: &[Read], snapshot: Position) -> Option<Position> {
+        let nobody = SubmissionId { origin: 0, sequence: 0 };
+        let mut validation = Submission::new(nobody, snapshot);
+        (validation.reads, validation.reads_any_schema) = (reads.to_vec(), true);
+        // If it does not know what was written, it does not know when either.
+        let is_known = snapshot >= self.history.writes_known_after();
+        self.conflict(&validation).map(|at| if is_known { at } else { self.span.last })
+    }
+
+    fn capacity(&self) -> usize {
+        self.history.max_tokens() / TOKENS_PER_LOCK
+    }
+}
+
+impl Batch<'_> {
+    pub(super) fn with_locks<T>(&mut self, work: impl FnOnce(&mut LockService, &Self) -> T) -> T {
+        let mut locks = std::mem::take(&mut self.checker.locks);
+        let result = work(&mut locks, self);
+        self.checker.locks = locks;
+        result
+    }
+
+    /// The owner whose locks `submission` may use.
+    fn owner_of(&self, submission: &Submission) -> Option<LockOwner> {
+        let LockHolder { owner, transaction, .. } = submission.holder?;
+        self.checker.locks.table.is_in(owner, transaction).then_some(owner)
+    }
+
+    /// Fails unless `submission` has the locks that it relies on, and its reads of earlier snapshots still hold.
+    /// Takes out the reads that those locks vouch for, which the history may have forgotten.
+    pub(super) fn check_own_locks(&self, submission: &mut Submission) -> Result<(), Refusal> {
+        let locks = &self.checker.locks;
+        let fence = submission.holder.filter(|holder| holder.has_locks);
+        let writes = !submission.changes.is_empty() || !submission.amendments.is_empty();
+        if locks.is_in_grace() && (writes || fence.is_some()) {
+            return Err(Refusal::Deferred);
+        }
+        if fence.is_some_and(|it| !locks.table.has_locks_of(it.owner, it.transaction)) {
+            return Err(Refusal::lost_locks());
+        }
+        let Submission { earlier_reads, reads, snapshot, .. } = submission;
+        let catalog = &self.checker.state.catalog;
+        let is_vouched = |read: &Read, snapshot, is_of_row: bool| {
+            let kept = fence.zip(lock_that_keeps(read, is_of_row, catalog));
+            kept.is_some_and(|(it, lock)| locks.table.vouches_for(it.owner, lock, snapshot))
+        };
+        for (snapshot, reads) in earlier_reads {
+            if self.changed(reads, *snapshot).is_some() {
+                reads.retain(|read| !is_vouched(read, *snapshot, false));
+                if let Some(at) = self.changed(reads, *snapshot) {
+                    // No later snapshot would mend that.
+                    return Err(Refusal::Rejected(Refusal::Conflict { at }.into()));
+                }
+            }
+        }
+        if fence.is_some() && self.changed(reads, *snapshot).is_some() {
+            reads.retain(|read| !is_vouched(read, *snapshot, true));
+        }
+        Ok(())
+    }
+
+    /// Fails if `submission`, which was first sent after `born`, would change what another has locked.
+    pub(super) fn check_others_locks(
+        &self,
+        submission: &Submission,
+        born: Position,
+    ) -> Result<(), Refusal> {
+        let table = &self.checker.locks.table;
+        // All windows share the time, so nothing may hold up a move of it.
+        if table.len() == 0 || submission.derived.time.is_move() {
+            return Ok(());
+        }
+        let (owner, mut held, mut is_read) = (self.owner_of(submission), Vec::new(), false);
+        let mut probe = |lock: Lock, is_lockable: bool| {
+            match table.obstacle(lock, owner, born) {
+                Some(Obstacle::Held) if is_lockable => held.push(lock),
+                Some(Obstacle::Read) => is_read = true,
+                Some(Obstacle::Held) | None => {}
+            }
+            held.len() < MAX_NAMED_LOCKS
+        };
+        if submission.base().is_some() {
+            probe(write_lock(Resource::Catalog), false);
+        }
+        let changes = [&submission.changes, &submission.derived.changes].into_iter();
+        let mut runs = changes.flat_map(|all| all.chunk_by(|a, b| a.table == b.table));
+        let _ = runs.all(|run| self.probe_changes(run, &mut probe));
+        match (held.is_empty(), is_read) {
+            (false, _) => Err(Refusal::Locked(held)),
+            (true, true) => Err(Refusal::Deferred),
+            (true, false) => Ok(()),
+        }
+    }
+
+    /// Calls `probe` for each lock that these changes of one table need, until it says to stop. It is also told
+    /// whether transactions take that lock, as they do not on the keys of other indexes.
+    fn probe_changes(&self, run: &[Change], probe: &mut impl FnMut(Lock, bool) -> bool) -> bool {
+        let (locks, catalog) = (&self.checker.locks.table, &*self.checker.state.catalog);
+        // Commands may create the tables that come with them.
+        let Some(table) = catalog.table(run[0].table) else { return true };
+        let has_locks = |table| locks.has_any(Resource::table(table));
+        let mut parents = table.foreign_keys.iter().filter_map(|key| catalog.index(key.references));
+        if !has_locks(table.id) && !parents.any(|index| has_locks(index.table)) {
+            return true;
+        }
+        let mut needed = Vec::new();
+        run.iter().all(|change| {
+            let unpack = |row: &Option<PackedRow>| Some(table.unpack(row.as_ref()?.as_bytes()));
+            let (before, after) = (unpack(&change.before), unpack(&change.after));
+            for index in catalog.indexes_of(table.id).iter().filter(|_| locks.has_read_locks()) {
+                for row in before.iter().chain(&after) {
+                    for width in 1..=index.columns.len() {
+                        let key = row.key(&index.columns[..width]);
+                        probe(write_lock(Resource::key(index, &key)), false);
+                    }
+                }
+            }
+            KeyLock::of_change((table, catalog), (before.as_ref(), after.as_ref()), &mut needed);
+            needed.drain(..).all(|lock| probe(Lock::of_key(&lock, Purpose::Write), true))
+        })
+    }
+
+    /// Releases the locks of an accepted `submission`, if it ends their transaction.
+    pub(super) fn release_locks(&mut self, submission: &Submission) {
+        let ends = submission.holder.is_some_and(|holder| holder.ends);
+        if let Some(owner) = self.owner_of(submission).filter(|_| ends) {
+            self.checker.locks.commit(owner);
+        }
+    }
+}
+
+fn write_lock(resource: Resource) -> Lock {
+    Lock { resource, strength: LockStrength::NoKeyUpdate, purpose: Purpose::Write }
+}
+
+/// The weakest lock under which nobody else can change what `read` found, if there is one. Unless it
+/// `is_of_row`, it is that of a [`KeyLock`].
+fn lock_that_keeps(
+    read: &Read,
+    is_of_row: bool,
+    catalog: &Catalog,
+) -> Option<(Resource, LockStrength)> {
+    let (id, key, strength) = match read {
+        Read::Key(id, key) => (*id, key, LockStrength::Share),
+        Read::Presence(id, key) => (*id, key, LockStrength::KeyShare),
+        _ => return None,
+    };
+    let index = catalog.index(id)?;
+    let table = catalog.table(index.table)?;
+    // A row is locked by its primary key. A lock on another key says only that no other row gains or loses that.
+    (table.primary == id || !is_of_row || strength == LockStrength::KeyShare)
+        .then(|| (Resource::key(index, key), strength))
+}

@@ -1,0 +1,28 @@
+//! Row locks and advisory locks. They live in the leader's memory, and are granted without an entry in the log.
+//!
+//! - [`table`] has the holders and the queues, and [`deadlock`] breaks the cycles among those who wait.
+//! - [`service`] speaks the [`protocol`] with the workers: it keeps their leases, and lets them reclaim their
+//!   locks from a new leader.
+//! - The [checker](crate::Checker) holds back a commit that would change what another has locked, and releases a
+//!   transaction's locks as soon as it has proposed its commit.
+//!
+//! A lock can be lost, with a lease or a leader. Two things keep that safe. A commit lists what it read, and is
+//! checked as if there were no locks. And a commit that relies on locks is refused unless this leader has them.
+//! A leader gives a lock back only if it cannot have lapsed: before any lock may be ignored, an entry
+//! *revokes* all those that the leader does not have.
+//!
+//! The transcripts in `tests/locks/` show each of these at work.
+
+mod deadlock;
+mod lock;
+mod protocol;
+mod service;
+mod table;
+
+pub use lock::{AdvisoryKey, Lock, Purpose, Resource};
+pub use protocol::{
+    Acquire, Action, Grant, Held, LockCall, LockReply, LockStatus, OnConflict, Operation, Outcome,
+    Release, Renewal, Request,
+};
+pub(crate) use service::{LockService, LogView};
+pub(crate) use table::Obstacle;

@@ -1,0 +1,156 @@
+//! Row locks: their strengths, and which of them a change or a query takes.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_expr::Expr;
+use weir_types::{Key, Row, TableId, fuel};
+
+use crate::{Catalog, Index, Query, Read, Table};
+
+/// How much a lock excludes, weakest first. These are PostgreSQL's four.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LockStrength {
+    /// The row keeps its key.
+    KeyShare,
+    /// The row does not change.
+    Share,
+    /// Only the holder changes the row.
+    NoKeyUpdate,
+    /// Likewise, and the holder may also delete the row or change its key.
+    Update,
+}
+
+impl LockStrength {
+    /// All of them.
+    pub const ALL: [LockStrength; 4] =
+        [Self::KeyShare, Self::Share, Self::NoKeyUpdate, Self::Update];
+
+    /// This conflicts with that strength and all above it.
+    pub fn weakest_conflict(self) -> LockStrength {
+        Self::ALL[Self::ALL.len() - 1 - self as usize]
+    }
+
+    /// The clause that asks for it.
+    pub fn clause(self) -> &'static str {
+        ["FOR KEY SHARE", "FOR SHARE", "FOR NO KEY UPDATE", "FOR UPDATE"][self as usize]
+    }
+}
+
+/// What a query does about a row that another transaction has locked. Of two clauses, the greater counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WaitPolicy {
+    /// It waits.
+    Wait,
+    /// `SKIP LOCKED`.
+    Skip,
+    /// `NOWAIT`.
+    NoWait,
+}
+
+/// A lock on one key of a primary or unique index, whether or not a row has that key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyLock {
+    /// The index.
+    pub index: Arc<Index>,
+    /// The values of all its columns.
+    pub key: Key,
+    /// How much it excludes.
+    pub strength: LockStrength,
+    /// Whether it is for a row that is changed or selected, and not for a constraint.
+    pub is_on_row: bool,
+}
+
+impl KeyLock {
+    /// A constraint's lock on `key` of `index`.
+    pub fn new(index: &Arc<Index>, key: Key, strength: LockStrength) -> KeyLock {
+        KeyLock { index: index.clone(), key, strength, is_on_row: false }
+    }
+
+    /// A lock on the row with this `key` of its `primary` index.
+    pub fn on_row(primary: &Arc<Index>, key: Key, strength: LockStrength) -> KeyLock {
+        KeyLock { is_on_row: true, ..KeyLock::new(primary, key, strength) }
+    }
+
+    /// The read that stays true for as long as the lock is held.
+    pub fn read(&self) -> Read {
+        match self.strength {
+            LockStrength::KeyShare => Read::Presence(self.index.id, self.key.clone()),
+            _ => Read::Key(self.index.id, self.key.clone()),
+        }
+    }
+
+    /// Adds to `locks` those that it takes to change a row of `table`: on the row, on each unique key that it
+    /// loses or gains, and on each row that it comes to refer to.
+    ///
+    /// Transactions take these, and the leader holds back a commit that needs one which another has. Both must
+    /// use this function, or a lock would not protect its row.
+    pub fn of_change(
+        (table, catalog): (&Table, &Catalog),
+        (before, after): (Option<&Row>, Option<&Row>),
+        locks: &mut Vec<KeyLock>,
+    ) {
+        let key = |row: &Row, columns| Some(row.key(columns)).filter(|key| !key.has_null());
+        let mut strength = LockStrength::NoKeyUpdate;
+        for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
+            let [old, new] = [before, after]
+                .map(|row| key(row.filter(|row| may_cover(index, row))?, &index.columns));
+            if old == new {
+                continue;
+            }
+            if let Some(lost) = old {
+                strength = LockStrength::Update;
+                if index.id != table.primary {
+                    locks.push(KeyLock::new(index, lost, strength));
+                }
+            }
+            locks.extend(new.map(|gained| KeyLock::new(index, gained, LockStrength::NoKeyUpdate)));
+        }
+        if let Some(before) = before {
+            let primary = catalog.primary_key(table);
+            let strength = if after.is_some() { strength } else { LockStrength::Update };
+            locks.push(KeyLock::on_row(primary, before.key(&primary.columns), strength));
+        }
+        for foreign in &table.foreign_keys {
+            let [old, new] = [before, after].map(|row| key(row?, &foreign.columns));
+            if old != new
+                && let (Some(new), Some(index)) = (new, catalog.index(foreign.references))
+            {
+                locks.push(KeyLock::new(index, new, LockStrength::KeyShare));
+            }
+        }
+    }
+}
+
+/// A row counts as covered by a partial index if its predicate is too costly for the leader to evaluate.
+fn may_cover(index: &Index, row: &Row) -> bool {
+    const PREDICATE_FUEL: u64 = 1 << 14;
+    index.partial.is_none()
+        || fuel::attempt(PREDICATE_FUEL, || index.covers(row)) != Some(Ok(false))
+}
+
+/// A `SELECT` with `FOR UPDATE` or the like.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LockingQuery {
+    /// Its rows before any limit, with the keys to lock among their columns.
+    pub query: Query,
+    /// What each of those rows locks.
+    pub targets: Vec<LockTarget>,
+    /// How many rows to lock but not return: a `bigint` that names no columns.
+    pub offset: Option<Expr>,
+    /// Likewise, how many to return. Rows that are skipped count toward neither.
+    pub limit: Option<Expr>,
+}
+
+/// One table of a [`LockingQuery`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LockTarget {
+    /// The table.
+    pub table: TableId,
+    /// The columns of the query that have its primary key.
+    pub key: Vec<usize>,
+    /// How strongly its rows are locked.
+    pub strength: LockStrength,
+    /// What to do if one is locked already.
+    pub wait: WaitPolicy,
+}

@@ -1,0 +1,297 @@
+//! The client of the leader's [lock table](weir_log::locks).
+//!
+//! A [`Locker`] is one session's side of it. It remembers what it holds, so a lock costs one round trip to the
+//! leader the first time, and nothing after that. A commit releases its locks by itself.
+
+mod rows;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+pub use rows::{RowRequest, RowsLocked};
+use tokio::time::{Instant, timeout};
+use weir_cluster::{LockHolder, LockOwner};
+use weir_log::locks::{
+    Acquire, Grant, Lock, LockStatus, OnConflict, Outcome, Purpose, Release, Request, Resource,
+};
+use weir_log::{OnLoss, Refusal, Stream};
+use weir_types::{Error, HashMap, Position, Result, SqlState};
+
+use crate::activity::LockWait;
+use crate::interrupt::Guard;
+
+/// A request that takes longer than this is taken to be waiting for a lock.
+const ROUND_TRIP: Duration = Duration::from_millis(20);
+/// How long a reply is held back until the leader has heard of a release.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The locks of one session or job. Clones share them, and the last one releases them.
+#[derive(Clone)]
+pub struct Locker(Arc<Shared>);
+
+struct Shared {
+    stream: Stream,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Absent until the first request, and again after a loss.
+    identity: Option<Identity>,
+    transaction: u64,
+    /// That of the last request.
+    serial: u64,
+    /// The transaction's locks, each with the serial number of its request.
+    held: HashMap<Lock, u64>,
+    /// The session's, each with how often it has been taken.
+    of_session: HashMap<Lock, u64>,
+    /// Whether it may have any that are [brief](Purpose::is_brief).
+    has_brief: bool,
+    /// Covers the commits of all who held its locks before.
+    floor: Position,
+}
+
+struct Identity {
+    owner: LockOwner,
+    is_lost: Arc<AtomicBool>,
+    on_loss: OnLoss,
+}
+
+/// The locks that a transaction had at some point.
+#[derive(Clone, Copy, Default)]
+pub struct LockMark(u64);
+
+/// What a commit that is under way must remember.
+pub struct Ticket {
+    /// What its submission is to carry.
+    pub holder: Option<LockHolder>,
+    lease: u64,
+}
+
+/// Withdraws a request whose caller has stopped waiting for it.
+struct Withdrawal<'a>(&'a Locker, u64);
+
+impl Drop for Withdrawal<'_> {
+    fn drop(&mut self) {
+        let (Withdrawal(locker, serial), mut state) = (&*self, self.0.0.state.lock());
+        state.held.retain(|_, taken| taken != serial);
+        locker.send_release(&state, Release::Request(*serial));
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let State { identity, transaction, .. } = self.state.get_mut();
+        if let Some(identity) = identity {
+            self.stream.locks().release((identity.owner, *transaction), Release::All);
+        }
+    }
+}
+
+impl State {
+    fn has_locks(&self) -> bool {
+        !self.held.is_empty() || !self.of_session.is_empty()
+    }
+
+    fn is_lost(&self) -> bool {
+        self.identity.as_ref().is_some_and(|it| it.is_lost.load(Relaxed))
+    }
+}
+
+impl Locker {
+    /// One that has no locks.
+    pub fn new(stream: &Stream) -> Locker {
+        Locker(Arc::new(Shared { stream: stream.clone(), state: Mutex::default() }))
+    }
+
+    /// Whether it has locks on which a commit would rely.
+    pub fn has_locks(&self) -> bool {
+        self.0.state.lock().has_locks()
+    }
+
+    /// A snapshot from here on has the commits of all who held its locks before.
+    pub fn floor(&self) -> Position {
+        self.0.state.lock().floor
+    }
+
+    /// Fails if it is known to have lost its locks.
+    pub fn check_held(&self) -> Result<()> {
+        if self.0.state.lock().is_lost() { Err(Refusal::lost_locks().into()) } else { Ok(()) }
+    }
+
+    /// What a submission must say of its locks. If it `ends` the transaction and is accepted,
+    /// [`committed`](Self::committed) must follow.
+    pub fn ticket(&self, ends: bool) -> Ticket {
+        let state = self.0.state.lock();
+        let (transaction, has_locks) = (state.transaction, state.has_locks());
+        let identity = state.identity.as_ref().filter(|_| has_locks || state.has_brief);
+        let holder =
+            identity.map(|it| LockHolder { owner: it.owner, transaction, has_locks, ends });
+        Ticket { holder, lease: holder.map_or(0, |_| self.0.stream.locks().number()) }
+    }
+
+    /// Notes that the leader has released the transaction's locks along with its commit.
+    pub fn committed(&self, ticket: Ticket) {
+        let Some(holder) = ticket.holder.filter(|holder| holder.ends) else { return };
+        let mut state = self.0.state.lock();
+        (state.held, state.has_brief) = Default::default();
+        state.transaction += 1;
+        self.0.stream.locks().committed((holder.owner, state.transaction), ticket.lease);
+    }
+
+    /// The transaction's locks so far.
+    pub fn mark(&self) -> LockMark {
+        LockMark(self.0.state.lock().serial)
+    }
+
+    /// Releases the locks that the transaction has taken since `mark`.
+    pub fn roll_back_to(&self, LockMark(serial): LockMark) {
+        let mut state = self.0.state.lock();
+        if state.held.extract_if(|_, taken| *taken > serial).count() > 0 {
+            self.send_release(&state, Release::After(serial));
+        }
+    }
+
+    /// Releases all the transaction's locks. Brief ones stay, since they are for its next run.
+    pub fn end_transaction(&self) {
+        let mut state = self.0.state.lock();
+        state.transaction += 1;
+        if !std::mem::take(&mut state.held).is_empty() {
+            self.send_release(&state, Release::After(0));
+        }
+        if state.is_lost() && state.of_session.is_empty() {
+            (state.identity, state.has_brief) = (None, false);
+        }
+    }
+
+    /// Takes [brief](Purpose::is_brief) `locks`, for this `term`. They only help, so it does without if there is no room.
+    pub async fn take_brief(&self, locks: Vec<Lock>, term: Duration, guard: &Guard) -> Result<()> {
+        self.0.state.lock().has_brief = true;
+        self.acquire(Acquire { locks, term, ..Acquire::default() }, guard).await.map(drop)
+    }
+
+    /// Releases those.
+    pub fn release_brief(&self) {
+        let mut state = self.0.state.lock();
+        if std::mem::take(&mut state.has_brief) {
+            self.send_release(&state, Release::Brief);
+        }
+    }
+
+    /// Waits until the leader knows of its releases. Otherwise a client that has been told of one could still find
+    /// the lock taken, by way of another worker.
+    pub async fn flush(&self) {
+        if self.0.state.lock().identity.is_some() {
+            let _ = timeout(FLUSH_PATIENCE, self.0.stream.locks().flush()).await;
+        }
+    }
+
+    fn send_release(&self, state: &State, which: Release) {
+        if let Some(identity) = &state.identity {
+            self.0.stream.locks().release((identity.owner, state.transaction), which);
+        }
+    }
+
+    /// Asks for locks, and notes those of the transaction. Gives the grant, or else `Busy` or `Full`.
+    async fn acquire(&self, request: Acquire, guard: &Guard) -> Result<Result<Grant, Outcome>> {
+        let (mut locks, on_conflict) = (request.locks.clone(), request.on_conflict);
+        let is_advisory =
+            locks.first().is_some_and(|it| matches!(it.resource, Resource::Advisory(_)));
+        let kind = if is_advisory { LockWait::Advisory } else { LockWait::TransactionId };
+        let (waits, mut outcome) = (on_conflict == OnConflict::Wait, None);
+        // The way to the leader and back is no wait for a lock, however short the limit on those.
+        if waits && guard.lock_timeout.is_some() {
+            let trial = Acquire { on_conflict: OnConflict::Fail, ..request.clone() };
+            let tried = self.ask(Request::Acquire(trial), None, guard).await?;
+            outcome = Some(tried).filter(|it| !matches!(it, Outcome::Busy(_)));
+        }
+        let outcome = match outcome {
+            Some(outcome) => outcome,
+            None => self.ask(Request::Acquire(request), waits.then_some(kind), guard).await?,
+        };
+        let Outcome::Granted(grant) = outcome else { return Ok(Err(outcome)) };
+        if let OnConflict::Skip { width, .. } = on_conflict {
+            locks =
+                grant.taken.iter().flat_map(|at| &locks[at * width..][..width]).copied().collect();
+        }
+        let state = &mut *self.0.state.lock();
+        for lock in locks.into_iter().filter(|lock| lock.purpose == Purpose::Transaction) {
+            state.held.entry(lock).or_insert(state.serial);
+        }
+        state.floor = state.floor.max(grant.floor);
+        Ok(Ok(grant))
+    }
+
+    /// Makes one request, which may have to `wait` for a lock.
+    async fn ask(
+        &self,
+        request: Request,
+        wait: Option<LockWait>,
+        guard: &Guard,
+    ) -> Result<Outcome> {
+        self.check_held()?;
+        let (serial, receiver) = {
+            let State { identity, transaction, serial, .. } = &mut *self.0.state.lock();
+            let Identity { owner, on_loss, .. } =
+                identity.get_or_insert_with(|| self.identify(guard));
+            *serial += 1;
+            (
+                *serial,
+                self.0.stream.locks().ask((*owner, *transaction), (*serial, request), on_loss),
+            )
+        };
+        let (withdrawal, since) = (Withdrawal(self, serial), Instant::now());
+        let mut outcome =
+            std::pin::pin!(async { Ok(receiver.await.or(Err(Refusal::Unavailable))?) });
+        let outcome = match wait {
+            None => guard.run(outcome).await?,
+            Some(_) if let Ok(prompt) = timeout(ROUND_TRIP, &mut outcome).await => prompt?,
+            Some(kind) => {
+                let _waiting = guard.activity.waiting(kind);
+                guard.wait(since, outcome).await?
+            }
+        };
+        // Its earlier locks may have been lost just before the request was sent.
+        self.check_held()?;
+        std::mem::forget(withdrawal);
+        match outcome {
+            Outcome::Deadlock(pids) => Err(deadlock(&pids)),
+            Outcome::Lost => Err(Refusal::lost_locks().into()),
+            outcome => Ok(outcome),
+        }
+    }
+
+    fn identify(&self, guard: &Guard) -> Identity {
+        let is_lost = Arc::<AtomicBool>::default();
+        let (owner, flag) =
+            (LockOwner { pid: guard.activity.pid(), id: self.0.stream.next_id() }, is_lost.clone());
+        Identity { owner, is_lost, on_loss: Arc::new(move || flag.store(true, Relaxed)) }
+    }
+}
+
+/// The error for a cycle of the sessions with these `pids`.
+fn deadlock(pids: &[i32]) -> Error {
+    let pairs = pids.iter().zip(pids.iter().cycle().skip(1));
+    let lines =
+        pairs.map(|(waiter, holder)| format!("Process {waiter} is blocked by process {holder}."));
+    Error::new(SqlState::DEADLOCK_DETECTED, "deadlock detected")
+        .with_detail(Vec::from_iter(lines).join("\n"))
+}
+
+/// All the cluster's row locks and advisory locks, held and awaited.
+pub async fn list(stream: &Stream) -> Result<Vec<LockStatus>> {
+    match Locker::new(stream).ask(Request::List, None, &Guard::default()).await? {
+        Outcome::Listed(locks) => Ok(locks),
+        other => unreachable!("{other:?} is no list of locks"),
+    }
+}
+
+/// Who waits for those: the pid of each such session, with that of one which it waits for.
+pub async fn waits(stream: &Stream) -> Result<Vec<(i32, i32)>> {
+    match Locker::new(stream).ask(Request::Waits, None, &Guard::default()).await? {
+        Outcome::Waits(edges) => Ok(edges),
+        other => unreachable!("{other:?} is no list of waits"),
+    }
+}
