@@ -20,7 +20,7 @@ tens of thousands of live snapshots.
 One thread, release build, one run each, on a shared 32-core machine whose load average rose to 74, so
 differences under about 40% are noise. A table of 2M rows of about 50 bytes with two indexes, written in
 scattered order, page cache warm. Time in background compaction is not counted. The code is
-`crates/store/src/measurements.rs`.
+`crates/store/src/testing/measurements.rs`.
 
 | Rows applied a second | Snapshots dropped at once | All retained |
 |---|---|---|

@@ -13,7 +13,7 @@ and the older rows a page at a time: from the old store where that can be read, 
 not fail as a whole. The old store is deleted once the successor is whole and flushed. With no room for that, a store is emptied only after
 all the other replicas have read its shards through. No number is used twice.
 
-**Test.** `crates/store/tests/cluster/damage.rs`, the first three. `crates/store/tests/engine.rs`:
+**Test.** `crates/store/tests/cluster/damage.rs`, the first three. `crates/store-rocks/tests/engine.rs`:
 `a_store_takes_writes_after_a_compaction_has_met_damage`, `a_store_that_was_set_aside_keeps_its_number`, and two of successors.
 
 **Cost.** A repair takes room for a second copy of the store, and a second set of memtables. A restart begins it again. Two damaged replicas

@@ -10,5 +10,5 @@
 never writes again after some failed flushes, so such a database is copied to a new one, with what it has in memory. No error of the engine
 reaches an assertion.
 
-**Test.** `crates/weir/tests/disks.rs`: `a_worker_with_no_room_for_a_load_waits_and_goes_on`. `crates/store/tests/engine.rs`:
+**Test.** `crates/weir/tests/disks.rs`: `a_worker_with_no_room_for_a_load_waits_and_goes_on`. `crates/store-rocks/tests/engine.rs`:
 `a_store_whose_flush_has_failed_loses_nothing_and_goes_on`.

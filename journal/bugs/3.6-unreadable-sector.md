@@ -10,4 +10,4 @@ again after every restart.
 **Fix.** A read that fails with EIO, a missing file or a file system's own checksum is damage too, and the store is rewritten (see 1.8).
 That destroys nothing, so one failure is enough. `weir status` names the worker meanwhile. The scrub goes on after any other error.
 
-**Test.** `crates/store/src/engine/rocks/mod.rs`: `what_cannot_be_read_is_damage_and_what_cannot_be_written_is_not`.
+**Test.** `crates/store-rocks/src/lib.rs`: `what_cannot_be_read_is_damage_and_what_cannot_be_written_is_not`.

@@ -21,6 +21,11 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [1.14](1.14-check-on-the-clock.md): A backup with a `CHECK` on the clock could not be restored
 - [1.15](1.15-wide-row-in-a-load.md): A backup with a wide row and several indexes could not be restored
 - [1.16](1.16-copy-dropped-rows.md): `COPY` succeeded having dropped or merged rows
+- [7.7](7.7-old-log-hears-only-its-old-workers.md): An old log heard only the workers that it knew
+- [7.9](7.9-manifest-bit-deletes-tables.md): One flipped bit in RocksDB's manifest deleted intact tables
+- [page-cache-after-a-failed-fsync](new-page-cache-after-a-failed-fsync.md): A restarted voter trusted its page cache after a failed fsync
+- [unsynced-folders](new-unsynced-folders.md): The path to a store was not synced
+- [blank-payloads](new-blank-payloads.md): Raft is given entries with blank payloads
 
 ## Wrong answers
 
@@ -60,6 +65,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [2.34](2.34-small-differences-in-queries.md): Small differences from PostgreSQL in queries
 - [2.35](2.35-small-differences-in-writes.md): Small differences from PostgreSQL in volatile calls and chains of writes
 - [2.36](2.36-small-differences-on-the-wire.md): Small things that a driver was given otherwise than by PostgreSQL
+- [7.8](7.8-parted-worker-outlasts-the-lineage.md): A worker of an abandoned history was taken back after 128 elections
 
 ## Crashes and ways in
 
@@ -126,6 +132,8 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [5.16](5.16-failed-replacements-stop-repair.md): After three failed replacements a lost worker was never rebuilt
 - [5.17](5.17-old-disk-after-two-replacements.md): An old disk from before two replacements of voters never recovered
 - [5.18](5.18-restart-with-one-away.md) (**partly fixed**): With one voter of three away, restarting another stops the cluster
+- [8.7](8.7-overload-leaves-views-behind.md): An overload left the views behind
+- [8.8](8.8-no-hard-links.md): With no hard links, one large write froze every worker
 
 ## Other promises
 

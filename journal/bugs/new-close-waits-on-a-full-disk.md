@@ -6,6 +6,6 @@
 
 **Cause.** RocksDB flushes as it closes, and first waits until level 0 has few enough files. Its compactions kept failing for want of room, and nothing pauses them in a store that is being closed. A worker closes a store that it has replaced.
 
-**Fix.** It does not flush then (`store/src/engine/rocks/mod.rs`). Nothing counts on more than the last flush, since a node ends without closing its store.
+**Fix.** It does not flush then (`store-rocks/src/lib.rs`). Nothing counts on more than the last flush, since a node ends without closing its store.
 
-**Test.** `crates/store/tests/full_disk.rs`: `a_store_is_closed_without_a_flush`.
+**Test.** `crates/store-rocks/tests/full_disk.rs`: `a_store_is_closed_without_a_flush`.

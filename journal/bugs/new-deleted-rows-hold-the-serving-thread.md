@@ -8,4 +8,4 @@
 
 **Fix.** There it steps over at most 1,024 deleted rows in a row, and is otherwise done again on a thread of the store's.
 
-**Test.** `crates/store/tests/engine.rs`: `an_attempt_does_not_walk_through_many_deleted_rows`.
+**Test.** `crates/store-rocks/tests/engine.rs`: `an_attempt_does_not_walk_through_many_deleted_rows`.

@@ -9,4 +9,4 @@ its peers, and is replaced only if all of them are sound. Two such replicas woul
 
 **Fix.** The damage is noted, and the parcel is delivered again behind files that force it into level 0, for which nothing old is read.
 
-**Test.** `crates/store/tests/engine.rs`: `a_store_takes_a_parcel_that_starts_in_a_damaged_block`.
+**Test.** `crates/store-rocks/tests/engine.rs`: `a_store_takes_a_parcel_that_starts_in_a_damaged_block`.

@@ -8,6 +8,6 @@
 
 **Fix.** Nothing waits for compactions that are paused. A pause also ends as soon as the disk has room for what is to be compacted, though only once a minute, since room may not be what was lacking.
 
-**Test.** `crates/store/tests/engine.rs`: `a_store_takes_writes_after_a_compaction_has_met_damage`. `crates/store/src/engine/rocks/generations.rs`: `compactions_go_on_once_there_is_room_but_not_again_and_again`.
+**Test.** `crates/store-rocks/tests/engine.rs`: `a_store_takes_writes_after_a_compaction_has_met_damage`. `crates/store-rocks/src/generations.rs`: `compactions_go_on_once_there_is_room_but_not_again_and_again`.
 
 **Cost.** While its compactions are paused, work in bulk adds to a worker's files, and its reads look in more of them.

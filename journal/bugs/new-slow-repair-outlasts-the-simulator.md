@@ -12,7 +12,7 @@ Only then did the copy start, and the drain moves a shard only once its replicas
 Until then a crash returns to it, so the worker counts as unsound and says that it has saved nothing. With no room, or if the room runs out, the old rule holds.
 
 **Test.** `crates/store/tests/cluster/damage.rs`: `a_stale_store_is_copied_at_once_and_kept_until_the_copy_is_whole`, `two_stale_stores_among_three_do_not_wait_for_each_other`,
-`a_stale_store_goes_if_its_copy_runs_out_of_room`. `crates/store/tests/engine.rs`: `a_crash_undoes_a_provisional_wipe_until_that_is_confirmed`.
+`a_stale_store_goes_if_its_copy_runs_out_of_room`. `crates/store-rocks/tests/engine.rs`: `a_crash_undoes_a_provisional_wipe_until_that_is_confirmed`.
 
 **Cost.** Room for two stores meanwhile. A restart begins the copy again, as it does a rewrite. No format changes.
 

@@ -16,4 +16,4 @@ A store that then falls behind is emptied and copied anew. But one that keeps up
 
 Once the room is gone, a file cannot be made smaller without writing its other rows first. So the store would have to give up rows, and count on its peers for them. That destroys a sound replica before its replacement exists, and the copy might not fit again.
 
-**Test.** Expected to fail: `deleting_frees_a_store_that_has_used_up_its_reserve`, in `crates/store/tests/full_disk.rs`.
+**Test.** Expected to fail: `deleting_frees_a_store_that_has_used_up_its_reserve`, in `crates/store-rocks/tests/full_disk.rs`.
