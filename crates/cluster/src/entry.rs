@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use weir_format::Version;
 use weir_net::Address;
 use weir_plan::{Amendment, Catalog, Changes, Derived, Edit, Read, Upkeep};
 use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, TableId, ViewId};
@@ -286,6 +287,13 @@ pub enum Command {
         sequence: SequenceId,
         /// What [`ClusterState::drawn`](crate::ClusterState::drawn) becomes.
         next: u64,
+    },
+    /// Lets nodes use what a newer format has. The leader makes this once every member can read that.
+    RaiseFormat {
+        /// The version of the placement whose members were asked.
+        base: u64,
+        /// The new format.
+        to: Version,
     },
     /// Changes a cluster setting.
     Set(Setting),

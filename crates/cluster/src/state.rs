@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_format::Version;
 use weir_plan::{Catalog, Constraint, Edit, ObjectId, Upkeep};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
@@ -35,6 +36,8 @@ const ITEM_BYTES: usize = 32;
 pub struct ClusterState {
     /// Tells this cluster from any other. `None` until `weir init`.
     pub id: Option<u64>,
+    /// The newest format that a node may write in.
+    pub format: Version,
     /// Tables, indexes, views and sequences.
     pub catalog: Arc<Catalog>,
     /// The nodes that keep the log.
@@ -133,6 +136,10 @@ impl ClusterState {
             Command::Lead(_) => expect(false, "only an election begins a term"),
             _ if self.id.is_none() => Err(not_ready("the cluster has not been created")),
             Command::Adjust { base, .. } => {
+                expect(*base == self.placement.version, "the placement has changed")
+            }
+            Command::RaiseFormat { base, to } => {
+                expect(*to > self.format, "the format has been raised")?;
                 expect(*base == self.placement.version, "the placement has changed")
             }
             Command::Drain(address) => self.placement.check_drain(address),
@@ -268,6 +275,7 @@ impl ClusterState {
             Command::Adjust { adjustments, .. } => {
                 Arc::make_mut(&mut self.placement).adjust(adjustments);
             }
+            Command::RaiseFormat { to, .. } => self.format = *to,
             Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
             Command::Shrink(address) => Arc::make_mut(&mut self.placement).shrink(address),
             Command::Lead(start) => {

@@ -21,6 +21,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// The cluster's id, once it has been created.
     pub cluster: Option<u64>,
+    /// The format that it has been raised to. No node can run a build from before that.
+    pub format: u32,
     /// The last committed position.
     pub position: Position,
     /// How many shards have been placed.
@@ -105,6 +107,7 @@ impl Status {
             healthy: true,
             problems: Vec::new(),
             cluster: state.id,
+            format: state.format.0,
             position,
             shards: placement.shards().count(),
             moving_shards: moving.count(),

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use weir_format::Versioned;
 use weir_types::shared;
 
 /// An encoded value and its checksum. Cheap to clone.
@@ -19,6 +20,7 @@ pub struct Encoded {
 impl Encoded {
     /// Encodes `value`.
     pub fn of(value: &impl Serialize) -> Self {
+        let value = &Versioned::of(value);
         // A buffer that grew would be held twice over while it did.
         let bytes = postcard::serialize_with_flavor(value, Size::default())
             .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)))
@@ -29,7 +31,7 @@ impl Encoded {
     /// The value, unless it was damaged. Its long rows share this memory.
     pub fn decode<T: DeserializeOwned>(&self) -> Option<T> {
         let intact = crc32fast::hash(&self.bytes) == self.checksum;
-        intact.then(|| shared::decode(&self.bytes).ok())?
+        intact.then(|| shared::decode(&self.bytes).ok())?.map(|read: Versioned<T>| read.value)
     }
 
     /// Has `guard` last for as long as these bytes are held, by a clone or by a message on its way.

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
+use weir_format::Versioned;
 
 use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
 use crate::{Address, CallError, Host, Request, Socket};
@@ -95,9 +96,8 @@ impl Caller {
         let call = self.calls.lock().open(sender)?;
         self.called.notify_one();
         let _abandon = Abandon(self, call);
-        let frame =
-            frame::encode(&Header::Request { call, method: method_id::<R>(), to }, &request);
-        drop(request);
+        let header = Header::Request { call, method: method_id::<R>(), to };
+        let frame = frame::encode(&header, &Versioned::of(request));
         if frame.len() > MAX_FRAME_BYTES {
             return Err(CallError::Unsent("the request is too large".into()));
         }

@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{collections::BTreeMap, io, time::Duration};
 
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use weir_format::{Version, Versioned};
 use weir_types::{decode, shared};
 
 use crate::{Address, Host, caller::Caller, frame::Addressee, server::Server};
@@ -29,6 +30,16 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     const ANY_NODE: bool = false;
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Asks any node for the newest version of the formats that its build can read.
+#[derive(Serialize, Deserialize)]
+pub struct NewestFormat;
+
+impl Request for NewestFormat {
+    const METHOD: &'static str = "net.newest_format";
+    /// A plain number, which an older build can read too.
+    type Reply = u32;
 }
 
 pub fn method_id<R: Request>() -> u32 {
@@ -53,8 +64,8 @@ impl Method {
         Self {
             name: R::METHOD,
             id: method_id::<R>(),
-            is_request: |bytes| decode::<R>(bytes).is_ok(),
-            is_reply: |bytes| decode::<R::Reply>(bytes).is_ok(),
+            is_request: |bytes| decode::<Versioned<R>>(bytes).is_ok(),
+            is_reply: |bytes| decode::<Versioned<R::Reply>>(bytes).is_ok(),
         }
     }
 }
@@ -101,6 +112,7 @@ impl Endpoint {
     pub async fn bind(host: Host, listen: &Address, advertise: Address) -> io::Result<Self> {
         let listener = host.listen(listen).await?;
         let endpoint = Self::new(host, advertise);
+        endpoint.serve(|NewestFormat| std::future::ready(Version::NEWEST.0));
         tokio::spawn(endpoint.0.server.clone().listen(listener, endpoint.host().clone()));
         Ok(endpoint)
     }
@@ -216,6 +228,7 @@ impl Endpoint {
             return Err(CallError::Lost("this node has entered another epoch".into()));
         }
         shared::decode(&body)
+            .map(|reply: Versioned<_>| reply.value)
             .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
     }
 

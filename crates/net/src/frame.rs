@@ -16,8 +16,9 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::Instant;
 use weir_types::shared::Pieces;
 
-/// The protocol's name and version. The version changes with any message's encoding.
-pub const GREETING: &[u8; 8] = b"weir/016";
+/// The protocol's name, and the version of its frames. Nodes that differ in it cannot share a cluster, so
+/// requests and replies change by [versions](weir_format::Versioned) of their own.
+pub const GREETING: &[u8; 8] = b"weir/017";
 
 /// No request or reply may be longer than this.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;

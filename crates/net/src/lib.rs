@@ -23,7 +23,7 @@ mod tls;
 mod traffic;
 
 pub use address::Address;
-pub use endpoint::{CallError, Endpoint, MAX_TRANSIT, Method, Request};
+pub use endpoint::{CallError, Endpoint, MAX_TRANSIT, Method, NewestFormat, Request};
 pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use host::{Host, Listener, Machine, Socket};
 pub use pending::{Pending, PendingConnections};

@@ -16,6 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
+use weir_format::Versioned;
 use weir_types::shared::{Pieces, decode};
 
 use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
@@ -121,7 +122,7 @@ impl Server {
         let traffic = Arc::new(self.traffic.clone());
         let handler: Handler = Arc::new(move |call, body| {
             traffic.received(R::METHOD, body.len());
-            let (reply, traffic) = (handle(decode(body)?), traffic.clone());
+            let (reply, traffic) = (handle(decode::<Versioned<R>>(body)?.value), traffic.clone());
             let answer = move |reply| {
                 let frame = reply_frame(call, &reply);
                 traffic.sent(R::METHOD, frame::body_bytes(&frame));
@@ -302,7 +303,7 @@ fn mismatch(ours: u64, theirs: u64) -> Option<String> {
 }
 
 fn reply_frame(call: u64, reply: &impl serde::Serialize) -> Pieces {
-    let frame = frame::encode(&Header::Reply { call }, reply);
+    let frame = frame::encode(&Header::Reply { call }, &Versioned::of(reply));
     if frame.len() > MAX_FRAME_BYTES { void_frame(call) } else { frame }
 }
 

@@ -318,6 +318,6 @@ fn another_version_is_told_which_one_is_spoken() {
         socket.write_all(b"weir/999").await.unwrap();
         let mut answer = Vec::new();
         socket.read_to_end(&mut answer).await.unwrap();
-        assert!(String::from_utf8_lossy(&answer).contains("speaks weir/016"));
+        assert!(String::from_utf8_lossy(&answer).contains("speaks weir/017"));
     });
 }

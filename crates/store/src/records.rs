@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_cluster::ClusterState;
+use weir_format::{Version, Versioned};
 use weir_types::{Position, ShardId};
 
 use crate::backfill::{Cursors, Debts, Intake};
@@ -14,8 +15,8 @@ use crate::engine::{Batch, EngineError, Snapshot, Write};
 use crate::holdings::Holding;
 use crate::keys;
 
-/// Changes whenever the encoding of keys, rows or records does.
-const FORMAT: u32 = 17;
+/// The version of the encoding of keys and rows. Each record has a [version](Versioned) of its own.
+const FORMAT: u32 = 18;
 
 /// The catalog and the placement are recorded apart from the rest of the state: they are large,
 /// and the rest changes more often.
@@ -40,12 +41,16 @@ impl Record {
     }
 
     fn write(self, value: &impl Serialize, batch: &mut Batch) {
-        batch
-            .push(Write::Put(&self.key(), &postcard::to_stdvec(value).expect("records serialize")));
+        let bytes = postcard::to_stdvec(&Versioned::of(value)).expect("records serialize");
+        batch.push(Write::Put(&self.key(), &bytes));
     }
 
     fn read<T: DeserializeOwned>(self, snapshot: &dyn Snapshot) -> Result<T, EngineError> {
-        weir_types::decode(&snapshot.get(&self.key())?.unwrap_or_default())
+        let bytes = snapshot.get(&self.key())?.unwrap_or_default();
+        // A later release's store is sound, and must not be replaced as a damaged one is.
+        Version::check(&bytes).map_err(|error| EngineError::Failed(error.to_string()))?;
+        weir_types::decode(&bytes)
+            .map(|read: Versioned<T>| read.value)
             .map_err(|error| EngineError::Corrupt(format!("a record is unreadable: {error}")))
     }
 }

@@ -267,8 +267,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn neither_a_burst_nor_a_few_slow_reads_are_shed() {
-        assert_eq!(shed(10 * SHORT_QUEUE, MAX_QUEUE_AGE / 2).await, []);
-        assert_eq!(shed(SHORT_QUEUE, MAX_SHORT_QUEUE_AGE / 2).await, []);
+        assert_eq!(shed(10 * SHORT_QUEUE, MAX_QUEUE_AGE / 2).await, [0_usize; 0]);
+        assert_eq!(shed(SHORT_QUEUE, MAX_SHORT_QUEUE_AGE / 2).await, [0_usize; 0]);
     }
 
     #[tokio::test(start_paused = true)]

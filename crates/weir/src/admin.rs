@@ -64,6 +64,18 @@ impl Client<'_> {
         .await
     }
 
+    /// Waits until the cluster is healthy, and every worker has flushed all that has been committed so far.
+    pub async fn until_durable(&self) -> Result<()> {
+        let committed = std::cell::OnceCell::new();
+        let is_durable = |status: &LogStatus| {
+            status.cluster.as_ref().is_some_and(|cluster| {
+                let committed = *committed.get_or_init(|| cluster.position);
+                status.healthy && cluster.workers.iter().all(|worker| worker.durable >= committed)
+            })
+        };
+        self.explaining(self.until(is_durable)).await
+    }
+
     async fn status(&self) -> LogStatus {
         weir_log::status(&self.endpoint, self.voters).await
     }
@@ -245,7 +257,7 @@ impl fmt::Display for Overview<'_> {
         }
         let (sound, wanted) = (cluster.replicas, cluster.replicas_wanted);
         let (position, moving) = (cluster.position.0, cluster.moving_shards);
-        writeln!(f, "\nThe log is at position {position}.")?;
+        writeln!(f, "\nThe log is at position {position}, in format {}.", cluster.format)?;
         writeln!(
             f,
             "{sound} of {wanted} replicas are up and durable, and {moving} shards are to move."

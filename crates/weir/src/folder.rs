@@ -82,15 +82,20 @@ impl Folder {
         self.path.join(name)
     }
 
-    /// Writes a file such that a reader finds all of it or none.
+    /// Writes a file of the folder, by [`write_whole`].
     pub fn write(&self, name: &str, contents: &[u8]) -> Result<()> {
-        let (path, draft) = (self.join(name), self.join(&format!("{name}.new")));
-        let write = || {
-            let mut file = File::create(&draft)?;
-            file.write_all(contents)?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        write_whole(&self.join(name), contents)
     }
+}
+
+/// Writes a file such that a reader finds all of it or none.
+pub fn write_whole(path: &Path, contents: &[u8]) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    let write = || {
+        let mut file = File::create(&draft)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -26,6 +26,7 @@ mod output;
 mod resources;
 mod security;
 mod up;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -56,6 +57,8 @@ enum Command {
     Backup(backup::Backup),
     /// Fills a new cluster, of any size, from a backup.
     Restore(backup::Restore),
+    /// Converts the folders of a cluster that Weir 0.1 ran, and has been stopped.
+    Upgrade(upgrade::Upgrade),
     /// Moves a worker's shards to the others, and returns when it can be stopped for good.
     Drain(admin::Drain),
     /// Makes a cluster's authority, an operator's certificate, and one for each node that is named.
@@ -84,6 +87,7 @@ fn run(command: Command) -> ExitCode {
         Command::Migrate(migrate) => block_on(1, migrate.run()),
         Command::Backup(backup) => block_on(1, backup.run()),
         Command::Restore(restore) => block_on(1, restore.run()),
+        Command::Upgrade(upgrade) => block_on(1, upgrade.run()),
         Command::Drain(drain) => block_on(1, drain.run()),
         Command::Certs(certs) => certs.run(),
         Command::ReplaceVoter(replace) => block_on(1, replace.run()),

@@ -28,10 +28,11 @@ use crate::security::resolve;
 pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
 /// A node that finds no successor in this time stops all the same.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
-const LOG_FOLDER: &str = "log";
-const STORE_FOLDER: &str = "store";
+pub const DEFAULT_ZONE: &str = "default";
+pub const LOG_FOLDER: &str = "log";
+pub const STORE_FOLDER: &str = "store";
 /// A file that has the next start set the store aside, under the name that it holds.
-const SET_ASIDE: &str = "set-aside";
+pub const SET_ASIDE: &str = "set-aside";
 /// Set in the environment of a worker that has run itself again.
 const RUN_AGAIN: &str = "WEIR_RUN_AGAIN";
 /// On Linux, the program that this process runs, even if it has been deleted.
@@ -42,29 +43,29 @@ const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 pub struct Node {
     /// The node's folder. It may be intact, empty or an old copy.
     #[arg(long)]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// Where to listen for other nodes.
     #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
-    listen: Address,
+    pub listen: Address,
     /// Where a worker listens for SQL clients.
     #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
-    sql: Address,
+    pub sql: Address,
     /// Where to serve the dashboard, /metrics and /ready.
     #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
-    http: Address,
+    pub http: Address,
     #[command(flatten)]
-    voters: Voters,
+    pub voters: Voters,
     /// The address by which other nodes know this one [default: --listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
-    advertise: Option<Address>,
+    pub advertise: Option<Address>,
     /// What this node may fail together with. A shard's replicas go to different zones.
-    #[arg(long, value_name = "NAME", default_value = "default")]
-    zone: String,
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_ZONE)]
+    pub zone: String,
     /// How many SQL clients a worker serves at once.
     #[arg(long, value_name = "N", default_value_t = weir_postgres::MAX_CONNECTIONS)]
-    max_connections: usize,
+    pub max_connections: usize,
     #[command(flatten)]
-    limits: Limits,
+    pub limits: Limits,
 }
 
 /// What a node runs, once it has started.
@@ -101,6 +102,7 @@ impl Node {
         let folder = lock_folder(&self.dir)?;
         // Its files hold the rows and the passwords' verifiers.
         umask(Mode::RWXG | Mode::RWXO);
+        crate::upgrade::adopt(&folder)?;
         folder.keep_private(&[LOG_FOLDER, STORE_FOLDER]);
         crate::block_on(self.limits.threads(1), self.serve(address, &folder, memory))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
@@ -108,7 +110,7 @@ impl Node {
     }
 
     /// The node's identity. A voter's is spelled as in `--log`, since that is how all others know it.
-    fn address(&self) -> Result<Address> {
+    pub fn address(&self) -> Result<Address> {
         let (own, voters) = (self.advertise.as_ref().unwrap_or(&self.listen), self.voters.all()?);
         if voters.contains(own) {
             return Ok(own.clone());

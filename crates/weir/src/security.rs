@@ -1,6 +1,7 @@
 //! The choice between certificates and none. Without them Weir goes beyond loopback only when told
 //! that it may.
 
+use std::ffi::OsStr;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
@@ -36,6 +37,19 @@ impl Security {
             );
         }
         Ok(())
+    }
+
+    /// The folder of certificates, if there is one.
+    pub fn certs(&self) -> Option<&Path> {
+        self.certs.as_deref()
+    }
+
+    /// The flags that make the same choice for another command that takes `--log`.
+    pub fn flags(&self) -> Vec<&OsStr> {
+        match self.certs() {
+            Some(certs) => vec!["--certs".as_ref(), certs.as_ref()],
+            None => Vec::from_iter(self.insecure.then_some("--insecure".as_ref())),
+        }
     }
 
     /// This machine, with the certificates if there are any.

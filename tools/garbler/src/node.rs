@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Entry, Submission};
+use weir_format::Versioned;
 use weir_net::{Address, Endpoint, GREETING, Method, Request};
 use weir_types::decode;
 
@@ -101,8 +102,10 @@ impl Target for Node {
                 seeds.extend(cargo_in(body).map(|cargo| seed(Form::Cargo, 0, cargo)));
             }
         }
-        let call = request(crc32fast::hash(b"echo"), 0, b"\x01a");
-        seeds.extend([call, frame(&[REPLY, 1, 1, b'a'])].map(|bytes| seed(Form::Bytes, 0, &bytes)));
+        let call = request(crc32fast::hash(b"echo"), 0, b"\x02\x01a");
+        seeds.extend(
+            [call, frame(&[REPLY, 1, 2, 1, b'a'])].map(|bytes| seed(Form::Bytes, 0, &bytes)),
+        );
         seeds
     }
 
@@ -116,9 +119,9 @@ impl Target for Node {
             Form::Request => within_memory(in_proportion, || _ = (method.is_request)(body)),
             Form::Reply => within_memory(in_proportion, || _ = (method.is_reply)(body)),
             Form::Cargo => within_memory(in_proportion, || {
-                _ = decode::<Entry>(body);
-                _ = decode::<Submission>(body);
-                _ = decode::<ClusterState>(body);
+                _ = decode::<Versioned<Entry>>(body);
+                _ = decode::<Versioned<Submission>>(body);
+                _ = decode::<Versioned<ClusterState>>(body);
             }),
             Form::ToMembers => within_memory(MAX_BYTES_PER_INPUT, || {
                 self.fixture.with(async |cluster| call_each(cluster, &foreign()).await);

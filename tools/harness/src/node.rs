@@ -1,5 +1,6 @@
 //! One `weir node` process, which keeps its addresses, folder and log across restarts.
 
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -90,13 +91,29 @@ impl Node {
     /// Kills it, and starts it again with another `--memory`.
     pub fn restart_with_memory(&mut self, memory: &str) -> Result<()> {
         self.kill()?;
-        let mut args = Vec::from_iter(self.command.get_args().map(ToOwned::to_owned));
-        let flag = args.iter().position(|arg| arg == "--memory").expect("it was launched with one");
-        args[flag + 1] = memory.into();
-        self.command = Command::new(self.command.get_program());
-        self.command.args(args);
+        self.start_with(memory.into(), "--memory", 1)
+    }
+
+    /// Starts it again with another build of `weir`.
+    pub fn start_as(&mut self, binary: &Path) -> Result<()> {
+        self.start_with(binary.into(), "node", -1)
+    }
+
+    /// Starts it again, with `word` in place of the one that is `offset` after `beside`.
+    fn start_with(&mut self, word: OsString, beside: &str, offset: isize) -> Result<()> {
+        let mut words = vec![self.command.get_program().to_owned()];
+        words.extend(self.command.get_args().map(ToOwned::to_owned));
+        let at = words.iter().position(|it| it == beside).expect("it was launched with one");
+        words[at.wrapping_add_signed(offset)] = word;
+        self.command = Command::new(&words[0]);
+        self.command.args(&words[1..]);
         attach(&mut self.command, &self.dir)?;
         self.start()
+    }
+
+    /// Its command line, from `node` on.
+    pub fn arguments(&self) -> impl Iterator<Item = &OsStr> {
+        self.command.get_args().skip_while(|&word| word != "node")
     }
 
     /// A name such as `worker-2`.

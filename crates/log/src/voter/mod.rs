@@ -16,6 +16,7 @@ mod ledger;
 mod loans;
 mod lock_polls;
 mod peers;
+mod raise;
 mod record;
 mod recovery;
 mod rollback;
@@ -270,6 +271,7 @@ impl Shared {
             tokio::select! {
                 biased;
                 _ = member.until_leading(|leading| leading != Some(id)) => {}
+                () = leadership.raise_format(&self.endpoint) => {}
                 () = self.watch_fitness(&leadership) => {}
                 () = leadership.run(queues, &self.endpoint, || self.voters()) => {}
             }

@@ -7,13 +7,14 @@ use std::io;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use weir_format::Versioned;
 use weir_types::shared::{self, Pieces};
 
 use super::farewell::Farewell;
 use super::types::{Checkpoint, LogId, RaftEntry, Vote};
 
-/// The last byte is the version of the format. It also changes with what any entry does to the cluster's state.
-pub const HEADER: &[u8; 8] = b"weirlogC";
+/// The last byte is the version of this framing. Each record has a [version](Versioned) of its own.
+pub const HEADER: &[u8; 8] = b"weirlogD";
 const PREFIX_BYTES: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -36,7 +37,7 @@ pub enum Record {
 impl Record {
     pub fn encode(&self) -> Pieces {
         let (mut bytes, mut checksum) =
-            (Pieces::encode(vec![0; PREFIX_BYTES], self), crc32fast::Hasher::new());
+            (Pieces::encode(vec![0; PREFIX_BYTES], &Versioned::of(self)), crc32fast::Hasher::new());
         bytes.after(PREFIX_BYTES).for_each(|stretch| checksum.update(stretch));
         let length =
             u32::try_from(bytes.len() - PREFIX_BYTES).expect("a submission's size is limited");
@@ -55,8 +56,9 @@ impl Record {
             (!body.is_empty() && crc32fast::hash(body).to_le_bytes() == *checksum).then_some(body)
         };
         let Some(body) = intact_body() else { return Ok(None) };
-        let record = shared::decode(&bytes.slice_ref(body)).map_err(|_| unknown_format())?;
-        Ok(Some((record, PREFIX_BYTES + body.len())))
+        let record: Versioned<Self> =
+            shared::decode(&bytes.slice_ref(body)).map_err(|_| unknown_format())?;
+        Ok(Some((record.value, PREFIX_BYTES + body.len())))
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
@@ -47,13 +48,18 @@ pub struct Member {
 }
 
 impl Layout {
+    /// The layout of the cluster in `dir`, if there is one.
+    pub fn saved(dir: &Path) -> Result<Option<Layout>> {
+        let path = dir.join(LAYOUT_FILE);
+        match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            text => serde_json::from_slice(&text?).with_context(|| path.display().to_string()),
+        }
+    }
+
     /// Settles the layout between the flags and the folder, and records it there.
     pub fn resolve(shape: &Shape, folder: &Folder) -> Result<Layout> {
-        let path = folder.join(LAYOUT_FILE);
-        let saved: Option<Layout> = match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            text => serde_json::from_slice(&text?).with_context(|| path.display().to_string())?,
-        };
+        let saved = Layout::saved(&folder.join(""))?;
         let base = saved.unwrap_or(Layout { workers: 3, log_nodes: 3, port: 5455 });
         let layout = Layout {
             workers: shape.workers.unwrap_or(base.workers),

@@ -12,8 +12,10 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use serde_json::json;
 
-use self::layout::{Layout, Shape};
+pub use self::layout::Layout;
+use self::layout::Shape;
 use self::process::Process;
+pub use self::process::last_words;
 use crate::admin::Voters;
 use crate::folder::Folder;
 use crate::output::{err, out};
@@ -39,6 +41,9 @@ impl Up {
         let stop = crate::stop_requested()?;
         self.limits.memory()?;
         let folder = Folder::lock(&self.dir)?;
+        for member in Layout::saved(&self.dir)?.iter().flat_map(Layout::members) {
+            crate::upgrade::ensure_current(&folder.join(&member.name))?;
+        }
         let layout = Layout::resolve(&self.shape, &folder)?;
         let _ = std::fs::remove_file(folder.join(CLUSTER_FILE));
         let start = |member| Process::start(member, &layout, &folder, &self.limits);
@@ -62,7 +67,7 @@ async fn supervise(nodes: &mut [Process], layout: &Layout, folder: &Folder) -> R
     tokio::select! {
         outcome = serving(layout) => outcome?,
         (node, status) = next_exit(nodes) => {
-            bail!("{} could not start ({status}):\n{}", node.member.name, node.last_words())
+            bail!("{} could not start ({status}):\n{}", node.member.name, last_words(&node.log))
         }
     }
     let listing = json!({ "nodes": nodes.iter().map(Process::to_json).collect::<Vec<_>>() });

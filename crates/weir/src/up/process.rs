@@ -1,7 +1,7 @@
 //! The `weir node` processes that `up` starts.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -85,13 +85,13 @@ impl Process {
         let status = self.child.try_wait().ok()??;
         std::mem::replace(&mut self.running, false).then_some(status)
     }
+}
 
-    /// The end of its log.
-    pub fn last_words(&self) -> String {
-        let log = fs::read_to_string(&self.log).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(5)..].join("\n")
-    }
+/// The end of a node's log.
+pub fn last_words(log: &Path) -> String {
+    let log = fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<_> = log.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join("\n")
 }
 
 /// Stops the nodes, or for one that has exited its `successor`, and returns when they are gone.

@@ -1,0 +1,68 @@
+//! The leader raises the cluster's format, once every voter and every worker runs a build that can read a newer one.
+//!
+//! A member that does not answer holds that up, since it may come back with its old build. No safety rests on the
+//! answers: a build that meets a format which it does not know refuses it.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_cluster::{ClusterState, Command, Submission, SubmissionId};
+use weir_format::Version;
+use weir_net::{Address, Endpoint, NewestFormat};
+
+use super::leadership::Leadership;
+use crate::protocol::{Envelope, Submit};
+
+const ASK_INTERVAL: Duration = Duration::from_secs(1);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Leadership {
+    /// Runs until it is dropped. It does nothing once the cluster is in the newest format that this build knows.
+    pub(super) async fn raise_format(&self, endpoint: &Endpoint) {
+        let mut holdout = None;
+        loop {
+            let applied = self.member.ledger.applied();
+            let (state, position) = (&applied.state, applied.position());
+            if state.format >= Version::NEWEST {
+                return std::future::pending().await;
+            }
+            match common_format(endpoint, state, holdout.as_ref()).await {
+                // The first workers have yet to join.
+                Ok(_) if !state.placement.is_placed() => {}
+                Ok(to) => {
+                    let id = SubmissionId { origin: self.host.random(), sequence: 0 };
+                    let commands = vec![Command::RaiseFormat { base: state.placement.version, to }];
+                    let submission = Submission { commands, ..Submission::new(id, position) };
+                    // The next round sees the outcome.
+                    self.submit(Submit(vec![Envelope::new(&submission, position)])).await;
+                }
+                Err(node) if holdout.as_ref() == Some(&node) => {}
+                Err(node) => {
+                    tracing::info!("the cluster stays in format {} for {node}", state.format.0);
+                    holdout = Some(node);
+                }
+            }
+            sleep(ASK_INTERVAL).await;
+        }
+    }
+}
+
+/// The newest format that all members can read, or else one that has none after the cluster's.
+/// The last `holdout` is asked first, so that a long upgrade costs one call a round.
+async fn common_format(
+    endpoint: &Endpoint,
+    state: &ClusterState,
+    holdout: Option<&Address>,
+) -> Result<Version, Address> {
+    let mut members = state.voters.next_seats();
+    members.extend(state.placement.workers.values().map(|worker| worker.address.clone()));
+    members.sort_by_key(|member| Some(member) != holdout);
+    let mut common = Version::NEWEST;
+    for member in members.into_iter().filter(|member| member != endpoint.address()) {
+        match endpoint.call(&member, NewestFormat, ASK_TIMEOUT).await.map(Version) {
+            Ok(newest) if newest > state.format => common = common.min(newest),
+            _ => return Err(member),
+        }
+    }
+    Ok(common)
+}

@@ -1,0 +1,46 @@
+//! A folder that was written in each format still opens. This holds the encodings that no type describes, such as
+//! those of keys, rows and Raft's records.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::process::Command;
+
+use anyhow::Result;
+use rustix::process::{Pid, Signal, kill_process};
+use weir_format::Version;
+use weir_harness::wait_for;
+
+use crate::releases::{RELEASE_0_1, assert_answers_like};
+use crate::{WEIR, restore, run, until_flushed, up};
+
+/// A node is known by its address, so the folders have their ports: six, from this one.
+const PORT: u16 = 23990;
+
+#[test]
+fn the_folder_that_was_recorded_for_each_format_gives_the_same_answers() -> Result<()> {
+    let [sql, voter] = [PORT, PORT + 4].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    let _claim = wait_for("another run to leave the ports", || Ok(UdpSocket::bind(sql)?))?;
+    for version in Version::FIRST.0..=Version::NEWEST.0 {
+        let archive = format!("{RELEASE_0_1}/../format-{version}.tar.gz");
+        if version == Version::NEWEST.0 && std::env::var_os("WEIR_RECORD_FORMATS").is_some() {
+            let dir = tempfile::tempdir()?;
+            let cluster =
+                up(WEIR, dir.path(), &format!("--workers=1 --log-nodes=1 --port={PORT}"))?;
+            run(&mut restore(WEIR, sql))?;
+            until_flushed(WEIR, voter)?;
+            kill_process(Pid::from_child(&cluster.0), Signal::TERM)?;
+            cluster.succeeds()?;
+            let mut tar = Command::new("tar");
+            tar.args(["-czf", &archive, "--exclude=LOG*", "layout.json", "log-0", "worker-0"]);
+            run(tar.current_dir(&dir))?;
+        }
+        let dir = tempfile::tempdir()?;
+        run(Command::new("tar").args(["-xzf", &archive]).current_dir(&dir))?;
+        let _cluster = up(WEIR, dir.path(), "")?;
+        assert_answers_like(RELEASE_0_1, sql);
+        // A store that cannot be read is set aside, and a log that is this short would fill another.
+        let stores = std::fs::read_dir(dir.path().join("worker-0/store"))?.flatten();
+        let names = Vec::from_iter(stores.map(|it| it.file_name().to_string_lossy().into_owned()));
+        assert!(names.contains(&"1".into()) && !names.concat().contains("corrupt"), "{names:?}");
+    }
+    Ok(())
+}

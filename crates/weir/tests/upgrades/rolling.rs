@@ -1,0 +1,139 @@
+//! Two builds that differ in a format share a cluster, while its nodes are replaced under a checked load.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use anyhow::{Context, Result, ensure};
+use tokio::net::TcpStream;
+use weir_checker::{Config, Connect, Workload};
+use weir_format::Version;
+use weir_harness::{Cluster, Node, Options, http_get, wait_for};
+
+use crate::{WEIR, build};
+
+/// This build, with a field of a new format in the cluster's state.
+static NEXT: LazyLock<PathBuf> = LazyLock::new(|| build("next").unwrap());
+
+/// Three voters, and then three workers.
+const NODES: usize = 6;
+
+struct Workers([SocketAddr; 3]);
+
+impl Connect for Workers {
+    type Stream = TcpStream;
+
+    fn workers(&self) -> Vec<usize> {
+        vec![0, 1, 2]
+    }
+
+    fn connect(&self, worker: usize) -> impl Future<Output = std::io::Result<TcpStream>> {
+        TcpStream::connect(self.0[worker])
+    }
+}
+
+struct Operator<'a> {
+    cluster: &'a mut Cluster,
+    /// How many rounds the clients have played and checked.
+    rounds: &'a AtomicU64,
+}
+
+impl Operator<'_> {
+    fn node(&mut self, index: usize) -> &mut Node {
+        self.cluster.voters.iter_mut().chain(&mut self.cluster.workers).nth(index).unwrap()
+    }
+
+    /// Every other node crashes instead of stopping.
+    fn replace(&mut self, index: usize, binary: &Path) -> Result<()> {
+        let node = self.node(index);
+        if index.is_multiple_of(2) {
+            node.kill()?
+        } else {
+            ensure!(node.stop()?.success())
+        }
+        node.start_as(binary)?;
+        self.until_serving()
+    }
+
+    /// Waits until the cluster is healthy, and has served clients as it now is.
+    fn until_serving(&mut self) -> Result<()> {
+        self.cluster.workers.iter().try_for_each(Node::wait_ready)?;
+        wait_for("health", || (self.status("healthy")? == true).then_some(()).context("none"))?;
+        let before = self.rounds.load(SeqCst);
+        wait_for("a round", || (self.rounds.load(SeqCst) > before).then_some(()).context("none"))?;
+        self.cluster.check_alive()
+    }
+
+    /// A part of the status, as the newer build reads it.
+    fn status(&self, path: &str) -> Result<serde_json::Value> {
+        let mut status = Command::new(&*NEXT);
+        status.args(self.cluster.command("status").get_args()).arg("--json");
+        wait_for("a leader", || {
+            let status: serde_json::Value = serde_json::from_slice(&status.output()?.stdout)?;
+            status.pointer(&format!("/{path}")).cloned().with_context(|| status.to_string())
+        })
+    }
+
+    fn upgrade(&mut self) -> Result<()> {
+        let (old, format) = (Path::new(WEIR), Version::NEWEST.0);
+        // All but a worker go forward, and back. Then all but a voter go forward.
+        for (binary, nodes) in
+            [(&**NEXT, [0, 1, 2, 3, 4]), (old, [3, 0, 4, 1, 2]), (&**NEXT, [5, 4, 3, 2, 1])]
+        {
+            for index in nodes {
+                self.replace(index, binary)?;
+                ensure!(
+                    self.status("cluster/format")? == format
+                        && self.status("cluster/counted")? == 0
+                );
+            }
+        }
+        self.replace(0, &NEXT)?;
+        wait_for("the new format to be used", || {
+            ensure!(
+                self.status("cluster/format")? == format + 1
+                    && self.status("cluster/counted")? != 0
+            );
+            Ok(())
+        })?;
+        for index in [1, NODES - 1] {
+            let node = self.node(index);
+            node.kill()?;
+            node.start_as(old)?;
+            wait_for("the old build to refuse", || {
+                node.log().contains("run a later release").then_some(()).context("it has not")
+            })?;
+            ensure!(index < 3 || http_get(node.http(), "/ready").is_err());
+            node.kill()?;
+            node.start_as(&NEXT)?;
+            self.until_serving()?;
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn nodes_go_to_a_new_format_one_at_a_time_and_can_go_back_until_the_last_has_gone() -> Result<()> {
+    LazyLock::force(&NEXT);
+    let (mut cluster, rounds) = (Cluster::start(Options::new(WEIR))?, AtomicU64::new(0));
+    let workers = Workers([0, 1, 2].map(|worker| cluster.workers[worker].sql()));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let workload = Workload::new(workers, Config::new(1));
+    runtime.block_on(workload.set_up())?;
+    let upgraded = std::thread::scope(|scope| {
+        let operator =
+            scope.spawn(|| Operator { cluster: &mut cluster, rounds: &rounds }.upgrade());
+        runtime.block_on(workload.run(|| {
+            rounds.store(workload.report().counts.rounds, SeqCst);
+            operator.is_finished()
+        }));
+        operator.join().unwrap()
+    });
+    assert_eq!(workload.report().violations, []);
+    upgraded.unwrap();
+    let report = runtime.block_on(workload.settle());
+    println!("{:?}", report.counts);
+    Ok(report.verdict(3 * NODES as u64)?)
+}
