@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
 use weir_net::Address;
-use weir_plan::{Amendment, Catalog, Changes, Derived, Edit, Read, Upkeep};
-use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, TableId, ViewId};
+use weir_plan::{Amendment, Catalog, Changes, Derived, Edit, Read, Relations, Upkeep};
+use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, TableId};
 
 use crate::{
-    Absorption, Adjustment, Backfill, Loaded, Migration, MigrationId, Rival, Setting, Stamp,
+    Absorption, Adjustment, Backfill, Loaded, LockRequest, Migration, MigrationId, Setting, Stamp,
 };
 
 /// Everything that happens at one position: first the commands, then the changes.
@@ -95,8 +95,9 @@ pub struct Submission {
     /// Whether the definitions of the tables that it reads may have changed. Otherwise they must be as
     /// they were at the snapshot, like those of the tables that it writes.
     pub reads_any_schema: bool,
-    /// The views that must not have been replaced, dropped or renamed since the snapshot.
-    pub views: Vec<ViewId>,
+    /// The relations that its statements used. Each must still be defined as it was at the snapshot, as far as
+    /// its mode can tell, and no other transaction may hold a lock that conflicts with that mode.
+    pub relations: Relations,
     /// Changes to the cluster's state.
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
@@ -148,7 +149,7 @@ impl Submission {
             reads: vec![],
             confirmed: BTreeMap::new(),
             reads_any_schema: false,
-            views: vec![],
+            relations: Relations::default(),
             commands: vec![],
             changes: vec![],
             amendments: vec![],
@@ -205,7 +206,7 @@ impl Submission {
             reads: _,
             confirmed: _,
             reads_any_schema: _,
-            views: _,
+            relations: _,
             precedence: _,
             commands,
             changes,
@@ -303,8 +304,10 @@ pub enum Command {
     Absorb(Absorption),
     /// Changes whether a stored table can be read.
     KeepUp(TableId, Upkeep),
-    /// Follows the `Declare` or `Publish` of a transaction that changed the schema, and read rows.
-    Rival(Rival),
+    /// Sets the strong locks that a transaction holds and waits for.
+    Lock(LockRequest),
+    /// Ends them. A commit that has this is refused if they have been taken from it.
+    Unlock(SubmissionId),
     /// Moves the window time to this. It comes with the changes that follow for stored tables.
     MoveWindows(i64),
     /// Begins a term, with this entry. Nobody submits it: each voter puts it in a leader's first entry.

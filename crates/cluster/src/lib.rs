@@ -9,11 +9,11 @@ mod controller;
 mod entry;
 mod layout;
 mod lineage;
+mod locks;
 mod migration;
 mod placement;
 mod report;
 mod retention;
-mod rivals;
 mod roll;
 mod roster;
 mod state;
@@ -23,13 +23,13 @@ mod tree;
 pub use controller::Controller;
 pub use entry::{Command, Entry, LockHolder, LockOwner, Precedence, Submission, SubmissionId};
 pub use lineage::{Lineage, Stamp, Term};
+pub use locks::{LockRequest, StrongLocks};
 pub use migration::{
     Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting,
     WaitingStatement, abridged,
 };
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report, Room};
-pub use rivals::{Rival, Rivals};
 pub use roll::{Attendance, EXCUSE_LIFETIME};
 pub use roster::Roster;
 pub use state::{ClusterState, Setting, Settings};

@@ -74,7 +74,7 @@ impl Migration {
 pub struct Waiting {
     /// The names of what it will make or change.
     pub objects: String,
-    /// The tables that it will alter. New loads of those queue behind it.
+    /// The tables that it will alter. If it has waited for a load, each new `COPY` into those queues behind it.
     pub tables: Vec<TableId>,
     /// The statement, if it is left to the cluster to run. Otherwise the holder aborts this when its wait is over.
     pub statement: Option<Box<WaitingStatement>>,

@@ -14,8 +14,8 @@ use weir_plan::{Catalog, Constraint, Edit, ObjectId, Upkeep};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
-    Absorption, Backfill, Command, Entry, Lineage, MigrationId, Placement, Rivals, Roster,
-    RunningMigration, abridged,
+    Absorption, Backfill, Command, Entry, Lineage, MigrationId, Placement, Roster,
+    RunningMigration, StrongLocks, abridged,
 };
 
 /// How many migrations keep their outcome, for the statements that wait on them.
@@ -48,8 +48,8 @@ pub struct ClusterState {
     pub placement: Arc<Placement>,
     /// Migrations in progress.
     pub migrations: BTreeMap<MigrationId, Arc<RunningMigration>>,
-    /// Recent migrations whose transactions read rows.
-    pub rivals: Arc<Rivals>,
+    /// The strong locks on relations.
+    pub locks: Arc<StrongLocks>,
     /// Settings of the whole cluster.
     pub settings: Settings,
     /// The `now()` for which stored windows are exact. While there are any, it follows the log's time in steps.
@@ -173,7 +173,11 @@ impl ClusterState {
                 expect(self.can_build(*table), "a source is being indexed")
             }
             Command::MoveWindows(to) => expect(*to != self.window_time, "the windows have moved"),
-            Command::Set(_) | Command::KeepUp(..) | Command::Rival(_) => Ok(()),
+            Command::Set(_) | Command::KeepUp(..) => Ok(()),
+            Command::Lock(request) => expect(self.locks.admits(request), "the lock is taken"),
+            Command::Unlock(owner) => {
+                expect(self.locks.of(*owner).is_some(), "the transaction has lost its locks")
+            }
             Command::Load(id, loaded) => {
                 self.migration(*id)?;
                 expect(!loaded.closing || self.may_close(*id), "another load is being published")
@@ -247,7 +251,13 @@ impl ClusterState {
                 let whole = EDIT_BYTES + self.catalog.object_count() * OBJECT_BYTES;
                 (edits.len() * EDIT_BYTES).min(whole) + (later * EDIT_BYTES).min(whole)
             }
-            Command::KeepUp(..) | Command::Rival(_) | Command::Abort(..) => EDIT_BYTES,
+            Command::KeepUp(..) | Command::Abort(..) => EDIT_BYTES,
+            Command::Lock(_) | Command::Unlock(_) => {
+                let requests = self.locks.all().iter();
+                requests
+                    .map(|it| (8 + it.held.ids().chain(it.wanted.ids()).count()) * ITEM_BYTES)
+                    .sum()
+            }
             Command::Publish(_) => self.outcomes.len() * ITEM_BYTES,
             Command::Reserve { .. } | Command::Restart { .. } => self.drawn.len() * ITEM_BYTES,
             Command::Adjust { .. } | Command::Drain(_) | Command::Shrink(_) => {
@@ -335,9 +345,8 @@ impl ClusterState {
                 }
             }
             Command::MoveWindows(to) => self.window_time = *to,
-            Command::Rival(rival) => {
-                Arc::make_mut(&mut self.rivals).add(self.catalog.version(), rival.clone());
-            }
+            Command::Lock(request) => Arc::make_mut(&mut self.locks).set(request),
+            Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,
             Command::Set(Setting::MaxBackfillRate(rate)) => self.settings.max_backfill_rate = *rate,

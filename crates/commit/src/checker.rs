@@ -13,7 +13,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Command, Entry, Roster, Submission, SubmissionId};
-use weir_plan::{Read, Staleness};
+use weir_plan::{LockMode, ObjectId, Read, Staleness};
 use weir_planted::Bug;
 use weir_types::{Change, Error, IndexId, Key, Position, SqlState, TableId};
 
@@ -390,7 +390,7 @@ impl Batch<'_> {
         let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
         if submission.reads.is_empty()
             && submission.changes.is_empty()
-            && submission.views.is_empty()
+            && submission.relations.is_empty()
         {
             return None;
         }
@@ -407,8 +407,7 @@ impl Batch<'_> {
         let any_row = |table: TableId| spans().find_map(|span| span.tables.get(&table).copied());
 
         let mut tables: Vec<TableId> = submission.changes.iter().map(|c| c.table).collect();
-        let replaced = |view| spans().find_map(|span| span.views.get(view).copied());
-        let mut last = submission.views.iter().filter_map(replaced).max();
+        let mut last = self.change_of_relations(submission);
         let mut depend = |table: TableId, written: Option<Position>| {
             let is_users = || catalog.table(table).is_some_and(|t| t.derivation.is_none());
             tables.extend((!submission.reads_any_schema || !is_users()).then_some(table));
@@ -466,6 +465,33 @@ impl Batch<'_> {
             return Some(at);
         }
         Some(writes.last_write(search, steps)?.min(at))
+    }
+
+    /// Where one of the submission's relations was last changed or dropped, or is locked against it. Workers
+    /// wait for locks, so this stops only a transaction whose worker was passed over for its silence.
+    fn change_of_relations(&self, submission: &Submission) -> Option<Position> {
+        let (Submission { relations, snapshot, commands, .. }, state) =
+            (submission, &self.checker.state);
+        let mut locks = state.locks.all().iter();
+        if locks.any(|it| {
+            relations.conflicts_with(&it.held) && !commands.contains(&Command::Unlock(it.owner))
+        }) {
+            return Some(self.span.last);
+        }
+        let edited = self.after(*snapshot).map(|span| span.catalog).find(|at| at > snapshot)?;
+        let changed = |(relation, mode)| {
+            if state.catalog.object(relation).is_none() {
+                return Some(edited);
+            }
+            self.after(*snapshot).find_map(|span| {
+                let constrained = match relation {
+                    ObjectId::Table(id) if mode >= LockMode::RowExclusive => span.schemas.get(&id),
+                    _ => None,
+                };
+                span.redefined.get(&relation).max(constrained).copied()
+            })
+        };
+        relations.iter().filter_map(changed).max()
     }
 
     /// For a `read` of `key` in an index that is [gone](super::dropped): each table that it rests on, with the

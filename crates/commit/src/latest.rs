@@ -97,12 +97,15 @@ impl LatestRows {
             Read::Table(_) | Read::Schema(_) | Read::Presence(..) | Read::Range(..) => true,
         });
         reads.extend(others.cloned());
-        let confirmed = submission.confirmed.clone();
+        let (relations, commands) = (submission.relations.clone(), submission.commands.clone());
+        let empty = Submission::new(submission.id, submission.snapshot);
         Some(Submission {
             reads,
             changes,
-            confirmed,
-            ..Submission::new(submission.id, submission.snapshot)
+            relations,
+            commands,
+            confirmed: submission.confirmed.clone(),
+            ..empty
         })
     }
 }

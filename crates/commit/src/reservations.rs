@@ -119,7 +119,7 @@ impl Rows {
     fn new(tables: HashSet<TableId>, keys: Vec<(TableId, Token)>, asker: &Submission) -> Rows {
         let written = asker.changes.iter().map(|change| change.table);
         let read = tables.iter().chain(keys.iter().map(|(table, _)| table)).copied();
-        let views = asker.views.iter().copied().map(ObjectId::View);
+        let views = asker.relations.ids().filter(|id| matches!(id, ObjectId::View(_)));
         Rows {
             schemas: written.chain(read).map(ObjectId::Table).chain(views).collect(),
             tables,

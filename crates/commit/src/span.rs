@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
-use weir_plan::{Catalog, Constraint, Premise, Read, Table};
-use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId, ViewId};
+use weir_plan::{Catalog, Constraint, LockMode, ObjectId, Read, Relations, Table};
+use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::dropped::{Dropped, Source};
@@ -93,8 +93,8 @@ pub struct Span {
     /// The last position at which the catalog changed in any way.
     pub catalog: Position,
     pub schemas: HashMap<TableId, Position>,
-    /// The views that were replaced, dropped or renamed.
-    pub views: HashMap<ViewId, Position>,
+    /// The relations that were [changed](Relations::changed) in a way that even a reader could tell.
+    pub redefined: HashMap<ObjectId, Position>,
     pub tables: HashMap<TableId, Position>,
     /// The tables in which a row has given up its key in a unique index.
     pub losses: HashMap<TableId, Position>,
@@ -201,9 +201,13 @@ impl Span {
             return;
         }
         self.catalog = self.last;
-        let views = before.views().map(|view| view.id);
-        let replaced = views.filter(|&id| Premise::View(id).is_superseded(before, after));
-        self.views.extend(replaced.map(|id| (id, self.last)));
+        for (relation, mode) in Relations::changed(before, after).iter() {
+            if mode == LockMode::AccessExclusive {
+                self.redefined.insert(relation, self.last);
+            } else if let ObjectId::Table(table) = relation {
+                self.schemas.insert(table, self.last);
+            }
+        }
         for new in after.tables().chain(after.stored_tables()) {
             let id = new.id;
             if before.table(id) != Some(new)
@@ -251,7 +255,7 @@ impl Span {
     ///
     /// A writer must have met the constraints that are being added. Old rows are checked once the
     /// migration's indexes are complete, and a writer that looked in one before then may have missed a
-    /// row, so it must look again. A writer must also have met each rival that read its table.
+    /// row, so it must look again.
     pub fn migrate(&mut self, commands: &[Command], state: &ClusterState) {
         for command in commands {
             let running = match command {
@@ -260,10 +264,6 @@ impl Span {
                 }
                 Command::Backfill(index, Backfill { done: true, .. }) => {
                     state.migrations.values().find(|m| m.backfills.contains_key(index))
-                }
-                Command::Rival(rival) => {
-                    self.schemas.extend(rival.read.iter().map(|rows| (rows.table, self.last)));
-                    None
                 }
                 _ => None,
             };
@@ -282,8 +282,8 @@ impl Span {
     pub fn absorb(&mut self, next: Self, catalog: &Catalog) {
         self.last = next.last;
         self.catalog = self.catalog.max(next.catalog);
-        self.views.extend(next.views);
-        self.views.retain(|&view, _| catalog.view(view).is_some());
+        self.redefined.extend(next.redefined);
+        self.redefined.retain(|&relation, _| catalog.object(relation).is_some());
         for (ours, theirs) in [
             (&mut self.schemas, next.schemas),
             (&mut self.tables, next.tables),

@@ -3,6 +3,7 @@
 mod locks;
 mod presence;
 mod ranges;
+mod relations;
 mod space;
 mod stored;
 

@@ -43,5 +43,5 @@ pub use recheck::Recheck;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written, arrays_of};
 pub use upkeep::{Consequences, submitted_bytes};
-pub use violation::{dropped_column, duplicate, orphan};
+pub use violation::{duplicate, orphan};
 pub use weir_types::{Budget, Lease};

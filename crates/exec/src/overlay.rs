@@ -16,8 +16,6 @@ pub(crate) type RowId = (TableId, Key);
 pub(crate) struct Version {
     pub before: Option<Row>,
     pub after: Option<Row>,
-    /// The snapshot's row that updates made `after` from, if one of them changed its primary key.
-    pub moved_from: Option<Row>,
     /// How many writes of rows came before the one that made it.
     pub nth: usize,
 }
@@ -28,13 +26,8 @@ impl Version {
         let Some(new) = new.table(table) else { return };
         // A rollback brings back a table that the transaction has dropped.
         let old = old.table(table).unwrap_or(new);
-        let rows = [&mut self.before, &mut self.after, &mut self.moved_from];
+        let rows = [&mut self.before, &mut self.after];
         rows.into_iter().flatten().for_each(|row| fit(row, old, new));
-    }
-
-    /// The snapshot's row whose values `after` has, but for those that statements gave it.
-    pub fn origin(&self) -> Option<&Row> {
-        self.moved_from.as_ref().or(self.before.as_ref())
     }
 }
 

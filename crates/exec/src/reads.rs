@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Amendment, Catalog, Index, KeyRange, Premise, Read, Revision};
+use weir_plan::{Amendment, Catalog, Index, KeyRange, Read, Revision};
 use weir_types::{Budget, IndexId, Key, Lease, TableId};
 
 /// Past this many keys, a query's reads are recorded as reads of whole tables.
@@ -22,8 +22,6 @@ pub(crate) struct Reads {
     /// The statements that each account for one read of a row by its primary key.
     revisions: BTreeMap<(TableId, Key), Vec<Revision>>,
     revision_count: usize,
-    /// The parts of the schema that were relied on.
-    pub premises: BTreeSet<Premise>,
 }
 
 /// Whether `read` is of one of `tables`.
@@ -49,8 +47,8 @@ fn bytes_of(read: &Read) -> usize {
 
 impl Reads {
     pub fn new(budget: &Budget) -> Reads {
-        let (reads, query_keys, revisions, revision_count, premises) = Default::default();
-        Reads { reads, query_keys, lease: budget.lease(), revisions, revision_count, premises }
+        let (reads, query_keys, revisions, revision_count) = Default::default();
+        Reads { reads, query_keys, lease: budget.lease(), revisions, revision_count }
     }
 
     pub fn table(&mut self, table: TableId) {
@@ -114,17 +112,6 @@ impl Reads {
 
     pub fn list(&self) -> Vec<Read> {
         self.reads.keys().cloned().collect()
-    }
-
-    pub fn has_table(&self, table: TableId) -> bool {
-        self.reads.contains_key(&Read::Table(table))
-    }
-
-    /// Whether a range of `index` has been read that is not within one key.
-    pub fn has_open_range(&self, index: IndexId) -> bool {
-        self.reads
-            .keys()
-            .any(|it| matches!(it, Read::Range(id, key, _) if *id == index && key.is_empty()))
     }
 
     /// How often a key has been read.

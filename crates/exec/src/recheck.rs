@@ -1,6 +1,6 @@
 //! Checks rows that are written already against a constraint which their statement did not know.
 //!
-//! That is a constraint which is still being added, or was published after the transaction began.
+//! That is a constraint which is still being added.
 //! Only what the writes changed is looked at, since the migration answers for all other rows.
 //!
 //! An index that is still being filled is used for what it has. A row that it lacks is found by the
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_expr::Context;
-use weir_plan::{Catalog, Constraint, ForeignKey, Index, Lookup, Premise, Read, Table, Target};
+use weir_plan::{Constraint, ForeignKey, Index, Lookup, Read, Table, Target};
 use weir_types::{Error, Key, Result, Row, ShardId, TableId, Value};
 
 use crate::overlay::Version;
@@ -76,24 +76,6 @@ impl Transaction {
             }
         };
         Ok(failure.map_or(Recheck::Holds(reads), Recheck::Broken))
-    }
-
-    /// Fails if a statement gave a value to a column that has been dropped since the catalog was `known`.
-    /// The migration may have copied the column's values elsewhere, and could not have seen this one.
-    pub fn check_dropped_columns(&self, known: &Catalog) -> Result<()> {
-        let premises = self.premises();
-        for id in self.scope.overlay.tables() {
-            let Some((old, new)) = known.table(id).zip(self.scope.shared.stored.table(id)) else {
-                continue;
-            };
-            let versions = || self.scope.overlay.versions(id);
-            // A row that is deleted and inserted again has other values than before, though it took the defaults.
-            let is_assigned = |column| premises.contains(&Premise::Assigned(id, column));
-            check_dropped((old, new), is_assigned, || {
-                versions().filter_map(|v| Some((v.origin(), v.after.as_ref()?)))
-            })?;
-        }
-        Ok(())
     }
 
     /// The error for a `changed` row whose key some other row has.
@@ -250,24 +232,6 @@ impl Transaction {
         }
         Ok(None)
     }
-}
-
-/// Fails if one of the `rows`, each as it was and as it is written, gives a value to a column that the
-/// `old` table has and the `new` one has dropped. Only one that `is_assigned` can have been given any.
-pub(crate) fn check_dropped<'a, I: Iterator<Item = (Option<&'a Row>, &'a Row)>>(
-    (old, new): (&Table, &Table),
-    is_assigned: impl Fn(usize) -> bool,
-    rows: impl Fn() -> I,
-) -> Result<()> {
-    for (number, column) in old.visible_columns().filter(|(n, _)| new.columns[*n].dropped) {
-        let is_given = |(before, after): (Option<&Row>, &Row)| {
-            !after[number].is_null() && before.is_none_or(|before| before[number] != after[number])
-        };
-        if is_assigned(number) && rows().any(is_given) {
-            return Err(violation::dropped_column(old, column));
-        }
-    }
-    Ok(())
 }
 
 /// The keys that `rows` have in `columns`, but for those with a NULL.

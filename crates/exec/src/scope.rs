@@ -26,7 +26,7 @@ pub(crate) struct Shared {
     pub budget: Budget,
     /// Whether `reads` are wanted. They are not if no write can follow.
     pub records_reads: bool,
-    pub reads: Mutex<Reads>,
+    pub reads: Arc<Mutex<Reads>>,
     pub stock: Mutex<Stock>,
     /// Whether the stock has noted anything as taken. It spares most rows the lock.
     pub has_taken: AtomicBool,
@@ -50,7 +50,7 @@ impl Shared {
         records_reads: bool,
     ) -> Shared {
         let (reads, (backfilled, stock, has_taken, fuel_since_yield)) =
-            (Reads::new(&budget).into(), Default::default());
+            (Arc::new(Reads::new(&budget).into()), Default::default());
         Shared {
             snapshot,
             stored,

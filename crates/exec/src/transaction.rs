@@ -9,12 +9,11 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use weir_expr::Context;
-use weir_plan::{Amendment, Catalog, Premise, Query, Read, RowsRead};
-use weir_types::{Change, Key, Lease, Result, Row, SequenceId, TableId, Value};
+use weir_plan::{Amendment, Catalog, Query, Read};
+use weir_types::{Change, Lease, Result, Row, SequenceId, TableId, Value};
 
 use crate::deferral::{Modes, Suspects};
 use crate::overlay::{RowId, Version, fit};
-use crate::reads::Reads;
 use crate::scope::{Scope, Shared};
 use crate::{Budget, LastValues, Planned, Program, Snapshot};
 
@@ -66,10 +65,6 @@ pub struct Transaction {
     pub(crate) before_chain: Option<(Scope, Savepoint)>,
     pub(crate) queue_of_chain: crate::write::Queue,
     pub(crate) suspects: Suspects,
-    /// The tables that it has truncated, even if it has rolled that back.
-    pub(crate) truncated: BTreeSet<TableId>,
-    /// The tables that it used on earlier snapshots. A read does not tell its table once its index is gone.
-    used_earlier: BTreeSet<TableId>,
     pub(crate) lease: Lease,
 }
 
@@ -85,8 +80,6 @@ impl Transaction {
             before_chain: None,
             queue_of_chain: Default::default(),
             suspects: Suspects::default(),
-            truncated: BTreeSet::new(),
-            used_earlier: BTreeSet::new(),
             lease,
         }
     }
@@ -171,48 +164,23 @@ impl Transaction {
         blank
     }
 
-    /// Takes the writes that `other` had at `savepoint` for its own, so that they can be [rechecked](Self::recheck)
-    /// on its snapshot under `catalog`.
-    pub fn imitate(&mut self, other: &Transaction, savepoint: &Savepoint, catalog: Arc<Catalog>) {
-        (self.scope.overlay, self.scope.catalog) =
-            (other.scope.overlay.clone(), other.scope.catalog.clone());
-        self.undo = other.undo[savepoint.writes..].to_vec();
-        self.roll_back(&Savepoint { writes: 0, ..savepoint.clone() });
-        self.set_catalog(catalog);
-    }
-
     /// Moves on to a later `snapshot`, whose catalog is `stored`. Nothing that the transaction has
     /// read may have changed in between. Its rows get the columns of `catalog`, as older rows do.
     /// A savepoint is valid afterwards only if it is [moved](Savepoint::move_to) too. An open query
-    /// stays on its snapshot, and what it reads from here on is not recorded.
+    /// stays on its snapshot, so nothing that it may yet read may have changed either.
     pub fn move_to(
         &mut self,
         snapshot: Arc<dyn Snapshot>,
         stored: Arc<Catalog>,
         catalog: Arc<Catalog>,
     ) {
-        self.rely_on(self.later_defaults(&catalog));
-        let known = &self.scope.catalog;
-        for table in self.tables_written().filter_map(|table| known.table(table)) {
-            self.rely_on(Premise::of_new_definitions(table, &catalog));
-        }
-        self.used_earlier = self.tables_ever_used();
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
-        let mut reads = std::mem::replace(&mut *reads.lock(), Reads::new(budget));
-        // Revisions were bound to the old columns, and checked against the old constraints.
-        reads.forget_revisions();
+        // Those that still hold are noted again when they are redone.
+        reads.lock().forget_revisions();
         let mut shared = Shared::new(snapshot, stored, budget.clone(), true);
-        (shared.reads, shared.stock) = (reads.into(), take(&mut *stock.lock()).into());
+        (shared.reads, shared.stock) = (reads.clone(), take(&mut *stock.lock()).into());
         self.scope.shared = Arc::new(shared);
         self.set_catalog(catalog);
-    }
-
-    /// The defaults that the rows which it has inserted would take, because `catalog` has more columns.
-    pub fn later_defaults(&self, catalog: &Catalog) -> Vec<Premise> {
-        let Scope { overlay, catalog: known, .. } = &self.scope;
-        let inserts = |table: &TableId| overlay.versions(*table).any(|it| it.origin().is_none());
-        let tables = overlay.tables().filter(inserts).filter_map(|table| known.table(table));
-        tables.flat_map(|table| Premise::of_later_columns(table, catalog)).collect()
     }
 
     /// The catalog that its statements see.
@@ -225,14 +193,20 @@ impl Transaction {
         Arc::strong_count(&self.scope.shared) > 1
     }
 
-    /// Takes back its reads and writes of `tables`, on which nothing else that it has done depends any more.
-    /// No savepoint is valid afterwards.
-    pub fn forget(&mut self, tables: &BTreeSet<TableId>) {
-        let Scope { shared, catalog, overlay, .. } = &mut self.scope;
-        shared.reads.lock().forget(tables, &shared.stored);
-        for (id, _) in self.undo.iter().filter(|((table, _), _)| tables.contains(table)) {
-            Arc::make_mut(overlay).set(catalog, id.clone(), None);
-        }
+    /// Takes back its reads of `tables`, on which nothing that it has done or shown may depend.
+    pub fn forget_reads(&self, tables: &BTreeSet<TableId>) {
+        self.scope.shared.reads.lock().forget(tables, &self.scope.shared.stored);
+    }
+
+    /// The tables of the snapshot, as SQL knows them, that it has read in full.
+    pub fn tables_scanned(&self) -> BTreeSet<TableId> {
+        self.user_tables(self.reads().into_iter().filter_map(|read| match read {
+            Read::Table(table) => Some(table),
+            Read::Key(index, key) | Read::Range(index, key, _) if key.is_empty() => {
+                Some(self.scope.shared.stored.index(index)?.table)
+            }
+            _ => None,
+        }))
     }
 
     /// The present writes and catalog.
@@ -270,68 +244,9 @@ impl Transaction {
         self.scope.overlay.touches(table)
     }
 
-    /// Whether it has read `table` other than by looking up keys.
-    pub fn has_scanned(&self, table: TableId) -> bool {
-        let Shared { reads, stored, .. } = &*self.scope.shared;
-        let reads = reads.lock();
-        reads.has_table(table)
-            || stored
-                .indexes_of(table)
-                .iter()
-                .any(|it| reads.count(it.id, &Key::default()) > 0 || reads.has_open_range(it.id))
-    }
-
-    /// Whether any row of `table` was written before the `later` savepoint, and after the `earlier` if there is one.
-    pub fn has_written_between(
-        &self,
-        (earlier, later): (Option<&Savepoint>, &Savepoint),
-        table: TableId,
-    ) -> bool {
-        let writes = &self.undo[earlier.map_or(0, |it| it.writes)..later.writes];
-        writes.iter().any(|((written, _), _)| *written == table)
-    }
-
     /// The tables of the snapshot, as SQL knows them, that it has read or written.
     pub fn tables(&self) -> BTreeSet<TableId> {
         self.user_tables(self.tables_read().chain(self.tables_written()))
-    }
-
-    /// The same, with those that it came to by an index or a stored table which has been dropped since.
-    pub fn tables_ever_used(&self) -> BTreeSet<TableId> {
-        &self.tables() | &self.used_earlier
-    }
-
-    /// The rows of those that it has read. A read of a stored table counts as one of all that is beneath it.
-    pub fn rows_read(&self) -> BTreeSet<RowsRead> {
-        let (catalog, mut rows) = (&self.scope.shared.stored, BTreeSet::new());
-        let whole = |table| self.user_tables([table].into_iter()).into_iter().map(RowsRead::all);
-        for read in self.reads() {
-            let is_presence = matches!(read, Read::Presence(..));
-            match read {
-                Read::Table(table) | Read::Schema(table) => rows.extend(whole(table)),
-                Read::Key(index, key) | Read::Presence(index, key) | Read::Range(index, key, _) => {
-                    let Some(index) = catalog.index(index) else { continue };
-                    let (table, columns) = (index.table, &index.columns[..key.columns().count()]);
-                    if catalog.table(table).is_some_and(|table| table.derivation.is_some()) {
-                        rows.extend(whole(table));
-                    } else {
-                        rows.insert(RowsRead {
-                            table,
-                            columns: columns.to_vec(),
-                            key,
-                            is_presence,
-                        });
-                    }
-                }
-            }
-        }
-        rows
-    }
-
-    /// Whether it has changed any of the rows that another transaction read.
-    pub fn changes(&self, rows: &RowsRead) -> bool {
-        let mut versions = self.scope.overlay.versions(rows.table);
-        versions.any(|version| rows.meets(version.before.as_ref(), version.after.as_ref()))
     }
 
     /// The tables that it has written.
@@ -345,21 +260,6 @@ impl Transaction {
         let used = tables.flat_map(|table| stored.beneath(table));
         used.filter(|&table| stored.table(table).is_some_and(|table| table.derivation.is_none()))
             .collect()
-    }
-
-    /// Notes that it has relied on these parts of the schema. As with reads, no rollback undoes that.
-    pub fn rely_on(&self, premises: impl IntoIterator<Item = Premise>) {
-        self.scope.shared.reads.lock().premises.extend(premises);
-    }
-
-    /// The parts of the schema that it has relied on.
-    pub fn premises(&self) -> BTreeSet<Premise> {
-        self.scope.shared.reads.lock().premises.clone()
-    }
-
-    /// Those of them that are `wanted`.
-    pub fn premises_where(&self, wanted: impl Fn(&Premise) -> bool) -> Vec<Premise> {
-        self.scope.shared.reads.lock().premises.iter().copied().filter(wanted).collect()
     }
 
     fn tables_read(&self) -> impl Iterator<Item = TableId> {
@@ -459,7 +359,6 @@ impl Transaction {
         id: RowId,
         current: Option<&Row>,
         after: Option<Row>,
-        moved_from: Option<Row>,
     ) -> Result<()> {
         let Scope { catalog, overlay, .. } = &mut self.scope;
         let entries = catalog.indexes_of(id.0).len() + 2;
@@ -469,7 +368,7 @@ impl Transaction {
         let replaced = Arc::make_mut(overlay).set(
             catalog,
             id.clone(),
-            Some(Version { before, after, moved_from, nth: self.undo.len() }),
+            Some(Version { before, after, nth: self.undo.len() }),
         );
         self.undo.push((id, replaced));
         Ok(())

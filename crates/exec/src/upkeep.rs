@@ -273,11 +273,7 @@ impl Transaction {
                 [&change.before, &change.after].map(|row| row.as_ref().map(PackedRow::unpack));
             let row = before.as_ref().or(after.as_ref()).expect("a change has a row");
             let id = (table.id, row.key(&catalog.primary_key(table).columns));
-            Arc::make_mut(&mut overlay).set(
-                catalog,
-                id,
-                Some(Version { before, after, moved_from: None, nth: 0 }),
-            );
+            Arc::make_mut(&mut overlay).set(catalog, id, Some(Version { before, after, nth: 0 }));
         }
         overlay
     }

@@ -1,7 +1,7 @@
 //! The errors for broken constraints, in PostgreSQL's words.
 
 use itertools::Itertools;
-use weir_plan::{Check, Column, ForeignKey, Index, Table};
+use weir_plan::{Check, ForeignKey, Index, Table};
 use weir_types::{Error, Row, SqlState};
 
 /// A value in a message is cut short after this many bytes.
@@ -80,14 +80,6 @@ pub(crate) fn still_referenced(
         .with_detail(format!("{key} is still referenced from table \"{}\".", child.name))
         .with_table(&child.name)
         .with_constraint(name)
-}
-
-/// A transaction gives values to a `column` that has been dropped since it began.
-pub fn dropped_column(table: &Table, column: &Column) -> Error {
-    let (relation, column) = (&table.name, &column.name);
-    let message = format!("column \"{column}\" of relation \"{relation}\" does not exist");
-    Error::new(SqlState::UNDEFINED_COLUMN, message)
-        .with_detail("It was dropped while this transaction was open.")
 }
 
 pub(crate) fn affected_twice() -> Error {

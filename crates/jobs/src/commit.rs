@@ -3,34 +3,36 @@
 //! A lone statement is bound to the latest catalog, and bound again if another change gets there
 //! first. A transaction's statements were bound when they ran: what they made of the catalog is merged
 //! with what others have made of it since, and the transaction fails if the two meet. Its writes are
-//! [carried over](weir_txn::carry) like any others.
+//! [prepared](weir_txn::commit) like any others.
 //!
 //! A change takes effect where it is published, so that is where its transaction's reads must hold
 //! and its rows are written. The gateway *holds* such a migration, and publishes it itself.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, Migration, MigrationId, Submission, Waiting, WaitingStatement};
 use weir_log::{Refusal, Step};
+use weir_plan::{Catalog, LockMode, Relations};
 use weir_sql::ddl::check_size;
-use weir_txn::carry::{Committing, REFRESH_INTERVAL, Readiness};
+use weir_txn::commit::{Committing, REFRESH_INTERVAL};
 use weir_txn::follow::{MAX_ATTEMPTS, harmless};
 use weir_txn::follow::{concurrent_change, cut_off, in_doubt};
 use weir_txn::interrupt::Guard;
 use weir_txn::losses::{Losses, Retry};
+use weir_txn::relation_locks::{Patience, RelationLocks};
 use weir_txn::schema::draft::published;
 use weir_txn::schema::draft::{Draft, Request};
 use weir_txn::schema::footprint::Footprint;
 use weir_txn::schema::phases::Phases;
-use weir_txn::schema::writers::Change;
-use weir_txn::schema::writers::Writer;
 use weir_types::{Error, Notice, Position, Result, SqlState, fuel};
 
 use crate::Migrations;
-use crate::wait::{Wait, awaits_load, waiting};
+use crate::wait::{Wait, awaits_load, unless, waiting};
+
+/// The time that a migration which has stepped back leaves to the transaction that it gave way to.
+const HEAD_START: std::time::Duration = std::time::Duration::from_millis(500);
 
 /// How an attempt to declare a change ended, unless it failed.
 enum Attempt {
@@ -42,20 +44,10 @@ enum Attempt {
     Held(Position, Hold),
     /// It must wait for this migration.
     Blocked(MigrationId),
-    /// It must wait for the open transactions that this would fail.
-    Early(Box<Change>),
+    /// It must take these locks first.
+    Unlocked(Relations),
     /// Another change got there first.
     Overtaken,
-}
-
-impl Attempt {
-    /// Where it got into the log.
-    fn position(&self) -> Option<Position> {
-        match self {
-            Attempt::Done(at) | Attempt::Declared(at) | Attempt::Held(at, _) => Some(*at),
-            Attempt::Blocked(_) | Attempt::Early(_) | Attempt::Overtaken => None,
-        }
-    }
 }
 
 /// One try in the race for the catalog, by a change that takes precedence if it keeps losing.
@@ -115,17 +107,26 @@ impl Migrations {
         statement: Option<&WaitingStatement>,
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
-        let mut wait = Wait::new(self, self.0.stream.next_id());
-        let declared = self.declare_alone(stage, statement, &mut wait, guard).await;
-        wait.end(declared.as_ref().ok().and_then(|(attempt, ..)| attempt.position())).await;
-        let (attempt, draft, notices) = declared?;
-        let position = match attempt {
-            Attempt::Done(position) => position,
-            Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
-            _ => unreachable!("only a transaction holds its migration"),
-        };
-        self.announce(&draft, position, guard).await?;
-        Ok((position, notices))
+        loop {
+            let (attempt, draft, notices) =
+                self.declare_alone(&stage, (statement, None), guard).await?;
+            let position = match attempt {
+                Attempt::Done(position) => position,
+                Attempt::Declared(at) => {
+                    match self.outcome(draft.migration_id(), at, guard).await {
+                        // It has stepped back for a transaction that was waiting for it, and now comes after that.
+                        Err(error) if error.code == SqlState::DEADLOCK_DETECTED => {
+                            sleep(HEAD_START).await;
+                            continue;
+                        }
+                        outcome => outcome?,
+                    }
+                }
+                _ => unreachable!("only a transaction holds its migration"),
+            };
+            self.announce(&draft, position, guard).await?;
+            return Ok((position, notices));
+        }
     }
 
     /// Runs the statement that is waiting as the migration `id`, which ends with it or goes on as its migration.
@@ -145,9 +146,7 @@ impl Migrations {
             };
             fuel::until(is_wanted, || draft.stage(&request.ddl, self.0.stream.now()))
         };
-        let mut wait = Wait::new(self, self.0.stream.next_id()).in_place_of(id);
-        let declared = self.declare_alone(stage, None, &mut wait, &Guard::default()).await;
-        wait.end(declared.as_ref().ok().and_then(|(attempt, ..)| attempt.position())).await;
+        let declared = self.declare_alone(stage, (None, Some(id)), &Guard::default()).await;
         let passing = [
             SqlState::CANNOT_CONNECT_NOW,
             SqlState::SERIALIZATION_FAILURE,
@@ -159,12 +158,27 @@ impl Migrations {
         }
     }
 
-    /// Makes attempts until one gets into the log.
+    /// Gets a lone statement into the log, as itself or as its `statement`. It may have a `predecessor` there already.
     async fn declare_alone(
         &self,
         stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
+        (statement, predecessor): (Option<&WaitingStatement>, Option<MigrationId>),
+        guard: &Guard,
+    ) -> Result<(Attempt, Draft, Vec<Notice>)> {
+        let mut locks = RelationLocks::new(&self.0.gateway, guard.activity.pid());
+        let mut wait = Wait::new(self, &mut locks).in_place_of(predecessor);
+        let declared = self.attempt_alone(stage, statement, &mut wait, guard).await;
+        wait.locks.release();
+        wait.end().await;
+        declared
+    }
+
+    /// Makes attempts until one gets into the log.
+    async fn attempt_alone(
+        &self,
+        stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
         statement: Option<&WaitingStatement>,
-        wait: &mut Wait,
+        wait: &mut Wait<'_>,
         guard: &Guard,
     ) -> Result<(Attempt, Draft, Vec<Notice>)> {
         let (losses, mut attempts) = (&mut Losses::default(), 0..MAX_ATTEMPTS);
@@ -176,28 +190,36 @@ impl Migrations {
             // Finding what a view needs takes many plans.
             let notices = guard.run_aside(|| stage(&mut draft, &step)).await?;
             let mut attempt = self.attempt(&draft, None, wait, race).await?;
-            let awaits_load = matches!(attempt, Attempt::Blocked(_)) && awaits_load(&draft);
-            if statement.is_some() && (awaits_load || matches!(attempt, Attempt::Early(_))) {
-                let waits = Waiting {
-                    statement: statement.cloned().map(Box::new),
-                    ..waiting(&draft, awaits_load)
-                };
+            drop(turn);
+            let mut is_left_to_cluster =
+                matches!(attempt, Attempt::Blocked(_)) && awaits_load(&draft);
+            if let Attempt::Blocked(_) | Attempt::Unlocked(_) = attempt {
+                // It holds nothing while it waits, so it is in no deadlock.
+                losses.release(&self.0.stream);
+                wait.locks.release();
+            }
+            if let (Attempt::Unlocked(wanted), Some(_)) = (&attempt, statement) {
+                let locked = wait.locks.lock(wanted, false, Patience::OneRound);
+                match guard.wait(Instant::now(), async { Ok(locked.await) }).await? {
+                    Err(error) if error.code == SqlState::LOCK_NOT_AVAILABLE => {
+                        wait.locks.release();
+                        is_left_to_cluster = true;
+                    }
+                    outcome => outcome?,
+                }
+            }
+            if let Some(statement) = statement.filter(|_| is_left_to_cluster) {
+                let statement = Some(Box::new(statement.clone()));
+                let waits = Waiting { statement, ..waiting(&draft, awaits_load(&draft)) };
                 let migration = Some(Migration { waits: Some(waits), ..Migration::default() });
                 let notice = Phases { edits: Vec::new(), migration }.declaration(&draft);
                 let mut race = Race::new(losses, guard);
                 let declared = race.run(self, notice, self.empty_submission(step.position)).await?;
-                attempt = declared.map_or(Attempt::Overtaken, Attempt::Declared);
+                attempt = declared.map_or(attempt, Attempt::Declared);
             }
-            drop(turn);
             match attempt {
-                Attempt::Blocked(id) => {
-                    losses.release(&self.0.stream);
-                    wait.for_migration(&draft, self.outlast(id), guard).await?;
-                }
-                Attempt::Early(change) => {
-                    losses.release(&self.0.stream);
-                    wait.for_writers((&draft, &change), REFRESH_INTERVAL, guard).await?;
-                }
+                Attempt::Blocked(id) => wait.for_migration(&draft, id, guard).await?,
+                Attempt::Unlocked(wanted) => wait.for_locks(&draft, &wanted, guard).await?,
                 Attempt::Overtaken => _ = attempts.next(),
                 attempt => return Ok((attempt, draft, notices)),
             }
@@ -210,12 +232,11 @@ impl Migrations {
         &self,
         staged: &Draft,
         transaction: &mut Committing,
-        (run, losses): (Duration, &mut Losses),
+        (mut locks, losses): (RelationLocks, &mut Losses),
         guard: &Guard,
     ) -> Result<Position> {
         transaction.will_publish(staged, guard);
-        let session = transaction.writer.as_ref().map(Writer::session);
-        let mut wait = Wait::new(self, session.unwrap_or_else(|| self.0.stream.next_id()));
+        let mut wait = Wait::new(self, &mut locks);
         let ended = async {
             let (attempt, draft) =
                 self.declare_transaction(staged, transaction, (&mut wait, losses), guard).await?;
@@ -225,14 +246,9 @@ impl Migrations {
             Ok::<_, Error>((Attempt::Done(published.await?), draft))
         };
         let ended = ended.await;
-        match &ended {
-            Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {
-                wait.end_until_rerun(transaction.time_for_rerun(run)).await;
-            }
-            ended => wait.end(ended.as_ref().ok().and_then(|(it, _)| it.position())).await,
-        }
+        wait.locks.release();
+        wait.end().await;
         let (attempt, draft) = ended?;
-        transaction.writer = None;
         let position = match attempt {
             Attempt::Done(position) => position,
             Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
@@ -247,7 +263,7 @@ impl Migrations {
         &self,
         staged: &Draft,
         transaction: &mut Committing,
-        (wait, losses): (&mut Wait, &mut Losses),
+        (wait, losses): (&mut Wait<'_>, &mut Losses),
         guard: &Guard,
     ) -> Result<(Attempt, Draft)> {
         let mut attempts = 0..MAX_ATTEMPTS;
@@ -256,18 +272,21 @@ impl Migrations {
             let race = Race::new(losses, guard);
             let step = self.latest().await?;
             let draft = staged.merged_into(&step)?;
-            transaction.move_to(&step, draft.catalog().clone()).await?;
+            transaction.refresh(&step, draft.catalog().clone()).await?;
             let attempt = self.attempt(&draft, Some(transaction), wait, race).await?;
             drop(turn);
+            if let Attempt::Blocked(_) | Attempt::Unlocked(_) = attempt {
+                // The commits that it waits for may be held back by its precedence.
+                losses.release(&self.0.stream);
+            }
+            let conflict = self
+                .keep_fresh(transaction, |step| Ok(staged.merged_into(step)?.catalog().clone()));
             match attempt {
                 Attempt::Blocked(id) => {
-                    wait.for_migration(&draft, transaction.wait_for(id, losses), guard).await?;
+                    unless(wait.for_migration(&draft, id, guard), conflict).await?
                 }
-                Attempt::Early(change) => {
-                    // The commits that it waits for may be held back by its precedence.
-                    losses.release(&self.0.stream);
-                    transaction.writer.iter().for_each(Writer::may_wait);
-                    wait.for_writers((&draft, &change), REFRESH_INTERVAL, guard).await?;
+                Attempt::Unlocked(wanted) => {
+                    unless(wait.for_locks(&draft, &wanted, guard), conflict).await?;
                 }
                 Attempt::Overtaken => _ = attempts.next(),
                 attempt => return Ok((attempt, draft)),
@@ -276,12 +295,29 @@ impl Migrations {
         Err(concurrent_change())
     }
 
+    /// Refreshes a transaction that is waiting, so that a conflict ends the wait early and a long wait makes none of its
+    /// own. `catalog_at` gives what it would make of a step's catalog. Ends only with an error.
+    async fn keep_fresh(
+        &self,
+        transaction: &mut Committing,
+        catalog_at: impl Fn(&Arc<Step>) -> Result<Arc<Catalog>>,
+    ) -> Error {
+        loop {
+            sleep(REFRESH_INTERVAL).await;
+            let step = self.0.stream.head();
+            match async { transaction.refresh(&step, catalog_at(&step)?).await }.await {
+                Err(error) if error.code != SqlState::CANNOT_CONNECT_NOW => return error,
+                _ => {}
+            }
+        }
+    }
+
     /// Tries to declare `draft`. Its `transaction`, if it has one, has been moved to its origin.
     async fn attempt(
         &self,
         draft: &Draft,
         transaction: Option<&mut Committing>,
-        wait: &mut Wait,
+        wait: &mut Wait<'_>,
         mut race: Race<'_>,
     ) -> Result<Attempt> {
         let running = draft.origin().state.migrations.values();
@@ -291,19 +327,28 @@ impl Migrations {
         if let Some(id) = Footprint::blocker(draft, &phases) {
             return Ok(Attempt::Blocked(id));
         }
-        let origin = draft.origin().position;
-        let mut submission = self.empty_submission(origin);
-        let has_premises = transaction.as_ref().is_some_and(|it| it.has_premises());
-        let change = match &transaction {
-            Some(transaction) => transaction.change(draft),
-            None => Change::of(draft),
+        // One that has work to do takes its locks when that is done.
+        let mut wanted = match phases.migration {
+            Some(_) => Relations::default(),
+            None => draft.locks_to_publish(),
         };
-        if let Some(transaction) = transaction {
-            submission = match submission_of(transaction, None).await? {
-                Readiness::Ready(submission) => submission,
-                Readiness::Awaits(id) => return Ok(Attempt::Blocked(id)),
-            };
+        if transaction.is_none() && !draft.is_learned() {
+            // It comes after any open transaction that has changed its relations, which it could otherwise fail.
+            let used = Footprint::of(phases.result(), draft.base()).locks(draft.base());
+            for request in draft.origin().state.locks.others(wait.locks.id()) {
+                let contested = used.ids().filter(|&id| request.held.names(id));
+                wanted.extend(contested.map(|id| (id, LockMode::ShareUpdateExclusive)));
+            }
         }
+        if !wait.holds(&wanted)? {
+            return Ok(Attempt::Unlocked(wanted));
+        }
+        let origin = draft.origin().position;
+        let has_used_schema = transaction.as_ref().is_some_and(|it| it.has_used_schema());
+        let mut submission = match transaction {
+            Some(transaction) => submission_of(transaction, None).await?,
+            None => self.empty_submission(origin),
+        };
         match (wait.predecessor(), &mut phases.migration) {
             (Some(id), None) => submission.commands.push(Command::Publish(id)),
             (id, Some(migration)) => migration.succeeds = id,
@@ -311,12 +356,8 @@ impl Migrations {
         }
         let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty();
         let is_held = phases.migration.is_some()
-            && (has_effects || has_premises || !submission.reads.is_empty());
-        // One that has work to do waits for writers when that is done.
-        let change = if phases.migration.is_some() { change.at_declaration() } else { change };
-        if !wait.is_clear(&change).await {
-            return Ok(Attempt::Early(Box::new(change)));
-        }
+            && (has_effects || has_used_schema || !submission.reads.is_empty());
+        submission.commands.extend(wait.locks.unlock());
         let attempt = match &mut phases.migration {
             None if phases.edits.is_empty() && !has_effects => Some(Attempt::Done(origin)),
             Some(migration) if is_held => {
@@ -339,42 +380,24 @@ impl Migrations {
         &self,
         transaction: &mut Committing,
         (draft, declared, hold): (&Draft, Position, Hold),
-        (wait, losses): (&mut Wait, &mut Losses),
+        (wait, losses): (&mut Wait<'_>, &mut Losses),
         guard: &Guard,
     ) -> Result<Position> {
         self.reach(declared).await.map_err(harmless)?;
         wait.before_publishing(hold.id);
-        let (change, writer) = (transaction.change(draft), transaction.writer.take());
+        let wanted = draft.locks_to_publish();
         let prepared = async {
             let is_backfilled =
                 |step: &Step| step.state.migrations.get(&hold.id).is_none_or(|m| m.is_backfilled());
             self.until(is_backfilled).await?;
             self.prepare(hold.id).await?;
-            while !wait.is_clear(&change).await {
+            if !wait.holds(&wanted)? {
                 hold.check(&self.0.stream.head())?;
                 losses.release(&self.0.stream);
-                writer.iter().for_each(Writer::may_wait);
-                wait.for_writers((draft, &change), REFRESH_INTERVAL, guard).await?;
             }
-            Ok(())
+            wait.for_locks(draft, &wanted, guard).await
         };
-        // A conflict ends the work early, and a long wait makes none of its own.
-        let keep_up = async {
-            loop {
-                sleep(REFRESH_INTERVAL).await;
-                match hold.carry(transaction, &self.0.stream.head()).await {
-                    Err(error) if error.code != SqlState::CANNOT_CONNECT_NOW => return error,
-                    _ => {}
-                }
-            }
-        };
-        let work = async {
-            tokio::select! {
-                biased;
-                outcome = prepared => outcome,
-                error = keep_up => Err(error),
-            }
-        };
+        let work = unless(prepared, self.keep_fresh(transaction, |step| hold.catalog_at(step)));
         if let Err(error) = guard.run(work).await.map_err(harmless) {
             // If this fails, the migration is abandoned a moment later.
             let _ = self.abort(hold.id, error.clone()).await;
@@ -384,13 +407,14 @@ impl Migrations {
             guard.check()?;
             let mut race = Race::new(losses, guard);
             let step = self.latest().await?;
-            hold.carry(transaction, &step).await?;
-            let Readiness::Ready(mut submission) =
-                submission_of(transaction, Some(hold.id)).await?
-            else {
-                // It can be run again, and wait then.
-                break;
-            };
+            if !wait.holds(&wanted)? {
+                hold.check(&step)?;
+                wait.for_locks(draft, &wanted, guard).await?;
+                continue;
+            }
+            transaction.refresh(&step, hold.catalog_at(&step)?).await?;
+            let mut submission = submission_of(transaction, Some(hold.id)).await?;
+            submission.commands.extend(wait.locks.unlock());
             // An empty declaration has it refused unless the catalog is still the one that was checked.
             let base = step.state.catalog.version();
             submission.commands.insert(0, Command::Publish(hold.id));
@@ -482,17 +506,12 @@ impl Migrations {
 async fn submission_of(
     transaction: &mut Committing,
     own: Option<MigrationId>,
-) -> Result<Readiness> {
-    let mut readiness = transaction.prepare(own).await?;
-    if let Readiness::Ready(submission) = &mut readiness {
-        let draws = transaction.transaction().private_draws().into_iter();
-        submission.commands.extend(draws.map(|(sequence, to)| Command::Reserve {
-            sequence,
-            from: 0,
-            to,
-        }));
-    }
-    Ok(readiness)
+) -> Result<Submission> {
+    let mut submission = transaction.prepare(own).await?;
+    let draws = transaction.transaction().private_draws().into_iter();
+    let reserve = |(sequence, to)| Command::Reserve { sequence, from: 0, to };
+    submission.commands.extend(draws.map(reserve));
+    Ok(submission)
 }
 
 /// Keeps a migration from being taken for abandoned.
@@ -515,12 +534,12 @@ impl Hold {
         Err(step.state.abort_reason(self.id).cloned().unwrap_or_else(cut_off))
     }
 
-    /// Carries `transaction` over to `step`, as if the migration were published there.
-    async fn carry(&self, transaction: &mut Committing, step: &Arc<Step>) -> Result<()> {
+    /// The catalog that there would be if the migration were published at `step`.
+    fn catalog_at(&self, step: &Step) -> Result<Arc<Catalog>> {
         self.check(step)?;
         let mut catalog = published(&step.state);
         Arc::make_mut(&mut catalog).apply(&step.state.migrations[&self.id].migration.publish);
-        transaction.move_to(step, catalog).await
+        Ok(catalog)
     }
 }
 

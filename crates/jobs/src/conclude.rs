@@ -1,51 +1,40 @@
 //! The end of a migration: checking old rows, building stored tables, and publishing or aborting.
 
-use tokio::time::sleep;
-use weir_cluster::{Command, MigrationId, abridged};
+use weir_cluster::{Command, MigrationId, Submission, abridged};
 use weir_plan::{Edit, ObjectId};
-use weir_txn::carry::REFRESH_INTERVAL;
+use weir_txn::follow::concurrent_change;
 use weir_txn::interrupt::Guard;
+use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::Draft;
-use weir_txn::schema::writers::Change;
-use weir_types::{Result, SqlState};
+use weir_types::Result;
 
 use crate::Migrations;
-use crate::check::Task;
-use crate::wait::{OPEN_POLL, Wait};
+use crate::check::{Task, passes};
+use crate::wait::Wait;
 
 impl Migrations {
     /// Sees through a migration whose backfill is done.
     pub async fn conclude(&self, id: MigrationId) -> Result<()> {
-        let mut wait = Wait::new(self, self.0.stream.next_id());
-        wait.before_publishing(id);
-        let prepared = async {
-            self.prepare(id).await?;
-            loop {
-                match self.outlast_writers(id, &mut wait).await {
-                    Err(error) if error.code != SqlState::QUERY_CANCELED => sleep(OPEN_POLL).await,
-                    outcome => return outcome,
-                }
-            }
-        };
-        let end = match prepared.await {
-            Ok(()) => Command::Publish(id),
-            Err(error) => Command::Abort(id, abridged(&error)),
-        };
-        self.submit(end).await?;
-        wait.end(Some(self.latest().await?.position)).await;
-        Ok(())
-    }
-
-    /// Waits for the open transactions that the publication of a migration would fail.
-    async fn outlast_writers(&self, id: MigrationId, wait: &mut Wait) -> Result<()> {
-        while let Some(draft) = Draft::publication(&self.0.stream.head(), id) {
-            // Others may be waiting for it, as for a transaction.
-            let change = Change::of(&draft).in_transaction(std::iter::empty()).at_publication();
-            if wait.is_clear(&change).await {
-                break;
-            }
-            wait.for_writers((&draft, &change), REFRESH_INTERVAL, &Guard::default()).await?;
+        if let Err(error) = self.prepare(id).await {
+            return self.submit(Command::Abort(id, abridged(&error))).await;
         }
+        let draft = Draft::publication(&self.0.stream.head(), id).ok_or_else(concurrent_change)?;
+        let (wanted, mut locks) =
+            (draft.locks_to_publish(), RelationLocks::new(&self.0.gateway, 0));
+        let mut wait = Wait::new(self, &mut locks);
+        wait.before_publishing(id);
+        let end = loop {
+            match wait.for_locks(&draft, &wanted, &Guard::default()).await {
+                Ok(()) => break Command::Publish(id),
+                // Losing contact with the log is no reason to abort, or to check the rows again.
+                Err(error) if passes(&error) => self.0.stream.next_proof().await,
+                Err(error) => break Command::Abort(id, abridged(&error)),
+            }
+        };
+        let commands = [end].into_iter().chain(wait.locks.unlock()).collect();
+        let empty = self.empty_submission(self.0.stream.head().position);
+        self.0.stream.submit(Submission { commands, ..empty }).await?;
+        wait.end().await;
         Ok(())
     }
 

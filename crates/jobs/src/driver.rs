@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_cluster::{ClusterState, Command, MigrationId};
+use weir_cluster::{ClusterState, Command, MigrationId, SubmissionId};
 use weir_net::Address;
 use weir_plan::Staleness;
 use weir_txn::follow::{concurrent_change, cut_off};
+use weir_txn::relation_locks::{LEASE, LockTable};
 use weir_txn::schema::footprint;
 use weir_types::{IndexId, Result, TableId};
 
@@ -33,6 +34,10 @@ enum Job {
     Abandon(MigrationId),
     /// Aborts a load whose worker stays down.
     GiveUp(MigrationId),
+    /// Takes from a request for locks, at this turn, what its transaction has given up.
+    Correct(SubmissionId, u64),
+    /// Ends the locks of a transaction whose worker is down.
+    Expire(SubmissionId),
     /// Frees the indexes that overlapping changes each left to the other, in this catalog version.
     Sweep(u64),
     /// Starts the build of a stored table that is new, or one that has been suspended.
@@ -49,9 +54,10 @@ impl Migrations {
         let mut running: BTreeMap<Job, tokio::task::JoinHandle<()>> = BTreeMap::new();
         let mut step = self.0.stream.head();
         loop {
-            // Before the stream forgets their steps.
-            drop(self.0.gateway.default_changes());
-            let jobs = jobs(&step.state, self.0.endpoint.address(), &self.0.held.lock());
+            let (address, locks) = (self.0.endpoint.address(), self.0.gateway.lock_table());
+            locks.observe(&step.state.placement);
+            let mut jobs = jobs(&step.state, address, &self.0.held.lock());
+            jobs.extend(lock_jobs(&step.state, address, locks));
             running.extract_if(.., |job, _| !jobs.contains(job)).for_each(|(_, task)| task.abort());
             for job in jobs {
                 running.entry(job).or_insert_with(|| self.spawn(self.clone().persist(job)));
@@ -59,8 +65,13 @@ impl Migrations {
             // While any migration runs every entry counts, because a hold can end without one.
             let state = step.state.clone();
             loop {
-                step = self.0.stream.wait_for(step.position.next()).await;
-                if !Arc::ptr_eq(&state, &step.state) || !state.migrations.is_empty() {
+                tokio::select! {
+                    biased;
+                    next = self.0.stream.wait_for(step.position.next()) => step = next,
+                    () = locks.until_strong_released() => break,
+                }
+                let is_idle = state.migrations.is_empty() && state.locks.all().is_empty();
+                if !Arc::ptr_eq(&state, &step.state) || !is_idle {
                     break;
                 }
             }
@@ -79,6 +90,8 @@ impl Migrations {
                     sleep(LOAD_PATIENCE).await;
                     self.submit(Command::Abort(id, cut_off())).await
                 }
+                Job::Correct(owner, _) => self.correct_locks(owner).await,
+                Job::Expire(owner) => self.expire_locks(owner).await,
                 Job::Sweep(_) => self.sweep().await,
                 Job::Begin(table) => self.begin(table).await,
                 Job::Resume(table) => self.resume(table).await,
@@ -94,6 +107,22 @@ impl Migrations {
             tracing::debug!(?job, %error, "a step of a migration will be tried again");
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    async fn correct_locks(&self, owner: SubmissionId) -> Result<()> {
+        let (head, table) = (self.0.stream.head(), self.0.gateway.lock_table());
+        match head.state.locks.of(owner).and_then(|request| table.correction(request)) {
+            Some(command) => self.submit(command).await,
+            None => Err(concurrent_change()),
+        }
+    }
+
+    /// A migration can take its locks again, so writers need not wait for the lease of its worker.
+    async fn expire_locks(&self, owner: SubmissionId) -> Result<()> {
+        if self.0.stream.head().state.locks.of(owner).is_some_and(|request| request.is_explicit) {
+            sleep(LEASE).await;
+        }
+        self.submit(Command::Unlock(owner)).await
     }
 
     async fn sweep(&self) -> Result<()> {
@@ -140,4 +169,18 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
         });
     }
     jobs
+}
+
+/// The jobs of the worker at `address` that end strong locks. `table` has its own transactions.
+fn lock_jobs(state: &ClusterState, address: &Address, table: &LockTable) -> Vec<Job> {
+    let placement = &state.placement;
+    let jobs = state.locks.all().iter().filter_map(|request| {
+        if request.worker == *address {
+            return table.correction(request).map(|_| Job::Correct(request.owner, request.turn));
+        }
+        let is_up = placement.worker_at(&request.worker).is_some_and(|it| placement.is_up(it));
+        let leads = || placement.up_workers().iter().min().copied() == placement.worker_at(address);
+        (!is_up && leads()).then_some(Job::Expire(request.owner))
+    });
+    jobs.collect()
 }

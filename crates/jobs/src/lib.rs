@@ -6,15 +6,14 @@
 //! log, so it outlives the statement and any worker.
 //!
 //! What publishing will do is fixed at the declaration. That is safe because a change waits for any
-//! running migration whose [`Footprint`] it meets, and for no other. It also [waits](wait) for the open
-//! transactions that it would fail.
+//! running migration whose [`Footprint`] it meets, and for no other. It also [waits](wait) for the locks
+//! on the relations that it changes, but takes those only to publish.
 
 mod backfill;
 mod build;
 mod check;
 mod commit;
 mod conclude;
-mod copies;
 mod driver;
 mod lessons;
 mod load;
@@ -27,30 +26,25 @@ mod windows;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
-use weir_cluster::{Command, MigrationId, Submission, SubmissionId, abridged};
+use weir_cluster::{Command, MigrationId, Submission, abridged};
 use weir_log::{Step, Stream};
 use weir_net::Endpoint;
-use weir_plan::Catalog;
 use weir_store::Shards;
-use weir_txn::carry::Committing;
+use weir_txn::commit::Committing;
 use weir_txn::follow::{self, in_doubt};
 use weir_txn::grant::MemoryGrants;
 use weir_txn::interrupt::{Guard, canceled};
 use weir_txn::losses::Losses;
 use weir_txn::outcome::after_effect;
 use weir_txn::pins::Pins;
+use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::{Draft, Request};
-use weir_txn::schema::drift::Drift;
-use weir_txn::schema::writers::{Writer, Writers};
 use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_views::AsideThreads;
 
-pub use self::copies::Copied;
 pub use self::load::Load;
 pub use self::pace::{Relief, pace_backfills};
 pub use self::progress::{MigrationFacts, progress};
@@ -74,9 +68,6 @@ struct Parts {
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
-    writers: Writers,
-    lone_writes: Mutex<copies::LoneWrites>,
-    copied: Mutex<Copied>,
     rebuilds: Mutex<build::Rebuilds>,
     /// How many lessons are being learned.
     learning: AtomicUsize,
@@ -98,32 +89,13 @@ impl Migrations {
             aside: gateway.aside().clone(),
             turn,
             held,
-            writers: Writers::default(),
-            lone_writes: Mutex::default(),
-            copied: Mutex::default(),
             rebuilds,
             learning,
         };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
-        migrations.serve_writers();
-        migrations.serve_older_writers();
         tokio::spawn(migrations.clone().drive());
         migrations
-    }
-
-    /// A place for a transaction that may write, so that migrations can wait for it.
-    pub fn enroll(&self, session: SubmissionId) -> Writer {
-        let mut writer = self.0.writers.enroll(session);
-        writer.member = self.0.stream.head().state.placement.worker_at(self.0.endpoint.address());
-        writer
-    }
-
-    /// What has changed since a transaction's snapshot, whose catalog is `known`.
-    pub fn drift(&self, known: &Catalog) -> Option<Arc<Drift>> {
-        let head = self.0.stream.head();
-        let is_behind = known.version() < head.state.catalog.version();
-        is_behind.then(|| self.0.writers.drift(known, &head.state))
     }
 
     /// Whether wasteful reads are waiting for what is being built: for what was learned, or for a rebuild.
@@ -155,35 +127,23 @@ impl Migrations {
         .await
     }
 
-    /// Commits a transaction that has changed the schema, and took `run` to make. All of it appears at one position.
+    /// Commits a transaction that has changed the schema. All of it appears at one position.
     pub async fn commit(
         &self,
         draft: Draft,
         mut transaction: Committing,
-        (run, losses): (Duration, &mut Losses),
+        locks: RelationLocks,
         guard: Guard,
     ) -> Result<Position> {
-        let (this, mut own) = (self.clone(), std::mem::take(losses));
-        let commit = async move {
-            let (began, stream) = (Instant::now(), &this.0.stream);
-            own.hold_for_commit(stream).await;
+        let this = self.clone();
+        self.detached(async move {
+            let losses = &mut Losses::default();
             let outcome =
-                this.run_transaction(&draft, &mut transaction, (run, &mut own), &guard).await;
-            match &outcome {
-                // It is too rare to be a burden, and its client may not try often.
-                Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {
-                    own.end_waiting(stream);
-                    own.hurry();
-                    own.worked += began.elapsed();
-                    transaction.reserve_reads(run + began.elapsed(), &mut own, &guard).await;
-                }
-                _ => own.release(stream),
-            }
-            Ok((outcome, own))
-        };
-        let outcome;
-        (outcome, *losses) = self.detached(commit).await?;
-        outcome
+                this.run_transaction(&draft, &mut transaction, (locks, losses), &guard).await;
+            losses.release(&this.0.stream);
+            outcome
+        })
+        .await
     }
 
     /// A `DROP` of something that a migration is still making cancels that migration, rather than

@@ -9,26 +9,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{Absorption, Command, Loaded, Migration, Submission};
+use weir_cluster::{Absorption, Command, Loaded, Migration, MigrationId, Submission};
 use weir_exec::{Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, CopyIn, Premise, Premises, Read, Table, renamed_destinations};
+use weir_plan::{Catalog, CopyIn, LockMode, ObjectId, Read, Relations};
 use weir_sql::ddl::OldRows;
 use weir_store::{Breach, Rule, Shipment};
 use weir_txn::Gateway;
-use weir_txn::follow::{MAX_ATTEMPTS, harmless};
+use weir_txn::follow::{self, MAX_ATTEMPTS, harmless};
 use weir_txn::follow::{concurrent_change, cut_off};
 use weir_txn::grant::{MemoryGrant, Turn};
 use weir_txn::interrupt::Guard;
 use weir_txn::losses::{Losses, Retry};
+use weir_txn::relation_locks::{Awaited, RelationLocks};
 use weir_txn::schema::draft::Draft;
 use weir_txn::schema::footprint::reshapes;
-use weir_txn::schema::older::is_missed_by_a_copy;
 use weir_txn::schema::phases::Phases;
-use weir_txn::schema::writers::Writer;
 use weir_txn::size::check_staged;
-use weir_txn::workspace::{Observed, Purpose, Workspace, check_remain};
+use weir_txn::workspace::{Observed, Purpose, Workspace};
 use weir_types::{Error, Position, Result, Row, SqlState, TableId};
 
 use crate::Migrations;
@@ -48,17 +47,11 @@ pub struct Load {
     hold: Hold,
     observed: Observed,
     copy: CopyIn,
-    /// What `copy` relies on, and by the commit what the rest of its transaction does.
-    premises: Premises,
-    /// The catalog by which the `COPY` began.
-    began_by: Arc<Catalog>,
     shipment: Shipment,
     flights: Lease,
     now: i64,
     /// When the log was last told of its progress, and of how many rows.
     reported: (Instant, u64),
-    /// Whether it has waited for a migration, which has then not waited for its transaction.
-    pub has_queued: bool,
 }
 
 impl Migrations {
@@ -72,14 +65,17 @@ impl Migrations {
         Submission { reads: reads.clone(), reads_any_schema: true, ..empty }
     }
 
-    /// Moves the snapshot up to the committed `position`, if the reads hold there.
+    /// Moves the snapshot up to the committed `position`, if the reads hold there and the relations are unchanged.
     async fn advance(&self, observed: &mut Observed, position: Position) -> Result<()> {
         let worker = &self.0.gateway;
+        let latest = worker.stream().head().state.catalog.clone();
+        if Relations::changed(&observed.catalog, &latest).conflicts_with(&observed.relations) {
+            return Err(concurrent_change());
+        }
         while !observed.reads.is_empty() {
             let verdict = worker.stream().submit(self.validation(observed)).await;
             if let Err(Refusal::Conflict { at }) = verdict {
                 worker.catch_up(at).await;
-                check_remain(&observed.tables, worker)?;
                 if observed.coarse_reads.is_some() && !observed.is_coarse {
                     observed.is_coarse = true;
                     continue;
@@ -94,41 +90,25 @@ impl Migrations {
 }
 
 impl Migrations {
-    /// Declares a load into `table`, once no migration is changing that, or is waiting to. Says whether one was.
+    /// Declares a load into `table`, unless a migration is changing that.
     async fn declare_load(
         &self,
-        table: &Table,
+        table: TableId,
         observed: &mut Observed,
-        (guard, writers): (&Guard, &[&Writer]),
-    ) -> Result<(Hold, Position, bool)> {
-        let (since, mut has_queued) = (Instant::now(), false);
+    ) -> Result<Option<(Hold, Position)>> {
         for _ in 0..MAX_ATTEMPTS {
-            let turn = self.0.turn.lock().await;
+            let _turn = self.0.turn.lock().await;
             let draft = Draft::new(&self.latest().await?);
-            let mut running = draft.origin().state.migrations.iter();
-            let is_ahead = |migration: &Migration| {
-                reshapes(&migration.publish, draft.base(), table.id)
-                    || migration.waits.as_ref().is_some_and(|it| it.tables.contains(&table.id))
-            };
-            if let Some((&id, _)) = running.find(|(_, running)| is_ahead(&running.migration)) {
-                drop(turn);
-                // It comes second, and so must not be waited for.
-                writers.iter().for_each(|writer| writer.withdraw());
-                has_queued = true;
-                guard.wait(since, self.end_of(id)).await?;
-                continue;
+            if Load::blocker(table, draft.origin()).is_some() {
+                return Ok(None);
             }
-            if draft.base().table(table.id).is_none() {
-                let message = format!("relation \"{}\" does not exist", table.name);
-                return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
-            }
-            let (holder, loads) = (Some(self.0.endpoint.address().clone()), Some(table.id));
+            let (holder, loads) = (Some(self.0.endpoint.address().clone()), Some(table));
             let migration = Some(Migration { holder, loads, ..Migration::default() });
             let declaration = Phases { edits: Vec::new(), migration }.declaration(&draft);
             self.advance(observed, draft.origin().position).await?;
             let hold = Hold::new(self, draft.migration_id());
             if let Some(declared) = self.race(declaration, self.validation(observed)).await? {
-                return Ok((hold, declared, has_queued));
+                return Ok(Some((hold, declared)));
             }
         }
         Err(concurrent_change())
@@ -150,47 +130,75 @@ async fn lease_flights(grant: &MemoryGrant) -> Result<(Lease, usize)> {
 }
 
 impl Load {
-    /// Begins to stage the rows of `copy`. It will commit only if what was `observed` still holds.
+    /// A running migration that must end before rows can be staged for `table`.
+    pub fn blocker(table: TableId, step: &Step) -> Option<MigrationId> {
+        let mut running = step.state.migrations.iter();
+        let found =
+            running.find(|(_, it)| reshapes(&it.migration.publish, &step.state.catalog, table));
+        found.map(|(&id, _)| id)
+    }
+
+    /// Has a `COPY` into `table` wait before it begins, if a migration is about to change the columns that its rows would
+    /// be read by, or is waiting for the table's loads to end. Says whether it has waited, and so should look again.
+    pub async fn queue(table: TableId, worker: &Gateway, locks: &RelationLocks) -> Result<bool> {
+        let step = worker.stream().head();
+        let in_mode = |mode| Relations::from_iter([(ObjectId::Table(table), mode)]);
+        for (&id, running) in &step.state.migrations {
+            let Migration { waits, publish, .. } = &running.migration;
+            let is_ahead = |wanted: Relations| {
+                wanted.conflicts_with(&in_mode(LockMode::AccessShare))
+                    && !wanted.conflicts_with(locks.weak())
+            };
+            // A notice does not say which locks its migration will need.
+            if locks.is_empty() && waits.as_ref().is_some_and(|it| it.tables.contains(&table))
+                || reshapes(publish, &step.state.catalog, table)
+                    && Draft::publication(&step, id)
+                        .is_some_and(|it| is_ahead(it.locks_to_publish()))
+            {
+                return locks.outlast(id).await.map(|()| true);
+            }
+        }
+        // The load would fail an open transaction that has altered the table.
+        let altering = in_mode(LockMode::ShareUpdateExclusive);
+        let is_free = |step: &Step| {
+            !step.state.locks.others(locks.id()).any(|it| it.held.conflicts_with(&altering))
+        };
+        if is_free(&step) || locks.weak().names(ObjectId::Table(table)) {
+            return Ok(false);
+        }
+        let free = follow::until(worker.stream(), is_free);
+        locks.wait(Awaited::Weak(altering.clone()), free).await.map(|_| true).map_err(harmless)
+    }
+
+    /// Begins to stage the rows of `copy`, unless there is a [blocker](Self::blocker). It will commit only if what was
+    /// `observed` still holds, which must include its own relations.
     pub async fn begin(
         migrations: &Migrations,
         (guard, grant): (Guard, MemoryGrant),
-        (copy, premises, began_by): (&CopyIn, Premises, Arc<Catalog>),
+        copy: &CopyIn,
         mut observed: Observed,
-        writers: &[&Writer],
         now: i64,
-    ) -> Result<Load> {
+    ) -> Result<Option<Load>> {
         let worker = &migrations.0.gateway;
         let (flights, flight_bytes) = guard.run(lease_flights(&grant)).await?;
-        let declaring = migrations.declare_load(&copy.bound, &mut observed, (&guard, writers));
-        let (hold, declared, has_queued) = guard.run(declaring).await.map_err(harmless)?;
+        let declaring = migrations.declare_load(copy.table, &mut observed);
+        let Some((hold, declared)) = guard.run(declaring).await.map_err(harmless)? else {
+            return Ok(None);
+        };
         let step = worker.reach(declared).await?;
         hold.check(&step)?;
-        Ok(Load {
+        Ok(Some(Load {
             shipment: worker.shards().shipment(&step.state, hold.id, flight_bytes),
             flights,
             worker: worker.clone(),
             copy: copy.clone(),
-            premises,
-            began_by,
             reported: (Instant::now(), 0),
-            has_queued,
             guard,
             grant,
             hold,
             observed,
             now,
-        })
-    }
-
-    /// Has `copy`, a newer binding of the same statement, make the rows.
-    pub fn rebind(&mut self, copy: &CopyIn, premises: Premises) {
-        assert_eq!(copy.table, self.copy.table);
-        (self.copy, self.premises) = (copy.clone(), premises);
-    }
-
-    /// The parts of the schema that its statement relies on.
-    pub fn premises(&self) -> impl Iterator<Item = Premise> {
-        self.premises.used.iter().copied()
+        }))
     }
 
     /// Stages some lines of the `COPY`.
@@ -290,20 +298,20 @@ impl Load {
     pub async fn commit(
         mut self,
         guard: Guard,
-        observed: Observed,
-        (writer, known): (Writer, Arc<Catalog>),
+        mut observed: Observed,
+        locks: RelationLocks,
     ) -> Result<Position> {
-        self.premises.used.extend(&observed.premises);
         // A cursor reads as it is fetched from, and so may have gone on since the load began.
         if observed.reads != self.observed.reads {
+            observed.relations.extend(self.observed.relations.iter());
             self.observed = observed;
         }
         let migrations = self.hold.migrations.clone();
         migrations
             .detached(async move {
-                guard.run(self.take_turn(&writer)).await.map_err(harmless)?;
-                let (draft, position) = self.publish(&writer, &known, &guard).await?;
-                drop(writer);
+                guard.run(self.take_turn()).await.map_err(harmless)?;
+                let (draft, position) = self.publish(&locks, &guard).await?;
+                drop(locks);
                 self.hold.migrations.announce(&draft, position, &guard).await?;
                 Ok(position)
             })
@@ -311,13 +319,9 @@ impl Load {
     }
 
     /// Waits until no other load into the table is being published.
-    async fn take_turn(&mut self, writer: &Writer) -> Result<()> {
+    async fn take_turn(&mut self) -> Result<()> {
         let (migrations, id) = (self.hold.migrations.clone(), self.hold.id);
         loop {
-            // The other may be waiting for a migration.
-            if !self.worker.stream().head().state.may_close(id) {
-                writer.may_wait();
-            }
             let free = migrations.until(|step| step.state.may_close(id)).await?;
             self.hold.check(&free)?;
             if self.report(true).await? {
@@ -327,24 +331,21 @@ impl Load {
         }
     }
 
-    async fn publish(
-        &mut self,
-        writer: &Writer,
-        known: &Catalog,
-        guard: &Guard,
-    ) -> Result<(Draft, Position)> {
+    async fn publish(&mut self, locks: &RelationLocks, guard: &Guard) -> Result<(Draft, Position)> {
         let (migrations, tables) = (self.hold.migrations.clone(), [self.copy.table]);
         // The first inspection takes long, and its outcome is seldom new enough to be submitted.
         guard.run(self.inspect()).await?;
-        let renew = async || {
+        let renew = async || loop {
             // A table can be dropped only once its loads have been aborted.
-            migrations
-                .renewal(&tables, OldRows::Kept, Some(writer), guard)
-                .await?
-                .ok_or_else(concurrent_change)
+            let renewal =
+                migrations.renewal(&tables, OldRows::Kept).await?.ok_or_else(concurrent_change)?;
+            let Some(id) = renewal.blocker else {
+                return Ok::<_, Error>((renewal.draft, renewal.edits));
+            };
+            guard.wait(Instant::now(), locks.outlast(id)).await?;
         };
         let (mut draft, mut edits) = renew().await?;
-        let (mut losses, held) = (Losses::default(), writer.held());
+        let mut losses = Losses::default();
         for _ in 0..MAX_ATTEMPTS {
             let (started, mut at) = (Instant::now(), self.worker.stream().head());
             if at.state.catalog.version() != draft.origin().state.catalog.version() {
@@ -352,21 +353,12 @@ impl Load {
                 at = self.worker.stream().head();
             }
             self.hold.migrations.advance(&mut self.observed, at.position).await?;
-            // The renewal is refused unless the catalog is still the one at the draft's origin.
-            self.premises.used.extend(Premise::of_later_columns(&self.copy.bound, draft.base()));
-            let state = &draft.origin().state;
-            if !renamed_destinations(&self.copy.bound, draft.base())
-                .is_disjoint(&self.premises.used)
-                || held.iter().any(|it| it.is_superseded(known, draft.base()))
-                || state.rivals.forbid(&self.premises, |rows| rows.table == tables[0])
-                || is_missed_by_a_copy(tables[0], (&self.began_by, Some(writer)), state)
-            {
-                return Err(concurrent_change());
-            }
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);
             let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
-            let commands = vec![renewal, absorption];
-            let mut submission = Submission { commands, ..migrations.validation(&self.observed) };
+            let commands = [renewal, absorption].into_iter().chain(locks.unlock()).collect();
+            let relations = self.observed.relations.clone();
+            let mut submission =
+                Submission { commands, relations, ..migrations.validation(&self.observed) };
             submission
                 .reads
                 .extend(self.checked_against(draft.base()).into_iter().map(Read::Table));

@@ -5,17 +5,21 @@
 
 use weir_cluster::Command;
 use weir_exec::Transaction;
-use weir_plan::{Constraint, Edit, Ids};
+use weir_plan::{Constraint, Edit, Ids, Relations};
 use weir_txn::follow::concurrent_change;
 use weir_txn::follow::{MAX_ATTEMPTS, harmless};
 use weir_txn::interrupt::Guard;
 use weir_txn::losses::Losses;
 use weir_txn::pace;
+use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::{Draft, Request};
+use weir_txn::schema::footprint::Footprint;
+use weir_txn::schema::phases::{Phases, written};
 use weir_types::{HashMap, Notice, Result, SqlState, TableId};
 
 use crate::Migrations;
 use crate::commit::Race;
+use crate::wait::Wait;
 
 /// How many ids a transaction reserves beyond those that it needs, for its next statements.
 const SPARE_IDS: u32 = 64;
@@ -97,28 +101,56 @@ impl Provisional {
 }
 
 impl Migrations {
-    /// Adds a statement to `draft`, and has `transaction` see the result. After a failure the
-    /// transaction must be rolled back.
+    /// `draft` with one more statement, and that statement's notices. `draft` itself only gains ids.
+    pub async fn extend(
+        &self,
+        draft: &mut Draft,
+        request: &Request,
+        now: i64,
+        guard: &Guard,
+    ) -> Result<(Draft, Vec<Notice>)> {
+        loop {
+            let mut next = draft.clone();
+            let notices = guard.run_aside(|| next.stage(&request.ddl, now)).await?;
+            if next.has_reserved_its_ids() {
+                next.remember(request.clone(), draft.catalog());
+                return Ok((next, notices));
+            }
+            let count = next.catalog().ids().since(&draft.catalog().ids()) + SPARE_IDS;
+            draft.use_ids(self.reserve_ids(count).await?, count);
+        }
+    }
+
+    /// Has an open transaction wait for a running migration that its `draft` meets, or else take the strong locks
+    /// `wanted`. Says whether it had to do either, and so should be refreshed and look again.
+    pub async fn make_way(
+        &self,
+        (draft, wanted): (&Draft, &Relations),
+        locks: &mut RelationLocks,
+        guard: &Guard,
+    ) -> Result<bool> {
+        let mut wait = Wait::new(self, locks);
+        let running = Draft::new(&self.0.stream.head());
+        let edits = Phases { edits: written(draft.base(), draft.catalog()), migration: None };
+        let outcome = match Footprint::blocker(&running, &edits) {
+            Some(id) => wait.for_migration(draft, id, guard).await,
+            None if wait.holds(wanted)? => return Ok(false),
+            None => wait.for_locks(draft, wanted, guard).await,
+        };
+        wait.end().await;
+        outcome.map(|()| true)
+    }
+
+    /// Replaces `draft` by `next`, which [extends](Self::extend) it, and has `transaction` see the result. After a
+    /// failure the transaction must be rolled back.
     pub async fn stage(
         &self,
-        request: Request,
+        next: Draft,
         (draft, transaction): (&mut Draft, &mut Transaction),
         provisional: &mut Provisional,
         now: i64,
-        guard: &Guard,
-    ) -> Result<Vec<Notice>> {
-        let before = draft.catalog().clone();
-        let notices = loop {
-            let mut trial = draft.clone();
-            let notices = guard.run_aside(|| trial.stage(&request.ddl, now)).await?;
-            if trial.has_reserved_its_ids() {
-                *draft = trial;
-                break notices;
-            }
-            let count = trial.catalog().ids().since(&draft.catalog().ids()) + SPARE_IDS;
-            draft.use_ids(self.reserve_ids(count).await?, count);
-        };
-        draft.remember(request, &before);
+    ) -> Result<()> {
+        let before = std::mem::replace(draft, next).catalog().clone();
         transaction.set_catalog(draft.catalog().clone());
         let in_all = Constraint::added(draft.base(), draft.catalog());
         let in_all = Constraint::requirements(&in_all);
@@ -135,7 +167,7 @@ impl Migrations {
                 impose((constraint, is_new), draft, transaction, provisional, now).await?;
             }
         }
-        Ok(notices)
+        Ok(())
     }
 
     /// Takes `count` ids that nobody else will use, and gives their source.

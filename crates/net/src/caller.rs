@@ -114,6 +114,9 @@ impl Caller {
     /// Connects and carries calls until the connection fails, then fails those still waiting.
     pub async fn run(&self, host: &Host, peer: &Address) {
         let error = match connect(host, peer).await {
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                CallError::NotListening
+            }
             Err(error) => CallError::Unsent(error.to_string()),
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);

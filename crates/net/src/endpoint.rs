@@ -76,6 +76,9 @@ pub enum CallError {
     /// The request never left this node.
     #[error("could not reach the node: {0}")]
     Unsent(String),
+    /// Likewise, because no process listens at the address.
+    #[error("could not reach the node: connection refused")]
+    NotListening,
     /// The peer did not act on the request.
     #[error("the node refused: {0}")]
     Refused(String),

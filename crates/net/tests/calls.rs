@@ -124,7 +124,7 @@ fn a_silent_peer_is_hung_up_on_and_reached_again_later() {
         echo(&endpoint, 0, b"").await.unwrap();
         turmoil::partition("client", "server");
         assert!(matches!(echo(&endpoint, 0, b"").await, Err(CallError::Lost(_))));
-        assert!(matches!(echo(&endpoint, 0, b"").await, Err(CallError::Unsent(_))));
+        assert!(matches!(echo(&endpoint, 0, b"").await, Err(CallError::NotListening)));
         turmoil::repair("client", "server");
         assert_eq!(echo(&endpoint, 0, b"back").await.unwrap(), b"back");
     });

@@ -15,9 +15,9 @@ mod lookup;
 mod object;
 mod over;
 mod plan;
-mod premise;
 mod range;
 mod recursion;
+mod relations;
 mod role;
 mod row_lock;
 mod shared_map;
@@ -40,12 +40,9 @@ pub use object::{
 };
 pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
-pub use premise::{
-    Novelty, Premise, Premises, RowsRead, changed_defaults, is_redefined, is_replaced,
-    loses_a_constraint, renamed_destinations,
-};
 pub use range::{KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
+pub use relations::{LockMode, Relations};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use shared_map::SharedMap;

@@ -95,6 +95,14 @@ impl Roles {
         self.0.values()
     }
 
+    /// Whether there is any table that the role `id` may write.
+    pub fn may_write(&self, id: RoleId) -> bool {
+        let writes =
+            |(_, it): &(ObjectId, Privilege)| !matches!(it, Privilege::Select | Privilege::Usage);
+        let mut roles = [id, RoleId::PUBLIC].into_iter().filter_map(|id| self.get(id));
+        roles.any(|role| role.superuser || role.grants.iter().any(writes))
+    }
+
     /// Whether `role` has `privilege` on `object`.
     pub fn allow(&self, role: &Role, object: ObjectId, privilege: Privilege) -> bool {
         let holds = |role: &Role| role.grants.contains(&(object, privilege));

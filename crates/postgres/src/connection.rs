@@ -483,8 +483,6 @@ impl Connection {
         params: &[Value],
         company: Company,
     ) -> Result<bool> {
-        // The rows of a COPY come by the columns that it began with.
-        statement.set_columns_open(!statement.is_copy_in());
         let request = Request::simple(statement, params);
         let ran = match self.session.try_execute(statement, params, company) {
             Some(rows) => Ran::Done(Outcome::Rows(rows)),

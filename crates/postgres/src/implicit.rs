@@ -315,9 +315,6 @@ impl Connection {
 
     pub(crate) async fn commit_implicit(&mut self) -> Result<()> {
         loop {
-            if self.transcript.is_unsent(&self.wire) && self.session.has_run_in_order() {
-                self.session.note_unseen();
-            }
             match self.wire.meanwhile(self.session.commit_implicit()).await {
                 Ok(()) => break,
                 Err(error) => self.start_over(error, true).await?,

@@ -3,6 +3,9 @@
 //! Each connection is one future. Whatever a client sends, the worst that follows is an error and the
 //! end of that client's connection. What statements mean is for [`weir_session::Session`] to know.
 
+// Proving that a connection's future is `Send` goes through every layer of a statement.
+#![recursion_limit = "256"]
+
 mod backend;
 mod connection;
 mod copy;

@@ -143,10 +143,7 @@ impl Connection {
         for _ in 0..MAX_REBINDS {
             let statement = portal.statement.clone();
             statement.set_params_open(tentative.bind.is_some());
-            // A client that gave a format for each column has counted them.
-            statement.set_columns_open(portal.formats.count.is_none() && !statement.is_copy_in());
             let ran = self.start_portal(portal).await;
-            statement.set_columns_open(false);
             statement.set_params_open(false);
             match ran? {
                 Ran::Outdated => self.bind_anew(tentative, portal).await?,

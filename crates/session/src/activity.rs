@@ -7,6 +7,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 use weir_txn::activity::{State, Status};
 use weir_txn::interrupt::Ending;
+use weir_txn::relation_locks::RelationLocks;
 use weir_txn::sessions::{Registration, Signal, Signalled};
 use weir_types::{Error, Notice, Result, SqlState};
 
@@ -23,7 +24,9 @@ impl Session {
         limit: usize,
     ) -> Result<Registration> {
         let status = Status { role: Some(self.role), client, ..Status::default() };
-        self.worker.register(&self.guard, status, limit).await
+        let registration = self.worker.register(&self.guard, status, limit).await?;
+        self.relation_locks = RelationLocks::new(&self.worker, self.guard.activity.pid());
+        Ok(registration)
     }
 
     /// Shows it as running `text`.

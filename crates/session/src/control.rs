@@ -103,7 +103,9 @@ impl Session {
         } else {
             super::pace(self.fuel_to_end()).await;
             self.roll_back();
+            self.relation_locks.release();
         }
+        self.relation_locks.until_released().await;
         self.portals.end_transaction();
         if chain {
             self.begin(modes)?;

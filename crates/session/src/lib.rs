@@ -27,17 +27,15 @@ mod view_reads;
 mod worker;
 mod write;
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 pub use formats::{Format, Formats};
 use tokio::time::Instant;
-use weir_cluster::SubmissionId;
 use weir_exec::LastValues;
 pub use weir_exec::{Budget, Lease, Recording};
 use weir_expr::Context;
 pub use weir_jobs::Load;
-use weir_plan::{Premise, RoleId};
+use weir_plan::{Relations, RoleId};
 use weir_sql::{Arguments, Statement};
 use weir_txn::grant::MemoryGrant;
 pub use weir_txn::input::{Copying, Input};
@@ -49,6 +47,7 @@ pub use weir_txn::outcome::{
     CopyOut, Outcome, QUEUED_ROW_BYTES, Rows, Tag, UNCOUNTED_REPLY_BYTES, encoded_bytes,
 };
 pub use weir_txn::pace;
+use weir_txn::relation_locks::RelationLocks;
 use weir_txn::running::RunningStatement;
 use weir_txn::schema::draft::Request;
 pub use weir_txn::sessions::Registration;
@@ -120,10 +119,10 @@ pub struct Session {
     batching: write::Batching,
     /// Those of its latest transactions, which are taken for runs of one.
     losses: Losses,
-    /// What the writers rely on that its transaction's copies may have missed. A rerun may not ask for them again.
-    missed: BTreeSet<Premise>,
-    /// What migrations know it by.
-    id: SubmissionId,
+    /// Those of its transaction, or of the autocommit write that it is running.
+    relation_locks: RelationLocks,
+    /// Those that its last migration lacked, if that lost a conflict.
+    lost_locks: Relations,
     /// When the statement of a batch that was the first to lose would have timed out.
     first_deadline: Option<Instant>,
     /// The `now()` of the batch that has just been rolled back.
@@ -147,7 +146,7 @@ impl Session {
         Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
-            id: worker.stream().next_id(),
+            relation_locks: RelationLocks::new(&worker, 0),
             worker,
             role: RoleId::PUBLIC,
             settings: Settings::default(),
@@ -165,7 +164,7 @@ impl Session {
             sampler: Sampler::default(),
             batching: write::Batching::default(),
             losses: Losses::default(),
-            missed: BTreeSet::new(),
+            lost_locks: Relations::default(),
             first_deadline: None,
             lost_time: None,
             last_values: LastValues::default(),
@@ -296,6 +295,7 @@ impl Session {
                     None => self.write_alone(statement, input).await?,
                 }
             }
+            Statement::Lock { .. } => Box::pin(self.lock_explicitly(statement)).await?,
             Statement::Ddl(_) => Box::pin(self.change_schema(statement)).await?,
             Statement::Execute { name, arguments } => {
                 Box::pin(self.execute_named(statement, name, arguments, input)).await?
@@ -319,6 +319,7 @@ impl Session {
         self.end_reads();
         if self.transaction.is_none() {
             self.portals.end_transaction();
+            self.relation_locks.release();
         }
     }
 
@@ -352,8 +353,11 @@ impl Session {
         self.worker.metrics().count_error(&error);
         self.ahead.after_error();
         match &mut self.transaction {
-            Some(transaction) if transaction.explicit => transaction.fail(&error),
+            Some(transaction) if transaction.explicit => transaction.failed = true,
             _ => self.roll_back(),
+        }
+        if self.transaction.as_ref().is_none_or(|open| open.depth() == 0) {
+            self.relation_locks.release();
         }
         // A batch is not run again after this, so its rivals need wait no longer.
         if !was_in_block {
@@ -408,7 +412,11 @@ impl Session {
             let Statement::Truncate(tables) = &binding.statement else { unreachable!() };
             let verb = writes::verb(&binding.statement);
             self.check_writable(verb)?;
-            if let Some(at) = self.worker.migrations().truncate(tables, &step, &self.guard).await? {
+            let (migrations, locks) = (self.worker.migrations(), &mut self.relation_locks);
+            if let Some(at) =
+                Box::pin(migrations.truncate(tables, &step, locks, &self.guard)).await?
+            {
+                self.relation_locks.release();
                 (self.floor, self.horizon) = (self.floor.max(at), None);
                 return Ok(Outcome::done(verb));
             }

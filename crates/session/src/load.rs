@@ -1,20 +1,17 @@
-//! `COPY ... FROM STDIN`, which is bound when it begins, however long its rows then take to arrive.
+//! `COPY ... FROM STDIN`, which is bound and locks its table when it begins, however long its rows then take to arrive.
 //!
 //! One that is too large to be held in memory is staged at the shards instead. Its transaction must
 //! have written nothing before it, and can only end after it.
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use tokio::time::Instant;
 use weir_jobs::Load;
 use weir_log::{SubmissionSize, check_decoded_row_size};
-use weir_plan::{Catalog, CopyIn, Premise};
-use weir_txn::follow::concurrent_change;
+use weir_plan::CopyIn;
+use weir_txn::activity::LockWait;
 use weir_txn::outcome::{Outcome, Tag};
-use weir_txn::schema::older::is_missed_by_a_copy;
-use weir_txn::schema::writers::Usage;
-use weir_txn::statement::{Binding, Prepared, Source};
+use weir_txn::statement::{Binding, Prepared};
 use weir_types::{Error, Result, SqlState};
 
 use super::{Copying, Input, Session};
@@ -41,75 +38,30 @@ pub struct Gathered {
 }
 
 impl Session {
-    /// Begins a `COPY ... FROM STDIN`, by the latest schema or that of its transaction.
+    /// Begins a `COPY ... FROM STDIN`.
     pub async fn begin_copy(&mut self, statement: &Prepared) -> Result<Copying> {
         self.check_not_failed(&statement.source)?;
         self.start_clock();
         self.promote_batch();
-        if self.pinned_catalog().is_some() {
-            let binding = self.admit(statement, false).await?;
-            return self.bind_copy(&statement.source, &binding.catalog).await;
-        }
-        let writer = self.worker.migrations().enroll(self.id);
+        let (worker, since) = (self.worker.clone(), Instant::now());
         loop {
-            let catalog = self.guard.run(self.worker.latest()).await?.state.catalog.clone();
-            let copying = self.bind_copy(&statement.source, &catalog).await?;
-            // It can be bound again to take other defaults, so nothing need wait for it on their account.
-            let mut usage = Usage::of(&copying.0);
-            usage.premises.retain(|premise| !matches!(premise, Premise::Default(..)));
-            if self.guard.wait(Instant::now(), writer.admit(&usage).map(Ok)).await?
-                && !copying.is_renamed_in(&self.worker.stream().head().state.catalog)
-            {
-                return Ok(Copying(copying.0, copying.1, Some(Arc::new(writer))));
-            }
-            writer.withdraw();
-        }
-    }
-
-    async fn bind_copy(&mut self, source: &Arc<Source>, catalog: &Arc<Catalog>) -> Result<Copying> {
-        Ok(Copying(self.bind_source(source, catalog).await?, source.clone(), None))
-    }
-
-    /// Carries the `COPY` over to `catalog`. No row has been made yet, so it can still be bound again,
-    /// as if it had begun after the migrations in between.
-    async fn carry_copy(&mut self, begun: &Copying, catalog: Arc<Catalog>) -> Result<Copying> {
-        let (copy, premises) = (begun.plan(), begun.0.premises_under(&catalog));
-        let state = self.worker.stream().head().state.clone();
-        if catalog.version() > premises.version
-            && is_missed_by_a_copy(copy.table, (&begun.0.catalog, begun.writer()), &state)
-        {
-            let mut error = concurrent_change();
-            // A batch would be run again, with the same outcome.
-            if !self.in_block() {
-                error.code = SqlState::CANNOT_CONNECT_NOW;
-            }
-            return Err(error);
-        }
-        // One of them changed what it relied on and read its table, so it cannot come first.
-        let is_second = catalog.version() > premises.version
-            && state.rivals.forbid(&premises, |rows| rows.table == copy.table);
-        let is_second = is_second || begun.is_renamed_in(&catalog) || begun.is_stranded(&catalog);
-        // If a column that it fills is gone, there may be another of that name.
-        if is_second || begun.lost_column(&catalog).is_some() || begun.has_old_default_in(&catalog)
-        {
-            match self.bind_copy(&begun.1, &catalog).await {
-                Ok(anew)
-                    if anew.can_replace(begun)
-                        && (is_second || anew.plan().table == copy.table) =>
-                {
-                    return Ok(anew);
+            self.guard.run(worker.latest()).await?;
+            let copying = match self.bind_source(&statement.source, &self.catalog()).await {
+                Ok(binding) => Copying(binding, statement.source.clone()),
+                Err(error) => {
+                    self.follow_schema_after(error).await?;
+                    continue;
                 }
-                Ok(_) if is_second => {
-                    let message = "the table's columns changed while the rows were being sent";
-                    return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message));
-                }
-                Err(error) if is_second => return Err(error),
-                // It fails later, if it gave the lost column any value.
-                _ => {}
+            };
+            self.check_still_allowed(&copying.0)?;
+            let waiting = self.guard.activity.waiting(LockWait::Relation);
+            let queue = Load::queue(copying.plan().table, &worker, &self.relation_locks);
+            let has_queued = self.guard.wait(since, queue).await?;
+            drop(waiting);
+            if !has_queued && self.secure(&copying.0).await? {
+                return Ok(copying);
             }
         }
-        let carried = begun.0.carried_over(catalog, self.worker.catalog_since());
-        Ok(Copying(Arc::new(carried), begun.1.clone(), None))
     }
 
     /// The binding by which a write is to run now.
@@ -119,15 +71,12 @@ impl Session {
         input: &Input,
     ) -> Result<Arc<Binding>> {
         let Input::Rows(begun, _) = input else { return self.current_binding(statement).await };
-        let catalog = self.catalog();
-        self.confirm_allowed(&begun.0).await?;
-        if !self.has_changed_catalog() {
-            return Ok(Box::pin(self.carry_copy(begun, catalog)).await?.0);
-        }
-        // A batch that is run again makes its tables and columns anew, under other ids.
-        let anew = self.bind_copy(&statement.source, &catalog).await?;
+        // It may have let go of its locks to be run again, and a batch then makes its tables anew, under other ids.
+        let anew = Copying(self.bind_source(&begun.1, &self.catalog()).await?, begun.1.clone());
+        self.confirm_allowed(&anew.0).await?;
         if anew.plan().fields != begun.plan().fields {
-            return Err(Prepared::outdated());
+            let message = "the table's columns changed while the rows were being sent";
+            return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message));
         }
         Ok(anew.0)
     }
@@ -160,56 +109,30 @@ impl Session {
     pub async fn begin_load(&mut self, copying: &Copying) -> Result<Load> {
         self.check_writable("COPY")?;
         self.start_clock();
-        let has_snapshot = self.pinned_catalog().is_some();
-        let mut observed = self.observed().await?;
-        self.check_still_allowed(&copying.0)?;
-        let own = copying.2.clone();
-        let mut copying = copying.clone();
-        if !has_snapshot {
-            // Its table may have been replaced, and a load is declared for one table.
-            let anew = self.carry_copy(&copying, self.catalog()).await?;
-            if anew.plan().table != copying.plan().table {
-                copying = anew;
-            }
-        }
+        let (Copying(binding, _), copy, since) = (copying, copying.plan(), Instant::now());
+        self.ensure_snapshot().await?;
+        self.check_still_allowed(binding)?;
         loop {
-            let (bounds, began_by) =
-                ((self.guard.clone(), self.grant.clone()), copying.0.catalog.clone());
-            let statement = (copying.plan(), copying.0.premises_under(&began_by), began_by);
-            let writers = Vec::from_iter(own.as_deref().into_iter().chain(self.writer()));
-            let mut load = Load::begin(
-                self.worker.migrations(),
-                bounds,
-                statement,
-                observed,
-                &writers,
-                self.now(),
-            )
-            .await?;
-            // It may have waited for a migration, and then comes second. So its transaction moves on, as for a
-            // statement that began only now. From here on, changes to the table wait for it.
-            let has_moved = load.has_queued
-                && self.is_behind()
-                && self.keep_up(&copying.1, &copying.0, None).await?;
-            let head = self.worker.stream().head();
-            let catalog = if has_moved { self.catalog() } else { head.state.catalog.clone() };
-            if !has_snapshot || has_moved {
-                let anew = self.carry_copy(&copying, catalog.clone()).await?;
-                if anew.plan().table != copying.plan().table {
-                    if !has_moved {
-                        return Err(concurrent_change());
-                    }
-                    (copying, observed) = (anew, self.observed().await?);
-                    continue;
-                }
-                load.rebind(anew.plan(), anew.0.premises_under(&catalog));
-            } else if let Some(column) = copying.lost_column(&catalog)
-                && copying.is_stranded(&catalog)
-            {
-                return Err(weir_exec::dropped_column(&copying.plan().bound, column));
+            // Its rows are checked against the constraints that there are at the end. So a migration may add
+            // some meanwhile, as long as the columns stay.
+            let step = self.guard.run(self.worker.latest()).await?;
+            if let Some(id) = Load::blocker(copy.table, &step) {
+                self.relation_locks.stop_writing();
+                self.guard.wait(since, self.relation_locks.outlast(id)).await?;
+                continue;
             }
-            self.note_usage(Usage::of(&copying.0));
-            return Ok(load);
+            let binding = self.bind_source(&copying.1, &self.catalog()).await?;
+            if !self.secure(&binding).await? {
+                continue;
+            }
+            let mut observed = self.observed().await?;
+            observed.relations.extend(binding.relations.iter());
+            let (bounds, now) = ((self.guard.clone(), self.grant.clone()), self.now());
+            if let Some(load) =
+                Load::begin(self.worker.migrations(), bounds, copy, observed, now).await?
+            {
+                return Ok(load);
+            }
         }
     }
 

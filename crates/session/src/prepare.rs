@@ -95,7 +95,7 @@ impl Session {
 
     /// Waits until the worker has room for it to run a statement.
     pub async fn start_running(&mut self, text: &str) -> Result<()> {
-        let progress = match self.writer() {
+        let progress = match self.pinned_catalog() {
             None => Progress::NotBegun,
             Some(_) if self.has_changed_anything() => Progress::HasWritten,
             Some(_) => Progress::HasRead,
@@ -153,41 +153,42 @@ impl Session {
     /// Resolves a statement's names, and so fixes its parameters and columns.
     pub async fn bind(&mut self, source: &Arc<Source>) -> Result<Arc<Prepared>> {
         self.check_not_failed(source)?;
-        let binding = self.bind_source(source, &self.catalog()).await;
-        // A transaction may outlive the error, which has then shown it a schema that it must keep to.
-        let may_go_on = self.transaction.as_ref().is_some_and(|open| open.depth() > 0);
-        let binding = match binding {
-            Err(error) if (may_be_news(&error) || may_go_on) && self.pinned_catalog().is_none() => {
-                self.guard.interrupt.check()?;
-                let step = self.worker.latest().await?;
-                let binding = self.bind_source(source, &step.state.catalog).await;
-                if binding.is_err() && may_go_on {
-                    self.pin(step);
+        let mut may_lack_news = self.pinned_catalog().is_none();
+        let binding = loop {
+            match self.bind_source(source, &self.catalog()).await {
+                // Its client may be told its columns, which must then stay as they are.
+                Ok(binding) if self.is_secured_when_bound(&binding) => {
+                    self.start_clock();
+                    if Box::pin(self.secure(&binding)).await? {
+                        break binding;
+                    }
                 }
-                binding?
+                Ok(binding) => break binding,
+                Err(error) if may_be_news(&error) && std::mem::take(&mut may_lack_news) => {
+                    self.guard.interrupt.check()?;
+                    self.worker.latest().await?;
+                }
+                Err(error) => {
+                    self.start_clock();
+                    Box::pin(self.follow_schema_after(error)).await?;
+                }
             }
-            Err(error) if self.is_behind() && self.must_not_fail_behind(source) => {
-                self.start_clock();
-                return match Box::pin(self.move_to_latest()).await? {
-                    true => Box::pin(self.bind(source)).await,
-                    false => Err(error),
-                };
-            }
-            binding => binding?,
         };
-        // Its client may be told its columns, which are then those of the schema that it will run under.
-        if self.is_behind() {
-            self.start_clock();
-            if Box::pin(self.keep_up(source, &binding, None)).await? {
-                return Box::pin(self.bind(source)).await;
-            }
-        }
         if binding.params.len() > MAX_PARAMS {
             let message = format!("a statement can have at most {MAX_PARAMS} parameters");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         let columns = self.columns_of(&binding.statement)?;
         Ok(Prepared::new(source.clone(), binding, columns))
+    }
+
+    fn is_secured_when_bound(&self, binding: &Binding) -> bool {
+        use Statement::{Chain, CopyOut, Delete, Insert, Query, Update};
+        let uses_rows = matches!(
+            binding.statement,
+            Query { .. } | CopyOut { .. } | Insert(_) | Update(_) | Delete(_) | Chain { .. }
+        );
+        uses_rows && self.in_block()
     }
 
     /// A statement to take the place of one that is outdated, with the columns that it has now. Its

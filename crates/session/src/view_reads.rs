@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use weir_expr::Context;
-use weir_plan::Premise;
+use weir_plan::Relations;
 use weir_txn::statement::Binding;
 use weir_txn::workspace::Workspace;
 use weir_types::{Result, TableId, Value};
@@ -33,8 +33,8 @@ pub(super) struct ViewReads {
     plan_bytes: usize,
     /// The tables under the reads that there was no room to list. They count as read in full.
     tables: BTreeSet<TableId>,
-    /// The parts of the schema that those reads relied on.
-    premises: BTreeSet<Premise>,
+    /// The relations that those reads used.
+    relations: Relations,
 }
 
 impl ViewReads {
@@ -54,15 +54,16 @@ impl ViewReads {
         self.tables.is_empty().then_some(reads)
     }
 
-    /// The parts of the schema that they relied on.
-    pub fn premises(&self) -> impl Iterator<Item = &Premise> {
-        self.bindings.iter().flat_map(|binding| &binding.premises).chain(&self.premises)
+    /// The relations that they used.
+    pub fn relations(&self) -> Relations {
+        let listed = self.bindings.iter().flat_map(|binding| binding.relations.iter());
+        listed.chain(self.relations.iter()).collect()
     }
 
     pub fn push(&mut self, binding: &Arc<Binding>, params: &[Value]) {
         let bytes: usize = params.iter().map(|value| size_of::<Value>() + value.heap_size()).sum();
         if self.is_full() || bytes > MAX_BYTES {
-            self.premises.extend(&binding.premises);
+            self.relations.extend(binding.relations.iter());
             return self
                 .tables
                 .extend(binding.view_read.iter().flat_map(|read| read.program.tables()));
@@ -98,8 +99,8 @@ impl ViewReads {
             }
             self.reads.pop();
         }
-        let ViewReads { tables, premises, .. } = std::mem::take(self);
-        workspace.transaction.rely_on(premises);
+        let ViewReads { tables, relations, .. } = std::mem::take(self);
+        workspace.uses(&relations);
         tables.into_iter().for_each(|table| workspace.transaction.assume_read(table));
         Ok(())
     }

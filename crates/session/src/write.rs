@@ -63,7 +63,10 @@ impl Session {
                 Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
                     Box::pin(self.guard.run(turn.wait_after(error))).await?;
                 }
-                result => return result,
+                result => {
+                    self.relation_locks.release();
+                    return result;
+                }
             }
         }
     }
@@ -75,8 +78,6 @@ impl Session {
         saved: &SavedValues,
     ) -> Result<Outcome> {
         let (mut losses, mut is_first) = (Losses::default(), true);
-        // It may have to be run again for a new column, and is still older than the copy to that.
-        let mut place = None;
         loop {
             self.guard.check()?;
             // The catalog may change faster than a large statement can be bound. So after the first time, it
@@ -86,12 +87,11 @@ impl Session {
             };
             let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
             let binding = self.binding_of_write(statement, input).await?;
-            let migrations = self.worker.migrations();
-            if let Some(copy) = migrations.copy_by(&binding, None) {
-                place = None;
-                Box::pin(migrations.outlast_older_writers(&copy, None, &self.guard)).await?;
+            if !self.relation_locks.try_share(&binding.relations) {
+                losses.release(self.worker.stream());
+                Box::pin(self.wait_to_share(&binding.relations)).await?;
+                continue;
             }
-            place.get_or_insert_with(|| migrations.begin_lone_write(&binding));
             let recency = match &bound {
                 Some((_, step, began)) if Arc::ptr_eq(&step.state.catalog, &binding.catalog) => {
                     Recency::Bound(step.clone(), began.elapsed())
@@ -101,7 +101,7 @@ impl Session {
             let job = self.job(binding, input.clone(), saved);
             let verdict = self.worker.write(job, recency, &mut losses).await;
             if let Verdict::Awaits(id) = verdict {
-                place = None;
+                self.relation_locks.release();
                 losses.release(self.worker.stream());
                 self.guard.wait(Instant::now(), self.worker.migrations().outlast(id)).await?;
             } else if let Some(result) = self.conclude(verdict) {
@@ -120,7 +120,6 @@ impl Session {
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.batching.apart == 0
-            && self.worker.migrations().copy_by(&binding, None).is_none()
             && !self.is_read_only()
     }
 
@@ -140,9 +139,11 @@ impl Session {
             self.job(statement.binding.lock().clone(), input, &saved)
         };
         let jobs: Vec<Job> = writes.into_iter().map(job).collect();
-        let migrations = self.worker.migrations();
-        let _places =
-            Vec::from_iter(jobs.iter().map(|it| migrations.begin_lone_write(&it.binding)));
+        // Alone, a write can wait for its locks.
+        if !jobs.iter().all(|job| self.relation_locks.try_share(&job.binding.relations)) {
+            self.relation_locks.release();
+            return Vec::new();
+        }
         let mut verdicts = None;
         if self.batching.wary == 0 {
             verdicts = self.worker.write_together(&jobs, Recency::Stored(Position(0))).await;
@@ -153,6 +154,7 @@ impl Session {
             self.worker.catch_up(self.floor).await;
             verdicts = self.worker.write_together(&jobs, Recency::Newest).await;
         }
+        self.relation_locks.release();
         let verdicts = verdicts.unwrap_or_default();
         if verdicts.is_empty() {
             self.last_values.restore(&saved);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_plan::{Catalog, ConflictAction, ObjectId, Privilege, RoleId};
+use weir_plan::{Catalog, ConflictAction, LockMode, ObjectId, Privilege, RoleId};
 use weir_types::{Result, TableId};
 
 use crate::ast::bail;
@@ -15,6 +15,8 @@ use crate::{Effect, Statement, SystemTable};
 #[derive(Clone, Debug, Default)]
 pub struct Needs {
     privileges: Vec<(ObjectId, Privilege)>,
+    /// The relations that it locks. Any one of several privileges will do for each.
+    locks: Vec<(ObjectId, LockMode)>,
     superuser: bool,
     /// The role that is exempt from `superuser`, since only its own password is changed.
     exempt: Option<String>,
@@ -61,6 +63,9 @@ impl Needs {
             CopyIn(copy) if copy.format.compact => self.superuser = true,
             CopyIn(copy) => on(copy.table, &[Privilege::Insert]),
             Truncate(tables) => tables.iter().for_each(|&id| on(id, &[Privilege::Truncate])),
+            Lock { relations, mode, .. } => {
+                self.locks.extend(relations.iter().map(|&id| (id, *mode)))
+            }
             Chain { steps, .. } => steps.iter().for_each(|step| self.add(step)),
             Explain(subject) => self.add(subject),
             Ddl(ddl) => (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from)),
@@ -83,7 +88,8 @@ impl Needs {
 
     /// Whether the statement's text names a table or a view.
     pub fn names_a_relation(&self) -> bool {
-        self.privileges.iter().any(|(object, _)| !matches!(object, ObjectId::Sequence(_)))
+        !self.locks.is_empty()
+            || self.privileges.iter().any(|(object, _)| !matches!(object, ObjectId::Sequence(_)))
     }
 
     /// Whether the statement administers the cluster, rather than uses it.
@@ -108,6 +114,11 @@ impl Needs {
         if self.superuser && !role.superuser && self.exempt.as_ref() != Some(&role.name) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may do this");
         }
+        for &(object, mode) in &self.locks {
+            if !privileges_to_lock(mode).iter().any(|&any| roles.allow(role, object, any)) {
+                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
+            }
+        }
         match self.privileges.iter().find(|(object, needed)| !roles.allow(role, *object, *needed)) {
             // Its grants have been cleared away since, so there is no telling whether this one was revoked.
             Some(&(object, _))
@@ -120,6 +131,16 @@ impl Needs {
             }
             None => Ok(()),
         }
+    }
+}
+
+/// The privileges of which a role needs one to lock a relation in `mode`.
+fn privileges_to_lock(mode: LockMode) -> &'static [Privilege] {
+    use Privilege::{Delete, Insert, Select, Truncate, Update};
+    match mode {
+        LockMode::AccessShare => &[Select, Insert, Update, Delete, Truncate],
+        LockMode::RowShare | LockMode::RowExclusive => &[Insert, Update, Delete, Truncate],
+        _ => &[Update, Delete, Truncate],
     }
 }
 

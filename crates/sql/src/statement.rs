@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use weir_plan::{CopyFormat, CopyIn, Delete, Insert, OutputColumn, Plan, Premise, Query, Update};
+use weir_plan::{
+    Catalog, ConflictAction, CopyFormat, CopyIn, Delete, Insert, LockMode, ObjectId, OutputColumn,
+    Plan, Query, Relations, Update,
+};
 use weir_types::datetime::Zone;
 use weir_types::{TableId, Type};
 
@@ -25,8 +28,8 @@ pub struct Bound {
     pub reads_settings: bool,
     /// What a role must have been granted to run it.
     pub needs: Needs,
-    /// The parts of the schema that it relies on.
-    pub premises: BTreeSet<Premise>,
+    /// The relations that it uses, each in the mode in which it is to be locked.
+    pub relations: Relations,
 }
 
 /// What a statement asks for.
@@ -61,6 +64,15 @@ pub enum Statement {
     CancelMigration(u64),
     /// `TRUNCATE`, of tables that no table outside the list refers to.
     Truncate(Vec<TableId>),
+    /// `LOCK`.
+    Lock {
+        /// The tables and views that it names.
+        relations: Vec<ObjectId>,
+        /// How they are to be locked.
+        mode: LockMode,
+        /// Whether it fails rather than wait.
+        nowait: bool,
+    },
     /// `COPY ... FROM STDIN`.
     CopyIn(CopyIn),
     /// `COPY ... TO STDOUT`.
@@ -196,6 +208,42 @@ pub enum Effect {
 }
 
 impl Statement {
+    /// The relations that it uses, if its text names `uses` as sources of rows or values.
+    pub(crate) fn relations(&self, uses: &BTreeSet<ObjectId>, catalog: &Catalog) -> Relations {
+        let mut all = Relations::default();
+        uses.iter().for_each(|&source| all.add_read(source, catalog));
+        self.add_targets(&mut all, catalog);
+        all
+    }
+
+    fn add_targets(&self, all: &mut Relations, catalog: &Catalog) {
+        match self {
+            Statement::Insert(Insert { table, on_conflict: Some(clause), .. })
+                if matches!(clause.action, ConflictAction::Update { .. }) =>
+            {
+                all.add_change(*table, catalog);
+            }
+            Statement::Insert(Insert { table, .. }) | Statement::CopyIn(CopyIn { table, .. }) => {
+                all.add_insert(*table, catalog);
+            }
+            Statement::Update(Update { table, .. }) | Statement::Delete(Delete { table, .. }) => {
+                all.add_change(*table, catalog);
+            }
+            Statement::Truncate(tables) => {
+                all.extend(
+                    tables.iter().map(|&id| (ObjectId::Table(id), LockMode::AccessExclusive)),
+                );
+            }
+            Statement::Lock { relations, mode, .. } => {
+                relations.iter().for_each(|&id| all.add_with_beneath(id, *mode, catalog));
+            }
+            Statement::Chain { steps, .. } => {
+                steps.iter().for_each(|step| step.add_targets(all, catalog));
+            }
+            _ => {}
+        }
+    }
+
     /// The plans that its rows start from.
     pub fn plans_mut(&mut self) -> Vec<&mut Plan> {
         match self {

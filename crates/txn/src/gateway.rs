@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use weir_cluster::Submission;
 use weir_log::{Refusal, Step, Stream, StreamConfig};
@@ -20,7 +20,7 @@ use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
 use crate::metrics::Metrics;
 use crate::pins::Pins;
-use crate::schema::defaults::DefaultChanges;
+use crate::relation_locks::{self, LockTable};
 use crate::sequences::Sequences;
 use crate::sessions::Sessions;
 use crate::statement::ScriptCache;
@@ -83,7 +83,7 @@ struct Parts {
     views: Views,
     aside: Arc<AsideThreads>,
     system: Box<dyn SystemTables>,
-    default_changes: Mutex<DefaultChanges>,
+    lock_table: LockTable,
     fan_out: Mutex<FanOut>,
     sequences: Sequences,
     sessions: Sessions,
@@ -143,9 +143,9 @@ impl Gateway {
         };
         let views = Views::start(&host, stream.clone(), shards.clone(), serving);
         let metrics = Metrics::new(&host);
-        Ok(Gateway(Arc::new(Parts {
+        let gateway = Gateway(Arc::new(Parts {
             traffic: Arc::default(),
-            default_changes: Mutex::new(DefaultChanges::from(&stream.head())),
+            lock_table: LockTable::default(),
             fan_out: Mutex::default(),
             system,
             sequences: Sequences::default(),
@@ -163,7 +163,9 @@ impl Gateway {
             shards,
             views,
             aside,
-        })))
+        }));
+        relation_locks::serve(&gateway);
+        Ok(gateway)
     }
 
     /// Whether it can serve a read within the cluster's staleness bound now.
@@ -234,11 +236,9 @@ impl Gateway {
         &self.0.fan_out
     }
 
-    /// The changes of defaults, up to the stream's head.
-    pub fn default_changes(&self) -> MutexGuard<'_, DefaultChanges> {
-        let mut changes = self.0.default_changes.lock();
-        changes.follow(&self.0.stream);
-        changes
+    /// Its transactions' locks on relations.
+    pub fn lock_table(&self) -> &LockTable {
+        &self.0.lock_table
     }
 
     pub(crate) fn sequences(&self) -> &Sequences {

@@ -5,7 +5,7 @@
 //! outcome or `40003`. This crate knows nothing of sessions, or of how a migration is carried out.
 
 pub mod activity;
-pub mod carry;
+pub mod commit;
 mod fan_out;
 pub mod follow;
 pub mod footprint;
@@ -20,6 +20,8 @@ pub mod metrics;
 pub mod outcome;
 pub mod pins;
 mod prefetch;
+pub mod refresh;
+pub mod relation_locks;
 mod reread;
 pub mod running;
 pub mod schema;

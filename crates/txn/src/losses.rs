@@ -10,7 +10,6 @@
 //! for a role that could write to those tables itself. A statement that is too slow for the wait that it
 //! may ask for fails in the end.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{Command, Precedence, Submission, SubmissionId};
 use weir_log::{Refusal, Stream};
 use weir_plan::{Catalog, Derived, Read, Upkeep};
-use weir_types::{Error, HashSet, Position, Result, SqlState, TableId};
+use weir_types::{Error, HashSet, Position, Result, SqlState};
 
 use crate::upkeep::suspend_if_outrun;
 
@@ -33,11 +32,9 @@ const MAX_WASTED: Duration = Precedence::MAX_TERM;
 /// Rivals wait for twice the last run and this much more, for the round trips.
 const SLACK: Duration = Duration::from_millis(100);
 /// The longest that they wait for a client, who may never come back.
-pub(crate) const MAX_FOR_CLIENTS: Duration = Duration::from_secs(2);
+const MAX_FOR_CLIENTS: Duration = Duration::from_secs(2);
 /// The most that a batch's sleeps, and its waits for its client, add to the length of its run.
 pub const MAX_IDLE: Duration = Duration::from_secs(1);
-/// The longest that they wait for the commit of a migration, unless an earlier try has shown that it takes longer.
-const MAX_FOR_COMMIT: Duration = Duration::from_secs(30);
 /// How often a block is looked at, to renew its precedence if it is at work.
 const CLIENT_RENEWAL: Duration = Duration::from_millis(250);
 /// A write that takes this long can be outrun each time that it is tried.
@@ -70,10 +67,6 @@ pub struct Losses {
     brief_until: Option<Instant>,
     /// How much of its latest run was the work of its statements, if it is a block.
     pub worked: Duration,
-    /// The tables of which it has waited for all open writers, before it copied their rows.
-    pub outlasted: BTreeSet<TableId>,
-    /// Those of earlier blocks. Whoever has written them since is older than what its client sends next.
-    pub outlasted_earlier: BTreeSet<TableId>,
     /// Its first submission that asked for precedence, by which the log knows it.
     holder: Option<SubmissionId>,
     /// When it last lost with a request for precedence, and for how long that was.
@@ -82,10 +75,6 @@ pub struct Losses {
     renewal: Option<JoinSet<()>>,
     /// Has clones while a statement or a commit is running.
     at_work: Arc<()>,
-    /// Whether it has [waited](Self::while_waiting) for a migration. Whoever it has held up would defeat it at once.
-    has_waited: bool,
-    /// Whether it has its precedence [in advance](Self::ask_in_advance), and has not lost since.
-    is_in_advance: bool,
     /// See [`MAX_OUTRUN`].
     outrun: u32,
     /// See [`MAX_FUTILE`].
@@ -132,7 +121,7 @@ impl Losses {
                 return verdict;
             }
         }
-        (self.count, self.is_in_advance) = (self.count + 1, false);
+        self.count += 1;
         if let Some(precedence) = asked {
             self.hold(precedence, retry, stream);
             // The verdict does not say what it lost to. If its reads still hold, it was not to those.
@@ -162,63 +151,10 @@ impl Losses {
         self.holder.is_some()
     }
 
-    /// Whether they may be waiting for a run that repeats an earlier one.
-    pub fn has_asked_after_loss(&self) -> bool {
-        // A client may try again long afterwards, or go on to something else.
-        let has_lapsed = self.held.is_some_and(|(since, whole)| since.elapsed() > whole);
-        self.has_asked() && !self.is_in_advance && !has_lapsed
-    }
-
-    /// Takes precedence for the reads of a block that has `worked` so far, if those still hold. It is for one whose
-    /// client will not try again. Precedence that it still has from a loss stays as it is.
-    pub async fn ask_in_advance(&mut self, reads: Submission, worked: Duration, stream: &Stream) {
-        if self.has_asked_after_loss() {
-            return;
-        }
-        let holder = self.holder.unwrap_or(reads.id);
-        let precedence = Some(Precedence { holder, duration: MAX_FOR_CLIENTS });
-        // It is rejected if it has held somebody up already, and is renewed all the same.
-        let verdict = stream.submit(Submission { precedence, is_waiting: true, ..reads }).await;
-        if matches!(verdict, Ok(_) | Err(Refusal::Rejected(_))) {
-            (self.holder, self.is_in_advance) = (Some(holder), true);
-            let whole = Precedence { holder, duration: MAX_FOR_CLIENTS + 2 * worked };
-            self.hold(whole, Retry::Clients, stream);
-            // Rivals that were on their way are not held back. Let them land, for the next check to find.
-            let _ = stream.latest().await;
-        }
-    }
-
-    /// Gives up that precedence, if it has it.
-    pub fn end_advance(&mut self, stream: &Stream) {
-        if self.is_in_advance {
-            self.release(stream);
-        }
-    }
-
-    /// The precedence by which a commit keeps its reads while it [waits](Submission::is_waiting). Its next
-    /// submission that is accepted ends that.
-    pub fn while_waiting(&mut self, stream: &Stream) -> Precedence {
-        (self.renewal, self.held, self.has_waited) = (None, None, true);
-        let holder = *self.holder.get_or_insert_with(|| stream.next_id());
-        Precedence { holder, duration: Precedence::MAX_TERM }
-    }
-
-    /// Gives up that precedence, if it has it.
-    pub fn end_waiting(&mut self, stream: &Stream) {
-        if self.has_waited {
-            self.release(stream);
-        }
-    }
-
     /// The precedence by which a batch keeps its rows while its client reads its replies. Its commit ends that.
     pub fn while_idle(&mut self, stream: &Stream) -> Precedence {
         let holder = *self.holder.get_or_insert_with(|| stream.next_id());
         Precedence { holder, duration: MAX_IDLE }
-    }
-
-    /// Has a transaction that reads much ask for precedence at its first loss.
-    pub fn hurry(&mut self) {
-        self.count = self.count.max(WIDE_LOSSES);
     }
 
     /// While this is kept, the transaction is not waiting for its client.
@@ -255,11 +191,6 @@ impl Losses {
         let declares = submission.base().is_some();
         let is_wide = declares || are_wide(&submission.reads);
         let has_many_facts = submission.derived.facts.len() > NARROW_READS;
-        if self.has_waited {
-            submission.precedence =
-                self.holder.map(|holder| Precedence { holder, duration: Precedence::MAX_TERM });
-            return None;
-        }
         let (due, longest) = match retry {
             Retry::Urgent => (0, Duration::MAX),
             Retry::Ours if run * (self.count + 1) > MAX_WASTED => (0, Duration::MAX),
@@ -322,18 +253,6 @@ impl Losses {
         self.renewal.insert(JoinSet::new()).spawn(async move {
             let _ = timeout(whole.duration, renew).await;
         });
-    }
-
-    /// Has the precedence of a migration, if it has any, last through its commit. No earlier run may have come as far
-    /// as its backfills, and rivals that have waited so far would have waited for nothing.
-    pub async fn hold_for_commit(&mut self, stream: &Stream) {
-        let (Some(holder), Some((since, whole))) = (self.holder, self.held) else { return };
-        let left = whole.saturating_sub(since.elapsed());
-        if !left.is_zero() && !self.only_reads_some {
-            let precedence = Precedence { holder, duration: left.max(MAX_FOR_COMMIT) };
-            renew(precedence, stream).await;
-            self.hold(precedence, Retry::Ours, stream);
-        }
     }
 
     /// Lets the rivals go on at once, since the transaction will not be run again, or not yet.

@@ -18,10 +18,11 @@ pub struct Metrics {
     pub statements_shelved: Counter,
     /// Write statements committed.
     pub writes: Counter,
+    /// Waits for a lock on a relation, or for a migration of one.
+    pub relation_lock_waits: Counter,
     pub(crate) combined_writes: Counter,
     /// Submissions refused because their reads were stale.
     pub conflicts: Counter,
-    pub(crate) commits_waited: Counter,
     refusals: Counter,
     unknown_outcomes: Counter,
 }
@@ -38,14 +39,12 @@ impl Metrics {
             statements_shelved: host
                 .metric("statements_shelved", "Unnamed statements of which only the text was kept"),
             writes: host.metric("writes", "Write statements committed"),
+            relation_lock_waits: host
+                .metric("relation_lock_waits", "Waits for a lock on a table or a view"),
             combined_writes: host
                 .metric("combined_writes", "Writes that waited for a row and shared a commit"),
             conflicts: host
                 .metric("conflicts", "Submissions refused because their reads were stale"),
-            commits_waited: host.metric(
-                "commits_waited",
-                "Waits of a COMMIT for a pending constraint, of up to 5 s each",
-            ),
             refusals: host.metric("refusals", "Statements refused with 57P03"),
             unknown_outcomes: host.metric("unknown_outcomes", "Statements that ended in 40003"),
         }

@@ -4,14 +4,11 @@
 //! same text again pays for neither parsing nor binding. A binding is used only with the very
 //! catalog that it was made from.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_plan::{
-    Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Query, Update, is_system_table,
-};
+use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Query, Relations, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
@@ -88,10 +85,10 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Binding> {
-        let Bound { statement, without_ties, params, zone, reads_settings, needs, premises } =
+        let Bound { statement, without_ties, params, zone, reads_settings, needs, relations } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let binding_of =
-            |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, premises| {
+            |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, relations| {
                 let query = query_of(&statement);
                 let earlier = earlier.filter(|earlier| query_of(&earlier.statement) == query);
                 let carried = earlier.and_then(|earlier| {
@@ -113,7 +110,7 @@ impl Source {
                     statement,
                     params,
                     needs,
-                    premises,
+                    relations,
                 }
             };
         let earlier = self.latest.lock().clone();
@@ -124,10 +121,10 @@ impl Source {
                 earlier,
                 params.clone(),
                 needs.clone(),
-                premises.clone(),
+                relations.clone(),
             ))
         });
-        let binding = binding_of(statement, earlier, params, needs, premises);
+        let binding = binding_of(statement, earlier, params, needs, relations);
         let bytes = binding.bytes + without_ties.as_ref().map_or(0, |other| other.bytes);
         Ok(Binding { bytes, without_ties, ..binding })
     }
@@ -148,8 +145,8 @@ pub struct Binding {
     pub params: Vec<Type>,
     /// The privileges that it takes.
     pub needs: Needs,
-    /// The parts of the schema that it relies on.
-    pub premises: BTreeSet<Premise>,
+    /// The relations that it uses, each in the mode in which it is to be locked.
+    pub relations: Relations,
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.
     pub reads_data: bool,
@@ -173,13 +170,6 @@ impl Binding {
             && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
-    /// Whether it is a query of a system table.
-    pub(crate) fn reads_schema(&self) -> bool {
-        let is_system =
-            |plan: &Plan| matches!(plan, Plan::Table { id, .. } if is_system_table(*id));
-        self.view_read.is_none() && operators_of(&self.statement).any(is_system)
-    }
-
     /// Whether it is a query of a materialized view, among other things or not.
     pub fn reads_materialized_view(&self) -> bool {
         let is_kept = |plan: &Plan| matches!(plan, Plan::View { id, .. } if self.catalog.view(*id).is_none_or(|it| it.materialized));
@@ -199,7 +189,7 @@ impl Binding {
             statement: self.statement.clone(),
             params: self.params.clone(),
             needs: self.needs.clone(),
-            premises: BTreeSet::new(),
+            relations: self.relations.clone(),
             view_read: None,
             timed_read: None,
             without_ties: None,
@@ -224,34 +214,6 @@ impl Binding {
             Show(_) => Tag { verb: "SHOW", count: None },
             Explain(_) => Tag { verb: "EXPLAIN", count: None },
             _ => Tag::counted("SELECT", 0),
-        }
-    }
-
-    /// What this `COPY` will have used if its rows are added under `catalog`.
-    pub fn premises_under(&self, catalog: &Catalog) -> Premises {
-        let Statement::CopyIn(copy) = &self.statement else {
-            panic!("other plans suit one catalog")
-        };
-        let later = Premise::of_later_columns(&copy.bound, catalog);
-        let used = self.premises.iter().copied().chain(later).collect();
-        Premises { version: self.catalog.version(), used }
-    }
-
-    /// This `COPY`, to be run under a later `catalog`. Its rows are then treated like any older ones.
-    pub fn carried_over(&self, catalog: Arc<Catalog>, since: Position) -> Binding {
-        Binding {
-            premises: self.premises_under(&catalog).used,
-            catalog,
-            since,
-            zone: self.zone.clone(),
-            statement: self.statement.clone(),
-            params: Vec::new(),
-            needs: self.needs.clone(),
-            view_read: None,
-            timed_read: None,
-            without_ties: None,
-            lease: None,
-            ..*self
         }
     }
 }
@@ -304,7 +266,6 @@ pub struct Prepared {
     /// The time zone that it was prepared in, if it depends on that.
     zone: Option<Zone>,
     are_params_open: AtomicBool,
-    are_columns_open: AtomicBool,
     has_stale_params: AtomicBool,
     columns: Option<Vec<OutputColumn>>,
     /// About what its source and its binding take, unless the binding has a lease of its own.
@@ -329,7 +290,6 @@ impl Prepared {
             params,
             zone,
             are_params_open: AtomicBool::new(false),
-            are_columns_open: AtomicBool::new(false),
             has_stale_params: AtomicBool::new(false),
             columns,
             bytes,
@@ -372,17 +332,6 @@ impl Prepared {
     /// Whether it was [marked](Self::mark_params_stale).
     pub fn has_stale_params(&self) -> bool {
         self.has_stale_params.load(Relaxed)
-    }
-
-    /// Says whether its caller has told no client its columns, and binds it anew if it is [outdated](Self::outdated).
-    /// A transaction then moves on for it as it would have before it was bound.
-    pub fn set_columns_open(&self, are_open: bool) {
-        self.are_columns_open.store(are_open, Relaxed);
-    }
-
-    /// Whether its columns may still change.
-    pub fn are_columns_open(&self) -> bool {
-        self.are_columns_open.load(Relaxed)
     }
 
     /// Whether its client left the type of this parameter to be inferred.

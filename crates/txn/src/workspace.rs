@@ -8,14 +8,15 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use weir_cluster::Submission;
-use weir_exec::{Page, Recheck, RowStream, Savepoint, Snapshot, Transaction, Written};
+use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{
-    Amendment, Catalog, Constraint, Lookup, ObjectId, Plan, Prefix, Premise, Privilege, Range,
-    Read, RoleId, Table, Target,
+    Amendment, Catalog, LockMode, Lookup, ObjectId, Plan, Prefix, Privilege, Range, Read,
+    Relations, RoleId, Target,
 };
 use weir_sql::Statement;
 use weir_store::Priority;
@@ -28,7 +29,8 @@ use crate::input::Input;
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
 use crate::prefetch::{Prefetched, Prefetcher};
-use crate::schema::drift::shown_for;
+use crate::schema::footprint::Footprint;
+use crate::schema::phases::{difference, written};
 use crate::statement::Binding;
 use crate::writes::{Job, verb};
 
@@ -81,6 +83,8 @@ pub struct Workspace {
     /// What has been read and written.
     pub transaction: Transaction,
     snapshot: Arc<StoreAt>,
+    /// What its statements have used. As with reads, no rollback undoes that.
+    relations: Mutex<Relations>,
 }
 
 impl Workspace {
@@ -89,7 +93,7 @@ impl Workspace {
         let (catalog, budget) = (step.state.catalog.clone(), grant.budget().clone());
         let snapshot = StoreAt::new(worker, step, purpose, grant);
         let transaction = Transaction::new(snapshot.clone(), catalog, budget);
-        Workspace { transaction, snapshot }
+        Workspace { transaction, snapshot, relations: Mutex::default() }
     }
 
     /// Moves on to `catalog`, and to a later `step`, up to which nothing that was read has changed but
@@ -103,9 +107,12 @@ impl Workspace {
         let at = step.position;
         let (StoreAt { worker, purpose, grant, .. }, stored) =
             (&*self.snapshot, step.state.catalog.clone());
-        let has_read_schema = self.has_read_schema();
+        let shown = self.shown();
         self.snapshot = StoreAt::new(worker, step, *purpose, grant.clone());
-        self.snapshot.has_shown_schema.store(has_read_schema, Ordering::Relaxed);
+        self.snapshot.has_shown_schema.store(shown.is_some(), Ordering::Relaxed);
+        if let Some(shown) = shown {
+            self.snapshot.stand_in.get_or_init(|| (catalog.clone(), shown));
+        }
         self.transaction.move_to(self.snapshot.clone(), stored, catalog);
         match self.transaction.redo(amendments).await? {
             true => Ok(()),
@@ -113,74 +120,23 @@ impl Workspace {
         }
     }
 
-    /// A constraint that the rows at one of `savepoints` would break if it moved on to `step` and redid `amendments`,
-    /// with its error. They are in order, each with the catalog that it would have there. The keys that one of its
-    /// `laxer` snapshots lacked are checked again, since its reads do not vouch for those.
-    pub async fn misfit(
-        &self,
-        step: &Arc<Step>,
-        savepoints: &[(&Savepoint, &Arc<Catalog>)],
-        laxer: &[Arc<Catalog>],
-        amendments: &[Amendment],
-        now: i64,
-    ) -> Result<Option<(Constraint, Error)>> {
-        let StoreAt { worker, purpose, grant, .. } = &*self.snapshot;
-        for alike in savepoints.chunk_by(|(_, a), (_, b)| Arc::ptr_eq(a, b)) {
-            let (first, catalog) = alike[0];
-            let (mut added, mut checked) = (Constraint::added(first.catalog(), catalog), None);
-            for earlier in laxer {
-                // Its own DDL may have dropped one, and answers for those that it has added.
-                let kept = Constraint::added(earlier, catalog);
-                let kept = Constraint::requirements(&kept);
-                let mut keys = Constraint::added(earlier, &step.state.catalog);
-                keys.retain(|it| {
-                    matches!(it, Constraint::Unique(_) | Constraint::ForeignKey(..))
-                        && kept.contains(&it.requirement())
-                        && !added.contains(it)
-                });
-                added.append(&mut keys);
-            }
-            for &(savepoint, _) in alike {
-                // What held at the last savepoint still does, unless one of its tables has been written since.
-                let between = (checked.replace(savepoint), savepoint);
-                let is_written = |table| self.transaction.has_written_between(between, table);
-                let due =
-                    Vec::from_iter(added.iter().filter(|it| it.tables(catalog).any(is_written)));
-                if due.is_empty() {
-                    continue;
-                }
-                let mut trial =
-                    Workspace::within(grant.clone(), worker, step.clone(), *purpose).transaction;
-                trial.imitate(&self.transaction, savepoint, catalog.clone());
-                // If one cannot be redone, the move fails on that by itself.
-                trial.redo(amendments.to_vec()).await?;
-                for constraint in due {
-                    if let Recheck::Broken(error) = trial.recheck(constraint, now).await? {
-                        return Ok(Some((constraint.clone(), error)));
-                    }
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// Has the system tables go on showing the catalog `shown`, after a move from a snapshot where they have been read.
-    pub fn keep_showing(&self, shown: Arc<Catalog>) {
-        let _ = self.snapshot.stand_in.set((self.transaction.catalog().clone(), shown));
-    }
-
-    /// The catalog that the system tables must go on showing after a move, across a visible change or not.
-    pub fn shown(&self, is_visible: bool) -> Option<Arc<Catalog>> {
+    /// The catalog that the system tables have shown it. As in PostgreSQL, they go on showing that after a refresh.
+    fn shown(&self) -> Option<Arc<Catalog>> {
         let catalog = self.transaction.catalog();
         match self.snapshot.stand_in.get() {
             Some((moved, shown)) => Some(shown_for(catalog, moved, shown)),
-            None => (is_visible && self.has_read_schema()).then(|| catalog.clone()),
+            None => self.snapshot.has_shown_schema.load(Ordering::Relaxed).then(|| catalog.clone()),
         }
     }
 
-    /// Whether it has read a system table. That is among neither its reads nor its premises.
-    pub fn has_read_schema(&self) -> bool {
-        self.snapshot.has_shown_schema.load(Ordering::Relaxed)
+    /// Notes that it has used `relations`.
+    pub fn uses(&self, relations: &Relations) {
+        self.relations.lock().extend(relations.iter());
+    }
+
+    /// The relations that it has used, but for those that it has made itself.
+    pub fn relations(&self) -> Relations {
+        self.relations.lock().existing_in(&self.step().state.catalog)
     }
 
     /// The worker that it runs on.
@@ -191,18 +147,6 @@ impl Workspace {
     /// The step of its snapshot.
     pub fn step(&self) -> &Arc<Step> {
         &self.snapshot.step
-    }
-
-    /// Fails if a table of `known` that the transaction has used has been dropped since. To the log that
-    /// is a conflict like any other, but a client that ran it again would most often not be helped. What Weir runs again
-    /// by itself is spared this, since it may have come to the table only by a foreign key.
-    pub fn check_tables_remain(&self, known: &Catalog) -> Result<()> {
-        check_remain(&self.tables(known), self.worker())
-    }
-
-    /// The tables of `known` that the transaction has used.
-    fn tables(&self, known: &Catalog) -> Vec<Arc<Table>> {
-        self.transaction.tables().into_iter().filter_map(|id| known.table(id).cloned()).collect()
     }
 
     /// Whether its statements have named a table that `role` may not write, or a view of one.
@@ -217,13 +161,7 @@ impl Workspace {
             matches!(object, ObjectId::Table(id) if catalog.table(*id).is_some())
                 && !writes.into_iter().any(|write| catalog.roles().allow(role, *object, write))
         };
-        self.transaction.premises().into_iter().any(|premise| match premise {
-            Premise::Name(object) => is_only_read(&object),
-            Premise::View(id) => {
-                catalog.view(id).is_some_and(|it| it.uses.iter().any(is_only_read))
-            }
-            _ => false,
-        })
+        self.relations().iter().any(|(id, mode)| mode == LockMode::AccessShare && is_only_read(&id))
     }
 
     /// Computes a query, in its turn if memory is short.
@@ -233,7 +171,7 @@ impl Workspace {
         else {
             unreachable!("{:?} is not a query", binding.statement)
         };
-        self.transaction.rely_on(binding.premises.iter().copied());
+        self.uses(&binding.relations);
         let program = binding.view_read.as_ref().map(|read| &read.program);
         let planned = match shared.is_empty() {
             true => self.transaction.plan(query, program, context).await?,
@@ -247,8 +185,8 @@ impl Workspace {
     /// Runs a write statement. If it fails, it has changed nothing.
     pub async fn write(&mut self, binding: &Binding, input: &Input, now: i64) -> Result<Outcome> {
         let (statement, context) = (&binding.statement, &Context::new(input.params(), now));
+        self.uses(&binding.relations);
         let transaction = &mut self.transaction;
-        transaction.rely_on(binding.premises.iter().copied());
         let written = match (statement, input) {
             (Statement::Chain { steps, main }, _) => {
                 Box::pin(run_chain(transaction, steps, *main, context)).await?
@@ -302,13 +240,12 @@ impl Workspace {
     /// What has been read so far, and at which position.
     pub fn observed(&self) -> Observed {
         let (reads, step) = (self.transaction.reads(), self.step());
-        let (tables, premises) = (self.tables(&step.state.catalog), self.transaction.premises());
         Observed {
             coarse_reads: self.transaction.coarse_reads(),
             is_coarse: false,
             reads,
-            tables,
-            premises,
+            relations: self.relations(),
+            catalog: step.state.catalog.clone(),
             snapshot: step.position,
         }
     }
@@ -351,7 +288,8 @@ impl Workspace {
     pub fn submission(&self) -> Submission {
         let amendments = self.transaction.amendments();
         let (reads, changes) = self.transaction.finish();
-        Submission { reads, changes, amendments, ..self.snapshot.submission() }
+        let relations = self.relations();
+        Submission { reads, changes, amendments, relations, ..self.snapshot.submission() }
     }
 }
 
@@ -363,23 +301,24 @@ pub struct Observed {
     pub coarse_reads: Option<Vec<Read>>,
     /// Whether it has come to that.
     pub is_coarse: bool,
-    /// The tables that the reads are of.
-    pub tables: Vec<Arc<Table>>,
-    /// The parts of the schema that its statements relied on.
-    pub premises: BTreeSet<Premise>,
+    /// The relations that its statements used.
+    pub relations: Relations,
+    /// The catalog that they were bound to.
+    pub catalog: Arc<Catalog>,
     /// The position at which the reads are known to hold.
     pub snapshot: Position,
 }
 
-/// Fails if `worker` knows that one of the `tables` of an open transaction has been dropped.
-pub fn check_remain(tables: &[Arc<Table>], worker: &Gateway) -> Result<()> {
-    let latest = worker.stream().head().state.catalog.clone();
-    let Some(table) = tables.iter().find(|table| latest.table(table.id).is_none()) else {
-        return Ok(());
-    };
-    let message = format!("relation \"{}\" does not exist", table.name);
-    Err(Error::new(SqlState::UNDEFINED_TABLE, message)
-        .with_detail("It was dropped while this transaction was open."))
+/// What the system tables show of a transaction's `catalog`, which its DDL has made of the one that it `moved` on to.
+/// That is what they had `shown`, with its own changes. If those build on the changes of others, they show all.
+fn shown_for(catalog: &Catalog, moved: &Catalog, shown: &Catalog) -> Arc<Catalog> {
+    let own = written(moved, catalog);
+    if !Footprint::can_follow(&own, &difference(moved, shown), moved) {
+        return Arc::new(catalog.clone());
+    }
+    let mut shown = shown.clone();
+    shown.apply(&own);
+    Arc::new(shown)
 }
 
 async fn run_write(

@@ -25,7 +25,7 @@ use weir_sql::Statement;
 use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
 
 use crate::Gateway;
-use crate::carry::{Committing, Readiness};
+use crate::commit::{Committing, Readiness};
 use crate::grant::MemoryGrant;
 use crate::input::Input;
 use crate::interrupt::{Guard, canceled};
@@ -470,15 +470,15 @@ impl Gateway {
         let position = workspace.step().position;
         let ran = &jobs[..verdicts.len()];
         let only_reads_some = ran.iter().all(|job| workspace.only_reads_some(job.role));
-        let prepared = match Committing::new(workspace, self.now(), Retry::Ours).prepare(None).await
-        {
-            Ok(Readiness::Ready(submission)) => Ok(submission),
-            Ok(Readiness::Awaits(id)) => Err(Verdict::Awaits(id)),
-            Err(error) if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED => {
-                Err(Verdict::failed(error))
-            }
-            Err(error) => return Err(error),
-        };
+        let prepared =
+            match Committing::new(workspace, self.now(), Retry::Ours).prepare_alone().await {
+                Ok(Readiness::Ready(submission)) => Ok(submission),
+                Ok(Readiness::Awaits(id)) => Err(Verdict::Awaits(id)),
+                Err(error) if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED => {
+                    Err(Verdict::failed(error))
+                }
+                Err(error) => return Err(error),
+            };
         let submission = match prepared {
             Ok(submission) => submission,
             // Only the job that breaks the constraint is to wait, or the limit to fail, so it is sought by halves.

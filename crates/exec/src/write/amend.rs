@@ -156,10 +156,6 @@ impl Transaction {
         for amendment in amendments {
             let (catalog, id) =
                 (self.scope.catalog.clone(), (amendment.table, amendment.key.clone()));
-            // One that [imitates](Self::imitate) a savepoint may not have come to the row yet.
-            if self.scope.overlay.get(&id).is_none() {
-                continue;
-            }
             let table = catalog.table(amendment.table).expect("the amendment is valid");
             let (index, target) = (table.primary, Target::Key(amendment.key.clone()));
             let lookups = vec![Lookup { index, target, selection: Default::default() }];

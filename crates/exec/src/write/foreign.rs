@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use weir_expr::{CastContext, Context, Expr, Resolver};
-use weir_plan::{Catalog, Column, ForeignKey, Index, Premise, ReferentialAction, Table};
+use weir_plan::{Catalog, Column, ForeignKey, Index, ReferentialAction, Table};
 use weir_types::{Error, HashMap, HashSet, Key, Lease, Result, Row, SqlState, TableId, Value};
 
 use super::referrers::{Reference, Referrers, Wanted};
@@ -136,18 +136,6 @@ impl Writer<'_> {
         self.run_events(&catalog, &references, &events).await
     }
 
-    /// Has one foreign key act on `edits` of its parent, whose other events are over.
-    pub(super) async fn settle_key(
-        &mut self,
-        reference: Reference<'_>,
-        edits: &[Edit],
-    ) -> Result<()> {
-        let catalog = self.transaction.scope.catalog.clone();
-        let events = [Events { table: reference.parent, edits, numbers: 0..1 }];
-        let next = self.run_events(&catalog, &[reference], &events).await?;
-        self.run_rounds(next).await
-    }
-
     async fn run_events<'a>(
         &mut self,
         catalog: &Catalog,
@@ -237,7 +225,7 @@ impl Writer<'_> {
         referrers: &mut Referrers<'a>,
         lease: &mut Lease,
     ) -> Result<Vec<Effect<'a>>> {
-        let Reference { child, key, parent, index } = reference;
+        let Reference { child, key, index, .. } = reference;
         let losses = Vec::from_iter(edits.iter().filter_map(|edit| Loss::of(edit, index)));
         let (mut slots, mut made) = (Vec::new(), Vec::new());
         for loss in &losses {
@@ -265,8 +253,6 @@ impl Writer<'_> {
 
         let mut effects = Vec::new();
         if !made.is_empty() {
-            let columns = key.columns.iter().map(|&column| Premise::Assigned(child.id, column));
-            self.transaction.rely_on(columns.chain([Premise::Referrers(parent.id)]));
             effects.push(Effect::Store(Batch { table: child.clone(), edits: made }));
         }
         // An action too can leave a row at the lost key: by a default, or by rounding the new key.
@@ -313,8 +299,6 @@ impl Writer<'_> {
                         "SET DEFAULT to a value that depends on the time zone",
                     ));
                 }
-                self.transaction
-                    .rely_on(key.columns.iter().map(|&c| Premise::Default(child.id, c)));
                 let default = |&c: &usize| child.columns[c].default.clone().unwrap_or(Expr::NULL);
                 let defaults: Vec<Expr> = key.columns.iter().map(default).collect();
                 self.compute(&defaults, &[Row::default()]).await?.remove(0)

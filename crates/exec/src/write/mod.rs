@@ -2,7 +2,6 @@
 
 mod amend;
 mod foreign;
-mod late;
 mod referrers;
 mod writer;
 
@@ -10,7 +9,7 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Premise, Returning, Table, Update,
+    ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
 };
 use weir_types::{HashSet, Result, Row, TableId, fuel};
 
@@ -18,7 +17,6 @@ use self::amend::Candidate;
 pub(crate) use self::foreign::Queue;
 use self::writer::{Edit, Writer};
 use crate::overlay::fit;
-use crate::recheck::check_dropped;
 use crate::scope::Scope;
 use crate::slices::pace;
 use crate::{Transaction, Written, violation};
@@ -28,8 +26,6 @@ impl Writer<'_> {
     async fn copied(&mut self, copy: &CopyIn, table: &Table, lines: &[Row]) -> Result<Vec<Row>> {
         self.transaction.scope.keep_sequences(&copy.sequences);
         let mut rows = self.compute(&copy.row, lines).await?;
-        let is_assigned = |column: usize| !copy.row[column].columns().is_empty();
-        check_dropped((&copy.bound, table), is_assigned, || rows.iter().map(|row| (None, row)))?;
         rows.iter_mut().for_each(|row| fit(row, &copy.bound, table));
         Ok(rows)
     }
@@ -146,7 +142,6 @@ impl Transaction {
 
     /// Deletes every row of some tables, to which no other table refers.
     pub async fn truncate(&mut self, tables: &[TableId]) -> Result<Written> {
-        self.truncated.extend(tables);
         let context = Context::default();
         let mut writer = Writer::new(self, &context);
         for &id in tables {
@@ -242,10 +237,9 @@ impl Writer<'_> {
             let find = || {
                 fuel::for_row(|| self.check_row(table, row))?;
                 let mut covering = arbiters.clone().filter(|index| index.covers(row) == Ok(true));
-                Ok(covering.find_map(|i| Some((i.id, self.holder(i, &row.key(&i.columns))?))))
+                Ok(covering.find_map(|i| self.holder(i, &row.key(&i.columns))))
             };
-            let (arbiter, existing) = shared.compute(find).await?.0.unzip();
-            self.transaction.rely_on(arbiter.map(Premise::Arbiter));
+            let existing = shared.compute(find).await?.0;
             let edit = match (existing, &on_conflict.action) {
                 (None, _) => edit,
                 (Some(_), ConflictAction::Nothing) => continue,

@@ -11,7 +11,6 @@ use weir_plan::{Index, Plan, Range, RowOrder, Table};
 use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value, fuel};
 
 use crate::limits::{BATCH_ROWS, FIRST_ROWS};
-use crate::overlay::Version;
 use crate::scope::Shared;
 use crate::slices::pace;
 use crate::{Savepoint, Transaction, Written, violation};
@@ -150,20 +149,11 @@ impl<'a> Writer<'a> {
             edits.sort_by_key(|edit| edit.rewrites);
         }
         let shared = self.transaction.scope.shared.clone();
-        // By their place in `edits`, the snapshot's rows that end up under another primary key.
-        let mut moved = HashMap::default();
         if edits.iter().any(|edit| edit.old.is_some()) {
             let vacate = |at: usize| {
                 let Some(old) = &edits[at].old else { return Ok(()) };
-                let (id, overlay) = (id(old), &self.transaction.scope.overlay);
-                let origin = match edits[at].leaves(&primary)? {
-                    true => overlay.get(&id).map_or(Some(old), Version::origin),
-                    false => overlay.get(&id).and_then(|version| version.moved_from.as_ref()),
-                };
-                let leaves = leaves(&edits[at])?;
-                moved.extend(edits[at].new.as_ref().and(origin).map(|row| (at, row.clone())));
-                match leaves {
-                    true => self.transaction.put(id, Some(old), None, None),
+                match leaves(&edits[at])? {
+                    true => self.transaction.put(id(old), Some(old), None),
                     false => Ok(()),
                 }
             };
@@ -190,7 +180,7 @@ impl<'a> Writer<'a> {
             let current = if is_vacated { None } else { edit.old.as_ref() };
             // The search for a holder may have been cut short.
             fuel::spend(0)?;
-            self.transaction.put(id(new), current, Some(new.clone()), moved.remove(&at))
+            self.transaction.put(id(new), current, Some(new.clone()))
         };
         shared.for_each(0..edits.len(), occupy).await?;
         Ok(edits)

@@ -352,7 +352,6 @@ impl Binder<'_> {
                 let Some(sequence) = self.catalog.sequence(SequenceId(constant as u32)) else {
                     bail!(WRONG_OBJECT_TYPE, "the argument of {name} is not a sequence");
                 };
-                self.rely_on([weir_plan::Premise::Name(ObjectId::Sequence(sequence.id))]);
                 match name {
                     "nextval" => {
                         self.uses.insert(ObjectId::Sequence(sequence.id));

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, DefElem};
 use weir_expr::Expr;
-use weir_plan::{
-    CopyEncoding, CopyFormat, CopyIn, ObjectId, OutputColumn, Premise, Privilege, Sequence,
-};
+use weir_plan::{CopyEncoding, CopyFormat, CopyIn, ObjectId, OutputColumn, Privilege, Sequence};
 use weir_types::{Charset, Error, Result};
 
 use super::Binder;
@@ -55,8 +53,6 @@ impl Binder<'_> {
         let (mut row, mut fields) = (self.defaults(table)?, Vec::new());
         let listed = self.listed_columns(table, &ast::names(&copy.attlist)?)?;
         self.need_first(ObjectId::Table(table.id), Privilege::Insert);
-        self.rely_on(copy.attlist.is_empty().then_some(Premise::Columns(table.id)));
-        self.take_defaults(table, |column| listed.contains(&column));
         for number in listed {
             let column = &table.columns[number];
             row[number] = column.rounded(Expr::Column(fields.len()));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Resolver};
-use weir_plan::{Object, Plan, Premise, Privilege, Table, TableFunction, TableFunctionKind};
+use weir_plan::{Object, Plan, Privilege, Table, TableFunction, TableFunctionKind};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
@@ -132,10 +132,7 @@ impl<'a> Binder<'a> {
             name => self.named(name?),
         };
         match found {
-            Some(object) => {
-                self.rely_on([Premise::Name(object.id())]);
-                Ok(object)
-            }
+            Some(object) => Ok(object),
             None if name.starts_with("pg_") => {
                 Err(Error::unsupported(format!("the relation pg_catalog.{name}")))
             }
@@ -191,9 +188,6 @@ impl<'a> Binder<'a> {
 
     pub(super) fn table_item(&self, table: &Table, relation: &RangeVar) -> Result<Source> {
         self.budget.charge(table.columns.len() / crate::limits::COPIED_NAMES_PER_NODE)?;
-        if relation.alias.as_ref().is_some_and(|alias| !alias.colnames.is_empty()) {
-            self.rely_on([Premise::Columns(table.id)]);
-        }
         let key = self.catalog.primary_key(table).columns.clone();
         let order = Order::arbitrary(key.iter().copied());
         let named =

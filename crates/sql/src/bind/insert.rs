@@ -9,8 +9,7 @@ use pg_query::protobuf::{
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{
-    Column, ConflictAction, Identity, Insert, ObjectId, OnConflict, Plan, Premise, Privilege,
-    Returning, Table,
+    Column, ConflictAction, Identity, Insert, OnConflict, Plan, Privilege, Returning, Table,
 };
 use weir_types::{Error, IndexId, Result, SqlState};
 
@@ -38,13 +37,6 @@ impl Destination<'_> {
             bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
         Ok(())
-    }
-
-    /// Whether a row of `length` values says what goes in `column`.
-    fn is_given(&self, column: usize, length: usize) -> bool {
-        let is_overridden = self.overriding == OverridingKind::OverridingUserValue
-            && self.table.columns[column].identity.is_some();
-        !is_overridden && self.columns[..length].contains(&column)
     }
 
     /// Puts a value that the statement gave into `row`, as the column's identity allows.
@@ -86,7 +78,6 @@ impl Binder<'_> {
         };
         let mut source = match insert.select_stmt.as_deref() {
             None => {
-                self.take_defaults(table, |_| false);
                 Plan::Constant { rows: vec![self.defaults(table)?], width: table.columns.len() }
             }
             Some(select) => match cast!(select, SelectStmt) {
@@ -132,8 +123,6 @@ impl Binder<'_> {
                     .assign(value, &table.columns[column])
                     .map_err(|error| self.blame(item, error))?;
                 destination.set(&mut row, column, value)?;
-            } else {
-                self.rely_on([Premise::Default(table.id, column)]);
             }
         }
         Ok(row)
@@ -147,7 +136,6 @@ impl Binder<'_> {
     ) -> Result<Plan> {
         let length = cast!(lists[0], List).items.len();
         destination.check_count(length)?;
-        self.take_defaults(destination.table, |column| destination.is_given(column, length));
         let rows = lists.iter().map(|list| self.given_row(destination, list, length));
         let mut rows = rows.collect::<Result<Vec<_>>>()?;
         for batch in later {
@@ -180,7 +168,6 @@ impl Binder<'_> {
         let rows = self.query(select)?;
         let length = rows.columns.len();
         destination.check_count(length)?;
-        self.take_defaults(destination.table, |column| destination.is_given(column, length));
         let mut row = self.defaults(destination.table)?;
         for (value, &column) in rows.values().into_iter().zip(&destination.columns) {
             let value = self.assign(value, &destination.table.columns[column])?;
@@ -197,9 +184,6 @@ impl Binder<'_> {
         clause: &OnConflictClause,
     ) -> Result<OnConflict> {
         let arbiters = self.arbiters(table, clause.infer.as_deref())?;
-        if clause.infer.is_some() {
-            self.rely_on(arbiters.iter().copied().map(Premise::Arbiter));
-        }
         if clause.action() == OnConflictAction::OnconflictNothing {
             return Ok(OnConflict { arbiters, action: ConflictAction::Nothing });
         }
@@ -235,7 +219,6 @@ impl Binder<'_> {
                     "constraint \"{name}\" for table \"{table}\" does not exist"
                 );
             };
-            self.rely_on([Premise::Name(ObjectId::Index(index.id))]);
             return Ok(vec![index.id]);
         }
         let given = infer.where_clause.as_deref();
@@ -243,8 +226,6 @@ impl Binder<'_> {
         let given = given.map(|node| Text::New(node, &self.resolver.zone));
         let given = given.map(|text| super::predicate(text, table, self.catalog)).transpose()?;
         let given = Vec::from_iter(given.iter().flat_map(|(predicate, _)| predicate.conjuncts()));
-        let tested = given.iter().flat_map(|test| test.columns());
-        self.rely_on(tested.map(|c| Premise::column_name(table.id, &table.columns[c].name)));
         let is_implied =
             |predicate: &Expr| predicate.conjuncts().iter().all(|test| given.contains(test));
         let mut wanted = std::collections::BTreeSet::new();
@@ -260,7 +241,6 @@ impl Binder<'_> {
             let Some(column) = table.column_named(&element.name) else {
                 bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name);
             };
-            self.rely_on([Premise::column_name(table.id, &element.name)]);
             wanted.insert(column);
         }
         let matching = unique.filter(|index| {
@@ -279,14 +259,6 @@ impl Binder<'_> {
 }
 
 impl Binder<'_> {
-    /// Notes that the statement's rows take the default of each column that is not given.
-    pub(super) fn take_defaults(&self, table: &Table, is_given: impl Fn(usize) -> bool) {
-        self.rely_on(table.visible_columns().map(|(number, _)| match is_given(number) {
-            true => Premise::Assigned(table.id, number),
-            false => Premise::Default(table.id, number),
-        }));
-    }
-
     /// The numbers of the columns in a list, or of all if it is empty.
     pub(super) fn listed_columns(&self, table: &Table, names: &[&str]) -> Result<Vec<usize>> {
         if names.is_empty() {
@@ -308,7 +280,6 @@ impl Binder<'_> {
             let table = &table.name;
             bail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{table}\" does not exist");
         };
-        self.rely_on([Premise::column_name(table.id, name)]);
         Ok(column)
     }
 

@@ -3,7 +3,7 @@
 use pg_query::Node;
 use pg_query::protobuf::{JoinExpr, JoinType};
 use weir_expr::{Expr, Typed};
-use weir_plan::{JoinKind, Plan, Premise};
+use weir_plan::{JoinKind, Plan};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
@@ -61,10 +61,6 @@ impl Binder<'_> {
         let order = order.then(Order::arbitrary(marker.flatten()));
         let spellings =
             self.spellings(left.scope.types().into_iter().chain(right.scope.types()))?;
-        let tables = Vec::from_iter(left.scope.tables().chain(right.scope.tables()));
-        if join.is_natural || join.alias.as_ref().is_some_and(|alias| !alias.colnames.is_empty()) {
-            self.rely_on(tables.iter().copied().map(Premise::Columns));
-        }
         // A join copies the names of both sides, and looks among them for each column that they share.
         let named = |scope: &Scope| scope.relations.iter().map(|it| it.fields.len()).sum::<usize>();
         let width = named(&left.scope) + named(&right.scope);
@@ -86,7 +82,6 @@ impl Binder<'_> {
                     "column name \"{name}\" appears more than once in USING clause"
                 );
             }
-            self.rely_on(tables.iter().map(|&table| Premise::column_name(table, &name)));
             let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
             let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
             let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
@@ -130,7 +125,7 @@ impl Binder<'_> {
             scope = scope.merged(Scope { relations, ..Scope::default() })?;
         }
         if let Some(alias) = &join.alias {
-            let whole = Relation { fields: scope.fields, tables, ..Relation::default() };
+            let whole = Relation { fields: scope.fields, ..Relation::default() };
             scope = Scope::of(whole.aliased(Some(alias))?);
         }
         Ok(Source { plan, scope, order })

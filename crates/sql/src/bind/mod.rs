@@ -18,6 +18,7 @@ mod insert;
 mod introspect;
 mod join;
 mod json_record;
+mod lock;
 mod name;
 mod operator;
 mod order;
@@ -44,7 +45,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pg_query::NodeEnum;
 use pg_query::protobuf::WindowDef;
 use weir_expr::{Expr, Resolver};
-use weir_plan::{Catalog, Column, Names, ObjectId, Premise, Privilege, Query, RoleId};
+use weir_plan::{Catalog, Column, Names, ObjectId, Privilege, Query, RoleId};
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type, ViewId};
 
@@ -151,10 +152,9 @@ pub fn bind(
     }
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
     let needs = Needs::of(&statement, &binder.uses);
-    let mut premises = Premise::of_views(&binder.uses, catalog);
-    premises.append(&mut binder.premises.take());
+    let relations = statement.relations(&binder.uses, catalog);
     let reads_settings = binder.reads_settings;
-    Ok(Bound { statement, without_ties, params, zone, reads_settings, needs, premises })
+    Ok(Bound { statement, without_ties, params, zone, reads_settings, needs, relations })
 }
 
 /// The state of binding one statement.
@@ -195,8 +195,6 @@ struct Binder<'a> {
     plain_views: BTreeMap<ViewId, (Cow<'a, Query>, Order)>,
     /// The defaults that had to be bound again for its zone.
     local_defaults: Vec<(Column, Expr)>,
-    /// The names, columns and defaults that it relies on.
-    premises: RefCell<BTreeSet<Premise>>,
     /// The privileges that PostgreSQL would have checked by now. If binding fails from here on, a role
     /// that lacks one is told that instead. Most statements have theirs checked only once they are bound.
     needed_first: RefCell<Vec<(ObjectId, Privilege)>>,
@@ -232,17 +230,12 @@ impl<'a> Binder<'a> {
             sites: None,
             plain_views: BTreeMap::new(),
             local_defaults: Vec::new(),
-            premises: RefCell::default(),
             needed_first: RefCell::default(),
             locking: false,
             breaks_ties: false,
             has_left_ties: false,
             reads_settings: false,
         }
-    }
-
-    fn rely_on(&self, premises: impl IntoIterator<Item = Premise>) {
-        self.premises.borrow_mut().extend(premises);
     }
 
     fn need_first(&self, object: ObjectId, privilege: Privilege) {
@@ -264,6 +257,7 @@ impl<'a> Binder<'a> {
             | NodeEnum::UpdateStmt(_)
             | NodeEnum::DeleteStmt(_) => self.chain(node, &parsed.later_rows)?,
             NodeEnum::TruncateStmt(truncate) => Statement::Truncate(self.truncate(truncate)?),
+            NodeEnum::LockStmt(lock) => self.lock_relations(lock)?,
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
             NodeEnum::ExplainStmt(explain) => self.explain(explain, parsed)?,
             other if let Some(ddl) = Ddl::new(other, parsed.text(), &self.resolver.zone) => {

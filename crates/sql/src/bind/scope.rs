@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use pg_query::protobuf::Alias;
 use weir_expr::{Expr, Resolver, Typed};
-use weir_plan::{Premise, Table};
-use weir_types::{Error, Result, SqlState, TableId, Type};
+use weir_plan::Table;
+use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
 use crate::ast::{self, bail};
@@ -37,8 +37,6 @@ pub(super) struct Relation {
     pub may_be_absent: bool,
     /// Whether it has gained or renamed columns since the definition that is being bound was written.
     pub is_outdated: bool,
-    /// The tables that its fields have their names from.
-    pub tables: Vec<TableId>,
     /// What a table or a view calls its columns, if an alias has renamed them. Its whole row keeps these names.
     pub declared: Vec<String>,
 }
@@ -57,8 +55,8 @@ impl Relation {
             ty: definition.ty.clone(),
             column,
         });
-        let (name, tables) = (table.name.clone(), vec![table.id]);
-        Relation { name, fields: fields.collect(), tables, ..Relation::default() }
+        let name = table.name.clone();
+        Relation { name, fields: fields.collect(), ..Relation::default() }
     }
 
     /// Like [`aliased`](Self::aliased), for a table or a view, whose rows have a type of their own.
@@ -130,11 +128,6 @@ impl Scope {
         Ok(self)
     }
 
-    /// The tables that its fields have their names from.
-    pub fn tables(&self) -> impl Iterator<Item = TableId> {
-        self.relations.iter().flat_map(|relation| relation.tables.iter().copied())
-    }
-
     pub fn relation(&self, name: &str) -> Option<&Relation> {
         self.relations.iter().find(|relation| !name.is_empty() && relation.name == name)
     }
@@ -184,7 +177,6 @@ impl Binder<'_> {
         let (name, qualifier) = parts.split_last().ok_or_else(ast::malformed)?;
         if !qualifier.is_empty() {
             let (level, relation) = self.qualifier(qualifier)?;
-            self.rely_on(relation.tables.iter().map(|&table| Premise::column_name(table, name)));
             self.budget.charge(relation.fields.len() / COMPARED_NAMES_PER_NODE)?;
             let Some(field) = find(&relation.fields, name)? else {
                 bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", relation.name);
@@ -192,8 +184,6 @@ impl Binder<'_> {
             return Ok(self.reference(level, field));
         }
         for (level, scope) in self.visible_scopes() {
-            // That includes the tables that lack it. A new column would capture the name, or make it ambiguous.
-            self.rely_on(scope.tables().map(|table| Premise::column_name(table, name)));
             self.budget.charge(scope.fields.len() / COMPARED_NAMES_PER_NODE)?;
             if let Some(field) = find(&scope.fields, name)? {
                 return Ok(self.reference(level, field));
@@ -243,11 +233,9 @@ impl Binder<'_> {
             if self.scope().relations.is_empty() {
                 bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
             }
-            self.rely_on(self.scope().tables().map(Premise::Columns));
             (self.level(), &self.scope().fields)
         } else {
             let (level, relation) = self.qualifier(qualifier)?;
-            self.rely_on(relation.tables.iter().copied().map(Premise::Columns));
             (level, &relation.fields)
         };
         self.budget.charge(fields.len() * STAR_FIELD_NODES)?;

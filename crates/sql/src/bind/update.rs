@@ -8,8 +8,7 @@ use pg_query::protobuf::{
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Context, Expr, Typed};
 use weir_plan::{
-    Catalog, Delete, Identity, ObjectId, OutputColumn, Plan, Premise, Privilege, Returning, Table,
-    Update,
+    Catalog, Delete, Identity, ObjectId, OutputColumn, Plan, Privilege, Returning, Table, Update,
 };
 use weir_types::{Error, Result, SqlState, TableId};
 
@@ -89,12 +88,8 @@ impl Binder<'_> {
                 }
                 _ => self.unless_default(node)?,
             };
-            self.rely_on([Premise::Assigned(table.id, number)]);
             let value = match value {
-                None => {
-                    self.rely_on([Premise::Default(table.id, number)]);
-                    self.default_of(column)?
-                }
+                None => self.default_of(column)?,
                 Some(_) if column.identity == Some(Identity::Always) => {
                     bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
                 }
@@ -166,7 +161,6 @@ impl Binder<'_> {
             }
             tables.push(referrer.id);
         }
-        self.rely_on(tables.iter().copied().map(Premise::Referrers));
         Ok(tables)
     }
 

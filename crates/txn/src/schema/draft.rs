@@ -7,7 +7,7 @@ use weir_cluster::{ClusterState, MigrationId, WaitingStatement};
 use weir_exec::advise;
 use weir_log::Step;
 use weir_plan::{
-    Catalog, Constraint, Edit, Ids, Index, Object, ObjectId, Premise, Reader, RoleId, Staleness,
+    Catalog, Constraint, Edit, Ids, Index, Object, ObjectId, Reader, Relations, RoleId, Staleness,
     View,
 };
 use weir_sql::ddl::{Ddl, OldRows};
@@ -174,23 +174,24 @@ impl Draft {
 
     /// Whether its edits show all that its statements relied on. They do not if one was skipped, or did
     /// something that a later one undid.
-    pub(crate) fn shows_its_premises(&self) -> bool {
+    pub(crate) fn is_shown_by_its_edits(&self) -> bool {
         let shown = Footprint::of(&written(&self.base, &self.catalog), &self.base);
         self.skipped.is_empty() && shown.covers(&self.footprint, &self.base)
     }
 
-    /// Whether to carry it over another change, some of its statements may have to be bound again.
+    /// Whether to move it past another change, some of its statements may have to be bound again.
     pub fn has_skipped(&self) -> bool {
         !self.skipped.is_empty()
     }
 
     /// Fails unless the statements that its edits do not show would come to the same at `step`.
     pub(crate) fn check_unshown(&self, step: &Step) -> Result<()> {
-        if self.shows_its_premises() {
+        if self.is_shown_by_its_edits() {
             return Ok(());
         }
         let latest = published(&step.state);
-        if !Premise::altered(&self.base, &latest).contains(&Premise::Everything) {
+        let changes = difference(&self.base, &latest);
+        if changes.iter().all(|edit| is_learned(edit, &self.base)) {
             return Ok(());
         }
         let is_still_skipped = |(ddl, earlier): &(Ddl, Vec<Edit>)| {
@@ -198,24 +199,32 @@ impl Draft {
             before.apply(earlier);
             ddl.apply(&before, 0, advise).is_ok_and(|(after, _)| is_skipped(ddl, &before, &after))
         };
-        let theirs = Footprint::of(&difference(&self.base, &latest), &self.base);
+        let theirs = Footprint::of(&changes, &self.base);
         let holds =
             self.footprint.follows(&theirs) && self.skipped.iter().all(|it| is_still_skipped(it));
         if holds { Ok(()) } else { Err(concurrent_change()) }
     }
 
-    /// Whether the changes that others have made by `step` would have come out the same after these.
-    pub(crate) fn can_precede(&self, step: &Step) -> bool {
-        let theirs = difference(&self.base, &published(&step.state));
-        Footprint::can_follow(&theirs, &written(&self.base, &self.catalog), &self.base)
+    /// The locks that its publication takes.
+    pub fn locks_to_publish(&self) -> Relations {
+        Relations::changed(&self.base, &self.catalog)
     }
 
-    /// The objects that were there before it, and that it alters or drops.
-    pub fn edited(&self) -> BTreeSet<ObjectId> {
-        let is_edited = |old: &&Object| {
-            self.catalog.object(old.id()).is_none_or(|new| !new.is_shared_with(old))
+    /// The locks that its transaction holds until then, against other changes of the schema.
+    pub fn locks_to_stage(&self) -> Relations {
+        self.footprint.locks(&self.base)
+    }
+
+    /// Whether it only gives a view what Weir has [learned](Self::learn) that it needs.
+    pub fn is_learned(&self) -> bool {
+        let edits = difference(&self.base, &self.catalog);
+        let is_swept = |edit: &Edit| match edit {
+            Edit::Remove(id) => {
+                self.base.object(*id).is_some_and(|it| is_auxiliary(it, &self.base))
+            }
+            _ => false,
         };
-        self.base.objects().filter(is_edited).map(Object::id).collect()
+        !edits.is_empty() && edits.iter().all(|it| is_learned(it, &self.base) || is_swept(it))
     }
 
     /// Whether it makes a sequence.
@@ -264,14 +273,6 @@ impl Draft {
         self.check_unshown(step).ok()?;
         let Draft { origin, base, catalog, reserved, .. } = self.merged_into(step).ok()?;
         Some(Draft { origin, base, catalog, reserved, ..self.clone() })
-    }
-
-    /// Whether the schema at `step` is just as at its origin, though ids may have been taken.
-    pub fn has_same_origin_at(&self, step: &Step) -> bool {
-        let (then, now) = (&self.origin.state, &step.state);
-        difference(&then.catalog, &now.catalog).is_empty()
-            && then.catalog.stale() == now.catalog.stale()
-            && then.migrations.keys().eq(now.migrations.keys())
     }
 
     /// Gives `tables` new indexes.
@@ -364,6 +365,16 @@ fn is_learned(edit: &Edit, base: &Catalog) -> bool {
         (None, Object::Index(index)) => index.implicit || base.table(index.table).is_none(),
         (None, Object::Table(table)) => table.derivation.is_some(),
         (Some(Object::View(old)), Object::View(new)) => unlearned(old) == unlearned(new),
+        _ => false,
+    }
+}
+
+/// Whether Weir made `object` for itself.
+fn is_auxiliary(object: &Object, catalog: &Catalog) -> bool {
+    let is_stored = |id| catalog.table(id).is_some_and(|table| table.derivation.is_some());
+    match object {
+        Object::Index(index) => index.implicit || is_stored(index.table),
+        Object::Table(table) => is_stored(table.id),
         _ => false,
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Definition, Edit, ForeignKey, Index, Object, ObjectId, Plan, Premise, RoleId, Table,
-    View,
+    Catalog, Definition, Edit, ForeignKey, Index, LockMode, Object, ObjectId, Plan, Relations,
+    RoleId, Table, View,
 };
 use weir_sql::ddl::unused;
 use weir_types::{HashMap, TableId};
@@ -24,11 +24,11 @@ pub struct Footprint {
     /// The objects that it uses.
     needs: BTreeSet<ObjectId>,
     /// The names that its statements were resolved by.
-    names: BTreeSet<Premise>,
+    names: BTreeSet<Name>,
     /// The names to which it gives another meaning.
-    renames: BTreeSet<Premise>,
+    renames: BTreeSet<Name>,
     /// The lists of columns of the rows that it may take whole. Unlike those of a `*`, they cannot change later either.
-    whole_rows: BTreeSet<Premise>,
+    whole_rows: BTreeSet<Name>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +43,64 @@ enum Claim {
     Columns(TableId, Vec<usize>),
 }
 
+/// A name that a DDL statement was resolved by.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    Relation(ObjectId),
+    /// Which column of a table has this name, or that none has.
+    Column(TableId, String),
+    /// The whole list of a table's columns, as for `*`.
+    AllColumns(TableId),
+}
+
+impl Name {
+    fn column(table: TableId, name: &str) -> Name {
+        Name::Column(table, name.to_owned())
+    }
+
+    /// The names that mean something else once `old` has become `new`.
+    fn changed(old: &Object, new: &Object) -> BTreeSet<Name> {
+        let mut changed = BTreeSet::new();
+        changed.extend((old.name() != new.name()).then_some(Name::Relation(old.id())));
+        if let (Object::Table(old), Object::Table(new)) = (old, new) {
+            for (_, column) in old.visible_columns().chain(new.visible_columns()) {
+                if old.column_named(&column.name) != new.column_named(&column.name) {
+                    changed.extend([Name::column(old.id, &column.name), Name::AllColumns(old.id)]);
+                }
+            }
+        }
+        changed
+    }
+}
+
 impl Footprint {
+    /// The locks by which an open transaction keeps other changes from meeting this one. They stop no read or write.
+    pub fn locks(&self, base: &Catalog) -> Relations {
+        let relation = |id: ObjectId| {
+            let table = match base.object(id)? {
+                Object::Index(index) if index.implicit => return None,
+                Object::Index(index) => base.table(index.table)?,
+                Object::Table(table) => table,
+                _ => return Some(id),
+            };
+            table.derivation.is_none().then_some(ObjectId::Table(table.id))
+        };
+        let edited = self.claims.iter().filter_map(|claim| match claim {
+            Claim::Object(id) => relation(*id),
+            Claim::ConstraintName(table, _) => relation(ObjectId::Table(*table)),
+            _ => None,
+        });
+        // A foreign key that it leaves as it is needs an index, but uses no name of that one's table.
+        let needed = self.needs.iter().filter(|id| !matches!(id, ObjectId::Index(_)));
+        let named = self.names.iter().filter_map(|name| match name {
+            Name::Relation(id) => Some(id),
+            _ => None,
+        });
+        let used =
+            needed.chain(named).filter_map(|&id| Some((relation(id)?, LockMode::AccessShare)));
+        edited.map(|id| (id, LockMode::ShareUpdateExclusive)).chain(used).collect()
+    }
+
     /// A running migration that must end before the draft can be declared.
     pub fn blocker(draft: &Draft, phases: &Phases) -> Option<MigrationId> {
         let mut loads = draft.origin().state.loads();
@@ -101,7 +158,7 @@ impl Footprint {
                 Edit::Remove(id) if base.object(*id).is_some() => {
                     self.claims.insert(Claim::Object(*id));
                     self.breaks.insert(*id);
-                    self.renames.insert(Premise::Name(*id));
+                    self.renames.insert(Name::Relation(*id));
                     if let Some(Object::Index(index)) = base.object(*id) {
                         self.name_columns_of(index, base);
                         // A foreign key that loses this index is left to the others.
@@ -118,7 +175,7 @@ impl Footprint {
                     let none = BTreeSet::new();
                     let before = base.roles().get(role.id).map_or(&none, |old| &old.grants);
                     let changed = role.grants.symmetric_difference(before);
-                    self.names.extend(changed.map(|&(object, _)| Premise::Name(object)));
+                    self.names.extend(changed.map(|&(object, _)| Name::Relation(object)));
                 }
                 Edit::RemoveRole(id) => drop(self.claims.insert(Claim::Role(*id))),
                 Edit::Remove(_) | Edit::Take(_) => {}
@@ -133,7 +190,7 @@ impl Footprint {
             Some(old) => {
                 self.claims.insert(Claim::Object(object.id()));
                 self.breaks.extend((!extends(object, old)).then(|| object.id()));
-                self.renames.append(&mut Premise::renamed(old, object));
+                self.renames.append(&mut Name::changed(old, object));
                 if let Object::Index(old) = old {
                     self.name_columns_of(old, base);
                 }
@@ -150,7 +207,7 @@ impl Footprint {
                 self.needs.insert(ObjectId::Table(index.table));
                 self.name_columns_of(index, base);
                 if index.partial.as_ref().is_some_and(|it| it.definition.may_take_whole_rows()) {
-                    self.whole_rows.insert(Premise::Columns(index.table));
+                    self.whole_rows.insert(Name::AllColumns(index.table));
                 }
                 self.claims.extend(
                     index
@@ -172,22 +229,22 @@ impl Footprint {
     fn name_columns_of(&mut self, index: &Index, base: &Catalog) {
         let Some(table) = base.table(index.table).filter(|_| !index.implicit) else { return };
         let columns = table.visible_columns().filter(|(number, _)| index.names(*number));
-        self.names.extend(columns.map(|(_, column)| Premise::column_name(table.id, &column.name)));
-        self.names.insert(Premise::Name(ObjectId::Table(table.id)));
+        self.names.extend(columns.map(|(_, column)| Name::column(table.id, &column.name)));
+        self.names.insert(Name::Relation(ObjectId::Table(table.id)));
     }
 
     /// Notes the names that a definition may have been resolved by. Any word of it may be a column's.
     fn name_all_in(&mut self, Definition { sql, vocabulary, .. }: &Definition) {
         let has_star = sql.replace("(*)", "").contains('*') || sql.contains("NATURAL");
         for names in vocabulary {
-            self.names.insert(Premise::Name(names.of));
+            self.names.insert(Name::Relation(names.of));
             let ObjectId::Table(table) = names.of else { continue };
             let words = sql.split(|c: char| !c.is_alphanumeric() && c != '_');
             // A quoted name may be more than one word.
             let known = names.columns.iter().flatten().map(String::as_str);
             let columns = words.chain(known.filter(|name| sql.contains(name)));
-            self.names.extend(columns.map(|name| Premise::column_name(table, name)));
-            self.names.extend(has_star.then_some(Premise::Columns(table)));
+            self.names.extend(columns.map(|name| Name::column(table, name)));
+            self.names.extend(has_star.then_some(Name::AllColumns(table)));
         }
     }
 
@@ -228,7 +285,7 @@ impl Footprint {
             self.name_all_in(&view.definition);
             for used in view.uses.iter().filter(|_| view.definition.may_take_whole_rows()) {
                 if let ObjectId::Table(table) = used {
-                    self.whole_rows.insert(Premise::Columns(*table));
+                    self.whole_rows.insert(Name::AllColumns(*table));
                 }
             }
         }

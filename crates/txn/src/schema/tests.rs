@@ -12,11 +12,6 @@ use crate::schema::footprint::{Footprint, sweep};
 use crate::schema::phases::Phases;
 use crate::testing::statements;
 
-/// A catalog with some tables and views.
-pub fn some_catalog() -> Arc<weir_plan::Catalog> {
-    Log::new().0.catalog
-}
-
 #[derive(Clone)]
 struct Log(ClusterState);
 

@@ -76,6 +76,7 @@ impl Restore {
         let run = take_over(&clients[0], &manifest).await.context("nothing was restored")?;
         let work = async {
             for (client, nth) in clients.iter().zip(1..) {
+                execute(client, &format!("SET weir.restore_run = '{run}'")).await?;
                 let joined = execute(client, &format!("BEGIN; {}; COMMIT", read_fence(run))).await;
                 joined.with_context(|| {
                     format!("--url number {nth} is not of this restore's cluster")
@@ -213,8 +214,7 @@ async fn send_once(
 }
 
 async fn finish(client: &Client, watcher: &Client, manifest: &Manifest, run: i64) -> Result<()> {
-    // No transaction holds these back, so each depends on the fence by itself.
-    execute(client, &format!("SET weir.restore_run = '{run}'")).await?;
+    // No transaction holds these back. Each depends on the fence through `weir.restore_run`.
     for statement in &manifest.statements {
         execute(client, statement).await.context(statement.clone())?;
     }

@@ -7,6 +7,7 @@ use postgres::NoTls;
 use weir_harness::{Cluster, Options, wait_for};
 
 use crate::transactions::{codes, rows};
+use crate::waits::Migrating;
 use crate::{cluster, connect, load, stalled};
 
 #[test]
@@ -61,7 +62,8 @@ fn nor_on_a_parent_that_has_lost_the_key_which_that_check_found_in_it() -> Resul
     for client in [&mut one, &mut other] {
         client.batch_execute("SET weir.consistency = strict")?;
     }
-    for (rival, code, expected) in [("n = 5", "ok", "1,6,1"), ("u = 2", "40001", "2,0,0")] {
+    load(&mut one, 20_000)?;
+    for (rival, code, expected) in [("n = 5", "57014", "1,6,1"), ("u = 2", "23503", "2,1,1")] {
         other.batch_execute(
             "DROP TABLE IF EXISTS parent, child, notes;
              CREATE TABLE parent (id int PRIMARY KEY, u int UNIQUE, n int);
@@ -72,45 +74,18 @@ fn nor_on_a_parent_that_has_lost_the_key_which_that_check_found_in_it() -> Resul
         one.batch_execute(
             "BEGIN; UPDATE parent SET n = n + 1 WHERE id = 1; INSERT INTO child VALUES (1, 1)",
         )?;
-        other.batch_execute("ALTER TABLE child ADD FOREIGN KEY (u) REFERENCES parent (u)")?;
+        let key =
+            "CREATE INDEX ON t (a, b); ALTER TABLE child ADD FOREIGN KEY (u) REFERENCES parent (u)";
+        let (_, token, held) = stalled(&cluster, key)?;
         // The new default makes the block move on, so that its commit meets only the rival.
         other.batch_execute("ALTER TABLE notes ALTER id SET DEFAULT 2")?;
         assert_eq!(rows(&mut one, "INSERT INTO notes DEFAULT VALUES RETURNING id")?, "2");
         other.batch_execute(&format!("UPDATE parent SET {rival}"))?;
-        assert_eq!(codes(&mut one, "COMMIT"), code, "after {rival}");
+        assert_eq!(codes(&mut one, "COMMIT"), "ok", "after {rival}");
         let state = "SELECT u, n, (SELECT count(*) FROM child) FROM parent";
         assert_eq!(rows(&mut one, state)?, expected);
-    }
-    Ok(())
-}
-
-#[test]
-fn a_view_of_whole_rows_and_a_new_column_do_not_both_commit() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let (view, add) = ("CREATE VIEW v AS SELECT to_jsonb(p) FROM p", "ALTER TABLE p ADD x int");
-    for (open, change) in [(view, add), (add, view)] {
-        second
-            .batch_execute("DROP TABLE IF EXISTS p CASCADE; CREATE TABLE p (id int PRIMARY KEY)")?;
-        first.batch_execute(&format!("BEGIN; {open}"))?;
-        second.batch_execute(change)?;
-        assert_eq!(codes(&mut first, "COMMIT"), "40001", "{open}, then {change}");
-    }
-    Ok(())
-}
-
-#[test]
-fn nor_do_an_index_whose_predicate_takes_whole_rows_and_a_new_column() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let index = "CREATE UNIQUE INDEX ON p (a) WHERE to_jsonb(p) ? 'x'";
-    let add = "ALTER TABLE p ADD x int";
-    for (open, change) in [(index, add), (add, index)] {
-        second
-            .batch_execute("DROP TABLE IF EXISTS p; CREATE TABLE p (id int PRIMARY KEY, a int)")?;
-        first.batch_execute(&format!("BEGIN; {open}"))?;
-        second.batch_execute(change)?;
-        assert_eq!(codes(&mut first, "COMMIT"), "40001", "{open}, then {change}");
+        token.cancel_query(NoTls)?;
+        assert_eq!(held.join().unwrap(), code);
     }
     Ok(())
 }
@@ -140,33 +115,6 @@ fn a_column_that_takes_the_place_of_a_failed_one_fails_under_its_own_name() -> R
 }
 
 #[test]
-fn a_dropped_sequence_never_starts_over() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let come_and_go = |admin: &mut postgres::Client| {
-        let each =
-            |sql: &str| String::from_iter((0..260).map(|n| sql.replace('#', &n.to_string())));
-        admin.batch_execute(&each("CREATE SEQUENCE s#; SELECT nextval('s#');"))?;
-        admin.batch_execute(&each("DROP SEQUENCE s#;"))
-    };
-    admin.batch_execute(
-        "CREATE SEQUENCE numbers; CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT nextval('numbers'))",
-    )?;
-    admin.batch_execute("INSERT INTO t VALUES (1)")?;
-    come_and_go(&mut admin)?;
-    // The error holds it to the schema of its snapshot. Otherwise it would move on, and take no default.
-    assert_eq!(
-        codes(&mut writer, "BEGIN; SAVEPOINT s; SELECT x FROM t; ROLLBACK TO s"),
-        "ok ok 42703 ok"
-    );
-    admin.batch_execute("DROP SEQUENCE numbers CASCADE")?;
-    assert_eq!(rows(&mut writer, "INSERT INTO t VALUES (2) RETURNING n > 1")?, "t");
-    come_and_go(&mut admin)?;
-    assert_eq!(codes(&mut writer, "INSERT INTO t VALUES (3)"), "42P01");
-    Ok(())
-}
-
-#[test]
 fn two_changes_cannot_leave_a_foreign_key_without_an_index() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
@@ -177,8 +125,10 @@ fn two_changes_cannot_leave_a_foreign_key_without_an_index() -> Result<()> {
     )?;
     second.batch_execute("ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p")?;
     first.batch_execute("BEGIN; ALTER TABLE c DROP a")?;
-    second.batch_execute("DROP INDEX by_b")?;
-    assert_eq!(codes(&mut first, "COMMIT"), "40001");
+    let dropping = Migrating::start(&cluster, &["DROP INDEX by_b"])?;
+    assert_eq!([codes(&mut first, "COMMIT"), dropping.end()], ["ok", "ok"]);
+    let plan = rows(&mut first, "EXPLAIN SELECT * FROM c WHERE p = 1")?;
+    assert!(plan.contains("Scan c (p"), "the key has no index: {plan}");
     Ok(())
 }
 
@@ -270,22 +220,16 @@ fn a_commit_that_fails_has_aborted_no_migration() -> Result<()> {
     )?;
     let token = writer.cancel_token();
     let commit = thread::spawn(move || codes(&mut writer, "COMMIT"));
-    wait_for("the commit to wait", || {
-        ensure!(cluster.metrics()?.get("weir_commits_waited_total")? > 0.0, "it is on its way");
-        Ok(())
-    })?;
-    let mut rival = connect(&cluster, 0)?;
-    let update = thread::spawn(move || codes(&mut rival, "UPDATE p SET x = 8 WHERE id = 1"));
-    // It has held up the update, so it goes ahead, as far as its own backfill.
+    // It goes as far as its own backfill.
     let own = "SELECT FROM weir_migrations WHERE phase = 'backfilling' AND id <> $1";
     wait_for("its index", || {
-        ensure!(commit.is_finished() || !admin.query(own, &[&id])?.is_empty(), "it still waits");
+        ensure!(commit.is_finished() || !admin.query(own, &[&id])?.is_empty(), "it is on its way");
         Ok(())
     })?;
     token.cancel_query(NoTls)?;
     assert_ne!(commit.join().unwrap(), "ok");
     admin.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?;
-    assert_eq!([update, migration].map(|it| it.join().unwrap()), ["ok", "ok"]);
+    assert_eq!(migration.join().unwrap(), "ok");
     Ok(())
 }
 
@@ -302,7 +246,7 @@ fn a_constraint_that_a_block_drops_and_adds_again_conflicts_with_no_write() -> R
     let undone = format!("SAVEPOINT s; {not_null}; ROLLBACK TO s; CREATE VIEW v AS SELECT 1");
     let dropped = format!("{not_null}; ALTER TABLE t ALTER {null}");
     let gone = format!("{not_null}; DROP TABLE t");
-    // If somebody else drops it meanwhile, nothing vouches for the rows.
+    // Nobody else may drop it meanwhile, or nothing would vouch for the rows.
     let nulls = format!("ALTER TABLE t ALTER {null}; INSERT INTO t VALUES (3, NULL)");
     let orphan = format!("ALTER TABLE t {key}; INSERT INTO t VALUES (3, 7)");
     for (change, breach) in [
@@ -313,15 +257,26 @@ fn a_constraint_that_a_block_drops_and_adds_again_conflicts_with_no_write() -> R
         (&dropped, &nulls),
         (&gone, &nulls),
     ] {
-        for (meanwhile, expected) in [("INSERT INTO t VALUES (2, 1)", "ok"), (breach, "40001")] {
+        for (meanwhile, expected) in [("INSERT INTO t VALUES (2, 1)", "passes"), (breach, "waits")]
+        {
             other.batch_execute(
                 "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t, p; CREATE TABLE p (id int PRIMARY KEY);
                  CREATE TABLE t (id int PRIMARY KEY, x int NOT NULL CONSTRAINT k REFERENCES p);
                  INSERT INTO p VALUES (1); INSERT INTO t VALUES (1, 1)",
             )?;
             block.batch_execute(&format!("BEGIN; {change}"))?;
-            other.batch_execute(meanwhile)?;
-            assert_eq!(codes(&mut block, "COMMIT"), expected, "{change}, with {meanwhile}");
+            let second = Migrating::start(&cluster, &[meanwhile])?;
+            // The rollback has released its lock.
+            let expected = match change == &undone && expected == "waits" {
+                true => ["passes", "ok"],
+                false => [expected, "ok"],
+            };
+            assert_eq!(
+                [second.conduct, &codes(&mut block, "COMMIT")],
+                expected,
+                "{change}, with {meanwhile}"
+            );
+            second.end();
         }
     }
     Ok(())

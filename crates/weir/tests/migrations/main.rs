@@ -1,13 +1,16 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
 mod commits;
-mod copies;
-mod moves;
+mod locks;
 mod order;
 mod places;
+mod queued_loads;
+mod refresh;
 mod stops;
 mod stored;
+mod traffic;
 mod transactions;
+mod views;
 mod waits;
 mod windows;
 
@@ -207,10 +210,11 @@ fn a_transaction_commits_its_schema_and_its_rows_together() -> Result<()> {
     assert_eq!(noted.iter().map(|row| row.get(0)).collect::<Vec<i64>>(), [-1, -2, -9]);
     assert_eq!(code(other.batch_execute("INSERT INTO t VALUES (-1, 0, 0, -9)")), "23505");
 
-    // The new constraint was checked without this write, so the transaction cannot commit.
-    client.batch_execute("BEGIN; DELETE FROM t WHERE id = 7; ALTER TABLE t ADD CHECK (a < 50)")?;
-    other.batch_execute("UPDATE t SET a = 50 WHERE id = 0")?;
-    assert_eq!(code(client.batch_execute("COMMIT")), "40001");
+    // It checks the new constraint itself, so a write waits for it, and must then meet that.
+    client.batch_execute("BEGIN; DELETE FROM t WHERE id = 7; ALTER TABLE t ADD CHECK (a <> 50)")?;
+    let update =
+        locks::blocked(&cluster, connect(&cluster, 1)?, "UPDATE t SET a = 50 WHERE id = 0")?;
+    assert_eq!([code(client.batch_execute("COMMIT")), update.join().unwrap()], ["ok", "23514"]);
 
     // If it has not written to the table, the migration checks that, and finds the row.
     client.batch_execute("BEGIN; DELETE FROM notes; ALTER TABLE t ADD CHECK (a < 51)")?;

@@ -7,6 +7,7 @@ use postgres::{Client, NoTls};
 use weir_harness::Cluster;
 
 use crate::transactions::{codes, rows};
+use crate::waits::Migrating;
 use crate::{cluster, connect, load, stalled};
 
 const FAILING: &str = "ALTER TABLE t ADD c text DEFAULT 'failed', ADD UNIQUE (c, id)";
@@ -73,7 +74,8 @@ fn rows_that_were_written_beside_a_failed_column_read_as_its_successor() -> Resu
     let mut copy = copier.copy_in("COPY t (id) FROM STDIN")?;
     copy.write_all(b"-4\n")?;
 
-    client.batch_execute("ALTER TABLE t ADD d int DEFAULT 7, ADD UNIQUE (d, id)")?;
+    let successor =
+        Migrating::start(&cluster, &["ALTER TABLE t ADD d int DEFAULT 7, ADD UNIQUE (d, id)"])?;
     client.batch_execute(
         "ALTER TABLE loaded ADD d int DEFAULT 7; ALTER TABLE other ALTER n SET DEFAULT 2",
     )?;
@@ -81,8 +83,9 @@ fn rows_that_were_written_beside_a_failed_column_read_as_its_successor() -> Resu
     open.batch_execute("COMMIT")?;
     // The new default makes it move on, and the rollback brings back a row from before that.
     moving.batch_execute("INSERT INTO other VALUES (1); ROLLBACK TO s")?;
+    assert_eq!(rows(&mut moving, "SELECT * FROM t WHERE id = -3")?, "-3,1,null");
+    assert_eq!([codes(&mut moving, "COMMIT"), successor.end()], ["ok", "ok"]);
     assert_eq!(rows(&mut moving, "SELECT a, d FROM t WHERE id = -3")?, "1,7");
-    moving.batch_execute("COMMIT")?;
     assert_eq!(values(&mut client, "d")?, "4: 7,20004");
     assert_eq!(rows(&mut client, "SELECT count(*) FROM t WHERE d = 7")?, "20004");
     assert_eq!(rows(&mut client, "SELECT * FROM loaded ORDER BY id")?, "0,7 1,7");
@@ -113,7 +116,7 @@ fn a_transaction_that_adds_a_column_finds_nothing_of_the_one_that_failed() -> Re
 #[test]
 fn a_failed_column_fails_no_open_change_of_its_table() -> Result<()> {
     let cluster = cluster()?;
-    let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let mut client = connect(&cluster, 0)?;
     load(&mut client, 10)?;
     for (count, change) in (1..).zip([
         "ALTER TABLE t DROP b",
@@ -123,8 +126,8 @@ fn a_failed_column_fails_no_open_change_of_its_table() -> Result<()> {
         client.batch_execute(&format!("BEGIN; {change}"))?;
         let more = String::from_iter((0..count).map(|n| format!(", ADD e{n} int")));
         let failing = format!("ALTER TABLE t ADD c text DEFAULT 'failed' UNIQUE{more}");
-        assert_eq!(codes(&mut other, &failing), "23505");
-        assert_eq!(codes(&mut client, "COMMIT"), "ok", "{change}");
+        let failing = Migrating::start(&cluster, &[&failing])?;
+        assert_eq!([codes(&mut client, "COMMIT"), failing.end()], ["ok", "23505"], "{change}");
     }
     client.batch_execute("INSERT INTO t VALUES (-1, 0, 8)")?;
     assert_eq!(values(&mut client, "d")?, "4: 7,10 8,1");

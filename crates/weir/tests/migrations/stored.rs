@@ -13,6 +13,7 @@ use postgres::Client;
 use weir_harness::{Cluster, Postgres, text_rows, wait_for};
 
 use super::{cluster, code, connect, number};
+use crate::waits::Migrating;
 
 const TABLES: &str = "
     CREATE TABLE authors (id int PRIMARY KEY, karma int NOT NULL);
@@ -462,7 +463,7 @@ fn a_transaction_outlives_a_stored_table_that_it_has_read() -> Result<()> {
     for is_copy in [false, true] {
         admin.batch_execute("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM votes")?;
         client.batch_execute("BEGIN; SELECT * FROM total")?;
-        admin.batch_execute("DROP MATERIALIZED VIEW total")?;
+        let dropping = Migrating::start(&cluster, &["DROP MATERIALIZED VIEW total"])?;
         if is_copy {
             let mut copy = client.copy_in("COPY other FROM STDIN")?;
             writeln!(copy, "1")?;
@@ -471,6 +472,7 @@ fn a_transaction_outlives_a_stored_table_that_it_has_read() -> Result<()> {
             assert_eq!(code(client.batch_execute("INSERT INTO other VALUES (1), (1)")), "23505");
         }
         client.batch_execute("COMMIT")?;
+        assert_eq!(dropping.end(), "ok");
     }
     assert_eq!(number(&mut admin, "SELECT count(*) FROM other")?, 1);
     Ok(())
@@ -488,10 +490,11 @@ fn a_dropped_view_does_not_make_rivals_of_the_writers_of_other_keys() -> Result<
         admin.batch_execute(view)?;
         client.batch_execute("BEGIN; SELECT * FROM counts WHERE post = 1")?;
         admin.batch_execute("INSERT INTO votes (post) VALUES (3)")?;
-        admin.batch_execute("DROP MATERIALIZED VIEW counts")?;
+        let dropping = Migrating::start(&cluster, &["DROP MATERIALIZED VIEW counts"])?;
         client.batch_execute("INSERT INTO other DEFAULT VALUES")?;
         admin.batch_execute(&format!("INSERT INTO votes (post) VALUES ({post})"))?;
         assert_eq!(code(client.batch_execute("COMMIT")), outcome);
+        assert_eq!(dropping.end(), "ok");
     }
     Ok(())
 }
@@ -521,10 +524,11 @@ fn a_dropped_join_makes_rivals_only_of_the_writers_beneath_the_key_that_was_read
         admin.batch_execute("DELETE FROM votes WHERE id = 9000")?;
         admin.batch_execute(&create_view(VIEWS.iter().find(|it| it.0 == name).unwrap()))?;
         client.batch_execute(&format!("BEGIN; SELECT * FROM {name} WHERE {read}"))?;
-        admin.batch_execute(&format!("DROP MATERIALIZED VIEW {name}"))?;
+        let dropping = Migrating::start(&cluster, &[&format!("DROP MATERIALIZED VIEW {name}")])?;
         admin.batch_execute(rival)?;
         client.batch_execute(write)?;
         assert_eq!(code(client.batch_execute("COMMIT")), outcome, "{name}, then {rival}");
+        assert_eq!(dropping.end(), "ok");
     }
     Ok(())
 }

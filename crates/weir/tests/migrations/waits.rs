@@ -1,4 +1,4 @@
-//! A migration waits for the open transactions that it would fail, and for no others.
+//! A migration waits for the open transactions that have used what it changes, and for no others.
 
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -73,15 +73,6 @@ const INDEXED: &[&str] = &[
 /// Gives a successor the default and the foreign key of its original.
 const RELINK: &str = "ALTER TABLE orders ALTER total SET DEFAULT 20,
     ADD FOREIGN KEY (total) REFERENCES totals ON UPDATE CASCADE ON DELETE CASCADE";
-
-/// Runs `steps` while the first worker does not answer, so that they wait for none of its transactions.
-pub fn unheard(cluster: &Cluster, admin: &mut postgres::Client, steps: &[&str]) -> Result<()> {
-    cluster.workers[0].pause()?;
-    let migrated = steps.iter().try_for_each(|step| admin.batch_execute(step));
-    cluster.workers[0].resume()?;
-    migrated?;
-    cluster.wait_healthy()
-}
 
 #[test]
 fn an_open_write_is_in_the_table_or_the_column_that_replaces_its_own() -> Result<()> {
@@ -172,11 +163,6 @@ fn what_a_default_or_a_foreign_key_wrote_is_not_left_behind_by_a_copy() -> Resul
         steps.iter().chain([&RELINK]).try_for_each(|step| admin.batch_execute(step))?;
         assert_eq!(codes(&mut writer, &format!("{write}; COMMIT")), "ok ok", "{case}");
         assert_eq!(rows(&mut admin, TOTALS)?, expected, "{case}");
-        // One that the rename has missed is refused.
-        admin.batch_execute(&schema)?;
-        writer.batch_execute(&format!("BEGIN; {write}"))?;
-        unheard(&cluster, &mut admin, &steps[..2])?;
-        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{case}");
     }
     Ok(())
 }
@@ -195,11 +181,6 @@ fn a_default_is_not_lost_with_a_column_that_has_been_replaced_and_dropped() -> R
         assert_eq!(codes(&mut writer, &format!("{insert}; COMMIT")), "ok ok");
         assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
     }
-    admin.batch_execute(&format!("{ORDERS}; {set}"))?;
-    writer.batch_execute(&format!("BEGIN; {insert}"))?;
-    unheard(&cluster, &mut admin, &steps)?;
-    assert_eq!(codes(&mut writer, "COMMIT"), "40001");
-    assert_eq!(rows(&mut admin, TOTALS)?, "1,10");
     Ok(())
 }
 
@@ -210,9 +191,17 @@ fn the_copy_of_a_column_waits_for_the_writers_that_did_not_know_its_successor() 
     let (add, drop) = ("ALTER TABLE orders ADD sum bigint", "ALTER TABLE orders DROP total");
     let copy = "UPDATE orders SET sum = total";
     let looked_up = "UPDATE orders SET sum = (SELECT total FROM orders o WHERE o.id = orders.id)";
+    let through_archive = "UPDATE orders SET sum = a.total FROM archive a WHERE a.id = orders.id";
     let (chained, batch) = (format!("WITH u AS ({copy}) SELECT"), [add, copy, drop].join("; "));
-    let recipes: [&[&str]; 6] = [
+    let recipes: [&[&str]; 8] = [
         &[add, copy, drop],
+        &[add, "INSERT INTO archive SELECT id, total FROM orders", through_archive, drop],
+        &[
+            add,
+            "UPDATE orders SET sum = total WHERE id = 1",
+            "UPDATE orders SET sum = 20 WHERE id = 2",
+            drop,
+        ],
         &[add, looked_up, drop],
         &[add, &chained, drop],
         &[add, "BEGIN", copy, "COMMIT", drop],
@@ -277,128 +266,6 @@ fn a_copy_waits_whether_it_goes_by_a_test_an_upsert_or_another_table() -> Result
 }
 
 #[test]
-fn what_ran_before_a_change_does_not_wait_for_its_older_writers() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let widen = "ALTER TABLE orders ALTER total TYPE bigint";
-    // A change of a default does wait for a writer that has taken it.
-    let both = format!("{widen}, ALTER tax SET DEFAULT 1");
-    for (write, change) in [(INSERT, widen), ("INSERT INTO orders VALUES (2, 20, 2)", &both)] {
-        admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ADD tax int"))?;
-        writer.batch_execute(&format!("BEGIN; {write}"))?;
-        let steps = [
-            change,
-            "UPDATE orders SET tax = total / 10 WHERE id = 1",
-            "UPDATE orders SET tax = 0 WHERE total > 5",
-            // Nor does PostgreSQL wait for this.
-            "CREATE TABLE new (id int PRIMARY KEY); INSERT INTO new SELECT id FROM orders",
-            "ALTER TABLE orders ADD sum int",
-            "INSERT INTO archive SELECT id, total FROM orders",
-            "UPDATE orders SET sum = 1 WHERE id = 1",
-        ];
-        let migration = Migrating::start(&cluster, &steps)?;
-        assert_eq!(migration.conduct, "passes");
-        assert_eq!([migration.end(), codes(&mut writer, "COMMIT")], ["ok", "ok"]);
-    }
-    Ok(())
-}
-
-#[test]
-fn a_copy_waits_though_its_block_has_taken_precedence_for_another_table() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let mut rival = connect(&cluster, 1)?;
-    admin.batch_execute(&format!("{ORDERS}; INSERT INTO archive VALUES (1, 1)"))?;
-    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
-    admin.batch_execute("BEGIN; ALTER TABLE orders ADD sum int")?;
-    rival.batch_execute("UPDATE archive SET total = 2")?;
-    admin.batch_execute("UPDATE archive SET total = total * 2; SET lock_timeout = 200")?;
-    assert_eq!(codes(&mut admin, "UPDATE orders SET sum = total"), "55P03");
-    Ok(())
-}
-
-#[test]
-fn a_writer_that_waits_for_a_copy_of_its_own_is_passed_only_then_and_only_by_a_block() -> Result<()>
-{
-    let cluster = cluster()?;
-    let (mut oldest, mut writer) = (connect(&cluster, 0)?, connect(&cluster, 0)?);
-    let mut admin = connect(&cluster, 1)?;
-    admin.batch_execute(&format!("{ORDERS}; SET lock_timeout = 200"))?;
-    oldest.batch_execute("BEGIN; INSERT INTO archive VALUES (1, 1)")?;
-    admin.batch_execute("ALTER TABLE archive ADD sum int")?;
-    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
-    let waiting = thread::spawn(move || {
-        writer.batch_execute("UPDATE archive SET sum = total").map(|()| writer)
-    });
-    wait_for("its copy to wait", || {
-        ensure!(number(&mut admin, WAITING)? > 0);
-        Ok(())
-    })?;
-    admin.batch_execute("ALTER TABLE orders ADD sum int")?;
-    let copy = "UPDATE orders SET sum = total";
-    admin.batch_execute("CREATE TABLE notes (id serial PRIMARY KEY)")?;
-    // Only a block that has been waited for passes anyone.
-    let mut other = connect(&cluster, 2)?;
-    let mut begin_awaited = |admin: &mut postgres::Client| {
-        let rename = "SET lock_timeout = 200; ALTER TABLE notes RENAME TO new";
-        assert_eq!(codes(admin, "BEGIN; INSERT INTO notes DEFAULT VALUES"), "ok ok");
-        assert_eq!(codes(&mut other, rename), "ok 55P03");
-    };
-    begin_awaited(&mut admin);
-    assert_eq!(codes(&mut admin, &format!("{copy}; ROLLBACK; {copy}")), "ok ok 55P03");
-    oldest.batch_execute("COMMIT")?;
-    let _writer = waiting.join().unwrap()?;
-    begin_awaited(&mut admin);
-    assert_eq!(codes(&mut admin, &format!("{copy}; ROLLBACK")), "55P03 ok");
-    Ok(())
-}
-
-#[test]
-fn only_a_copy_waits_for_an_older_writer_and_it_heeds_the_lock_timeout() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    admin.batch_execute(ORDERS)?;
-    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
-    admin.batch_execute("ALTER TABLE orders ADD sum bigint")?;
-    // It is an older writer still, whatever it does after the change.
-    writer.batch_execute("INSERT INTO orders (id, total) VALUES (3, 30)")?;
-    let others = [
-        "UPDATE orders SET sum = 0",
-        "UPDATE orders SET sum = sum + 1, total = total + id WHERE id = 1",
-        "UPDATE archive SET total = id",
-    ];
-    let migration = Migrating::start(&cluster, &others)?;
-    assert_eq!([migration.conduct, &migration.end()], ["passes", "ok"]);
-    admin.batch_execute("SET lock_timeout = 200")?;
-    assert_eq!(codes(&mut admin, "UPDATE orders SET sum = total"), "55P03");
-    assert_eq!(
-        codes(&mut writer, &format!("COMMIT; BEGIN; {}", INSERT.replace('2', "4"))),
-        "ok ok ok"
-    );
-    let migration = Migrating::start(&cluster, &["UPDATE orders SET sum = total"])?;
-    assert_eq!(migration.end(), "ok", "it waits for no writer that knows the column");
-    Ok(())
-}
-
-#[test]
-fn two_copies_in_transactions_do_not_wait_for_each_other() -> Result<()> {
-    let cluster = cluster()?;
-    let mut second = connect(&cluster, 0)?;
-    second.batch_execute(ORDERS)?;
-    second.batch_execute(&format!("BEGIN; {INSERT}"))?;
-    let copy = "UPDATE orders SET a = total";
-    let first =
-        Migrating::start(&cluster, &["BEGIN; ALTER TABLE orders ADD a int", copy, "ROLLBACK"])?;
-    assert_eq!(first.conduct, "waits");
-    assert_eq!(
-        codes(&mut second, &format!("ALTER TABLE orders ADD a int; {copy}; ROLLBACK")),
-        "ok ok ok"
-    );
-    assert_eq!(first.end(), "ok");
-    Ok(())
-}
-
-#[test]
 fn a_default_does_not_commit_once_its_column_has_another_name_and_another_default() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
@@ -425,7 +292,8 @@ fn no_row_comes_with_an_old_default_once_its_change_has_returned() -> Result<()>
         for (write, conduct, expected) in [
             ("INSERT INTO orders (id) VALUES (2)", "waits", "1,10 2,20"),
             ("UPDATE orders SET total = DEFAULT", "waits", "1,20"),
-            (INSERT, "passes", "1,10 2,20"),
+            (INSERT, "waits", "1,10 2,20"),
+            ("TABLE archive", "passes", "1,10"),
         ] {
             let case = format!("{write}, then {change}");
             admin.batch_execute(&format!(
@@ -470,19 +338,6 @@ fn a_transaction_that_cascades_into_a_table_after_its_rename_commits() -> Result
 }
 
 #[test]
-fn a_transaction_does_not_move_past_the_revocation_of_what_it_used() -> Result<()> {
-    let cluster = cluster()?;
-    let mut admin = connect(&cluster, 1)?;
-    let mut web = as_new_role(&cluster)?;
-    web.batch_execute("BEGIN; TABLE archive")?;
-    let change =
-        "TABLE orders; REVOKE ALL ON archive FROM web; ALTER TABLE orders RENAME total TO sum";
-    unheard(&cluster, &mut admin, &[change])?;
-    assert_eq!(codes(&mut web, "INSERT INTO orders VALUES (2, 20); COMMIT"), "ok 40001");
-    Ok(())
-}
-
-#[test]
 fn a_role_holds_up_no_change_by_setting_its_own_password() -> Result<()> {
     let cluster = cluster()?;
     let mut web = as_new_role(&cluster)?;
@@ -523,9 +378,9 @@ fn a_transaction_that_has_read_the_catalog_keeps_seeing_it() -> Result<()> {
     );
     assert_eq!(codes(&mut writer, "COMMIT"), "ok");
     assert_eq!(rows(&mut admin, TOTALS)?, "1,10 2,20");
-    // One that only reads finds the tables as the catalog has shown them.
+    // One that cannot write finds the tables as the catalog has shown them.
     admin.batch_execute(ORDERS)?;
-    writer.batch_execute(&format!("BEGIN; {old}"))?;
+    writer.batch_execute(&format!("BEGIN READ ONLY; {old}"))?;
     NEW_TABLE.iter().chain([&INSERT]).try_for_each(|step| admin.batch_execute(step))?;
     assert_eq!(rows(&mut writer, TOTALS)?, "1,10");
     Ok(())
@@ -589,91 +444,16 @@ fn a_wait_holds_up_nobody_else_and_can_be_stopped() -> Result<()> {
 }
 
 #[test]
-fn a_writer_whose_worker_did_not_answer_is_refused() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let rival = ["TABLE orders; ALTER TABLE orders ALTER total SET DEFAULT 5"];
-    for (write, steps) in [(INSERT, &IN_ADVANCE[..2]), ("INSERT INTO orders VALUES (2)", &rival)] {
-        admin.batch_execute(ORDERS)?;
-        writer.batch_execute(&format!("BEGIN; {write}"))?;
-        unheard(&cluster, &mut admin, steps)?;
-        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{steps:?}");
-    }
-    Ok(())
-}
-
-#[test]
-fn so_is_one_that_the_copy_of_a_column_has_missed_but_none_that_knew_its_successor() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut older, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let mut newer = connect(&cluster, 0)?;
-    // A default that has changed makes it move on.
-    for last in ["SELECT", "INSERT INTO archive (id) VALUES (1)"] {
-        admin.batch_execute(ORDERS)?;
-        older.batch_execute(&format!("BEGIN; {INSERT}"))?;
-        admin.batch_execute("ALTER TABLE orders ADD sum bigint")?;
-        newer.batch_execute("BEGIN; INSERT INTO orders VALUES (3, 30, 30)")?;
-        unheard(&cluster, &mut admin, &["UPDATE orders SET sum = total"])?;
-        admin.batch_execute("ALTER TABLE archive ALTER total SET DEFAULT 1")?;
-        assert_eq!(codes(&mut older, &format!("{last}; COMMIT")), "ok 40001", "{last}");
-        assert_eq!(codes(&mut newer, "COMMIT"), "ok");
-        assert_eq!(rows(&mut admin, "SELECT id, sum FROM orders ORDER BY id")?, "1,10 3,30");
-    }
-    Ok(())
-}
-
-#[test]
-fn so_is_one_that_a_copy_has_missed_in_a_block_or_into_a_new_table() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let (add, copy) = ("ALTER TABLE orders ADD sum bigint", "UPDATE orders SET sum = total");
-    let side = "CREATE TABLE new (id int PRIMARY KEY REFERENCES orders, sum bigint)";
-    let (moved, drop) = ("INSERT INTO new TABLE orders", "ALTER TABLE orders DROP total");
-    let plain = "CREATE TABLE new (id int PRIMARY KEY, total bigint, sum bigint)";
-    let recipes: [&[&str]; 6] = [
-        // What marked it as a copy is gone by the commit.
-        &[side, moved, "ALTER TABLE new DROP CONSTRAINT new_id_fkey", drop],
-        &[add, plain, moved, "ALTER TABLE orders DROP sum", drop],
-        &[side, moved, "INSERT INTO archive TABLE new", "DROP TABLE new", drop],
-        &["BEGIN", add, copy, drop, "COMMIT"],
-        &[side, moved, drop],
-        &["BEGIN", side, moved, drop, "COMMIT"],
-    ];
-    for steps in recipes {
-        admin.batch_execute(&format!("{ORDERS}; ALTER TABLE orders ALTER total SET DEFAULT 20"))?;
-        writer.batch_execute("BEGIN; INSERT INTO orders (id) VALUES (2)")?;
-        unheard(&cluster, &mut admin, steps)?;
-        assert_eq!(codes(&mut writer, "COMMIT"), "40001", "{steps:?}");
-    }
-    Ok(())
-}
-
-#[test]
-fn a_copy_that_has_missed_a_worker_refuses_no_writer_that_it_would_not_wait_for() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 2)?, connect(&cluster, 1)?);
-    for steps in [
-        ["ALTER TABLE orders ADD sum int", "INSERT INTO archive SELECT id, total FROM orders"],
-        ["ALTER TABLE orders ALTER total TYPE bigint", "UPDATE orders SET total = id WHERE id = 1"],
-    ] {
-        admin.batch_execute(ORDERS)?;
-        writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
-        unheard(&cluster, &mut admin, &steps)?;
-        assert_eq!(codes(&mut writer, "COMMIT"), "ok", "{steps:?}");
-    }
-    Ok(())
-}
-
-#[test]
 fn a_load_queues_behind_a_change_that_waits_for_another() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 2)?);
     first.batch_execute(ORDERS)?;
     let load = |client: &mut postgres::Client, id: u32| {
         client.batch_execute("SET weir.copy = 'staged'").unwrap();
-        let mut copy = client.copy_in("COPY orders (id) FROM STDIN").unwrap();
-        writeln!(copy, "{id}").unwrap();
-        code(copy.finish())
+        code(client.copy_in("COPY orders (id) FROM STDIN").and_then(|mut copy| {
+            writeln!(copy, "{id}").unwrap();
+            copy.finish()
+        }))
     };
     first.batch_execute("BEGIN")?;
     assert_eq!(load(&mut first, 2), "ok");
@@ -721,14 +501,14 @@ fn a_load_that_has_queued_behind_a_rename_goes_by_the_new_names() -> Result<()> 
                         writeln!(copy, "2\t2").unwrap();
                         copy.finish()
                     });
-                [code(loaded), codes(&mut second, "COMMIT")]
+                code(loaded.and_then(|_| second.batch_execute("COMMIT")))
             });
             // A load that comes too late to queue has the same outcome.
             admin.batch_execute("SELECT pg_sleep(0.5)")?;
             first.batch_execute("COMMIT")?;
             let case = format!("{begin}; COPY t {list}, behind {change}");
             assert_eq!(migration.end(), "ok", "{case}");
-            assert_eq!(loading.join().unwrap(), [outcome, "ok"], "{case}");
+            assert_eq!(loading.join().unwrap(), outcome, "{case}");
             assert_eq!(rows(&mut admin, "SELECT * FROM t ORDER BY id")?, after, "{case}");
         }
     }
@@ -776,10 +556,11 @@ fn two_additions_to_a_row_commit_whatever_migration_overlaps_them() -> Result<()
         ("CREATE TABLE new (id int PRIMARY KEY REFERENCES orders)", "ok"),
     ] {
         writer.batch_execute(&format!("BEGIN; {add}"))?;
-        assert_eq!(codes(&mut admin, &format!("{add}; {change}")), format!("ok {outcome}"));
-        assert_eq!(codes(&mut writer, "COMMIT"), "ok", "{change}");
+        admin.batch_execute(add)?;
+        let migration = Migrating::start(&cluster, &[change])?;
+        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", outcome], "{change}");
     }
-    // What is redone keeps the newer values of other columns, and meets the newer constraints.
+    // What is redone keeps the newer values of other columns, and a new constraint is checked against it.
     for (others, outcome, expected) in [
         (
             "UPDATE orders SET total = 30, x = 2 WHERE id = 1; COMMENT ON TABLE new IS ''",
@@ -789,12 +570,12 @@ fn two_additions_to_a_row_commit_whatever_migration_overlaps_them() -> Result<()
         (
             "UPDATE orders SET total = 9 WHERE id = 1; ALTER TABLE orders ADD UNIQUE (total)",
             "23505",
-            "9,2",
+            "10,2",
         ),
     ] {
         writer.batch_execute(&format!("BEGIN; {add}"))?;
-        assert_eq!(codes(&mut admin, others), "ok ok");
-        assert_eq!(codes(&mut writer, "COMMIT"), outcome, "{others}");
+        let migration = Migrating::start(&cluster, &Vec::from_iter(others.split(';')))?;
+        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", outcome], "{others}");
         assert_eq!(rows(&mut admin, "SELECT total, x FROM orders WHERE id = 1")?, expected);
     }
     Ok(())
@@ -809,22 +590,6 @@ fn a_long_default_does_not_make_an_open_write_too_large() -> Result<()> {
     let add = format!("ALTER TABLE archive ADD note text DEFAULT '{}'", "x".repeat(40_000));
     let migration = Migrating::start(&cluster, &[&add])?;
     assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", "ok"]);
-    Ok(())
-}
-
-#[test]
-fn a_write_outlives_the_other_table_of_a_foreign_key() -> Result<()> {
-    let cluster = cluster()?;
-    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    for (write, dropped) in
-        [("DELETE FROM orders", "new"), ("INSERT INTO new VALUES (1)", "orders")]
-    {
-        admin.batch_execute(ORDERS)?;
-        admin.batch_execute("CREATE TABLE new (id int PRIMARY KEY REFERENCES orders)")?;
-        writer.batch_execute(&format!("BEGIN; {write}"))?;
-        admin.batch_execute(&format!("DROP TABLE {dropped} CASCADE"))?;
-        assert_eq!(codes(&mut writer, "COMMIT"), "ok", "{write}");
-    }
     Ok(())
 }
 

@@ -43,7 +43,7 @@ fn a_batch_that_is_run_again_beside_a_new_column_commits_whole() {
 #[test]
 fn a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the_sync() {
     let (_cluster, mut admin, mut client) = start();
-    client.must("BEGIN");
+    client.must("BEGIN READ ONLY");
     client.send(&[parse("", "SELECT n FROM t"), bind("p", "", &[], 0)]);
     // If the rename comes first after all, the Parse gets the same error.
     sleep(Duration::from_millis(300));
@@ -56,7 +56,7 @@ fn a_portal_is_not_said_to_be_open_if_a_rename_has_come_between_its_bind_and_the
 #[test]
 fn a_portal_that_is_left_open_has_a_column_that_was_added_between_its_bind_and_the_sync() {
     let (_cluster, mut admin, mut client) = start();
-    client.must("BEGIN");
+    client.must("BEGIN READ ONLY");
     client.send(&[parse("", "SELECT * FROM t WHERE id = $1"), bind("p", "", &["2"], 0)]);
     sleep(Duration::from_millis(300));
     admin.must("ALTER TABLE t ADD note text DEFAULT 'new'");
@@ -111,7 +111,7 @@ fn a_simple_query_behind_such_a_bind_is_skipped_with_all_up_to_the_sync() {
 #[test]
 fn two_portals_that_are_left_open_have_the_same_columns_though_one_is_added_before_the_sync() {
     let (_cluster, mut admin, mut client) = start();
-    client.must("BEGIN");
+    client.must("BEGIN READ ONLY");
     let open = |name| [parse("", "SELECT * FROM t WHERE id = 2"), bind(name, "", &[], 0)].concat();
     client.send(&[open("p"), open("q")]);
     sleep(Duration::from_millis(300));
@@ -126,13 +126,12 @@ fn two_portals_that_are_left_open_have_the_same_columns_though_one_is_added_befo
 fn a_writer_of_what_a_migration_has_read_takes_its_new_columns_though_it_was_parsed_before() {
     let (_cluster, mut admin, mut client) = start();
     admin.must("CREATE TABLE other (id int PRIMARY KEY)");
-    client.must("BEGIN; INSERT INTO other VALUES (1)");
+    assert_eq!(client.step(run("INSERT INTO other VALUES (1)")), "1; 2; INSERT 0 1");
     client.send(&[parse("", "UPDATE t SET n = 1 WHERE id = 2 RETURNING *"), bind("", "", &[], 0)]);
     sleep(Duration::from_millis(300));
     admin.must("BEGIN; ALTER TABLE t ADD note text; TABLE other; COMMIT");
     client.send(&[execute("", 0), sync()]);
-    assert_eq!(client.receive(1), "1; 2; (2, 1, NULL, NULL); UPDATE 1; ready T");
-    assert_eq!(client.ask("COMMIT"), "COMMIT; ready I");
+    assert_eq!(client.receive(1), "1; 2; (2, 1, NULL, NULL); UPDATE 1; ready I");
 }
 
 #[test]
@@ -182,7 +181,7 @@ fn nor_does_a_block_that_keeps_its_schema() {
         admin.must("DROP TABLE IF EXISTS r, other; CREATE TABLE other (id int PRIMARY KEY)");
         admin.must("CREATE TABLE r (id int PRIMARY KEY, x real)");
         client.must(begin);
-        admin.must("ALTER TABLE other ADD y int; ALTER TABLE r ALTER x TYPE double precision");
+        admin.must("ALTER TABLE r ALTER x TYPE double precision");
         client.must("PREPARE w AS INSERT INTO r VALUES ($1, $2)");
         client.must("PREPARE q AS SELECT id FROM r WHERE x = $1");
         client.must("ROLLBACK");
@@ -203,12 +202,14 @@ fn a_block_reads_a_column_as_one_type_throughout() {
         admin.must("DROP TABLE IF EXISTS r; CREATE TABLE r (id int PRIMARY KEY, x real)");
         admin.must("INSERT INTO r VALUES (1, 1.1)");
         client.must(&format!("BEGIN; {first}"));
-        admin.must("ALTER TABLE r ALTER x TYPE double precision");
+        admin.send(&[query("ALTER TABLE r ALTER x TYPE double precision")]);
+        let altered = (first == "TABLE t").then(|| admin.receive(1));
         for next in ["INSERT INTO r VALUES (2, 1234567.891)", "COMMIT"] {
             let shown = client.ask("SELECT x FROM r WHERE id = 1");
             assert_eq!(shown, format!("({read}); SELECT 1; ready T"), "{first}, before {next}");
             client.must(next);
         }
+        assert_eq!(altered.unwrap_or_else(|| admin.receive(1)), "ALTER TABLE; ready I");
         let stored = client.ask("SELECT x FROM r WHERE id = 2");
         assert_eq!(stored, format!("({written}); SELECT 1; ready I"), "{first}");
     }
@@ -365,24 +366,22 @@ fn so_does_one_whose_portal_is_described_as_well() {
     );
 }
 
-/// The worker is paused so that it gets the statements before it hears of the migration. Should it hear
-/// first, the answers are the same.
-/// A read that a migration's gate has stopped is in the same place: bound, and not yet admitted.
 #[test]
-fn a_block_moves_on_for_a_read_that_was_bound_before_its_table_was_made_anew() {
+fn a_block_keeps_the_columns_of_a_statement_from_when_it_is_parsed() {
     let (_cluster, mut admin, mut client) = start();
     admin.must("CREATE TABLE other (id int PRIMARY KEY)");
     client.must("TABLE other FOR UPDATE");
     client.must("BEGIN; INSERT INTO other VALUES (1)");
-    client.send(&[parse("", "SELECT * FROM t"), bind("", "", &[], 0), describe(b'P', "")]);
-    // If the migration comes first after all, the answers are the same.
-    sleep(Duration::from_millis(300));
-    admin.must("ALTER TABLE t RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, note text)");
-    let reply = client.exchange(&[execute("", 0), sync()], 1);
-    assert!(reply.contains("note") && reply.ends_with("SELECT 0; ready T"), "{reply}");
-    client.must("INSERT INTO t VALUES (7, 'new'); COMMIT");
+    assert_eq!(client.exchange(&[parse("", "SELECT * FROM t"), sync()], 1), "1; ready T");
+    let anew = "ALTER TABLE t RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, note text)";
+    admin.must("SET lock_timeout = 100");
+    assert!(admin.ask(anew).contains("ERROR 55P03"));
+    let reply = client.exchange(&[bind("", "", &[], 0), execute("", 0), sync()], 1);
+    assert!(reply.ends_with("SELECT 2; ready T"), "{reply}");
 }
 
+/// The worker is paused so that it gets the statements before it hears of the migration. Should it hear
+/// first, the answers are the same.
 #[test]
 fn literals_and_cursors_go_by_the_view_that_is_read() {
     let options = Options { voters: 1, workers: 3, ..Options::new(env!("CARGO_BIN_EXE_weir")) };

@@ -15,6 +15,12 @@ fn open_batch(client: &mut Client) {
     assert_eq!(client.step(run("UPDATE counters SET n = 0 WHERE id = 0")), "1; 2; UPDATE 0");
 }
 
+/// The same without a lock on the counters, so that they can be altered.
+fn open_batch_elsewhere(client: &mut Client) {
+    client.ask("CREATE TABLE IF NOT EXISTS elsewhere (id int PRIMARY KEY)");
+    assert_eq!(client.step(run("UPDATE elsewhere SET id = 0 WHERE id = 0")), "1; 2; UPDATE 0");
+}
+
 /// Reads counter 1 and writes counter 2, so that its batch loses to an increment.
 fn copy_counter() -> Frame {
     run("UPDATE counters SET n = (SELECT n FROM counters WHERE id = 1) WHERE id = 2 RETURNING n")
@@ -133,7 +139,7 @@ fn a_statement_that_was_parsed_in_the_batch_is_described_as_it_is_run_again() {
             1,
         );
         let batch = [batch.concat(), call(&format!("write {name}"), &[]), sync()];
-        open_batch(&mut a);
+        open_batch_elsewhere(&mut a);
         b.must(&format!("ALTER TABLE counters ADD {column} int DEFAULT 7"));
         b.must(INCREMENT);
         let reply = a.exchange(&batch, 1);
@@ -149,7 +155,7 @@ fn a_statement_that_was_parsed_in_the_batch_is_described_as_it_is_run_again() {
 fn a_statement_whose_old_columns_its_client_knows_must_be_prepared_again() {
     let (_cluster, mut a, mut b) = counters();
     a.exchange(&[parse("old", "SELECT * FROM counters WHERE id = 1"), sync()], 1);
-    open_batch(&mut a);
+    open_batch_elsewhere(&mut a);
     b.must("ALTER TABLE counters ADD c int");
     b.must(INCREMENT);
     let later = parse("later", "SELECT 1");

@@ -1,0 +1,115 @@
+//! The end of a transaction.
+
+use weir_exec::Due;
+use weir_log::Refusal;
+use weir_txn::commit::Committing;
+use weir_txn::follow::concurrent_change;
+use weir_txn::losses::Retry;
+use weir_txn::pace;
+use weir_types::{Error, Position, Result};
+
+use super::expired;
+use super::snapshot::Data;
+use crate::Session;
+
+impl Session {
+    /// Commits the transaction that a batch has opened.
+    pub async fn commit_implicit(&mut self) -> Result<()> {
+        if !self.in_implicit_transaction() {
+            return Ok(());
+        }
+        // The client may have taken its time since the last statement.
+        self.start_clock();
+        self.commit().await
+    }
+
+    /// About what it costs to pack the transaction's writes, or to undo and free them.
+    pub(crate) fn fuel_to_end(&self) -> u64 {
+        // That is about two units for each byte that they take.
+        2 * self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write) as u64
+    }
+
+    pub(crate) async fn commit(&mut self) -> Result<()> {
+        self.try_commit().await.inspect_err(|_| {
+            self.has_lost_block = self.in_block();
+            self.roll_back();
+        })
+    }
+
+    async fn try_commit(&mut self) -> Result<()> {
+        let _at_work = self.losses.at_work();
+        pace(self.fuel_to_end()).await;
+        if self.executor().is_some() && self.data().is_torn {
+            return Err(concurrent_change());
+        }
+        if self
+            .transaction
+            .as_ref()
+            .and_then(|open| open.data.as_ref())
+            .is_some_and(Data::has_written)
+        {
+            self.confirm_role().await?;
+        }
+        if self.executor().is_some_and(weir_exec::Transaction::has_deferred) {
+            Box::pin(self.check_references(Due::AtCommit)).await?;
+        }
+        let data = self.transaction.as_mut().and_then(|open| open.data.take());
+        if let Some(Data { provisional, draft, workspace, .. }) = &data {
+            provisional.account(draft.as_ref(), &workspace.transaction)?;
+        }
+        if let Some(data) = data.filter(Data::has_written) {
+            let position = self.commit_data(data).await?;
+            self.floor = self.floor.max(position);
+        }
+        self.transaction = None;
+        self.relation_locks.release();
+        self.lost_locks = Default::default();
+        self.note_present();
+        self.settings.end_transaction();
+        self.horizon = None;
+        Ok(())
+    }
+
+    async fn commit_data(&mut self, data: Data) -> Result<Position> {
+        let guard = self.guard.clone();
+        let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
+        let position = if let Some(load) = data.load {
+            load.commit(guard, data.workspace.observed(), self.relation_locks.take()).await?
+        } else if let Some(draft) = data.draft {
+            // Boxed, or every statement's future would have room for a migration's.
+            let transaction = Committing::new(data.workspace, self.now(), retry);
+            Box::pin(self.commit_migration(draft, transaction)).await.map_err(expired)?
+        } else {
+            let run = data.run(retry);
+            self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
+            self.losses.worked = data.worked;
+            let transaction = Committing::new(data.workspace, self.now(), retry);
+            let locks = &mut self.relation_locks;
+            transaction.commit((run, &mut self.losses), locks, &guard).await.map_err(expired)?
+        };
+        self.worker.metrics().writes.inc_by(data.writes);
+        Ok(position)
+    }
+
+    pub(super) async fn refused(&mut self, refusal: Refusal) -> Error {
+        if let Refusal::Conflict { at } = refusal {
+            // A client that tried again at once could get a snapshot from before its rival.
+            self.worker.catch_up(at).await;
+        }
+        expired(refusal.into())
+    }
+
+    pub(crate) fn roll_back(&mut self) {
+        self.end_reads();
+        if let Some(open) = self.transaction.take() {
+            // A batch may be run again, and keeps its weak locks so that its statements then mean the same.
+            if open.explicit || self.relation_locks.unlock().is_some() {
+                self.relation_locks.release();
+            }
+            self.note_present();
+            self.lost_time = Some(open.began);
+            self.settings = open.settings;
+            self.horizon = None;
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! DDL inside a transaction.
+//!
+//! At first it locks out only other DDL, so reads, writes and backfills go on, and its exclusive locks are taken at
+//! the commit. But once the transaction has touched the rows of a table that it changes, any other write would
+//! defeat it. So it then takes them at once, as it does for a table that one of its writes scans.
+
+use weir_plan::{LockMode, ObjectId, Relations};
+use weir_txn::commit::Committing;
+use weir_txn::follow::concurrent_change;
+use weir_txn::outcome::Outcome;
+use weir_txn::relation_locks::Patience;
+use weir_txn::schema::draft::{Draft, Request};
+use weir_txn::statement::{Binding, Prepared};
+use weir_types::{Error, Position, Result, SqlState};
+
+use super::expired;
+use crate::{Input, Session};
+
+/// The locks that `draft` needs before its commit, if its transaction uses `used`.
+fn early_locks(draft: &Draft, used: &Relations) -> Relations {
+    let mut wanted = draft.locks_to_publish();
+    // The few keys that a foreign key looks up are unlikely to change.
+    let used = Relations::from_iter(used.iter().filter(|(_, mode)| *mode != LockMode::RowShare));
+    let is_touched = |id: &ObjectId| matches!(id, ObjectId::Table(_)) && used.names(*id);
+    let touched = Vec::from_iter(wanted.ids().filter(is_touched));
+    if touched.is_empty() {
+        return Relations::default();
+    }
+    // A weaker lock would let readers in, who could then deadlock with its next statement.
+    let edited = draft.locks_to_stage().strong();
+    let altered = touched.into_iter().filter(|&id| edited.names(id));
+    wanted.extend(altered.map(|id| (id, LockMode::AccessExclusive)));
+    wanted
+}
+
+impl Session {
+    /// Adds a DDL statement to the transaction.
+    pub(crate) async fn stage(&mut self, request: Request) -> Result<()> {
+        self.ensure_snapshot().await?;
+        self.follow_schema().await?;
+        let (guard, now) = (self.guard.clone(), self.now());
+        let (migrations, _at_work) = (self.worker.migrations().clone(), self.losses.at_work());
+        guard.run(self.data().account_for_view_reads(now)).await.map_err(expired)?;
+        let (next, notices) = loop {
+            let data = self.data();
+            let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
+            let extended = guard.run(migrations.extend(draft, &request, now, &guard)).await;
+            let (next, notices) = self.confirm(extended).await?;
+            if self.secure_draft(&next).await? {
+                break (next, notices);
+            }
+            let step = guard.run(self.worker.latest()).await?;
+            let refreshed = self.refresh(step).await;
+            refreshed.map_err(|error| self.migration_lost(&next.locks_to_publish(), error))?;
+        };
+        let data = self.data();
+        let own = (data.draft.as_mut().expect("it has a draft"), &mut data.workspace.transaction);
+        let staged = guard.run(migrations.stage(next, own, &mut data.provisional, now)).await;
+        self.confirm(staged).await?;
+        self.notices.extend(notices);
+        Ok(())
+    }
+
+    /// Takes the locks that `draft` needs. Says whether it is still good, and need not be made again at a newer snapshot.
+    async fn secure_draft(&mut self, draft: &Draft) -> Result<bool> {
+        let staged = draft.locks_to_stage();
+        let mut has_waited = self.retake_lost_locks(&staged).await?;
+        let mut strong = early_locks(draft, &self.data().workspace.relations());
+        strong.extend(staged.strong().iter());
+        has_waited |= self.make_way(draft, &strong).await?;
+        if !has_waited && !self.relation_locks.try_share(&staged.weak()) {
+            self.wait_to_share(&staged.weak()).await?;
+        }
+        Ok(!has_waited && !self.data().changed_relations().conflicts_with(&staged))
+    }
+
+    /// Takes the locks that the transaction's DDL needs before a statement that uses `used`. Says whether there were any.
+    pub(super) async fn lock_for_draft(&mut self, used: &Relations) -> Result<bool> {
+        let wanted = early_locks(self.data().draft.as_ref().expect("it has a draft"), used);
+        self.lock_for_migration(&wanted).await
+    }
+
+    async fn lock_for_migration(&mut self, wanted: &Relations) -> Result<bool> {
+        if self.relation_locks.strong().covers(wanted) {
+            return Ok(false);
+        }
+        let draft = self.data().draft.clone().expect("it has a draft");
+        while self.make_way(&draft, wanted).await? {}
+        Ok(true)
+    }
+
+    async fn make_way(&mut self, draft: &Draft, wanted: &Relations) -> Result<bool> {
+        // The commits that it waits for may be held back by its precedence.
+        let drains = wanted.iter().any(|(_, mode)| mode > LockMode::ShareUpdateExclusive);
+        if drains && !self.relation_locks.strong().covers(wanted) {
+            self.losses.release(self.worker.stream());
+        }
+        let locks = &mut self.relation_locks;
+        let outcome = self.worker.migrations().make_way((draft, wanted), locks, &self.guard).await;
+        outcome.map_err(|error| self.migration_lost(wanted, error))
+    }
+
+    /// Runs a write of a transaction that has changed the schema. The tools that send migrations do not try again, so it
+    /// locks the tables that it scans, which it is likely to change next. If a writer was faster, the write is undone and run again.
+    pub(super) async fn write_in_migration(
+        &mut self,
+        statement: &Prepared,
+        binding: &Binding,
+        input: &Input,
+    ) -> Result<Outcome> {
+        let (saved, role) = (self.last_values.save(), self.role);
+        // Any role may set its own password.
+        let may_lock = self.catalog().roles().get(role).is_some_and(|role| role.superuser);
+        let transaction = &self.data().workspace.transaction;
+        let (start, used_before) = (transaction.savepoint(), transaction.tables());
+        let outcome = self.run_bound_write(binding, input).await?;
+        let scanned = self.data().workspace.transaction.tables_scanned();
+        let held = self.relation_locks.strong();
+        let is_exposed = |&id: &ObjectId| {
+            !held.conflicts_with(&Relations::from_iter([(id, LockMode::RowExclusive)]))
+        };
+        let exposed = scanned.iter().copied().map(ObjectId::Table).filter(is_exposed);
+        let wanted = Relations::from_iter(exposed.map(|id| (id, LockMode::AccessExclusive)));
+        if !may_lock || wanted.is_empty() {
+            return Ok(outcome);
+        }
+        // Only a table that is being written is worth a long wait.
+        let locked = self.relation_locks.lock(&wanted, false, Patience::OneRound);
+        match self.guard.run(locked).await {
+            Err(error) if error.code != SqlState::LOCK_NOT_AVAILABLE => return Err(error),
+            _ => {}
+        }
+        let step = self.guard.run(self.worker.latest()).await?;
+        if self.try_refresh(step).await? {
+            return Ok(outcome);
+        }
+        drop(outcome);
+        self.last_values.restore(&saved);
+        let transaction = &mut self.data().workspace.transaction;
+        let used = transaction.tables();
+        transaction.roll_back(&start);
+        transaction.forget_reads(&(&used - &used_before));
+        self.lock_for_migration(&wanted).await?;
+        let step = self.guard.run(self.worker.latest()).await?;
+        let refreshed = self.refresh(step).await;
+        refreshed.map_err(|error| self.migration_lost(&wanted, error))?;
+        let binding = self.admit(statement, Some(input)).await?;
+        self.run_bound_write(&binding, input).await
+    }
+
+    pub(super) async fn commit_migration(
+        &mut self,
+        draft: Draft,
+        transaction: Committing,
+    ) -> Result<Position> {
+        let (mut wanted, locks) = (draft.locks_to_publish(), self.relation_locks.take());
+        wanted.extend(locks.strong().iter());
+        let committed =
+            self.worker.migrations().commit(draft, transaction, locks, self.guard.clone());
+        let outcome = committed.await;
+        outcome.map_err(|error| self.migration_lost(&wanted, error))
+    }
+
+    /// Notes the locks that would have spared a migration its `error`, and gives that as it is to be reported.
+    fn migration_lost(&mut self, wanted: &Relations, error: Error) -> Error {
+        let is_deadlock = error.code == SqlState::DEADLOCK_DETECTED;
+        if is_deadlock || error.code == SqlState::SERIALIZATION_FAILURE {
+            self.lost_locks = wanted.iter().chain(self.relation_locks.strong().iter()).collect();
+        }
+        // A batch is run again.
+        if is_deadlock && !self.in_block() { concurrent_change() } else { error }
+    }
+
+    /// If a statement that uses `used` looks like the next try of a migration that has lost, takes all the
+    /// locks of that one together. Says whether it has.
+    pub(super) async fn retake_lost_locks(&mut self, used: &Relations) -> Result<bool> {
+        let writes = |(id, mode)| mode >= LockMode::RowExclusive && self.lost_locks.names(id);
+        if self.transaction.is_none() || !used.iter().any(writes) {
+            return Ok(false);
+        }
+        let head = self.worker.stream().head();
+        let wanted = std::mem::take(&mut self.lost_locks).existing_in(&head.state.catalog);
+        self.make_way(&Draft::new(&head), &wanted).await
+    }
+}

@@ -1,0 +1,131 @@
+//! The [read refresh](weir_txn::refresh) of an open transaction. Its savepoints, cursors, deferred checks and DDL come along.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_log::Step;
+use weir_plan::{Amendment, Catalog, ObjectId};
+use weir_txn::follow::concurrent_change;
+use weir_txn::refresh::Validation;
+use weir_txn::schema::draft::Draft;
+use weir_types::{Result, SqlState, TableId};
+
+use super::{Transaction, expired};
+use crate::Session;
+
+/// The drafts of a transaction's savepoints at a later step, and last its own.
+type Drafts = Vec<Option<Draft>>;
+
+impl Session {
+    /// Validates the transaction's reads so far, and moves its snapshot to the committed `step`. Its writes stay.
+    ///
+    /// Fails with `40001` if a row that it read or a relation that it used has changed. It can then go on at its old
+    /// snapshot, unless it is torn, in which case it can only end.
+    pub(crate) async fn refresh(&mut self, step: Arc<Step>) -> Result<()> {
+        let guard = self.guard.clone();
+        guard.run(Box::pin(self.move_to(step))).await.map_err(expired)
+    }
+
+    /// The same, but only says so if the transaction stays at its old snapshot and can go on there.
+    pub(crate) async fn try_refresh(&mut self, step: Arc<Step>) -> Result<bool> {
+        match self.refresh(step).await {
+            Err(it) if it.code == SqlState::SERIALIZATION_FAILURE && !self.data().is_torn => {
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    async fn move_to(&mut self, step: Arc<Step>) -> Result<()> {
+        if step.position <= self.data().workspace.step().position {
+            return Ok(());
+        }
+        let now = self.now();
+        self.data().account_for_view_reads(now).await?;
+        let mut whole = self.tables_of_cursors();
+        let open = self.transaction.as_mut().expect("a transaction is open");
+        let draft = open.data.as_ref().and_then(|data| data.draft.as_ref());
+        let drafts = match draft.is_some_and(Draft::has_skipped) {
+            true => self.guard.run_aside(|| open.drafts_at(&step)).await?,
+            false => open.drafts_at(&step)?,
+        };
+
+        let data = open.data.as_ref().expect("it has a snapshot");
+        // The early check of a constraint recorded no reads. It is repeated if it can be, and otherwise validated.
+        let repeats_checks =
+            data.draft.as_ref().is_some_and(|it| data.provisional.are_all_kept(it));
+        whole.extend(data.provisional.tables().filter(|_| !repeats_checks));
+        whole.retain(|&table| data.workspace.step().state.catalog.table(table).is_some());
+        // A rollback could bring back a version of the row that was made from the older one.
+        let (is_plain, has_savepoints) = (data.draft.is_none(), !open.savepoints.is_empty());
+        let may_redo = |it: &Amendment| is_plain && (!has_savepoints || it.revisions.len() == 1);
+        let validation = Validation { tables: &Vec::from_iter(whole), may_redo: &may_redo };
+        let amendments = data.workspace.validate(&step, &validation).await?;
+
+        self.floor = self.floor.max(step.position);
+        open.adopt(&step, drafts);
+        let data = self.data();
+        data.is_torn = true;
+        data.workspace.move_to(step.clone(), catalog_of(&data.draft, &step), amendments).await?;
+        if let Some(draft) = data.draft.as_ref().filter(|_| repeats_checks) {
+            data.provisional.repeat(draft, &data.workspace.transaction, now).await?;
+        }
+        data.is_torn = false;
+        Ok(())
+    }
+
+    /// The tables that its open cursors may yet read. Those stay at the old snapshot, so the two must not differ there.
+    fn tables_of_cursors(&mut self) -> BTreeSet<TableId> {
+        let is_open = self.data().workspace.transaction.has_open_query();
+        let relations =
+            self.portals.started().filter(|_| is_open).flat_map(|it| it.relations.ids());
+        let table = |id| if let ObjectId::Table(table) = id { Some(table) } else { None };
+        relations.filter_map(table).collect()
+    }
+}
+
+fn catalog_of(draft: &Option<Draft>, step: &Step) -> Arc<Catalog> {
+    draft.as_ref().map_or(&step.state.catalog, Draft::catalog).clone()
+}
+
+impl Transaction {
+    /// Its drafts at `step`. Fails if they would not come out the same there, or it has state that cannot move.
+    fn drafts_at(&self, step: &Arc<Step>) -> Result<Drafts> {
+        let data = self.data.as_ref().expect("it has a snapshot");
+        let transaction = &data.workspace.transaction;
+        // A cursor that stays behind would draw the same values from a sequence that only this transaction has.
+        let may_draw = transaction.has_open_query()
+            && data.draft.as_ref().is_some_and(Draft::makes_a_sequence);
+        if may_draw || data.is_torn || data.load.is_some() || !data.seen_later.is_empty() {
+            return Err(concurrent_change());
+        }
+        let present = transaction.savepoint();
+        let earlier = self.savepoints.iter().map(|it| (&it.draft, it.rows.as_ref()));
+        let (mut moved, mut last): (Drafts, Option<&Draft>) = (Vec::new(), None);
+        for (draft, rows) in earlier.chain([(&data.draft, Some(&present))]) {
+            let next = match (draft, last) {
+                (None, _) => None,
+                (Some(it), Some(last)) if Arc::ptr_eq(it.catalog(), last.catalog()) => {
+                    moved.last().cloned().flatten()
+                }
+                (Some(it), _) => Some(it.moved_to(step).ok_or_else(concurrent_change)?),
+            };
+            if rows.is_some_and(|it| !transaction.keeps_deferred_in(it, &catalog_of(&next, step))) {
+                return Err(concurrent_change());
+            }
+            moved.push(next);
+            last = draft.as_ref();
+        }
+        Ok(moved)
+    }
+
+    fn adopt(&mut self, step: &Step, mut drafts: Drafts) {
+        let data = self.data.as_mut().expect("it has a snapshot");
+        data.draft = drafts.pop().expect("the last is its own");
+        data.origin.move_to(step.state.catalog.clone());
+        for (savepoint, draft) in self.savepoints.iter_mut().zip(drafts) {
+            savepoint.rows.iter_mut().for_each(|rows| rows.move_to(catalog_of(&draft, step)));
+            savepoint.draft = draft;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Savepoints. A rollback to one undoes writes, DDL, settings and strong locks, but no read and no weak lock.
+
+use weir_txn::relation_locks::StrongHoldings;
+use weir_txn::schema::draft::Draft;
+use weir_types::{Error, Result, SqlState};
+
+use super::Transaction;
+use crate::Session;
+use crate::settings::Settings;
+
+const MAX_SAVEPOINTS: usize = 4096;
+/// About what one takes, with two copies of settings that are too small to have leases.
+const SAVEPOINT_BYTES: usize = 3 << 10;
+
+pub(super) struct Savepoint {
+    name: String,
+    settings: Settings,
+    read_only: bool,
+    pub rows: Option<weir_exec::Savepoint>,
+    pub draft: Option<Draft>,
+    loaded: bool,
+    locks: StrongHoldings,
+    _lease: Option<weir_types::Lease>,
+}
+
+impl Session {
+    pub(crate) fn savepoint(&mut self, name: &str) -> Result<()> {
+        let (settings, locks) = (self.settings.clone(), self.relation_locks.savepoint());
+        // The first few are free, so that they cannot fail while others have all the memory.
+        let is_free = self.block("SAVEPOINT")?.depth() < 8;
+        let _lease = (!is_free).then(|| self.budget().charge(SAVEPOINT_BYTES)).transpose()?;
+        let open = self.block("SAVEPOINT")?;
+        if open.savepoints.len() >= MAX_SAVEPOINTS {
+            let message = format!("a transaction can have at most {MAX_SAVEPOINTS} savepoints");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        open.savepoints.push(Savepoint {
+            name: name.to_owned(),
+            _lease,
+            settings,
+            read_only: open.read_only,
+            rows: open.data.as_ref().map(|data| data.workspace.transaction.savepoint()),
+            draft: open.data.as_ref().and_then(|data| data.draft.clone()),
+            loaded: open.data.as_ref().is_some_and(|data| data.load.is_some()),
+            locks,
+        });
+        Ok(())
+    }
+
+    pub(crate) fn release(&mut self, name: &str) -> Result<()> {
+        let open = self.block("RELEASE SAVEPOINT")?;
+        let depth = open.find_savepoint(name)?;
+        // Unlike a setting, `READ ONLY` ends with the savepoint that it was set in.
+        open.read_only = open.savepoints[depth].read_only;
+        open.savepoints.truncate(depth);
+        self.portals.release_to(depth);
+        Ok(())
+    }
+
+    /// What was read after the savepoint stays read: the client has seen it.
+    pub(crate) fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let open = self.block("ROLLBACK TO SAVEPOINT")?;
+        let index = open.find_savepoint(name)?;
+        open.savepoints.truncate(index + 1);
+        let savepoint = &open.savepoints[index];
+        if let Some(data) = &mut open.data {
+            data.draft = savepoint.draft.as_ref().map(Draft::without_spare_ids);
+            data.load.take_if(|_| !savepoint.loaded);
+            data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
+        }
+        (open.failed, open.read_only) = (false, savepoint.read_only);
+        let locks = savepoint.locks.clone();
+        self.settings = savepoint.settings.clone();
+        self.relation_locks.roll_back(&locks);
+        self.portals.close_from(index + 1);
+        Ok(())
+    }
+}
+
+impl Transaction {
+    /// How many savepoints there are.
+    pub(crate) fn depth(&self) -> usize {
+        self.savepoints.len()
+    }
+
+    fn find_savepoint(&self, name: &str) -> Result<usize> {
+        self.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(|| {
+            let message = format!("savepoint \"{name}\" does not exist");
+            Error::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+        })
+    }
+}

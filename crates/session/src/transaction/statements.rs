@@ -1,0 +1,134 @@
+//! Queries and writes inside a transaction.
+//!
+//! Until it writes, it takes a view's answer whenever that is true at the snapshot. Such an answer
+//! does not say which rows it rests on, so the first write [finds out](crate::view_reads).
+//! A view with a window of time answers by the log's clock, so a transaction computes it by its own.
+
+use tokio::time::Instant;
+use weir_exec::Due;
+use weir_expr::Context;
+use weir_txn::losses::Retry;
+use weir_txn::outcome::{Outcome, Rows};
+use weir_txn::statement::{Binding, Prepared};
+use weir_types::{Result, Value};
+
+use super::{depends_on_rows, expired};
+use crate::{Input, Session};
+
+impl Session {
+    pub(crate) async fn query_in_transaction(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+    ) -> Result<Rows> {
+        let is_first = self.pinned_catalog().is_none();
+        match statement.is_locking() {
+            true => self.ensure_snapshot().await?,
+            false => self.ensure_snapshot_to_read().await?,
+        }
+        let binding = self.admit(statement, None).await?;
+        self.check_only_reads(&binding)?;
+        let binding = binding.form(false).clone();
+        let context = Context::new(params, self.now());
+        let data = self.data();
+        let snapshot = data.workspace.step().position;
+        if !data.has_written()
+            && !data.view_reads.is_full()
+            && let Some(read) = &binding.view_read
+            && !read.goes_by_log()
+            && let Some((answer, room)) = self.read_view(read, params, snapshot).await?
+            && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
+        {
+            self.data().view_reads.push(&binding, params);
+            return answer.rows.map(|rows| Rows::cached(rows, room));
+        }
+        self.worker.metrics().one_off_reads.inc();
+        self.data().workspace.query(&binding, &context).await.map(Rows::streamed)
+    }
+
+    pub(crate) async fn write_in_transaction(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+    ) -> Result<Outcome> {
+        self.ensure_snapshot().await?;
+        let binding = self.admit(statement, Some(input)).await?;
+        match self.has_changed_catalog() {
+            true => Box::pin(self.write_in_migration(statement, &binding, input)).await,
+            false => self.run_bound_write(&binding, input).await,
+        }
+    }
+
+    pub(super) async fn run_bound_write(
+        &mut self,
+        binding: &Binding,
+        input: &Input,
+    ) -> Result<Outcome> {
+        let (guard, now) = (self.guard.clone(), self.now());
+        let _at_work = self.losses.at_work();
+        let (mut turn, began) = (self.grant.turn_to_write(), Instant::now());
+        let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
+        let data = self.data();
+        guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
+        data.writes += 1;
+        let write = async {
+            loop {
+                last_values.restore(&saved);
+                match data.workspace.write(binding, input, now).await {
+                    Err(error) => Box::pin(turn.wait_after(error)).await?,
+                    done => return done,
+                }
+            }
+        };
+        let result = guard.run(write).await;
+        self.note_work(began);
+        self.confirm(result).await
+    }
+
+    pub(crate) async fn set_constraints(&mut self, names: &[String], deferred: bool) -> Result<()> {
+        if self.transaction.is_none() {
+            self.warn_outside_block("SET CONSTRAINTS");
+            return Ok(());
+        }
+        self.ensure_snapshot().await?;
+        Box::pin(self.follow_schema()).await?;
+        self.data().workspace.transaction.set_constraints(names, deferred)?;
+        self.check_references(Due::Now).await
+    }
+
+    /// Checks the deferred foreign keys that are `due`.
+    pub(super) async fn check_references(&mut self, due: Due) -> Result<()> {
+        let (guard, began) = (self.guard.clone(), Instant::now());
+        let result = guard.run(self.data().workspace.transaction.check_references(due)).await;
+        self.note_work(began);
+        self.confirm(result).await
+    }
+
+    /// `result`, unless it is an error that a newer snapshot might not have given.
+    pub(super) async fn confirm<T>(&mut self, result: Result<T>) -> Result<T> {
+        match result {
+            // A constraint may have been broken only by rows that are gone by now.
+            Err(error) if depends_on_rows(&error) => {
+                let data = self.data();
+                let (validation, run) = (data.workspace.validation(), data.run(Retry::Ours));
+                let role = self.role;
+                self.losses.only_reads_some = self.data().workspace.only_reads_some(role);
+                // A batch is run again until this holds, which on a busy table takes precedence.
+                let refusal = match self.in_block() {
+                    true => self.worker.submit(validation).await,
+                    false => {
+                        let (losses, guard) = (&mut self.losses, &self.guard);
+                        self.worker.contend(validation, (run, Retry::Ours), losses, guard).await
+                    }
+                }
+                .err();
+                let conflict = self.refused(refusal.ok_or_else(|| error.clone())?).await;
+                if self.data().workspace.outlive_stored_tables().await {
+                    return Box::pin(self.confirm(Err(error))).await;
+                }
+                Err(conflict)
+            }
+            result => result.map_err(expired),
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! The last steps of a transaction: from its reads and writes to the log's verdict.
+//!
+//! Its locks have kept its relations from changing, but not the rest of the catalog. An index, a stored table or a
+//! pending constraint may have come since its snapshot. The leader then refuses the commit, which is
+//! [refreshed](crate::refresh), prepared again and sent again.
+//!
+//! A migration that is adding a constraint needs the writer's lock to end, so a transaction cannot wait for its
+//! outcome. If its rows break that constraint, it commits, and the same entry fails the migration, as its check would
+//! have done. An autocommit statement can let go of its locks, and so waits and is run again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_cluster::{Command, MigrationId, Submission, abridged};
+use weir_exec::{Lease, Recheck, Transaction};
+use weir_log::{Refusal, Step};
+use weir_plan::{Amendment, Catalog, Constraint, Read};
+use weir_types::{Error, Position, Result, SqlState};
+use weir_views::Keeping;
+
+use crate::follow::{self, MAX_ATTEMPTS};
+use crate::interrupt::Guard;
+use crate::losses::{Losses, Retry};
+use crate::refresh::Validation;
+use crate::relation_locks::RelationLocks;
+use crate::schema::draft::Draft;
+use crate::size::{check_restorable, check_rows, fits};
+use crate::workspace::Workspace;
+
+/// A commit that waits is refreshed this often. The log tells one row from another only for the last minute.
+pub const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A transaction that has run its last statement.
+pub struct Committing {
+    workspace: Workspace,
+    /// The value of `now()`.
+    now: i64,
+    retry: Retry,
+    /// What it makes of the schema, and what can stop the check of that.
+    draft: Option<Box<(Draft, Guard)>>,
+    /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
+    consequences: Option<Lease>,
+}
+
+/// How a transaction's rows meet the constraints that are being added.
+#[derive(Default)]
+struct Pending {
+    /// What the checks went by.
+    reads: Vec<Read>,
+    /// The migrations whose constraints they break, each with its error.
+    broken: BTreeMap<MigrationId, Error>,
+}
+
+/// Whether an autocommit statement can go to the log.
+#[expect(clippy::large_enum_variant, reason = "nearly every write is ready")]
+pub enum Readiness {
+    /// It can, as this.
+    Ready(Submission),
+    /// Its rows break a constraint that this migration is adding.
+    Awaits(MigrationId),
+}
+
+impl Committing {
+    /// `retry` says who would run the transaction again after a conflict.
+    pub fn new(workspace: Workspace, now: i64, retry: Retry) -> Committing {
+        Committing { workspace, now, retry, draft: None, consequences: None }
+    }
+
+    /// What it has read and written.
+    pub fn transaction(&self) -> &Transaction {
+        &self.workspace.transaction
+    }
+
+    /// Notes that the transaction commits `draft`.
+    pub fn will_publish(&mut self, draft: &Draft, guard: &Guard) {
+        draft.scanned.iter().for_each(|&table| self.transaction().assume_read(table));
+        self.draft = Some(Box::new((draft.clone(), guard.clone())));
+    }
+
+    /// Whether it has gone by more of the schema than its edits show.
+    pub fn has_used_schema(&self) -> bool {
+        !self.workspace.relations().is_empty()
+            || self.draft.as_deref().is_some_and(|(draft, _)| !draft.is_shown_by_its_edits())
+    }
+
+    /// Commits a transaction that has not changed the schema, and took `run` to make.
+    pub async fn commit(
+        mut self,
+        (run, losses): (Duration, &mut Losses),
+        locks: &mut RelationLocks,
+        guard: &Guard,
+    ) -> Result<Position> {
+        let worker = self.workspace.worker().clone();
+        let (mut attempts, mut is_first) = (0..MAX_ATTEMPTS, true);
+        loop {
+            let started = Instant::now();
+            let mut submission = guard.run(self.prepare(None)).await?;
+            locks.check_held()?;
+            submission.commands.extend(locks.unlock());
+            submission.reads_any_schema = true;
+            // If it has lost though its statements' reads hold, only the commit is repeated, and
+            // that here. So it may hold back the writers of a group whose maximum it looks up.
+            let (run, retry) = match std::mem::take(&mut is_first) {
+                true => (run, self.retry),
+                false => (started.elapsed(), Retry::Ours),
+            };
+            match worker.contend(submission, (run, retry), losses, guard).await {
+                Err(Refusal::Conflict { .. })
+                    if self.may_be_outdated() && attempts.next().is_some() => {}
+                // It has lost its locks, or a migration that it would have failed has ended.
+                Err(Refusal::Rejected(lost))
+                    if lost.code == SqlState::SERIALIZATION_FAILURE
+                        && attempts.next().is_some() =>
+                {
+                    Box::pin(follow::latest(worker.stream())).await?;
+                }
+                verdict => return Ok(verdict?),
+            }
+            let head = worker.stream().head();
+            Box::pin(self.refresh(&head, head.state.catalog.clone())).await?;
+        }
+    }
+
+    /// Whether a conflict may be the doing of a migration or a stored table, and not of a row that its statements read.
+    fn may_be_outdated(&self) -> bool {
+        let head = self.workspace.worker().stream().head();
+        self.consequences.is_some()
+            || head.state.catalog.version() != self.workspace.step().state.catalog.version()
+            || head.state.pending_constraints().next().is_some()
+    }
+
+    /// Moves the transaction to `step`, where it will leave `catalog`. Fails if anything that it went by has changed.
+    pub async fn refresh(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
+        let is_plain = self.draft.is_none();
+        let validation = Validation { tables: &[], may_redo: &|_| is_plain };
+        let amendments = self.workspace.validate(step, &validation).await?;
+        if let Some((draft, guard)) = self.draft.as_deref() {
+            let check = || draft.check_unshown(step);
+            if draft.has_skipped() { Box::pin(guard.run_aside(check)).await? } else { check()? }
+        }
+        self.workspace.move_to(step.clone(), catalog, amendments).await
+    }
+
+    /// What the log is to be sent for an autocommit statement, unless that must wait for a migration.
+    pub async fn prepare_alone(&mut self) -> Result<Readiness> {
+        let pending = self.meet_pending(None).await?;
+        match pending.broken.keys().next() {
+            Some(&id) => Ok(Readiness::Awaits(id)),
+            None => self.submission(pending).await.map(Readiness::Ready),
+        }
+    }
+
+    /// What the log is to be sent for a transaction. It has met the constraints of its `own` migration already.
+    pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Submission> {
+        let pending = self.meet_pending(own).await?;
+        self.submission(pending).await
+    }
+
+    async fn meet_pending(&self, own: Option<MigrationId>) -> Result<Pending> {
+        let (state, mut pending) = (&self.workspace.step().state, Pending::default());
+        let others = Vec::from_iter(state.pending_constraints().filter(|(id, _)| Some(*id) != own));
+        for (id, constraint) in others {
+            match self.recheck(constraint).await? {
+                Recheck::Holds(more) => pending.reads.extend(more),
+                Recheck::Broken(error) => _ = pending.broken.entry(id).or_insert(abridged(&error)),
+            }
+        }
+        Ok(pending)
+    }
+
+    async fn submission(&mut self, Pending { mut reads, broken }: Pending) -> Result<Submission> {
+        let state = self.workspace.step().state.clone();
+        let mut submission = self.workspace.submission();
+        // Only its own catalog has the tables and columns that it makes.
+        let catalog = self.transaction().catalog();
+        check_rows(&submission.changes, catalog, &state.placement)?;
+        check_restorable(&submission.changes, catalog, &state.placement)?;
+        let read_by_statements = submission.reads.len();
+        submission.reads.append(&mut reads);
+        submission.commands.extend(broken.into_iter().map(|(id, why)| Command::Abort(id, why)));
+        // The leader would redo an update without regard to a constraint that is not published.
+        let is_free = |amendment: &Amendment| {
+            !state.pending_constraints().any(|(_, c)| may_break(amendment, c))
+        };
+        submission.amendments.retain(is_free);
+        if submission
+            .changes
+            .iter()
+            .any(|change| !state.catalog.derived_from(change.table).is_empty())
+        {
+            // The last attempt's rows are gone.
+            self.consequences = None;
+            let backfilled = state.backfilled();
+            let (transaction, changes) = (self.transaction(), &submission.changes);
+            let worker = self.workspace.worker();
+            let mut consequences = match worker.views().keeping() {
+                Keeping::Suspended => transaction.suspension(changes),
+                _ => Box::pin(transaction.consequences(changes, None, &backfilled)).await?,
+            };
+            // The log's limits are on all of it, and a stored table must not fail a write that fits by itself.
+            if !fits(changes, &submission.reads, &consequences, &state) {
+                consequences = transaction.suspension(changes);
+            }
+            worker.charge_for(&mut consequences, changes.len(), self.workspace.step());
+            self.consequences = Some(crate::upkeep::attach(&mut submission, consequences));
+        }
+        // The leader drops every read of a row that it redoes, and an amendment answers only for those of
+        // its own statements. A row that a recheck or the upkeep of a stored table went by must not change.
+        let read_since = &submission.reads[read_by_statements..];
+        submission.amendments.retain(|amendment| !is_read(amendment, read_since, &state.catalog));
+        Ok(submission)
+    }
+
+    async fn recheck(&self, constraint: &Constraint) -> Result<Recheck> {
+        let mut tables = constraint.tables(&self.workspace.step().state.catalog);
+        match tables.any(|table| self.transaction().has_written(table)) {
+            true => Box::pin(self.transaction().recheck(constraint, self.now)).await,
+            false => Ok(Recheck::Holds(Vec::new())),
+        }
+    }
+}
+
+fn may_break(amendment: &Amendment, constraint: &Constraint) -> bool {
+    let mut assignments = amendment.revisions.iter().flat_map(|r| r.assignments.iter().flatten());
+    amendment.table == constraint.table()
+        && assignments.any(|(column, _)| constraint.columns().contains(column))
+}
+
+/// Whether one of `reads` names the row of `amendment`.
+fn is_read(amendment: &Amendment, reads: &[Read], catalog: &Catalog) -> bool {
+    let primary = catalog.table(amendment.table).map(|table| table.primary);
+    reads.iter().any(|read| {
+        matches!(read, Read::Key(index, key) if Some(*index) == primary && *key == amendment.key)
+    })
+}

@@ -1,0 +1,54 @@
+//! Read refresh: moving a transaction's snapshot forward, with its writes, when nothing that it went by has changed.
+//!
+//! The transaction then cannot be told from one that began at the later snapshot. The term is CockroachDB's.
+
+use weir_log::{Refusal, Step};
+use weir_plan::{Amendment, Read, Relations};
+use weir_types::{Result, TableId};
+
+use crate::follow::concurrent_change;
+use crate::workspace::Workspace;
+
+/// What must hold for a refresh, besides the reads that the workspace has recorded.
+pub struct Validation<'a> {
+    /// Tables in which no row may have changed.
+    pub tables: &'a [TableId],
+    /// Whether a simple update may be redone on a newer row, instead of being validated.
+    pub may_redo: &'a (dyn Fn(&Amendment) -> bool + Sync),
+}
+
+impl Workspace {
+    /// Fails with `40001` if the catalog at `step` gives another meaning to a statement that it has run.
+    pub fn check_relations(&self, step: &Step) -> Result<()> {
+        let (known, latest) = (&self.step().state.catalog, &step.state.catalog);
+        let is_changed = known.version() != latest.version()
+            && Relations::changed(known, latest).conflicts_with(&self.relations());
+        if is_changed { Err(concurrent_change()) } else { Ok(()) }
+    }
+
+    /// Fails with `40001` unless the transaction would have done and seen the same at the committed `step`.
+    /// Gives the updates that [`move_to`](Self::move_to) must redo there.
+    pub async fn validate(&self, step: &Step, also: &Validation<'_>) -> Result<Vec<Amendment>> {
+        self.check_relations(step)?;
+        let mut may_outlive = true;
+        loop {
+            let mut amendments = self.transaction.amendments_valid_in(&step.state.catalog);
+            amendments.retain(|it| (also.may_redo)(it) && !also.tables.contains(&it.table));
+            let mut validation = self.validation_besides(&amendments);
+            validation.reads.extend(also.tables.iter().copied().map(Read::Table));
+            if validation.reads.is_empty() {
+                return Ok(amendments);
+            }
+            // The verdict is from after `step`, so the reads hold there too.
+            let Err(refusal) = self.worker().submit(validation).await else {
+                return Ok(amendments);
+            };
+            let Refusal::Conflict { at } = refusal else { return Err(refusal.into()) };
+            // A client that tried again at once could get a snapshot from before its rival.
+            self.worker().catch_up(at).await;
+            if !(std::mem::take(&mut may_outlive) && self.outlive_stored_tables().await) {
+                return Err(refusal.into());
+            }
+        }
+    }
+}

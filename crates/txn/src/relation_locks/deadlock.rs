@@ -1,0 +1,70 @@
+//! Finds cycles of waits that pass through a lock on a relation.
+//!
+//! Weak locks never conflict, so each such cycle has a transaction with a request in the log. Only those look
+//! for one, by asking every worker who is waiting. They all rank the cycle alike, so exactly one gives way.
+
+use std::collections::BTreeSet;
+
+use weir_cluster::{StrongLocks, SubmissionId};
+use weir_types::{Error, SqlState};
+
+use super::table::{Awaited, Holder, holders};
+use crate::Gateway;
+
+/// Whether the transaction `id`, which is waiting, is the one that must give way in a deadlock.
+pub(super) async fn must_yield(gateway: &Gateway, id: SubmissionId) -> bool {
+    let locks = || gateway.stream().head().state.locks.clone();
+    locks().of(id).is_some() && victim(id, &holders(gateway, true).await, &locks()) == Some(id)
+}
+
+pub(super) fn detected() -> Error {
+    Error::new(SqlState::DEADLOCK_DETECTED, "deadlock detected")
+        .with_detail("This transaction waited for another that was waiting for one of its locks.")
+}
+
+/// Who gives way, if `start` is in a cycle. First comes a migration that the cluster can run again, then a
+/// transaction's migration, and only then a client's own lock. Among equals it is the youngest.
+pub(super) fn victim(
+    start: SubmissionId,
+    waiters: &[Holder],
+    locks: &StrongLocks,
+) -> Option<SubmissionId> {
+    let ahead = reachable(start, waiters, |from, to| waits_for(from, to, locks));
+    let behind = reachable(start, waiters, |to, from| waits_for(from, to, locks));
+    let in_cycle = |id| ahead.contains(id) && behind.contains(id);
+    let requests = locks.all().iter().filter(|request| in_cycle(&request.owner));
+    let last =
+        requests.max_by_key(|it| (it.publishes.is_some() && it.held.is_empty(), !it.is_explicit));
+    Some(last?.owner)
+}
+
+/// The waiters to which a path of at least one edge leads from `start`.
+fn reachable(
+    start: SubmissionId,
+    waiters: &[Holder],
+    has_edge: impl Fn(&Holder, &Holder) -> bool,
+) -> BTreeSet<SubmissionId> {
+    let mut unvisited = Vec::from_iter(waiters.iter().find(|waiter| waiter.id == start));
+    let mut reached = BTreeSet::new();
+    while let Some(from) = unvisited.pop() {
+        let next = waiters.iter().filter(|to| to.id != from.id && has_edge(from, to));
+        unvisited.extend(next.filter(|to| reached.insert(to.id)));
+    }
+    reached
+}
+
+/// A drain ends by itself, so those whom it holds back do not count as waiting for its owner.
+fn waits_for(waiter: &Holder, other: &Holder, locks: &StrongLocks) -> bool {
+    match &waiter.awaited {
+        None => false,
+        Some(Awaited::Weak(wanted)) => wanted.conflicts_with(&other.strong),
+        Some(Awaited::Strong) => locks.of(waiter.id).is_some_and(|request| {
+            request.wanted.conflicts_with(&other.weak)
+                || request.wanted.conflicts_with(&other.strong)
+        }),
+        Some(Awaited::Migration(id)) => {
+            locks.of(other.id).is_some_and(|it| it.publishes == Some(*id))
+        }
+        Some(Awaited::Sessions(pids)) => pids.contains(&other.pid),
+    }
+}

@@ -1,0 +1,249 @@
+//! Takes strong locks: queues behind other strong ones in the log, then drains the workers in [rounds](super::rounds).
+//!
+//! Only the transaction that wants the lock sends messages, one to each worker in a closed round, and in
+//! an open one only to those with stragglers. A worker that is silent is waited for until its lease has run out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use weir_cluster::{Command, LockRequest, Submission, WorkerId};
+use weir_log::{Refusal, Step};
+use weir_net::CallError;
+use weir_plan::{LockMode, Relations};
+use weir_types::{Error, Position, Result, SqlState};
+
+use super::rounds::Round;
+use super::table::{AwaitDrained, Awaited};
+use super::{DEADLOCK_TIMEOUT, LEASE, RelationLocks, StrongHoldings, deadlock};
+use crate::follow::{self, harmless};
+
+/// How much longer than it was asked to wait a worker may take to reply, while newcomers are held back.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same, while they are not, and for `NOWAIT`, which has no second try.
+const LONG_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause before a worker that could not be reached is asked again.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// How long a transaction waits for strong locks before it fails with `55P03`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Patience {
+    /// Not at all.
+    NoWait,
+    /// For one closed round.
+    OneRound,
+    /// Until it is stopped.
+    Unlimited,
+}
+
+impl RelationLocks {
+    /// Takes the strong locks `wanted`, which a client has asked for if they are `explicit`. Safe to cancel.
+    ///
+    /// To break a deadlock, a migration may give up its locks for a moment. Its reads must be validated afterwards.
+    pub async fn lock(
+        &mut self,
+        wanted: &Relations,
+        is_explicit: bool,
+        patience: Patience,
+    ) -> Result<()> {
+        assert!(wanted.weak().is_empty(), "weak locks are shared");
+        self.check_held()?;
+        let is_explicit = is_explicit || self.strong.is_explicit;
+        if !self.strong.relations.covers(wanted) {
+            let gateway = self.gateway.clone();
+            let table = gateway.lock_table();
+            table.list((self.id, self.pid), gateway.stream().head().position);
+            self.is_listed = true;
+            let _waiting = table.wait(self.id, Awaited::Strong);
+            let (wanted, silent_since) = (wanted.clone(), BTreeMap::new());
+            let mut drain = Drain { locks: self, wanted, is_explicit, patience, silent_since };
+            let granted = Box::pin(drain.run()).await.map_err(harmless)?;
+            table.set_strong(self.id, &granted);
+            self.strong.relations = granted;
+        }
+        self.strong.is_explicit = is_explicit;
+        Ok(())
+    }
+
+    /// The error of `NOWAIT` for the locks `wanted`.
+    pub fn not_available(&self, wanted: &Relations) -> Error {
+        let catalog = self.gateway.stream().head().state.catalog.clone();
+        let name = wanted.ids().find_map(|id| catalog.object(id)).map_or("", |it| it.name());
+        let message = format!("could not obtain lock on relation \"{name}\"");
+        Error::new(SqlState::LOCK_NOT_AVAILABLE, message)
+    }
+}
+
+/// One wait for strong locks.
+struct Drain<'a> {
+    locks: &'a mut RelationLocks,
+    wanted: Relations,
+    is_explicit: bool,
+    patience: Patience,
+    /// When each worker that did not reply to its last call was first called in vain.
+    silent_since: BTreeMap<WorkerId, Instant>,
+}
+
+impl Drain<'_> {
+    /// Gives all the strong locks that the transaction then holds.
+    async fn run(&mut self) -> Result<Relations> {
+        if self.patience == Patience::NoWait {
+            self.locks.gateway.latest().await?;
+        }
+        let mut round = Round::FIRST;
+        loop {
+            round = match self.play(round).await {
+                Ok(Some(next)) => next,
+                Ok(None) => return Ok(self.all()),
+                Err(error) if error.code == SqlState::DEADLOCK_DETECTED && self.step_back() => {
+                    Round::FIRST
+                }
+                Err(error) => return Err(error),
+            };
+        }
+    }
+
+    /// Plays one round and gives the next, unless the locks have been granted.
+    async fn play(&mut self, mut round: Round) -> Result<Option<Round>> {
+        match round {
+            Round::Closed { length } => {
+                self.queue().await?;
+                let Some(closed) = self.post(&round).await? else { return Ok(Some(round)) };
+                let mut busy = Vec::new();
+                if self.wanted.iter().any(|(_, mode)| mode > LockMode::ShareUpdateExclusive) {
+                    let head = self.locks.gateway.stream().head();
+                    let workers = Vec::from_iter(head.state.placement.workers.keys().copied());
+                    let times = match self.patience {
+                        Patience::NoWait => (Duration::ZERO, LONG_REPLY_TIMEOUT),
+                        _ => (length, REPLY_TIMEOUT),
+                    };
+                    busy = self.find_busy(&workers, (closed, Position(u64::MAX)), times).await;
+                }
+                Ok(Some(round.next(busy)))
+            }
+            Round::Open { .. } if self.patience != Patience::Unlimited => {
+                Err(self.locks.not_available(&self.wanted))
+            }
+            Round::Open { .. } => {
+                let Some(opened) = self.post(&round).await? else { return Ok(Some(round)) };
+                self.locks.gateway.metrics().relation_lock_waits.inc();
+                while let Round::Open { stragglers, .. } = &round {
+                    if deadlock::must_yield(&self.locks.gateway, self.locks.id).await {
+                        return Err(deadlock::detected());
+                    }
+                    let times = (DEADLOCK_TIMEOUT, LONG_REPLY_TIMEOUT);
+                    let busy = self.find_busy(stragglers, (opened, opened), times).await;
+                    if busy.iter().any(|worker| self.silent_since.contains_key(worker)) {
+                        sleep(RETRY_AFTER).await;
+                    }
+                    round = round.next(busy);
+                }
+                Ok(Some(round))
+            }
+            Round::Granted => Ok(self.post(&round).await?.is_none().then_some(Round::FIRST)),
+        }
+    }
+
+    /// Waits until no other transaction's strong locks are in the way.
+    async fn queue(&mut self) -> Result<()> {
+        let (id, wanted) = (self.locks.id, self.wanted.clone());
+        // Nobody can be waiting for one that holds nothing, so it can safely let earlier requests go first.
+        let is_in_line = self.locks.is_empty() && self.locks.publishes.is_none();
+        let is_free = |step: &Step| {
+            let locks = &step.state.locks;
+            let mut earlier = locks.all().iter().take_while(|request| request.owner != id);
+            let is_behind = is_in_line && earlier.any(|it| wanted.conflicts_with(&it.wanted));
+            !is_behind && !locks.others(id).any(|request| request.excludes(&wanted))
+        };
+        if is_free(&self.locks.gateway.stream().head()) {
+            return Ok(());
+        } else if self.patience != Patience::Unlimited {
+            return Err(self.locks.not_available(&wanted));
+        }
+        self.post(&Round::Open { stragglers: Vec::new(), next_length: Duration::ZERO }).await?;
+        let free = follow::until(self.locks.gateway.stream(), is_free);
+        self.locks.wait(Awaited::Strong, free).await.map(drop)
+    }
+
+    /// Has a migration ask anew for the locks that it holds, which lets through those who wait for them.
+    /// Says whether there were any that it could give up.
+    fn step_back(&mut self) -> bool {
+        let can_yield = !self.is_explicit && !self.locks.strong().is_empty();
+        if can_yield {
+            self.wanted = self.all();
+            self.locks.roll_back(&StrongHoldings::default());
+        }
+        can_yield
+    }
+
+    fn all(&self) -> Relations {
+        self.wanted.iter().chain(self.locks.strong().iter()).collect()
+    }
+
+    /// Tells the log of `round`. Gives its position, or `None` if another request got there first.
+    async fn post(&mut self, round: &Round) -> Result<Option<Position>> {
+        self.locks.check_held()?;
+        let RelationLocks { gateway, id, publishes, .. } = &*self.locks;
+        let (stream, submission_id) = (gateway.stream(), gateway.stream().next_id());
+        let (held, wanted) = match round {
+            Round::Granted => (self.all(), Relations::default()),
+            _ => (self.locks.strong().clone(), self.wanted.clone()),
+        };
+        let request = LockRequest {
+            owner: *id,
+            turn: submission_id.sequence << 16,
+            worker: gateway.endpoint().address().clone(),
+            held,
+            wanted,
+            is_draining: matches!(round, Round::Closed { .. }),
+            is_explicit: self.is_explicit,
+            publishes: *publishes,
+        };
+        let empty = Submission::new(submission_id, stream.head().position);
+        match stream.submit(Submission { commands: vec![Command::Lock(request)], ..empty }).await {
+            Ok(position) => follow::reach(stream, position).await.map(|_| Some(position)),
+            Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
+                follow::latest(stream).await.map(|_| None)
+            }
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// Those of `workers` that still have a transaction in the way after `patience`, or are silent within their lease.
+    async fn find_busy(
+        &mut self,
+        workers: &[WorkerId],
+        (after, began_before): (Position, Position),
+        (patience, reply_timeout): (Duration, Duration),
+    ) -> Vec<WorkerId> {
+        let (gateway, asked) = (&self.locks.gateway, Instant::now());
+        let placement = gateway.stream().head().state.placement.clone();
+        let (owner, wanted, silent_since) = (self.locks.id, &self.wanted, &self.silent_since);
+        let ask = async |worker: WorkerId| {
+            // One that is down may be far behind, and can begin no transaction until it has caught up.
+            let after = if placement.is_up(worker) { after } else { Position::default() };
+            let request =
+                AwaitDrained { owner, wanted: wanted.clone(), after, began_before, patience };
+            let (address, timeout) = (placement.address(worker), patience + reply_timeout);
+            let is_drained = match gateway.endpoint().call(address, request, timeout).await {
+                // Its transactions have ended with its process.
+                Err(CallError::NotListening) => Some(true),
+                reply => reply.ok().flatten(),
+            };
+            let since = silent_since.get(&worker).copied().into_iter();
+            let since = since.chain(gateway.lock_table().down_since(worker)).min();
+            (worker, is_drained, since.is_some_and(|since| since.elapsed() >= LEASE))
+        };
+        let members = workers.iter().copied().filter(|it| placement.workers.contains_key(it));
+        let mut busy = Vec::new();
+        for (worker, is_drained, has_expired) in join_all(Vec::from_iter(members.map(ask))).await {
+            match is_drained {
+                Some(_) => _ = self.silent_since.remove(&worker),
+                None => _ = self.silent_since.entry(worker).or_insert(asked),
+            }
+            busy.extend((!is_drained.unwrap_or(has_expired)).then_some(worker));
+        }
+        busy
+    }
+}

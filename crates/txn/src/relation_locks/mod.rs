@@ -1,0 +1,232 @@
+//! Locks on tables, views and sequences, by which transactions and migrations wait for each other.
+//!
+//! Reads and writes take *weak* locks. Those never conflict with each other, so each is only an entry in its
+//! own worker's [table], and costs no message. Migrations, `TRUNCATE` and `LOCK` take *strong* locks, which
+//! are in the log, and are granted once every worker has been [drained](drain) of the weak ones in their way.
+//!
+//! No answer rests on a lock. A commit names the relations that it used, and the leader refuses it if one
+//! has changed. Locks only make that refusal rare: it takes a worker that is silent for a whole [`LEASE`].
+
+mod deadlock;
+mod drain;
+mod rounds;
+mod table;
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use weir_cluster::{Command, MigrationId, SubmissionId};
+use weir_plan::{LockMode, Relations};
+use weir_types::{Error, Result, SqlState};
+
+pub use self::drain::Patience;
+pub use self::rounds::FIRST_ROUND;
+pub(crate) use self::table::serve;
+pub use self::table::{Awaited, Holder, LockTable, holders};
+use crate::Gateway;
+use crate::follow::{self, harmless};
+
+/// How long a worker keeps its locks once it is silent, or marked down.
+pub const LEASE: Duration = Duration::from_secs(10);
+/// How long a transaction waits before it looks for a deadlock, and then between its looks.
+const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the end of a transaction waits for the log to take back its strong locks.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The locks of one transaction after another. Dropping it releases them.
+pub struct RelationLocks {
+    gateway: Gateway,
+    pid: i32,
+    id: SubmissionId,
+    /// Whether the worker's table has an entry for `id`.
+    is_listed: bool,
+    weak: Relations,
+    strong: StrongHoldings,
+    /// The running migration that it is about to publish.
+    publishes: Option<MigrationId>,
+    /// The last transaction that held locks.
+    previous: Option<SubmissionId>,
+}
+
+/// The strong locks that a transaction has been granted.
+#[derive(Clone, Default)]
+pub struct StrongHoldings {
+    relations: Relations,
+    /// Whether its client has asked for any of them.
+    is_explicit: bool,
+}
+
+impl RelationLocks {
+    /// No locks yet, for the session that clients know as `pid`. Weir's own jobs have 0.
+    pub fn new(gateway: &Gateway, pid: i32) -> RelationLocks {
+        let (id, (weak, strong, publishes, previous)) =
+            (gateway.stream().next_id(), Default::default());
+        RelationLocks {
+            gateway: gateway.clone(),
+            pid,
+            id,
+            is_listed: false,
+            weak,
+            strong,
+            publishes,
+            previous,
+        }
+    }
+
+    /// Hands the locks over, and leaves none.
+    pub fn take(&mut self) -> RelationLocks {
+        std::mem::replace(self, RelationLocks::new(&self.gateway, self.pid))
+    }
+
+    /// What others know the transaction by. It changes with each [release](Self::release).
+    pub fn id(&self) -> SubmissionId {
+        self.id
+    }
+
+    /// Whether it holds no lock.
+    pub fn is_empty(&self) -> bool {
+        self.weak.is_empty() && self.strong.relations.is_empty()
+    }
+
+    /// The weak locks that it holds.
+    pub fn weak(&self) -> &Relations {
+        &self.weak
+    }
+
+    /// The strong locks that it holds.
+    pub fn strong(&self) -> &Relations {
+        &self.strong.relations
+    }
+
+    /// Takes the weak locks `wanted` if that needs no wait, and says whether it has.
+    pub fn try_share(&mut self, wanted: &Relations) -> bool {
+        if self.weak.covers(wanted) {
+            return true;
+        }
+        let is_granted = self.table().try_share((self.id, self.pid), wanted, self.gateway.stream());
+        if is_granted {
+            self.is_listed = true;
+            self.weak.extend(wanted.iter());
+        }
+        is_granted
+    }
+
+    /// Takes the weak locks `wanted`. Safe to cancel.
+    pub async fn share(&mut self, wanted: &Relations) -> Result<()> {
+        while !self.try_share(wanted) {
+            let (id, held) = (self.id, &self.weak);
+            let free = follow::until(self.gateway.stream(), |step| {
+                table::may_share((id, held), wanted, &step.state.locks)
+            });
+            self.wait(Awaited::Weak(wanted.clone()), free).await.map_err(harmless)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the end of a running migration. Safe to cancel.
+    pub async fn outlast(&self, id: MigrationId) -> Result<()> {
+        self.wait(Awaited::Migration(id), follow::outlast(self.gateway.stream(), id)).await
+    }
+
+    /// Awaits `work`, which waits for others. Fails with `40P01` if that closes a cycle of waits, and this
+    /// is the transaction to give way.
+    pub async fn wait<T>(
+        &self,
+        awaited: Awaited,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let _waiting = self.table().wait(self.id, awaited);
+        self.gateway.metrics().relation_lock_waits.inc();
+        let deadlocked = async {
+            loop {
+                sleep(DEADLOCK_TIMEOUT).await;
+                if deadlock::must_yield(&self.gateway, self.id).await {
+                    return deadlock::detected();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            error = Box::pin(deadlocked) => Err(error),
+        }
+    }
+
+    /// Notes that its strong locks are for the publication of a running migration.
+    pub fn will_publish(&mut self, id: MigrationId) {
+        self.publishes = Some(id);
+    }
+
+    /// Takes note if the cluster has taken its strong locks away, as it does when their worker is down.
+    /// That fails a transaction whose client had asked for them.
+    pub fn check_held(&mut self) -> Result<()> {
+        if self.strong.relations.is_empty() || self.has_request() {
+            return Ok(());
+        }
+        if self.strong.is_explicit {
+            let message = "the transaction lost its locks while its worker was down";
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
+        self.roll_back(&StrongHoldings::default());
+        Ok(())
+    }
+
+    /// The command by which a commit ends its strong locks, and shows that it still had them.
+    pub fn unlock(&self) -> Option<Command> {
+        let has_any = !self.strong.relations.is_empty() || self.is_listed && self.has_request();
+        has_any.then_some(Command::Unlock(self.id))
+    }
+
+    /// Its strong locks, for a savepoint.
+    pub fn savepoint(&self) -> StrongHoldings {
+        self.strong.clone()
+    }
+
+    /// Gives up the strong locks that it has taken since `savepoint`.
+    pub fn roll_back(&mut self, savepoint: &StrongHoldings) {
+        let kept = self.strong.relations.intersection(&savepoint.relations);
+        if kept != self.strong.relations {
+            self.table().set_strong(self.id, &kept);
+        }
+        self.strong = StrongHoldings { relations: kept, is_explicit: savepoint.is_explicit };
+    }
+
+    /// Keeps only a reader's lock on each of its relations. The transaction must have written no rows.
+    pub fn stop_writing(&mut self) {
+        self.weak = self.weak.ids().map(|id| (id, LockMode::AccessShare)).collect();
+        self.table().set_weak(self.id, &self.weak);
+    }
+
+    /// Releases every lock. Other workers learn a moment later that the strong ones are free.
+    pub fn release(&mut self) {
+        if std::mem::take(&mut self.is_listed) {
+            self.table().remove(self.id);
+            (self.weak, self.strong, self.publishes) = Default::default();
+            self.previous = Some(std::mem::replace(&mut self.id, self.gateway.stream().next_id()));
+        }
+    }
+
+    /// Gives the log a moment to take back the strong locks that it has last released.
+    pub async fn until_released(&mut self) {
+        let Some(id) = self.previous.take() else { return };
+        let stream = self.gateway.stream();
+        if stream.head().state.locks.of(id).is_some() {
+            let released = follow::until(stream, |step| step.state.locks.of(id).is_none());
+            let _ = Box::pin(timeout(RELEASE_TIMEOUT, released)).await;
+        }
+    }
+
+    fn has_request(&self) -> bool {
+        self.gateway.stream().head().state.locks.of(self.id).is_some()
+    }
+
+    fn table(&self) -> &LockTable {
+        self.gateway.lock_table()
+    }
+}
+
+impl Drop for RelationLocks {
+    fn drop(&mut self) {
+        self.release();
+    }
+}

@@ -1,0 +1,251 @@
+//! One worker's table of the transactions that hold locks on relations, and what others may ask of it.
+//!
+//! A weak lock is granted by the stream's head, which is read while the table is locked. So once the head has a
+//! drain and the table has no holder in its way, there can be none until the drain ends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+use weir_cluster::{
+    Command, LockRequest, MigrationId, Placement, StrongLocks, SubmissionId, WorkerId,
+};
+use weir_log::Stream;
+use weir_net::Request;
+use weir_plan::Relations;
+use weir_types::{HashMap, Position};
+
+use crate::Gateway;
+
+/// How long a worker may take to list its holders.
+const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A transaction that holds locks on relations, or waits for some.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    /// The transaction.
+    pub id: SubmissionId,
+    /// What clients know its session by.
+    pub pid: i32,
+    /// Its worker's head when it took its first lock.
+    pub began: Position,
+    /// Its weak locks.
+    pub weak: Relations,
+    /// Its strong locks.
+    pub strong: Relations,
+    /// What it is waiting for.
+    pub awaited: Option<Awaited>,
+}
+
+/// What a transaction can wait for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// These weak locks.
+    Weak(Relations),
+    /// The strong locks of its request in the log.
+    Strong,
+    /// The end of a running migration.
+    Migration(MigrationId),
+    /// The sessions with these pids, which have locked something other than a relation.
+    Sessions(Vec<i32>),
+}
+
+/// The transactions of one worker that hold locks on relations.
+#[derive(Default)]
+pub struct LockTable {
+    holders: Mutex<HashMap<SubmissionId, Holder>>,
+    weak_released: Notify,
+    strong_released: Notify,
+    /// When this worker first saw each of the others marked down.
+    down_since: Mutex<BTreeMap<WorkerId, Instant>>,
+}
+
+/// Shows a transaction as waiting until it is dropped.
+pub(super) struct Waiting<'a>(&'a LockTable, SubmissionId, Option<Awaited>);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let Waiting(table, id, before) = self;
+        let ended = table.edit(*id, |holder| std::mem::replace(&mut holder.awaited, before.take()));
+        if ended == Some(Some(Awaited::Strong)) {
+            table.strong_released.notify_one();
+        }
+    }
+}
+
+/// Whether the transaction `id`, which has `held`, may take the weak locks `wanted`.
+pub(super) fn may_share(
+    (id, held): (SubmissionId, &Relations),
+    wanted: &Relations,
+    locks: &StrongLocks,
+) -> bool {
+    locks.others(id).all(|request| {
+        // To hold back a transaction that the drain is waiting for would only make it fail.
+        let is_awaited = held.conflicts_with(&request.wanted);
+        if is_awaited { !wanted.conflicts_with(&request.held) } else { !request.excludes(wanted) }
+    })
+}
+
+impl Holder {
+    pub(super) fn new((id, pid): (SubmissionId, i32), began: Position) -> Holder {
+        let (weak, strong, awaited) = Default::default();
+        Holder { id, pid, began, weak, strong, awaited }
+    }
+}
+
+impl LockTable {
+    pub(super) fn try_share(
+        &self,
+        (id, pid): (SubmissionId, i32),
+        wanted: &Relations,
+        stream: &Stream,
+    ) -> bool {
+        let mut holders = self.holders.lock();
+        let (head, none) = (stream.head(), Relations::default());
+        let held = holders.get(&id).map_or(&none, |holder| &holder.weak);
+        let is_granted = may_share((id, held), wanted, &head.state.locks);
+        if is_granted {
+            let holder = holders.entry(id).or_insert_with(|| Holder::new((id, pid), head.position));
+            holder.weak.extend(wanted.iter());
+        }
+        is_granted
+    }
+
+    pub(super) fn list(&self, (id, pid): (SubmissionId, i32), head: Position) {
+        self.holders.lock().entry(id).or_insert_with(|| Holder::new((id, pid), head));
+    }
+
+    pub(super) fn wait(&self, id: SubmissionId, awaited: Awaited) -> Waiting<'_> {
+        Waiting(self, id, self.edit(id, |holder| holder.awaited.replace(awaited)).flatten())
+    }
+
+    pub(super) fn set_weak(&self, id: SubmissionId, weak: &Relations) {
+        self.edit(id, |holder| holder.weak.clone_from(weak));
+        self.weak_released.notify_waiters();
+    }
+
+    pub(super) fn set_strong(&self, id: SubmissionId, strong: &Relations) {
+        self.edit(id, |holder| holder.strong.clone_from(strong));
+        self.strong_released.notify_one();
+    }
+
+    pub(super) fn remove(&self, id: SubmissionId) {
+        let holder = self.holders.lock().remove(&id).expect("it was listed");
+        self.weak_released.notify_waiters();
+        if !holder.strong.is_empty() {
+            self.strong_released.notify_one();
+        }
+    }
+
+    fn edit<T>(&self, id: SubmissionId, edit: impl FnOnce(&mut Holder) -> T) -> Option<T> {
+        self.holders.lock().get_mut(&id).map(edit)
+    }
+
+    /// Ends when one of this worker's requests may need a [correction](Self::correction).
+    pub async fn until_strong_released(&self) {
+        self.strong_released.notified().await;
+    }
+
+    /// The command that takes from `request`, which is this worker's, what its owner has given up. Releases reach
+    /// the log this way whether they come of a rollback, a cancelled wait or a restart.
+    pub fn correction(&self, request: &LockRequest) -> Option<Command> {
+        let holders = self.holders.lock();
+        let Some(holder) = holders.get(&request.owner) else {
+            return Some(Command::Unlock(request.owner));
+        };
+        let held = request.held.intersection(&holder.strong);
+        let is_current = held == request.held && request.wanted.is_empty();
+        (!is_current && holder.awaited != Some(Awaited::Strong)).then(|| {
+            // The owner leaves room between its turns, so its next request still wins.
+            let (turn, wanted) = (request.turn + 1, Relations::default());
+            Command::Lock(LockRequest { turn, held, wanted, is_draining: false, ..request.clone() })
+        })
+    }
+
+    /// Starts the lease of each worker that `placement` newly marks down.
+    pub fn observe(&self, placement: &Placement) {
+        let mut down_since = self.down_since.lock();
+        let down = placement.workers.keys().copied().filter(|&worker| !placement.is_up(worker));
+        let since = |worker| down_since.get(&worker).copied().unwrap_or_else(Instant::now);
+        *down_since = down.map(|worker| (worker, since(worker))).collect();
+    }
+
+    pub(super) fn down_since(&self, worker: WorkerId) -> Option<Instant> {
+        self.down_since.lock().get(&worker).copied()
+    }
+
+    async fn until_drained(&self, AwaitDrained { owner, wanted, began_before, .. }: &AwaitDrained) {
+        let is_in_way = |holder: &Holder| {
+            holder.id != *owner
+                && holder.began < *began_before
+                && holder.weak.conflicts_with(wanted)
+        };
+        loop {
+            let released = self.weak_released.notified();
+            if !self.holders.lock().values().any(is_in_way) {
+                return;
+            }
+            released.await;
+        }
+    }
+}
+
+/// Asks a worker to reply as soon as none of its transactions is in the way of a strong lock.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct AwaitDrained {
+    pub owner: SubmissionId,
+    pub wanted: Relations,
+    /// The position that the worker must have reached first.
+    pub after: Position,
+    /// Later transactions do not count.
+    pub began_before: Position,
+    pub patience: Duration,
+}
+
+impl Request for AwaitDrained {
+    const METHOD: &'static str = "locks.drained";
+    /// Whether none is. `None` if the worker is too far behind the log to tell.
+    type Reply = Option<bool>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListHolders {
+    only_waiting: bool,
+}
+
+impl Request for ListHolders {
+    const METHOD: &'static str = "locks.holders";
+    type Reply = Vec<Holder>;
+}
+
+/// Answers the other workers' questions about the table of `gateway`.
+pub(crate) fn serve(gateway: &Gateway) {
+    let this = gateway.clone();
+    gateway.endpoint().serve(move |request: AwaitDrained| {
+        let this = this.clone();
+        async move {
+            this.reach(request.after).await.ok()?;
+            Some(timeout(request.patience, this.lock_table().until_drained(&request)).await.is_ok())
+        }
+    });
+    let this = gateway.clone();
+    gateway.endpoint().serve(move |ListHolders { only_waiting }| {
+        let holders = this.lock_table().holders.lock();
+        let listed = holders.values().filter(|holder| !only_waiting || holder.awaited.is_some());
+        std::future::ready(Vec::from_iter(listed.cloned()))
+    });
+}
+
+/// The holders on every worker that is up and answers, or only those that are waiting.
+pub async fn holders(gateway: &Gateway, only_waiting: bool) -> Vec<Holder> {
+    let placement = gateway.stream().head().state.placement.clone();
+    let ask = async |worker: WorkerId| {
+        let (address, request) = (placement.address(worker), ListHolders { only_waiting });
+        gateway.endpoint().call(address, request, LIST_TIMEOUT).await.unwrap_or_default()
+    };
+    join_all(placement.up_workers().iter().copied().map(ask)).await.concat()
+}
