@@ -1,6 +1,6 @@
 # Damaged stores with no room wait for an operator
 
-**Status:** partly fixed. If neither store has room even for the shards that a peer cannot read, no safe fix exists.
+**Status:** partly fixed. If neither store has room even for the shards that a peer cannot read, they still wait.
 
 **How it showed.** Two stores of three were damaged, and neither disk had room for a second store. The cluster served, but did not become healthy. Nothing was lost.
 Three stale stores waited too, which is [fixed](new-stale-stores-wait-for-a-restart.md).
@@ -13,6 +13,9 @@ Then it is sound, and the next can go. This also mends three damaged stores. Wit
 **What is left.** If the first store has no room for those shards, as when a peer is damaged in all of them, they still wait. To make room it would have to give up rows that only one other disk can read, and the loss of that disk would then lose them.
 Only the first tries, even if the other has more room, since the fixed order is what keeps both from going at once.
 Nor can the bad rows be mended in place: RocksDB drops a file only by a compaction, which cannot read it, or from under the snapshots that reads are using. Room on either disk ends the wait, and so does a new worker to which one of the two is drained.
+
+That does not prove that no safe fix exists. One has not been tried: the first store could delete the shards that both peers can read, compact them away, and use their room.
+It would not help a peer that is damaged in every shard, nor where those shards share a file with the damage.
 
 **Test.** In `crates/store/tests/cluster/damage.rs`: `two_damaged_stores_with_little_room_are_mended_from_the_third`, `damaged_stores_with_no_room_leave_two_copies_of_each_row_throughout`,
 `a_crash_during_a_rewrite_in_part_leaves_two_copies_of_each_row` and `a_store_is_not_rewritten_in_part_if_a_peer_is_lost_meanwhile`.

@@ -16,4 +16,6 @@ A store that then falls behind is emptied and copied anew. But one that keeps up
 
 Once the room is gone, a file cannot be made smaller without writing its other rows first. So the store would have to give up rows, and count on its peers for them. That destroys a sound replica before its replacement exists, and the copy might not fit again.
 
+That is no proof that it cannot be done safely. A store could first measure that its live rows would fit, and then be emptied on the same terms as one that has fallen behind. This has not been tried.
+
 **Test.** Expected to fail: `deleting_frees_a_store_that_has_used_up_its_reserve`, in `crates/store-rocks/tests/full_disk.rs`.
