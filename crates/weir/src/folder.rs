@@ -88,14 +88,15 @@ impl Folder {
     }
 }
 
-/// Writes a file such that a reader finds all of it or none.
+/// Writes a file durably, such that a reader finds all of it or none.
 pub fn write_whole(path: &Path, contents: &[u8]) -> Result<()> {
     let draft = path.with_added_extension("new");
     let write = || {
         let mut file = File::create(&draft)?;
         file.write_all(contents)?;
         file.sync_all()?;
-        fs::rename(&draft, path)
+        fs::rename(&draft, path)?;
+        File::open(path.parent().expect("it is in a folder"))?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

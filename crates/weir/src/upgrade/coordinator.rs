@@ -100,8 +100,7 @@ impl Board {
     }
 
     fn record(&self, state: &State) -> Result<()> {
-        crate::folder::write_whole(&self.outcome, &serde_json::to_vec(state)?)?;
-        Ok(files::sync(self.outcome.parent().expect("it is in a folder"))?)
+        crate::folder::write_whole(&self.outcome, &serde_json::to_vec(state)?)
     }
 }
 

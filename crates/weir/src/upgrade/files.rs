@@ -203,6 +203,6 @@ pub fn remove(dir: &Path) -> io::Result<()> {
     }
 }
 
-pub fn sync(path: &Path) -> io::Result<()> {
+fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
