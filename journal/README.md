@@ -20,6 +20,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring. **Partly superseded:** a drain no longer lowers the wanted number of replicas, and the log is not cut past a worker that is up and flushing.
 - [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded:** reads are no longer forwarded.
+- [formats-and-upgrades](formats-and-upgrades.md): backups are read by name, old folders go through the old binary, and each value is written in the oldest format that holds it.
 - [suspicions-in-the-cluster](suspicions-in-the-cluster.md): what else an audit suspected of the log, the store and the commands, and what was found.
 
 ## The store
