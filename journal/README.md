@@ -66,6 +66,9 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [system-tables](system-tables.md): `pg_catalog`, time zones, and what real clients taught us.
 - [bounding-a-statement](bounding-a-statement.md): no statement can exhaust the stack or the memory.
 - [fuel](fuel.md): expressions count their work, and what a client keeps is on a lease.
+- [holding-an-enum](holding-an-enum.md): ranks with gaps, so that labels change and rows do not; and how addresses, records and nested arrays sort.
+- [unicode-cases](unicode-cases.md): Unicode's cases and classes, without breaking old rows or large patterns.
+- [files-as-people-save-them](files-as-people-save-them.md): encodings and bad lines in `COPY`, and the history that `weir migrate` keeps.
 
 ## Sessions
 
