@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_plan::{Constraint, Edit, RoleId};
+use weir_plan::{Constraint, Edit, SearchPath};
 use weir_types::datetime::Zone;
 use weir_types::{Error, IndexId, TableId};
 
@@ -89,8 +89,8 @@ pub struct WaitingStatement {
     pub text: String,
     /// The time zone of its session.
     pub zone: Zone,
-    /// The role of its session.
-    pub role: RoleId,
+    /// The role and the search path of its session.
+    pub path: SearchPath,
 }
 
 /// How far a bulk load has come.

@@ -9,6 +9,7 @@ fn table(number: u32) -> [Edit; 2] {
     let table = Table {
         id,
         name: format!("t{number}"),
+        belongs: Default::default(),
         columns: vec![Column::new("id", Type::Int8)],
         primary,
         checks: vec![],

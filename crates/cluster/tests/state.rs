@@ -69,6 +69,7 @@ fn no_value_of_a_sequence_is_reserved_twice() {
     let made = Sequence {
         id: sequence,
         name,
+        belongs: Default::default(),
         ty,
         start: 1,
         increment: 1,

@@ -38,6 +38,7 @@ fn table(id: TableId, primary: IndexId) -> Table {
     Table {
         id,
         name: format!("t{id}"),
+        belongs: Default::default(),
         columns,
         primary,
         checks: vec![],

@@ -61,18 +61,23 @@ impl Transaction {
     }
 
     /// Says whether the constraints with these `names`, or all if there is none, are `deferred`.
-    pub fn set_constraints(&mut self, names: &[String], deferred: bool) -> Result<()> {
+    pub fn set_constraints(
+        &mut self,
+        names: &[(weir_plan::NamespaceId, String)],
+        deferred: bool,
+    ) -> Result<()> {
         let catalog = &self.scope.catalog;
-        for name in names {
-            let key = catalog.foreign_keys().find(|(_, key)| key.name == *name);
+        for (schema, name) in names {
+            let tables = || catalog.tables().filter(|table| table.belongs.schema == *schema);
+            let key = tables().flat_map(|table| &table.foreign_keys).find(|key| key.name == *name);
             let exists = key.is_some()
-                || catalog.index_named(name).is_some_and(|index| index.constraint)
-                || catalog.tables().flat_map(|table| &table.checks).any(|c| c.name == *name);
+                || catalog.index_named(*schema, name).is_some_and(|index| index.constraint)
+                || tables().flat_map(|table| &table.checks).any(|c| c.name == *name);
             if !exists {
                 let message = format!("constraint \"{name}\" does not exist");
                 return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
             }
-            if deferred && key.is_none_or(|(_, key)| key.timing == Timing::NotDeferrable) {
+            if deferred && key.is_none_or(|key| key.timing == Timing::NotDeferrable) {
                 let message = format!("constraint \"{name}\" is not deferrable");
                 return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
             }
@@ -81,7 +86,10 @@ impl Transaction {
         if names.is_empty() {
             *modes = Modes { all: Some(deferred), named: Vec::new() };
         }
-        for (_, key) in catalog.foreign_keys().filter(|(_, key)| names.contains(&key.name)) {
+        for (_, key) in catalog
+            .foreign_keys()
+            .filter(|(table, key)| names.contains(&(table.belongs.schema, key.name.clone())))
+        {
             modes.named.retain(|(earlier, _)| earlier != key);
             modes.named.push((key.clone(), deferred));
         }

@@ -34,7 +34,7 @@ pub struct MemorySnapshot {
 /// Packed rows, by their sort keys.
 type Entries = BTreeMap<Key, PackedRow>;
 
-type SystemRows = fn(TableId, &Catalog) -> Vec<Row>;
+type SystemRows = fn(&weir_plan::SystemRead, &Catalog) -> Vec<Row>;
 
 #[derive(Default)]
 struct Counters {
@@ -211,7 +211,11 @@ impl Snapshot for MemorySnapshot {
             .collect())
     }
 
-    async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
+    async fn system_rows(
+        &self,
+        table: &weir_plan::SystemRead,
+        catalog: &Catalog,
+    ) -> Result<Vec<Row>> {
         Ok(self.system_rows.map_or_else(Vec::new, |rows| rows(table, catalog)))
     }
 

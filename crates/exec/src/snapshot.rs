@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_plan::{Catalog, Found, Lookup, Prefix, Range};
-use weir_types::{Error, Result, Row, SequenceId, TableId};
+use weir_types::{Error, Result, Row, SequenceId};
 
 /// The database at one position, and the sources of values that belong to no position.
 #[async_trait]
@@ -33,7 +33,11 @@ pub trait Snapshot: Send + Sync {
     }
 
     /// The rows of a system table, for a statement that sees `catalog`. Only a worker has any.
-    async fn system_rows(&self, _table: TableId, _catalog: &Catalog) -> Result<Vec<Row>> {
+    async fn system_rows(
+        &self,
+        _read: &weir_plan::SystemRead,
+        _catalog: &Catalog,
+    ) -> Result<Vec<Row>> {
         Err(Error::unsupported("a system table in this place"))
     }
 

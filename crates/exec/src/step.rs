@@ -12,7 +12,7 @@ pub(crate) enum Step {
     Scan(Box<Scan>),
     Pushdown(Box<Pushdown>),
     /// The rows of a system table.
-    System(TableId),
+    System(weir_plan::SystemRead),
     /// Rows written out, one after another.
     Values(Vec<Vec<Expr>>),
     /// The rows that pass each test. A test sees only rows that have passed those before it.

@@ -96,7 +96,7 @@ pub(crate) fn subjects(edits: &[Edit]) -> Vec<&str> {
         Edit::Put(Object::Index(index)) if index.implicit => None,
         Edit::Put(Object::Table(table)) if table.derivation.is_some() => None,
         Edit::Put(object) => Some(object.name()),
-        Edit::Remove(_) | Edit::Take(_) | Edit::PutRole(_) | Edit::RemoveRole(_) => None,
+        _ => None,
     });
     named.collect()
 }

@@ -54,6 +54,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
     let table = Table {
         id: TABLE,
         name: "t".into(),
+        belongs: Default::default(),
         columns,
         primary: PRIMARY,
         checks: vec![],

@@ -1,4 +1,4 @@
-//! The catalog: every table, index, view, sequence and role, at one version.
+//! The catalog: every database, schema, table, index, view, sequence and role, at one version.
 //!
 //! A catalog changes only by [`Catalog::apply`], which is deterministic, so all nodes that apply the
 //! same edits hold equal catalogs. Ids come from one counter and are never reused.
@@ -7,23 +7,45 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use weir_expr::{Comparison, Expr};
 use weir_types::{Enum, EnumId, IndexId, ReaderId, SequenceId, TableId, ViewId};
 
 use crate::{
-    ForeignKey, Index, Reader, Role, RoleId, Roles, Sequence, SharedMap, Staleness, Table, Upkeep,
-    View, Window,
+    Belonging, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Reader, Role, RoleId, Roles,
+    Sequence, SharedMap, Staleness, Table, Upkeep, View, Window,
 };
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
 const FIRST_ID: u32 = 16384;
-const SYSTEM_IDS: std::ops::Range<u32> = 1200..FIRST_ID;
+const SYSTEM_IDS: std::ops::Range<u32> = 800..FIRST_ID;
 
 /// Whether `table` is a system table: one that no catalog holds, and whose rows are not stored.
 pub fn is_system_table(table: TableId) -> bool {
     SYSTEM_IDS.contains(&table.0)
 }
 
-/// Anything with a name. All kinds share one namespace, as in PostgreSQL.
+/// A read of a system table.
+#[derive(Clone, Debug, Hash)]
+pub struct SystemRead {
+    /// The table.
+    pub table: TableId,
+    /// What its last column is to equal, or NULL. A table that depends on who reads it is told that in this way.
+    pub argument: weir_types::Value,
+}
+
+impl SystemRead {
+    /// A read of `table`, which has `width` columns, for the rows that pass `tests`.
+    pub fn new(table: TableId, width: usize, tests: &[Expr]) -> SystemRead {
+        let argument = tests.iter().flat_map(Expr::conjuncts).find_map(|test| {
+            let Expr::Compare(Comparison::Eq, a, b) = test else { return None };
+            let is_last = |side: &Expr| side.as_column() == width.checked_sub(1);
+            [(a, b), (b, a)].into_iter().find(|(side, _)| is_last(side))?.1.as_literal()
+        });
+        SystemRead { table, argument: argument.cloned().unwrap_or(weir_types::Value::Null) }
+    }
+}
+
+/// Anything with a name. All kinds share the names of a schema, as in PostgreSQL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Object {
     /// A table.
@@ -89,6 +111,19 @@ impl Object {
         }
     }
 
+    /// Its schema and its owner, unless it is an index, which [has its table's](Catalog::belonging).
+    pub fn belongs(&self) -> Option<Belonging> {
+        match self {
+            Object::Table(table) => Some(table.belongs),
+            Object::Index(_) => None,
+            Object::View(view) => Some(view.belongs),
+            Object::Enum(of) => {
+                Some(Belonging { schema: NamespaceId(of.schema), owner: RoleId(of.owner) })
+            }
+            Object::Sequence(sequence) => Some(sequence.belongs),
+        }
+    }
+
     /// Whether the two are clones of one value, which is more than being equal.
     pub fn is_shared_with(&self, other: &Object) -> bool {
         match (self, other) {
@@ -129,6 +164,10 @@ pub enum Edit {
     PutRole(Arc<Role>),
     /// Removes a role.
     RemoveRole(RoleId),
+    /// Adds a database or a schema, or replaces the one with its id.
+    PutNamespace(Arc<Namespace>),
+    /// Removes one, and nothing that is in it.
+    RemoveNamespace(NamespaceId),
 }
 
 macro_rules! put_edit_from {
@@ -174,13 +213,14 @@ pub struct Catalog {
     objects: SharedMap<ObjectId, Object>,
     directory: Directory,
     roles: Roles,
+    namespaces: Namespaces,
     stale: SharedMap<TableId, Staleness>,
 }
 
 /// Other ways to find objects, derived from the objects alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Directory {
-    names: SharedMap<Arc<str>, ObjectId>,
+    names: SharedMap<(NamespaceId, Arc<str>), ObjectId>,
     indexes: SharedMap<TableId, Arc<[Arc<Index>]>>,
     readers: SharedMap<ReaderId, ViewId>,
     /// The stored tables that read each table, oldest first.
@@ -191,14 +231,15 @@ struct Directory {
 
 impl Directory {
     /// Becomes the directory of `objects`.
-    fn update<'a>(&mut self, objects: impl Iterator<Item = &'a Object>) {
+    fn update(&mut self, objects: &SharedMap<ObjectId, Object>) {
         let (mut names, mut readers) = (BTreeMap::new(), BTreeMap::new());
         let mut indexes: BTreeMap<_, Vec<_>> = BTreeMap::new();
         let mut derived: BTreeMap<_, Vec<_>> = BTreeMap::new();
         self.windows.clear();
-        for object in objects {
+        for object in objects.values() {
             if object.is_visible() {
-                names.insert(object.name().into(), object.id());
+                names
+                    .insert((belonging(object, objects).schema, object.name().into()), object.id());
             }
             match object {
                 Object::Index(index) => indexes.entry(index.table).or_default().push(index.clone()),
@@ -219,6 +260,15 @@ impl Directory {
         self.readers.assign(readers);
         self.derived.assign(derived);
     }
+}
+
+fn belonging(object: &Object, objects: &SharedMap<ObjectId, Object>) -> Belonging {
+    let holder = match object {
+        Object::Index(index) => objects.get(&ObjectId::Table(index.table)),
+        _ => Some(object),
+    };
+    // In the middle of a `DROP`, an index may have outlived its table.
+    holder.and_then(Object::belongs).unwrap_or_default()
 }
 
 impl Catalog {
@@ -256,9 +306,14 @@ impl Catalog {
                     self.roles.0.insert(role.id, role.clone());
                 }
                 Edit::RemoveRole(id) => drop(self.roles.0.remove(id)),
+                Edit::PutNamespace(namespace) => {
+                    self.greatest_id = self.greatest_id.max(namespace.id.0);
+                    self.namespaces.0.insert(namespace.id, namespace.clone());
+                }
+                Edit::RemoveNamespace(id) => drop(self.namespaces.0.remove(id)),
             }
         }
-        self.directory.update(objects.values());
+        self.directory.update(objects);
         self.version += 1;
         self.stale.extend(unbuilt.into_iter().map(|id| (id, Staleness::Pending)));
         self.stale.retain(|&id| objects.contains_key(&ObjectId::Table(id)));
@@ -347,6 +402,16 @@ impl Catalog {
         &self.roles
     }
 
+    /// Its databases and schemas.
+    pub fn namespaces(&self) -> &Namespaces {
+        &self.namespaces
+    }
+
+    /// The schema and the owner of one of its objects.
+    pub fn belonging(&self, object: &Object) -> Belonging {
+        belonging(object, &self.objects)
+    }
+
     /// A source of ids for edits to this version.
     pub fn ids(&self) -> Ids {
         Ids { next: FIRST_ID.max(self.greatest_id + 1) }
@@ -358,8 +423,8 @@ impl Catalog {
     }
 
     /// The object that SQL knows by this name. What is not ready has none.
-    pub fn named(&self, name: &str) -> Option<&Object> {
-        self.object(*self.directory.names.get(name)?)
+    pub fn named(&self, schema: NamespaceId, name: &str) -> Option<&Object> {
+        self.object(*self.directory.names.get(&(schema, name.into()))?)
     }
 
     /// The indexes of a table, ready or not, oldest first. Its primary key is among them.
@@ -425,8 +490,8 @@ macro_rules! accessors {
             }
 
             #[doc = concat!("The [`", stringify!($kind), "`] that SQL knows by this name.")]
-            pub fn $by_name(&self, name: &str) -> Option<&Arc<$kind>> {
-                match self.named(name)? {
+            pub fn $by_name(&self, schema: NamespaceId, name: &str) -> Option<&Arc<$kind>> {
+                match self.named(schema, name)? {
                     Object::$kind(found) => Some(found),
                     _ => None,
                 }

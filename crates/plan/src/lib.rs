@@ -12,6 +12,7 @@ mod display;
 mod enums;
 mod learned;
 mod lookup;
+mod namespace;
 mod object;
 mod over;
 mod plan;
@@ -27,13 +28,14 @@ mod unique;
 mod write;
 
 pub use amendment::{Amendment, Revision};
-pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
+pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, SystemRead, is_system_table};
 pub use changes::{ChangedRows, Changes};
 pub use constraint::{Constraint, Requirement};
 pub use learned::LearnedRead;
 pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
 };
+pub use namespace::{Belonging, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers};
 pub use object::{
     Check, Column, Definition, ForeignKey, Identity, Index, IndexClauses, Names, Partial, Reader,
     ReferentialAction, Sequence, Table, Timing, View,

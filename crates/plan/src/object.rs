@@ -10,7 +10,7 @@ use weir_types::{
     ViewId,
 };
 
-use crate::{Derivation, LearnedRead, ObjectId, Query};
+use crate::{Belonging, Derivation, LearnedRead, ObjectId, Query};
 
 /// A table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct Table {
     pub id: TableId,
     /// Its name.
     pub name: String,
+    /// Its schema and its owner.
+    #[serde(default)]
+    pub belongs: Belonging,
     /// Its columns. Published ones only ever append, so a column's number is its identity.
     pub columns: Vec<Column>,
     /// The index that is its primary key.
@@ -358,6 +361,9 @@ pub struct View {
     pub id: ViewId,
     /// Its name.
     pub name: String,
+    /// Its schema and its owner.
+    #[serde(default)]
+    pub belongs: Belonging,
     /// The query, as it was written.
     pub definition: Definition,
     /// The query, bound in the zone of its definition.
@@ -368,6 +374,9 @@ pub struct View {
     pub uses: Vec<ObjectId>,
     /// Whether its rows are maintained. A plain view is only shorthand, and has no readers.
     pub materialized: bool,
+    /// Whether it may not be read until it is refreshed, as `WITH NO DATA` asks.
+    #[serde(default)]
+    pub is_unpopulated: bool,
     /// The ways to read it.
     pub readers: Vec<Reader>,
     /// What `COMMENT ON` said of it.
@@ -413,9 +422,19 @@ pub struct Names {
     pub of: ObjectId,
     /// Its name.
     pub relation: String,
+    /// That of its schema.
+    #[serde(default = "public")]
+    pub schema: String,
+    /// Whether its name alone meant something else, or nothing.
+    #[serde(default)]
+    pub is_off_path: bool,
     /// The columns that it had, and `None` for a dropped one. A table's are identified by their
     /// place here. A view's are identified by name, since replacing it can move them.
     pub columns: Vec<Option<String>>,
+}
+
+fn public() -> String {
+    "public".to_owned()
 }
 
 /// One way to read a materialized view.
@@ -455,6 +474,9 @@ pub struct Sequence {
     pub id: SequenceId,
     /// Its name.
     pub name: String,
+    /// Its schema and its owner.
+    #[serde(default)]
+    pub belongs: Belonging,
     /// The integer type that it was declared with.
     pub ty: Type,
     /// Its first value.

@@ -1,14 +1,15 @@
 //! Roles: who may log in, and what each may do to which object.
 //!
-//! A superuser owns everything. Any other role may do only what was granted to it or to `PUBLIC`.
+//! A superuser may do everything. Any other role may use what it owns, and do what was granted to it
+//! or to `PUBLIC`. It also has the rights of the roles that it is a member of, but for being a superuser.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_scram::Verifier;
 
-use crate::{ObjectId, SharedMap};
+use crate::{Catalog, Namespace, NamespaceId, ObjectId, SharedMap};
 
 /// The identity of a [`Role`]. A role that is dropped and made again is another role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,6 +20,8 @@ impl RoleId {
     pub const PUBLIC: RoleId = RoleId(0);
     /// The superuser that every cluster has, and that can be neither dropped nor demoted.
     pub const ROOT: RoleId = RoleId(10);
+    /// What stands for the owner of a database, as the owner of its schema `public`.
+    pub const DATABASE_OWNER: RoleId = RoleId(6171);
 }
 
 /// Something that can be granted.
@@ -34,8 +37,60 @@ pub enum Privilege {
     Delete,
     /// `TRUNCATE`.
     Truncate,
-    /// Calling `nextval` of a sequence.
+    /// Calling `nextval` of a sequence, or finding names in a schema.
     Usage,
+    /// Making a foreign key to a table.
+    References,
+    /// Making a trigger on a table, which nobody can.
+    Trigger,
+    /// Making a relation in a schema, or a schema in a database.
+    Create,
+    /// Making a temporary table in a database, which nobody can.
+    Temporary,
+    /// Connecting to a database.
+    Connect,
+}
+
+impl Privilege {
+    /// Those of a table or a view, in the order of PostgreSQL's lists.
+    pub const ON_RELATIONS: &[Privilege] = &[
+        Self::Insert,
+        Self::Select,
+        Self::Update,
+        Self::Delete,
+        Self::Truncate,
+        Self::References,
+        Self::Trigger,
+    ];
+    /// Those of a sequence.
+    pub const ON_SEQUENCES: &[Privilege] = &[Self::Select, Self::Update, Self::Usage];
+    /// Those of a schema.
+    pub const ON_SCHEMAS: &[Privilege] = &[Self::Usage, Self::Create];
+    /// Those of a database.
+    pub const ON_DATABASES: &[Privilege] = &[Self::Create, Self::Temporary, Self::Connect];
+
+    /// Its keyword, and its letter in an access list.
+    pub fn spelling(self) -> (&'static str, char) {
+        match self {
+            Self::Select => ("SELECT", 'r'),
+            Self::Insert => ("INSERT", 'a'),
+            Self::Update => ("UPDATE", 'w'),
+            Self::Delete => ("DELETE", 'd'),
+            Self::Truncate => ("TRUNCATE", 'D'),
+            Self::Usage => ("USAGE", 'U'),
+            Self::References => ("REFERENCES", 'x'),
+            Self::Trigger => ("TRIGGER", 't'),
+            Self::Create => ("CREATE", 'C'),
+            Self::Temporary => ("TEMPORARY", 'T'),
+            Self::Connect => ("CONNECT", 'c'),
+        }
+    }
+
+    /// The one of `among` that `word` names.
+    pub fn named(word: &str, among: &[Privilege]) -> Option<Privilege> {
+        let word = if word.eq_ignore_ascii_case("temp") { "temporary" } else { word };
+        among.iter().copied().find(|it| it.spelling().0.eq_ignore_ascii_case(word))
+    }
 }
 
 /// A role.
@@ -53,6 +108,15 @@ pub struct Role {
     pub password: Option<Verifier>,
     /// What it was granted. Ids are never reused, so a grant may safely outlive its object.
     pub grants: BTreeSet<(ObjectId, Privilege)>,
+    /// Whether it may make databases.
+    #[serde(default)]
+    pub creates_databases: bool,
+    /// The roles that it was made a member of.
+    #[serde(default)]
+    pub member_of: BTreeSet<RoleId>,
+    /// The settings that its sessions start with, in one database or in all. Those of `PUBLIC` are everyone's.
+    #[serde(default)]
+    pub settings: BTreeMap<Option<NamespaceId>, BTreeMap<String, String>>,
 }
 
 impl Role {
@@ -61,8 +125,20 @@ impl Role {
 
     /// A role that may do nothing.
     pub fn new(id: RoleId, name: &str) -> Role {
-        let (name, grants) = (name.to_owned(), BTreeSet::new());
-        Role { id, name, superuser: false, login: false, password: None, grants }
+        let (superuser, login, password, grants) = Default::default();
+        let (creates_databases, member_of, settings) = Default::default();
+        let name = name.to_owned();
+        Role {
+            id,
+            name,
+            superuser,
+            login,
+            password,
+            grants,
+            creates_databases,
+            member_of,
+            settings,
+        }
     }
 }
 
@@ -95,17 +171,60 @@ impl Roles {
         self.0.values()
     }
 
+    /// `role`, `PUBLIC`, and every role that it is a member of, directly or not.
+    pub fn memberships<'a>(&'a self, role: &'a Role) -> Vec<&'a Role> {
+        let (mut found, mut visited) = (vec![role, &*self.0[&RoleId::PUBLIC]], 0);
+        while let Some(&member) = found.get(visited) {
+            for group in member.member_of.iter().filter_map(|&id| self.get(id)) {
+                if found.iter().all(|known| known.id != group.id) {
+                    found.push(group);
+                }
+            }
+            visited += 1;
+        }
+        found
+    }
+
+    /// Whether `role` has the rights of `other`, and may become it.
+    pub fn acts_for(&self, role: &Role, other: RoleId) -> bool {
+        role.superuser || self.memberships(role).iter().any(|group| group.id == other)
+    }
+
+    /// The settings that a session of `role` starts with in `database`. Of two for one name, the first prevails.
+    pub fn settings_of<'a>(
+        &'a self,
+        role: &'a Role,
+        database: NamespaceId,
+    ) -> impl Iterator<Item = (&'a String, &'a String)> {
+        let scopes = move |role: &'a Role| [Some(database), None].map(|it| role.settings.get(&it));
+        [role, &*self.0[&RoleId::PUBLIC]].into_iter().flat_map(scopes).flatten().flatten()
+    }
+}
+
+impl Catalog {
     /// Whether there is any table that the role `id` may write.
     pub fn may_write(&self, id: RoleId) -> bool {
         let writes =
             |(_, it): &(ObjectId, Privilege)| !matches!(it, Privilege::Select | Privilege::Usage);
-        let mut roles = [id, RoleId::PUBLIC].into_iter().filter_map(|id| self.get(id));
-        roles.any(|role| role.superuser || role.grants.iter().any(writes))
+        let may = |role: &Role| {
+            role.grants.iter().any(writes) || self.tables().any(|it| it.belongs.owner == role.id)
+        };
+        self.roles().get(id).is_some_and(|role| {
+            role.superuser || self.roles().memberships(role).into_iter().any(may)
+        })
     }
 
     /// Whether `role` has `privilege` on `object`.
-    pub fn allow(&self, role: &Role, object: ObjectId, privilege: Privilege) -> bool {
-        let holds = |role: &Role| role.grants.contains(&(object, privilege));
-        role.superuser || holds(role) || holds(&self.0[&RoleId::PUBLIC])
+    pub fn allows(&self, role: &Role, object: ObjectId, privilege: Privilege) -> bool {
+        let owner = || self.object(object).map(|object| self.belonging(object).owner);
+        let holds = |it: &Role| it.grants.contains(&(object, privilege)) || owner() == Some(it.id);
+        role.superuser || self.roles().memberships(role).into_iter().any(holds)
+    }
+
+    /// Whether `role` has `privilege` on a database or a schema.
+    pub fn allows_in(&self, role: &Role, namespace: &Namespace, privilege: Privilege) -> bool {
+        let owner = self.namespaces().owner_of(namespace);
+        let holds = |it: &Role| it.id == owner || namespace.grants.contains(&(it.id, privilege));
+        role.superuser || self.roles().memberships(role).into_iter().any(holds)
     }
 }

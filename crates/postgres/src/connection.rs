@@ -22,6 +22,7 @@ use crate::extended::{Header, Unconfirmed};
 use crate::frontend::{Message, violation};
 use crate::hit::Hit;
 use crate::implicit::Transcript;
+use crate::interval;
 use crate::reply::Reply;
 use crate::startup::{self, Arrival, Purpose};
 use crate::tentative::Tentative;
@@ -637,12 +638,19 @@ impl Connection {
         if self.wire.is_full() && self.must_send(reply)? {
             Box::pin(self.flush()).await?;
         }
+        let is_iso = interval::is_restyled(&self.session, columns);
         while Some(count) != max_rows {
             let (output, formats, zone) =
                 (&mut self.wire.output, request.formats, self.session.zone());
-            if rows.offer_packed(|row| output.short_packed_row(row, columns, formats, zone)) {
+            if !is_iso
+                && rows.offer_packed(|row| output.short_packed_row(row, columns, formats, zone))
+            {
                 count += 1;
             } else if let Some(row) = rows.next_row() {
+                let as_text = |column| formats.get(column) == weir_session::Format::Text;
+                let restyled =
+                    is_iso.then(|| interval::with_iso_intervals(&row[..columns.len()], as_text));
+                let row = restyled.as_deref().unwrap_or(row);
                 let fuel = delivery.admit(row, columns, &mut self.session).await?;
                 let zone = self.session.zone();
                 aside::if_over(fuel, || output.row(row, columns, formats, zone)).await;

@@ -14,6 +14,7 @@ mod extended;
 mod frontend;
 mod hit;
 mod implicit;
+mod interval;
 mod login;
 mod pipeline;
 mod reply;

@@ -20,7 +20,7 @@ const VERSION_3_0: i32 = 3 << 16;
 const CANCEL: i32 = 1234 << 16 | 5678;
 const SSL: i32 = 1234 << 16 | 5679;
 const GSS: i32 = 1234 << 16 | 5680;
-/// The one database.
+/// The database of a client that names none.
 const DATABASE: &str = "weir";
 
 /// A connection that has just been accepted.
@@ -63,12 +63,7 @@ pub(crate) async fn greet(
             version => {
                 let (user, database) = start(wire, session, version, fields)?;
                 let role = authenticate(wire, worker, user, trust).await?;
-                if database != DATABASE {
-                    let message = format!("database \"{database}\" does not exist");
-                    return Err(Error::new(SqlState::INVALID_CATALOG_NAME, message)
-                        .with_hint("The only database is \"weir\"."));
-                }
-                session.log_in(&role);
+                session.log_in(&role, database).await?;
                 wire.output.message(Authentication::Ok);
                 return Ok(Purpose::Session);
             }

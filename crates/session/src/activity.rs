@@ -23,7 +23,12 @@ impl Session {
         client: Option<SocketAddr>,
         limit: usize,
     ) -> Result<Registration> {
-        let status = Status { role: Some(self.role), client, ..Status::default() };
+        let status = Status {
+            role: Some(self.settings.initial().user()),
+            database: Some(self.path().database),
+            client,
+            ..Status::default()
+        };
         let registration = self.worker.register(&self.guard, status, limit).await?;
         self.relation_locks = RelationLocks::new(&self.worker, self.guard.activity.pid());
         Ok(registration)
@@ -61,7 +66,7 @@ impl Session {
                 "\"timeout\" must not be negative",
             ));
         };
-        let signal = Signal { pid: pid as i32, terminates: wait_ms.is_some(), sender: self.role };
+        let signal = Signal { pid: pid as i32, terminates: wait_ms.is_some(), sender: self.role() };
         let (began, worker, guard) = (Instant::now(), &self.worker, &self.guard);
         let send = || guard.run(worker.signal(signal).map(Ok));
         let warning = match send().await? {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use weir_cluster::{Command, Setting, Submission};
 use weir_log::Step;
-use weir_plan::{OutputColumn, Read};
-use weir_sql::ddl::{fence_of, superseded};
+use weir_plan::{Object, OutputColumn, Read, SearchPath};
+use weir_sql::ddl::{fence_of, restore_object, superseded};
 use weir_sql::{Environment, Isolation, TransactionModes};
 use weir_txn::outcome::{Rows, Tag};
 use weir_types::datetime::Zone;
@@ -28,7 +28,6 @@ pub(super) struct VisibleSettings {
     max_staleness: Duration,
     give_up_after: Duration,
     max_backfill_rate: u32,
-    role: weir_plan::RoleId,
     process_id: i32,
     statement_time: Option<i64>,
     pub literal_zone: Option<Zone>,
@@ -46,8 +45,8 @@ impl Environment for VisibleSettings {
         })
     }
 
-    fn role(&self) -> weir_plan::RoleId {
-        self.role
+    fn path(&self) -> SearchPath {
+        self.values.path.clone()
     }
 
     fn process_id(&self) -> i32 {
@@ -90,6 +89,11 @@ impl Session {
         &self.settings.current.zone
     }
 
+    /// Whether the client reads intervals in the form of ISO 8601.
+    pub fn has_iso_intervals(&self) -> bool {
+        self.settings.current.has_iso_intervals
+    }
+
     /// The settings that drivers track, if they have changed since the last call.
     pub fn take_reports(&mut self) -> Vec<(&'static str, String)> {
         let reports = self.reported.catch_up(&self.settings.current);
@@ -125,7 +129,6 @@ impl Session {
             max_staleness: self.max_staleness(&head),
             give_up_after: head.state.settings.give_up_after,
             max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
-            role: self.role,
             process_id: self.guard.activity.pid(),
             statement_time: transaction.map(|_| self.worker.now()),
             literal_zone: None,
@@ -143,7 +146,10 @@ impl Session {
             }
             return self.set_modes(modes);
         }
-        self.settings.set(name, value, local, self.worker.session_budget())?;
+        match name {
+            settings::ROLE | settings::USER => self.assume(name, value, local)?,
+            _ => self.settings.set(name, value, local, self.worker.session_budget())?,
+        }
         self.horizon = None;
         if local && self.transaction.is_none() {
             self.warn_outside_block("SET LOCAL");
@@ -195,8 +201,9 @@ impl Session {
         if let Some(run) = self.settings.current.get(RESTORE_RUN).filter(|run| !run.is_empty()) {
             let step = self.guard.run(self.worker.latest()).await?;
             let fence = run.parse().ok().map(fence_of);
-            let fence = fence.and_then(|name| step.state.catalog.table_named(&name));
-            submission.reads.push(Read::Schema(fence.ok_or_else(superseded)?.id));
+            let fence = fence.and_then(|name| restore_object(&step.state.catalog, &name));
+            let Some(Object::Table(fence)) = fence else { return Err(superseded()) };
+            submission.reads.push(Read::Schema(fence.id));
             submission.snapshot = step.position;
         }
         Ok(submission)

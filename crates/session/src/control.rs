@@ -96,6 +96,8 @@ impl Session {
         let commit = commit && !open.is_some_and(|open| open.failed);
         let modes =
             TransactionModes { isolation: None, read_only: open.map(|open| open.read_only) };
+        let held = if commit { Box::pin(self.set_held_aside()).await } else { Ok(Vec::new()) };
+        let held = held.inspect_err(|_| self.roll_back())?;
         // How they were used is not forgotten yet: it says whether a batch that conflicts can be run again.
         self.portals.close_from(0);
         if commit {
@@ -105,6 +107,7 @@ impl Session {
             self.roll_back();
             self.relation_locks.release();
         }
+        self.portals.take_back(held);
         self.relation_locks.until_released().await;
         self.portals.end_transaction();
         if chain {
@@ -134,8 +137,9 @@ impl Session {
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.close_statements();
-        self.portals.close_from(0);
+        self.portals.close_all();
         self.last_values.clear();
+        self.set(crate::settings::USER, None, false)?;
         self.reset_settings();
         Ok(())
     }

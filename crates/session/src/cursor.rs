@@ -1,10 +1,12 @@
 //! Portals: statements with their parameters, whose rows are read in parts and only forwards.
 //!
 //! As in PostgreSQL, a cursor is a portal that `DECLARE` made, and all share one set of names. A portal
-//! ends with its transaction, or when a savepoint from before it is rolled back to.
+//! ends with its transaction, or when a savepoint from before it is rolled back to, unless it is [held](hold).
 //!
 //! A query's portal reads as of when it was opened. Nearly all are run at once, so one is started early
 //! only if something else is about to happen that could change its rows.
+
+mod hold;
 
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ use weir_txn::outcome::{Outcome, Rows, Tag};
 use weir_txn::statement::{Binding, Prepared, Source, too_many_prepared};
 use weir_types::{Error, HashMap, Lease, Result, Row, SqlState, Value};
 
+use self::hold::Hold;
 use super::{Company, Input, Session};
 use crate::formats::Formats;
 
@@ -36,6 +39,7 @@ pub struct Portal {
     /// How its rows are to be written.
     pub formats: Formats,
     progress: Progress,
+    hold: Hold,
     /// How many savepoints it is within.
     depth: usize,
     /// The [`Portals::epoch`] in which it was opened.
@@ -73,7 +77,7 @@ impl Portals {
     }
 
     fn put(&mut self, name: &str, portal: Portal) {
-        if portal.epoch != self.epoch {
+        if portal.epoch != self.epoch && portal.hold != Hold::Held {
             return;
         }
         if name.is_empty() {
@@ -107,7 +111,7 @@ impl Portals {
     /// Closes those that are within `depth` savepoints or more.
     pub(super) fn close_from(&mut self, depth: usize) {
         self.unnamed.take_if(|portal| portal.depth >= depth);
-        self.named.retain(|_, portal| portal.depth < depth);
+        self.named.retain(|_, portal| portal.depth < depth || portal.hold == Hold::Held);
     }
 
     /// Only `depth` savepoints are left, and what was within the others is kept.
@@ -119,7 +123,7 @@ impl Portals {
 
     pub(super) fn end_transaction(&mut self) {
         self.take("");
-        self.named.clear();
+        self.keep_only_held();
         (self.epoch, self.is_interleaved) = (self.epoch + 1, false);
     }
 }
@@ -155,7 +159,8 @@ impl Session {
         }
         let depth = self.transaction.as_ref().map_or(0, |open| open.depth());
         let (progress, epoch) = (Progress::Unstarted, self.portals.epoch);
-        let portal = Portal { statement, params, formats, progress, depth, epoch, lease };
+        let portal =
+            Portal { statement, params, formats, progress, hold: Hold::No, depth, epoch, lease };
         self.portals.put(name, portal);
         Ok(())
     }
@@ -327,24 +332,31 @@ impl Session {
 
     pub(super) async fn declare(
         &mut self,
-        name: &str,
+        (name, hold): (&str, bool),
         query: &Parsed,
         statement: &Prepared,
         params: &[Value],
     ) -> Result<Outcome> {
-        self.block("DECLARE CURSOR")?;
+        if !hold {
+            self.block("DECLARE CURSOR")?;
+        }
         self.portals.check_room_for(name)?;
         // The cursor's columns are those of the snapshot that it reads, so that comes first.
-        if statement.last_binding().needs.names_a_relation() {
+        if self.transaction.is_some() && statement.last_binding().needs.names_a_relation() {
             self.ensure_snapshot_to_read().await?;
         }
         let query = self.bind_part(query, statement).await?;
-        let rows = self.query(&query, params, false, Company::Alone).await?;
+        let mut rows = self.query(&query, params, false, Company::Alone).await?;
+        if hold && !self.in_block() {
+            rows = self.compute_first_rows(rows, &query).await?;
+        }
         // It is never bound again, so its syntax tree need not be kept.
         let (source, columns) = (Source::new(Parsed::default(), Vec::new()), query.columns());
         let query = Prepared::new(source, query.last_binding(), columns.map(<[_]>::to_vec));
         self.open_portal(name, query, (params.into(), Formats::TEXT))?;
-        let portal = self.take_portal(name)?;
+        let portal =
+            Portal { hold: if hold { Hold::Asked } else { Hold::No }, ..self.take_portal(name)? };
+        self.portals.is_interleaved |= hold;
         self.put_back(name, portal, Ok(Some(rows)))?;
         Ok(Outcome::done("DECLARE CURSOR"))
     }
@@ -400,7 +412,7 @@ impl Session {
         self.portals.is_interleaved |= name.is_some();
         match name {
             Some(name) => drop(self.portals.take(name).ok_or_else(|| no_such_portal(name))?),
-            None => self.portals.close_from(0),
+            None => self.portals.close_all(),
         }
         Ok(())
     }

@@ -3,11 +3,13 @@
 //! An expression can neither wait nor reach the session. So a query computes the arguments, and the
 //! session makes the call, once for each of its rows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::sleep;
 use weir_cluster::Command;
+use weir_plan::{ObjectId, Privilege, Role};
 use weir_sql::{Effect, Environment, Parsed};
 use weir_txn::outcome::{Outcome, Rows, after_effect};
 use weir_txn::statement::Prepared;
@@ -90,6 +92,12 @@ impl Session {
                 "the argument of setval is not a sequence",
             ));
         };
+        let may_set =
+            |role: &Arc<Role>| catalog.allows(role, ObjectId::Sequence(id), Privilege::Update);
+        if !catalog.roles().get(self.role()).is_some_and(may_set) {
+            let message = format!("permission denied for sequence {}", sequence.name);
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
         let next = sequence.draw_of(value)?.saturating_add(is_called.into());
         if !self.executor().is_some_and(|transaction| transaction.restart_private(id, next)) {
             let restart = self.command(Command::Restart { sequence: id, next }).await?;

@@ -35,7 +35,7 @@ use weir_exec::LastValues;
 pub use weir_exec::{Budget, Lease, Recording};
 use weir_expr::Context;
 pub use weir_jobs::Load;
-use weir_plan::{Relations, RoleId};
+use weir_plan::Relations;
 use weir_sql::{Arguments, Statement};
 use weir_txn::grant::MemoryGrant;
 pub use weir_txn::input::{Copying, Input};
@@ -97,7 +97,6 @@ pub enum TransactionStatus {
 /// One client's connection to a worker.
 pub struct Session {
     worker: Worker,
-    role: RoleId,
     settings: Settings,
     reported: Reported,
     statements: HashMap<String, Arc<Prepared>>,
@@ -148,7 +147,6 @@ impl Session {
             has_lost_block: false,
             relation_locks: RelationLocks::new(&worker, 0),
             worker,
-            role: RoleId::PUBLIC,
             settings: Settings::default(),
             reported: Reported::default(),
             statements: HashMap::default(),
@@ -300,8 +298,8 @@ impl Session {
             Statement::Execute { name, arguments } => {
                 Box::pin(self.execute_named(statement, name, arguments, input)).await?
             }
-            Statement::Declare { name, query } => {
-                Box::pin(self.declare(name, query, statement, input.params())).await?
+            Statement::Declare { name, query, hold } => {
+                Box::pin(self.declare((name, *hold), query, statement, input.params())).await?
             }
             Statement::Fetch { name, count, .. } => {
                 Box::pin(self.advance(name, *count, statement)).await?
@@ -354,7 +352,10 @@ impl Session {
         self.ahead.after_error();
         match &mut self.transaction {
             Some(transaction) if transaction.explicit => transaction.failed = true,
-            _ => self.roll_back(),
+            _ => {
+                self.portals.give_up_holding();
+                self.roll_back();
+            }
         }
         if self.transaction.as_ref().is_none_or(|open| open.depth() == 0) {
             self.relation_locks.release();
@@ -379,10 +380,16 @@ impl Session {
         let binding = self.current_binding(statement).await?;
         let Statement::Ddl(ddl) = &binding.statement else { unreachable!() };
         self.check_writable(ddl.tag())?;
+        if let Some((name, value)) = ddl.setting() {
+            settings::canonical(&name, &value)?;
+        }
+        if let tag @ ("CREATE DATABASE" | "DROP DATABASE") = ddl.tag() {
+            self.refuse_in_block(tag)?;
+        }
         if ddl.is_concurrent() {
             self.refuse_in_block(&format!("{} CONCURRENTLY", ddl.tag()))?;
         }
-        let (role, needs) = (self.role, binding.needs.clone());
+        let (role, needs) = (self.role(), binding.needs.clone());
         let mut request = Request { ddl: ddl.clone(), role, needs, statement: None };
         if self.transaction.is_none() {
             request = request.alone(statement.source.parsed.text(), self.zone());
@@ -439,7 +446,8 @@ impl Session {
         if target.columns() != statement.columns() {
             return Err(Prepared::outdated());
         }
-        let arguments = arguments.bind(target.params(), &self.catalog(), self.zone())?;
+        let arguments =
+            arguments.bind(target.params(), &self.catalog(), self.zone(), self.path())?;
         // Only a transaction gives the arguments and the statement the same `now()`.
         if arguments.iter().any(|argument| argument.uses_now()) {
             self.open_implicit();

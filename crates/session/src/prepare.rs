@@ -100,7 +100,7 @@ impl Session {
             Some(_) if self.has_changed_anything() => Progress::HasWritten,
             Some(_) => Progress::HasRead,
         };
-        let turn = self.worker.shares().running.start(running_bytes(text), (self.role, progress));
+        let turn = self.worker.shares().running.start(running_bytes(text), (self.role(), progress));
         self.running = Some(self.fresh_guard().run(turn).await?);
         Ok(())
     }
@@ -372,8 +372,8 @@ impl Session {
     /// The statement that [`prepare`](Self::prepare) would make, if that takes no work.
     pub fn cached(&self, text: &str, declared: &[Type]) -> Option<Arc<Prepared>> {
         let [source] = &*self.worker.scripts().get(text, declared)? else { return None };
-        let binding = source.bound_to(&self.catalog(), self.zone())?;
-        binding.needs.check(self.role, &binding.catalog).ok()?;
+        let binding = source.bound_to(&self.catalog(), self.zone(), self.path())?;
+        binding.needs.check(self.role(), &binding.catalog).ok()?;
         let columns = self.columns_of(&binding.statement).ok()?;
         Some(Prepared::new(source.clone(), binding, columns))
     }
@@ -426,7 +426,7 @@ impl Session {
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Binding>> {
         let binding = statement.binding.lock().clone();
-        if binding.suits(catalog, self.zone()) {
+        if binding.suits(catalog, self.zone(), self.path()) {
             return Ok(binding);
         }
         // As in PostgreSQL, its literals stay the instants that they were when it was prepared.
@@ -453,7 +453,7 @@ impl Session {
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Binding>> {
         let binding = self.bind_for_anyone(source, catalog).await?;
-        binding.needs.check(self.role, catalog)?;
+        binding.needs.check(self.role(), catalog)?;
         Ok(binding)
     }
 
@@ -462,7 +462,7 @@ impl Session {
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Binding>> {
-        if let Some(binding) = source.bound_to(catalog, self.zone()) {
+        if let Some(binding) = source.bound_to(catalog, self.zone(), self.path()) {
             return Ok(binding);
         }
         self.worker
@@ -512,6 +512,7 @@ fn may_be_news(error: &Error) -> bool {
         SqlState::UNDEFINED_TABLE
             | SqlState::UNDEFINED_COLUMN
             | SqlState::UNDEFINED_OBJECT
+            | SqlState::INVALID_SCHEMA_NAME
             | SqlState::INSUFFICIENT_PRIVILEGE
             | SqlState::INVALID_COLUMN_REFERENCE
     )

@@ -107,7 +107,7 @@ impl Session {
         let horizon = self
             .horizon
             .as_ref()
-            .filter(|horizon| binding.suits(horizon.catalog(), self.zone()))?;
+            .filter(|horizon| binding.suits(horizon.catalog(), self.zone(), self.path()))?;
         let floor = self.floor_for(horizon.fresh).max(binding.since);
         Some((read, self.raise_for_time(read, floor)?))
     }

@@ -1,13 +1,13 @@
 //! Reads of views that clients send as text every time, kept ready to run by each thread.
 //!
-//! Sessions of one role share them. That is safe because whichever session binds one anew checks that
-//! role's grants, and every use checks that the binding suits its own catalog and time zone.
+//! Sessions with one role, database and search path share them. That is safe because whichever session binds one
+//! anew checks that role's grants, and every use checks that the binding suits its own catalog, zone and path.
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
 use thread_local::ThreadLocal;
-use weir_plan::RoleId;
+use weir_plan::SearchPath;
 use weir_txn::statement::Prepared;
 use weir_types::{HashMap, Type, Value};
 
@@ -30,7 +30,7 @@ struct Texts {
     /// The version of the catalog that they were prepared for. A session may bind one to a later catalog,
     /// but its parameters then keep types that its text would no longer give them.
     version: u64,
-    statements: HashMap<String, (RoleId, Arc<Prepared>)>,
+    statements: HashMap<String, Vec<(SearchPath, Arc<Prepared>)>>,
     bytes: usize,
 }
 
@@ -44,11 +44,11 @@ impl Session {
             (texts.version < catalog.version()).then_some(())?;
             *texts = Texts { version: catalog.version(), ..Texts::default() };
         }
-        if let Some((role, statement)) = texts.statements.get(text)
-            && *role == self.role
+        if let Some(known) = texts.statements.get(text)
+            && let Some((_, statement)) = known.iter().find(|(path, _)| path == self.path())
             && statement.source.declared == declared
             && statement.zone_other_than(self.zone()).is_none()
-            && statement.binding.lock().suits(catalog, self.zone())
+            && statement.binding.lock().suits(catalog, self.zone(), self.path())
         {
             return Some(statement.clone());
         }
@@ -60,7 +60,9 @@ impl Session {
             *texts = Texts { version: texts.version, ..Texts::default() };
         }
         texts.bytes += statement.uncounted_bytes();
-        texts.statements.insert(text.to_owned(), (self.role, statement.clone()));
+        let known = texts.statements.entry(text.to_owned()).or_default();
+        known.retain(|(path, _)| path != self.path());
+        known.push((self.path().clone(), statement.clone()));
         Some(statement)
     }
 

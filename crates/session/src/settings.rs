@@ -1,12 +1,18 @@
 //! A session's settings. A value is accepted only if Weir then behaves as that value says.
 
+mod definitions;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_sql::unknown_setting;
-use weir_types::datetime::{MINUTE, Zone};
-use weir_types::{Budget, Error, Lease, Result, SqlState, Type, Value};
+use weir_plan::{NamespaceId, Role, RoleId, SearchPath};
+use weir_sql::{ALL_DATABASES, unknown_setting};
+use weir_types::datetime::Zone;
+use weir_types::{Budget, Error, Lease, Result, SqlState};
+
+pub(crate) use self::definitions::{canonical, names, spelling};
+use self::definitions::{definition, reported_names};
 
 /// How many settings of its own, and of what size, an application may keep in a session.
 const MAX_SETTINGS: usize = 256;
@@ -17,7 +23,8 @@ const FREE_BYTES: usize = 1 << 10;
 /// What a setting takes besides its name and its value.
 const ENTRY_BYTES: usize = 96;
 
-const USER: &str = "session_authorization";
+pub(crate) const USER: &str = "session_authorization";
+pub(crate) const ROLE: &str = "role";
 const IS_SUPERUSER: &str = "is_superuser";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 const SYNCHRONOUS_COMMIT: &str = "synchronous_commit";
@@ -48,161 +55,6 @@ pub(crate) enum Consistency {
     Strict,
     /// Nothing more.
     Bounded,
-}
-
-/// The values that a setting takes.
-#[derive(Clone, Copy)]
-enum Domain {
-    /// Only its default.
-    Fixed,
-    Text,
-    Bool,
-    Duration,
-    /// One of these words.
-    Choice(&'static [&'static str]),
-    /// PostgreSQL has other values, but Weir only the default, which has these other spellings.
-    Only(&'static [&'static str]),
-    /// A list of schemas that reaches `public`.
-    SearchPath,
-    Zone,
-}
-
-struct Definition {
-    name: &'static str,
-    default: &'static str,
-    domain: Domain,
-    /// Whether the client is told of every change.
-    reported: bool,
-}
-
-const fn reported(name: &'static str, default: &'static str, domain: Domain) -> Definition {
-    Definition { name, default, domain, reported: true }
-}
-
-const fn quiet(name: &'static str, default: &'static str, domain: Domain) -> Definition {
-    Definition { name, default, domain, reported: false }
-}
-
-const LEVELS: Domain =
-    Domain::Choice(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
-
-#[rustfmt::skip]
-static DEFINITIONS: &[Definition] = &[
-    reported("application_name", "", Domain::Text),
-    quiet("bytea_output", "hex", Domain::Only(&[])),
-    // Under SQL_ASCII, as under UTF8, PostgreSQL converts nothing.
-    reported("client_encoding", "UTF8", Domain::Only(&["utf-8", "'utf-8'", "unicode", "sql_ascii"])),
-    quiet("client_min_messages", "notice", Domain::Choice(&["debug", "log", "notice", "warning", "error"])),
-    reported("DateStyle", "ISO, MDY", Domain::Only(&["iso", "mdy", "mdy,iso"])),
-    quiet("default_table_access_method", "heap", Domain::Only(&[])),
-    quiet(DEFAULT_ISOLATION, "serializable", LEVELS),
-    reported(DEFAULT_READ_ONLY, "off", Domain::Bool),
-    // Every value above zero asks for the shortest exact form.
-    quiet("extra_float_digits", "1", Domain::Only(&["2", "3"])),
-    quiet(IDLE_TIMEOUT, "0", Domain::Duration),
-    reported("in_hot_standby", "off", Domain::Fixed),
-    reported("integer_datetimes", "on", Domain::Fixed),
-    reported("IntervalStyle", "postgres", Domain::Only(&[])),
-    reported(IS_SUPERUSER, "on", Domain::Fixed),
-    quiet("jit", "off", Domain::Only(&["false"])),
-    quiet("lc_collate", "C", Domain::Fixed),
-    quiet("lc_ctype", "C", Domain::Fixed),
-    quiet("lock_timeout", "0", Domain::Duration),
-    quiet("max_identifier_length", "63", Domain::Fixed),
-    quiet("max_index_keys", "32", Domain::Fixed),
-    quiet("password_encryption", "scram-sha-256", Domain::Only(&[])),
-    quiet("search_path", "\"$user\", public", Domain::SearchPath),
-    reported("server_encoding", "UTF8", Domain::Fixed),
-    reported("server_version", concat!("18.0 (Weir ", env!("CARGO_PKG_VERSION"), ")"), Domain::Fixed),
-    quiet("server_version_num", "180000", Domain::Fixed),
-    reported(USER, "weir", Domain::Text),
-    reported("standard_conforming_strings", "on", Domain::Only(&["true"])),
-    quiet("statement_timeout", "0", Domain::Duration),
-    // Each value permits more than it demands, and every commit is durable on a majority.
-    quiet(SYNCHRONOUS_COMMIT, "on", Domain::Choice(&["on", "off", "local", "remote_write"])),
-    reported("TimeZone", "UTC", Domain::Zone),
-    quiet(ISOLATION, "serializable", LEVELS),
-    quiet(READ_ONLY, "off", Domain::Bool),
-    // Every script of pg_dump 17 and later begins by turning it off.
-    quiet("transaction_timeout", "0", Domain::Only(&["0ms", "0s", "0min", "0h", "0d"])),
-    quiet("weir.consistency", "auto", Domain::Choice(&["auto", "session", "strict", "bounded"])),
-    quiet(COPY, "auto", Domain::Choice(&["auto", "staged"])),
-    quiet(GIVE_UP_AFTER, "1min", Domain::Fixed),
-    quiet(MAX_BACKFILL_RATE, "0", Domain::Fixed),
-    quiet(MAX_STALENESS, "1s", Domain::Duration),
-    quiet(RESTORE_RUN, "", Domain::Text),
-];
-
-fn definition(name: &str) -> Option<&'static Definition> {
-    DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
-}
-
-/// A setting's name as it is displayed.
-pub(crate) fn spelling(name: &str) -> &str {
-    definition(name).map_or(name, |definition| definition.name)
-}
-
-pub(crate) fn names() -> impl Iterator<Item = &'static str> {
-    DEFINITIONS.iter().map(|definition| definition.name)
-}
-
-/// Checks a value for the setting `name`, and spells it as `SHOW` will.
-pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
-    let domain = match definition(name) {
-        Some(definition) => definition.domain,
-        None if name.contains('.') && !name.starts_with("weir.") => Domain::Text,
-        None => return Err(unknown_setting(name)),
-    };
-    let default = definition(name).map_or("", |definition| definition.default);
-    let invalid = || {
-        let message = format!("invalid value for parameter \"{}\": \"{value}\"", spelling(name));
-        Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
-    };
-    let unsupported = || Error::unsupported(format_args!("{} = '{value}'", spelling(name)));
-    let squeeze = |text: &str| text.to_ascii_lowercase().replace(' ', "");
-    match domain {
-        _ if name.len() + value.len() > MAX_SETTING_BYTES => Err(invalid()),
-        Domain::Fixed => {
-            let message = format!("parameter \"{name}\" cannot be changed");
-            Err(Error::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message))
-        }
-        Domain::Text => Ok(value.to_owned()),
-        Domain::Zone => match Zone::of_session(value) {
-            // PostgreSQL takes an offset with seconds for a sign of leap seconds.
-            Ok(zone) if value.contains(':') && zone.offset(0) % MINUTE != 0 => Err(invalid()),
-            Ok(zone) => Ok(zone.name().to_owned()),
-            Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED => Err(error),
-            Err(_) => Err(invalid()),
-        },
-        Domain::Bool => {
-            let value = Value::parse_text(&Type::Bool, value).map_err(|_| invalid())?;
-            Ok(on_off(value.is_true()).to_owned())
-        }
-        Domain::Duration => parse_duration(value).map(show_duration).ok_or_else(invalid),
-        // PostgreSQL's one value that demands more than a commit here gives.
-        Domain::Choice(_) if name == SYNCHRONOUS_COMMIT && squeeze(value) == "remote_apply" => {
-            Err(unsupported().with_hint("Readers can set weir.consistency to 'strict' instead."))
-        }
-        Domain::Choice(words) => match words.iter().find(|word| word.eq_ignore_ascii_case(value)) {
-            Some(word) => Ok((*word).to_owned()),
-            None => Err(invalid().with_hint(format!("Available values: {}.", words.join(", ")))),
-        },
-        Domain::Only(others)
-            if squeeze(value) == squeeze(default) || others.contains(&&*squeeze(value)) =>
-        {
-            Ok(default.to_owned())
-        }
-        Domain::Only(_) => Err(unsupported().with_hint(format!("It is always '{default}'."))),
-        Domain::SearchPath if names_schema(value, "information_schema") => {
-            Err(unsupported().with_hint("Write information_schema before the names of its views."))
-        }
-        Domain::SearchPath if names_schema(value, "public") => Ok(value.to_owned()),
-        Domain::SearchPath => Err(unsupported().with_hint("The only schema is public.")),
-    }
-}
-
-fn names_schema(path: &str, schema: &str) -> bool {
-    path.split(',').any(|name| name.trim().trim_matches('"') == schema)
 }
 
 pub(crate) fn on_off(value: bool) -> &'static str {
@@ -244,12 +96,36 @@ pub(crate) struct Values {
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub zone: Zone,
+    pub has_iso_intervals: bool,
+    pub path: SearchPath,
+    /// The session user, and the database that it connected to, once it has logged in.
+    login: Option<(RoleId, NamespaceId)>,
 }
 
 impl Values {
     pub(crate) fn get(&self, name: &str) -> Option<&str> {
         let assigned = self.assigned.get(&name.to_ascii_lowercase()).map(String::as_str);
         assigned.or_else(|| Some(definition(name)?.default))
+    }
+
+    pub(crate) fn is_assigned(&self, name: &str) -> bool {
+        self.assigned.contains_key(name)
+    }
+
+    /// The session user.
+    pub(crate) fn user(&self) -> RoleId {
+        self.login.map_or(RoleId::PUBLIC, |(user, _)| user)
+    }
+
+    /// Takes on the rights of `role`, because the `setting` for that was given this value.
+    fn assume(&mut self, (setting, value): (&str, &str), role: &Role) {
+        if setting == USER {
+            self.login = self.login.map(|(_, database)| (role.id, database));
+            self.assign(ROLE, None);
+        }
+        self.path.role = role.id;
+        self.assign(setting, Some(value.to_owned()));
+        self.assign(IS_SUPERUSER, Some(on_off(role.superuser).to_owned()));
     }
 
     /// Whether every `COPY` is to be staged at the shards, and not only one too large for memory.
@@ -299,6 +175,15 @@ impl Values {
             let zone = self.get(name).and_then(|zone| Zone::of_session(zone).ok());
             self.zone = zone.expect("it was checked when set");
         }
+        if name == "search_path" {
+            self.path.setting = self.get(name).unwrap_or_default().into();
+        }
+        let is_on = |name| self.assigned.get(name).is_some_and(|value| value == "on");
+        self.path.crosses_databases = is_on(ALL_DATABASES) && is_on(IS_SUPERUSER);
+        let own = self.login.filter(|_| !self.path.crosses_databases);
+        self.path.database = own.map_or(NamespaceId::WEIR, |(_, database)| database);
+        self.has_iso_intervals =
+            self.assigned.get("intervalstyle").is_some_and(|it| it == "iso_8601");
         self.consistency = match self.get("weir.consistency") {
             Some("strict") => Consistency::Strict,
             Some("bounded") => Consistency::Bounded,
@@ -309,7 +194,7 @@ impl Values {
 }
 
 /// A session's settings, as far as transactions affect them. A clone is what a rollback restores.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Settings {
     /// What `RESET` goes back to.
     initial: Values,
@@ -318,7 +203,19 @@ pub(crate) struct Settings {
     pub current: Values,
 }
 
+impl Default for Settings {
+    fn default() -> Settings {
+        let mut values = Values::default();
+        values.path.role = RoleId::PUBLIC;
+        Settings { initial: values.clone(), lasting: values.clone(), current: values }
+    }
+}
+
 impl Settings {
+    pub(crate) fn initial(&self) -> &Values {
+        &self.initial
+    }
+
     /// Sets the setting with this lower-case name; with no value, resets it.
     pub(crate) fn set(
         &mut self,
@@ -328,9 +225,6 @@ impl Settings {
         budget: &Budget,
     ) -> Result<()> {
         let value = match value {
-            Some(user) if name == USER && self.initial.get(USER) != Some(user) => {
-                return Err(Error::unsupported("changing a session's role"));
-            }
             Some(value) => Some(canonical(name, value)?),
             None if self.current.get(name).is_none() && !name.contains('.') => {
                 return Err(unknown_setting(name));
@@ -351,12 +245,18 @@ impl Settings {
         Ok(())
     }
 
-    /// Shows the session to be this role's, whatever is set or reset later.
-    pub(crate) fn identify(&mut self, user: &str, is_superuser: bool) {
-        for values in [&mut self.initial, &mut self.lasting, &mut self.current] {
-            values.assign(USER, Some(user.to_owned()));
-            values.assign(IS_SUPERUSER, Some(on_off(is_superuser).to_owned()));
+    pub(crate) fn log_in(&mut self, user: &Role, database: NamespaceId) {
+        self.lasting.login = Some((user.id, database));
+        self.lasting.assume((USER, &user.name), user);
+        (self.initial, self.current) = (self.lasting.clone(), self.lasting.clone());
+    }
+
+    /// Gives [`ROLE`] or [`USER`] a value that stands for `role`, which the session may become.
+    pub(crate) fn assume(&mut self, assignment: (&str, &str), role: &Role, local: bool) {
+        if !local {
+            self.lasting.assume(assignment, role);
         }
+        self.current.assume(assignment, role);
     }
 
     /// Makes the present values the ones that `RESET` goes back to.
@@ -364,8 +264,17 @@ impl Settings {
         self.initial = self.lasting.clone();
     }
 
+    /// As in PostgreSQL, that leaves the session's role alone.
     pub(crate) fn reset_all(&mut self) {
-        (self.lasting, self.current) = (self.initial.clone(), self.initial.clone());
+        for values in [&mut self.lasting, &mut self.current] {
+            let old = std::mem::replace(values, self.initial.clone());
+            (values.login, values.path.role) = (old.login, old.path.role);
+            for name in [USER, ROLE, IS_SUPERUSER] {
+                if values.get(name) != old.get(name) {
+                    values.assign(name, old.assigned.get(name).cloned());
+                }
+            }
+        }
     }
 
     pub(crate) fn end_transaction(&mut self) {
@@ -384,8 +293,7 @@ impl Reported {
             return Vec::new();
         }
         let told = self.0.replace(values.clone());
-        let names = DEFINITIONS.iter().filter(|known| known.reported).map(|known| known.name);
-        names
+        reported_names()
             .filter(|name| told.as_ref().and_then(|told| told.get(name)) != values.get(name))
             .filter_map(|name| Some((name, values.get(name)?.to_owned())))
             .collect()
@@ -408,7 +316,11 @@ mod tests {
             ("weir.consistency", "STRICT", Ok("strict")),
             ("weir.consistency", "eventual", Err("22023")),
             ("weir.typo", "1", Err("42704")),
-            ("work_mem", "4MB", Err("0A000")),
+            ("work_mem", "4MB", Ok("4MB")),
+            ("work_mem", "plenty", Err("22023")),
+            ("array_nulls", "off", Err("0A000")),
+            ("intervalstyle", "sql_standard", Err("0A000")),
+            ("search_path", "a b", Err("22023")),
             ("synchronous_commit", "remote_apply", Err("0A000")),
             ("synchronous_commit", "remotely", Err("22023")),
             ("transaction_timeout", "0s", Ok("0")),

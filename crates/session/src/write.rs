@@ -116,7 +116,7 @@ impl Session {
         use Statement::{Delete, Insert, Update};
         let binding = statement.binding.lock();
         matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
-            && binding.suits(&binding.catalog, self.zone())
+            && binding.suits(&binding.catalog, self.zone(), self.path())
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.batching.apart == 0
@@ -166,7 +166,7 @@ impl Session {
     fn job(&self, binding: Arc<Binding>, input: Input, saved: &SavedValues) -> Job {
         let (guard, grant) = (self.guard.clone(), self.grant.clone());
         let (last_values, values_before) = (self.last_values.clone(), saved.clone());
-        Job { binding, input, role: self.role, guard, grant, last_values, values_before }
+        Job { binding, input, role: self.role(), guard, grant, last_values, values_before }
     }
 
     /// The result of a job, unless it is to be run again.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_plan::{Catalog, ConflictAction, LockMode, ObjectId, Privilege, RoleId};
+use weir_plan::{Catalog, ConflictAction, LockMode, Object, ObjectId, Privilege, RoleId, View};
 use weir_types::{Result, TableId};
 
 use crate::ast::bail;
@@ -18,6 +18,8 @@ pub struct Needs {
     /// The relations that it locks. Any one of several privileges will do for each.
     locks: Vec<(ObjectId, LockMode)>,
     superuser: bool,
+    /// Whether it changes the schema or a sequence, and is checked against their owners as it runs.
+    is_for_owners: bool,
     /// The role that is exempt from `superuser`, since only its own password is changed.
     exempt: Option<String>,
     /// Whether even a role that has been dropped may run it, as it must be able to roll back.
@@ -27,10 +29,6 @@ pub struct Needs {
 impl Needs {
     /// The needs of `statement`, whose text names `uses` as sources of rows or values.
     pub(crate) fn of(statement: &Statement, uses: &BTreeSet<ObjectId>) -> Needs {
-        let to_use = |&object| match object {
-            ObjectId::Sequence(_) => (object, Privilege::Usage),
-            _ => (object, Privilege::Select),
-        };
         let mut needs = Needs { privileges: uses.iter().map(to_use).collect(), ..Needs::default() };
         needs.add(statement);
         needs
@@ -68,7 +66,10 @@ impl Needs {
             }
             Chain { steps, .. } => steps.iter().for_each(|step| self.add(step)),
             Explain(subject) => self.add(subject),
-            Ddl(ddl) => (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from)),
+            Ddl(ddl) if ddl.takes_superuser() => {
+                (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from));
+            }
+            Ddl(_) | Perform { effect: Effect::SetValue, .. } => self.is_for_owners = true,
             Empty | Query { .. } | CopyOut { .. } | Nothing(_) => {}
             Begin(_) | StartTransaction(_) | Commit { .. } => {}
             Rollback { .. } => self.is_free = true,
@@ -94,7 +95,7 @@ impl Needs {
 
     /// Whether the statement administers the cluster, rather than uses it.
     pub fn is_administrative(&self) -> bool {
-        self.superuser
+        self.superuser || self.is_for_owners
     }
 
     /// Fails unless `catalog` lets `role` run the statement.
@@ -115,22 +116,43 @@ impl Needs {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may do this");
         }
         for &(object, mode) in &self.locks {
-            if !privileges_to_lock(mode).iter().any(|&any| roles.allow(role, object, any)) {
+            if !privileges_to_lock(mode).iter().any(|&any| catalog.allows(role, object, any)) {
                 bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
             }
         }
-        match self.privileges.iter().find(|(object, needed)| !roles.allow(role, *object, *needed)) {
+        let lacked =
+            self.privileges.iter().find(|(it, needed)| !catalog.allows(role, *it, *needed));
+        match lacked.map(|(object, _)| *object).or_else(|| self.closed_to_an_owner(catalog)) {
             // Its grants have been cleared away since, so there is no telling whether this one was revoked.
-            Some(&(object, _))
+            Some(object)
                 if let (Some(gone), None) = (bound.object(object), catalog.object(object)) =>
             {
                 bail!(UNDEFINED_TABLE, "relation \"{}\" does not exist", gone.name())
             }
-            Some(&(object, _)) => {
+            Some(object) => {
                 bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
             }
             None => Ok(()),
         }
+    }
+
+    /// Something that a view of the statement uses, and that the view's owner may not.
+    fn closed_to_an_owner(&self, catalog: &Catalog) -> Option<ObjectId> {
+        // Most clusters have only superusers, and every statement comes this way.
+        catalog.roles().iter().find(|role| !role.superuser && role.id != RoleId::PUBLIC)?;
+        let mut unvisited = Vec::from_iter(self.privileges.iter().map(|(object, _)| *object));
+        let mut visited = BTreeSet::new();
+        while let Some(id) = unvisited.pop() {
+            if let Some(Object::View(view)) = catalog.object(id)
+                && visited.insert(id)
+            {
+                if let Some(closed) = closed_to_owner(view, catalog) {
+                    return Some(closed);
+                }
+                unvisited.extend(&view.uses);
+            }
+        }
+        None
     }
 }
 
@@ -144,7 +166,21 @@ fn privileges_to_lock(mode: LockMode) -> &'static [Privilege] {
     }
 }
 
-fn describe(id: ObjectId, catalog: &Catalog) -> String {
+/// The privilege for taking rows or values from `object`.
+fn to_use(&object: &ObjectId) -> (ObjectId, Privilege) {
+    match object {
+        ObjectId::Sequence(_) => (object, Privilege::Usage),
+        _ => (object, Privilege::Select),
+    }
+}
+
+/// Something that `view` names, and that its owner may not use.
+pub(crate) fn closed_to_owner(view: &View, catalog: &Catalog) -> Option<ObjectId> {
+    let owner = catalog.roles().get(view.belongs.owner)?;
+    Some(view.uses.iter().map(to_use).find(|&(it, needed)| !catalog.allows(owner, it, needed))?.0)
+}
+
+pub(crate) fn describe(id: ObjectId, catalog: &Catalog) -> String {
     let system = SystemTable::with_id(TableId(id.oid())).map(|table| table.name());
     let described = catalog.object(id).map(crate::ddl::describe);
     described.unwrap_or_else(|| system.unwrap_or("a dropped relation").to_owned())

@@ -110,8 +110,8 @@ pub enum Statement {
     SetTransaction(TransactionModes),
     /// `SET CONSTRAINTS`.
     SetConstraints {
-        /// The constraints, or none for all.
-        names: Vec<String>,
+        /// The constraints, each with its schema, or none for all.
+        names: Vec<(weir_plan::NamespaceId, String)>,
         /// Whether they are to wait for the commit.
         deferred: bool,
     },
@@ -149,6 +149,8 @@ pub enum Statement {
         name: String,
         /// Its query, which has the statement's parameters.
         query: Parsed,
+        /// Whether it outlives its transaction, if that commits.
+        hold: bool,
     },
     /// `FETCH` or `MOVE`, forward.
     Fetch {

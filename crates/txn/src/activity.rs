@@ -30,6 +30,8 @@ pub struct Status {
     pub pid: i32,
     /// The role that logged in.
     pub role: Option<RoleId>,
+    /// The database that it is connected to.
+    pub database: Option<weir_plan::NamespaceId>,
     /// Its `application_name`.
     pub application: String,
     /// Where its client is, on a real network.

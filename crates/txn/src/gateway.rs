@@ -11,7 +11,7 @@ use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
 use weir_plan::Catalog;
 use weir_store::{Engine, EngineError, Shards, Store};
-use weir_types::{Budget, Error, Memory, Position, Result, Row, SqlState, TableId};
+use weir_types::{Budget, Error, Memory, Position, Result, Row, SqlState};
 use weir_views::{AsideThreads, Views};
 
 use crate::fan_out::FanOut;
@@ -65,7 +65,7 @@ pub trait SystemTables: Send + Sync {
     async fn rows(
         &self,
         gateway: &Gateway,
-        table: TableId,
+        table: &weir_plan::SystemRead,
         step: &Arc<Step>,
         catalog: &Catalog,
     ) -> Result<Vec<Row>>;

@@ -2,13 +2,15 @@
 //!
 //! Sources and their bindings are shared by all of a worker's sessions, so a client that sends the
 //! same text again pays for neither parsing nor binding. A binding is used only with the very
-//! catalog that it was made from.
+//! catalog that it was made from, and by sessions with the same database, role and search path.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Query, Relations, Update};
+use weir_plan::{
+    Catalog, Delete, Insert, OutputColumn, Plan, Query, Relations, SearchPath, Update,
+};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
@@ -27,6 +29,8 @@ const PLAN_SHARE: usize = 4;
 /// A statement lets go of its catalog once so many versions have followed it, or at most twice as many.
 /// Until then its plan may be carried over to the latest.
 const KEPT_VERSIONS: u64 = 8;
+/// A text keeps its bindings for so many search paths.
+const KEPT_PATHS: usize = 8;
 
 /// The catalog of a binding that has let go of its own. No session ever sees it.
 static NO_CATALOG: LazyLock<Arc<Catalog>> = LazyLock::new(Arc::default);
@@ -44,7 +48,8 @@ pub struct Source {
     pub literal_zone: Option<Zone>,
     /// About what its tree takes.
     pub bytes: usize,
-    latest: Mutex<Option<Arc<Binding>>>,
+    /// Its latest binding for each of a few search paths, oldest first.
+    latest: Mutex<Vec<Arc<Binding>>>,
     /// Its memory, from when a session first keeps it under a name.
     kept: OnceLock<Lease>,
 }
@@ -63,19 +68,29 @@ impl Source {
             declared,
             literal_zone,
             bytes,
-            latest: Mutex::new(None),
+            latest: Mutex::default(),
             kept: OnceLock::new(),
         })
     }
 
     /// The binding that it has for `catalog`, if any.
-    pub fn bound_to(&self, catalog: &Arc<Catalog>, zone: &Zone) -> Option<Arc<Binding>> {
-        self.latest.lock().clone().filter(|binding| binding.suits(catalog, zone))
+    pub fn bound_to(
+        &self,
+        catalog: &Arc<Catalog>,
+        zone: &Zone,
+        path: &SearchPath,
+    ) -> Option<Arc<Binding>> {
+        self.latest.lock().iter().find(|binding| binding.suits(catalog, zone, path)).cloned()
     }
 
     /// Keeps `binding` for whoever runs it next.
     pub fn share(&self, binding: &Arc<Binding>) {
-        *self.latest.lock() = Some(binding.clone());
+        let mut latest = self.latest.lock();
+        latest.retain(|earlier| earlier.path != binding.path);
+        if latest.len() == KEPT_PATHS {
+            latest.remove(0);
+        }
+        latest.push(binding.clone());
     }
 
     /// Binds it to `catalog`, which is known to be in force from `since`.
@@ -87,6 +102,7 @@ impl Source {
     ) -> Result<Binding> {
         let Bound { statement, without_ties, params, zone, reads_settings, needs, relations } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
+        let path = environment.path();
         let binding_of =
             |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, relations| {
                 let query = query_of(&statement);
@@ -106,6 +122,7 @@ impl Source {
                     catalog: catalog.clone(),
                     since,
                     zone: zone.clone(),
+                    path: path.clone(),
                     reads_settings,
                     statement,
                     params,
@@ -113,7 +130,7 @@ impl Source {
                     relations,
                 }
             };
-        let earlier = self.latest.lock().clone();
+        let earlier = self.latest.lock().iter().find(|earlier| earlier.path == path).cloned();
         let without_ties = without_ties.map(|statement| {
             let earlier = earlier.as_ref().and_then(|earlier| earlier.without_ties.clone());
             Arc::new(binding_of(
@@ -138,6 +155,7 @@ pub struct Binding {
     pub since: Position,
     /// The session's time zone, if the statement depends on it.
     zone: Option<Zone>,
+    path: SearchPath,
     reads_settings: bool,
     /// What it does.
     pub statement: Statement,
@@ -163,10 +181,11 @@ pub struct Binding {
 }
 
 impl Binding {
-    /// Whether it is right for `catalog` and `zone`.
-    pub fn suits(&self, catalog: &Arc<Catalog>, zone: &Zone) -> bool {
+    /// Whether it is right for `catalog`, in a session with this `zone` and `path`.
+    pub fn suits(&self, catalog: &Arc<Catalog>, zone: &Zone, path: &SearchPath) -> bool {
         Arc::ptr_eq(&self.catalog, catalog)
             && !self.reads_settings
+            && self.path == *path
             && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
@@ -186,6 +205,7 @@ impl Binding {
         Binding {
             catalog: NO_CATALOG.clone(),
             zone: self.zone.clone(),
+            path: self.path.clone(),
             statement: self.statement.clone(),
             params: self.params.clone(),
             needs: self.needs.clone(),
@@ -352,7 +372,7 @@ impl Prepared {
         let binding = self.binding.lock().clone();
         let is_shared = binding.zone.is_none()
             && !binding.reads_settings
-            && self.source.latest.lock().is_some();
+            && (1..KEPT_PATHS).contains(&self.source.latest.lock().len());
         let plan = if is_shared { 0 } else { self.bytes - self.source.bytes };
         let columns = COLUMN_BYTES * self.columns().map_or(0, <[_]>::len);
         charge(&self.kept, PREPARED_BYTES + name.len() + columns + plan)
@@ -597,7 +617,7 @@ impl ScriptCache {
         }
         // One that comes from the old generation brings its plan.
         let bytes = |source: &Arc<Source>| {
-            source.bytes + source.latest.lock().as_ref().map_or(0, |binding| binding.bytes)
+            source.bytes + source.latest.lock().iter().map(|binding| binding.bytes).sum::<usize>()
         };
         let mut generations = self.generations.lock();
         generations.young.entry(text.to_owned()).or_default().push(script.clone());

@@ -98,7 +98,10 @@ mod tests {
         }
         catalog.assume_built();
         let commands = |table: &str, count: u32, run: Duration| {
-            let (table, losses) = (catalog.table_named(table).unwrap().id, Losses::after(count));
+            let (table, losses) = (
+                catalog.table_named(weir_plan::NamespaceId::PUBLIC, table).unwrap().id,
+                Losses::after(count),
+            );
             let mut submission =
                 Submission::new(SubmissionId { origin: 1, sequence: 1 }, Position(0));
             submission.changes.push(Change { table, before: None, after: None });

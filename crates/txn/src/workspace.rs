@@ -21,7 +21,7 @@ use weir_plan::{
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{Error, Position, Result, Row, SequenceId, SqlState, TableId};
+use weir_types::{Error, Position, Result, Row, SequenceId, SqlState};
 
 use crate::Gateway;
 use crate::grant::MemoryGrant;
@@ -159,7 +159,7 @@ impl Workspace {
         let is_only_read = |object: &ObjectId| {
             let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete];
             matches!(object, ObjectId::Table(id) if catalog.table(*id).is_some())
-                && !writes.into_iter().any(|write| catalog.roles().allow(role, *object, write))
+                && !writes.into_iter().any(|write| catalog.allows(role, *object, write))
         };
         self.relations().iter().any(|(id, mode)| mode == LockMode::AccessShare && is_only_read(&id))
     }
@@ -441,7 +441,11 @@ impl Snapshot for StoreAt {
         Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
     }
 
-    async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
+    async fn system_rows(
+        &self,
+        table: &weir_plan::SystemRead,
+        catalog: &Catalog,
+    ) -> Result<Vec<Row>> {
         self.has_shown_schema.store(true, Ordering::Relaxed);
         let shown = self.stand_in.get().map(|(moved, shown)| shown_for(catalog, moved, shown));
         let catalog = shown.as_deref().unwrap_or(catalog);

@@ -29,6 +29,10 @@ pub struct Enum {
     pub id: EnumId,
     /// Its name.
     pub name: String,
+    /// The oid of its schema.
+    pub schema: u32,
+    /// That of its owner.
+    pub owner: u32,
     /// Its labels, oldest first. None is ever removed, so a label's place is its identity.
     pub labels: Vec<Label>,
     /// What `COMMENT ON` said of it.
@@ -238,7 +242,14 @@ impl Type {
 
 #[test]
 fn labels_keep_their_ranks_and_their_order_until_a_gap_is_used_up() {
-    let mut stage = Enum { id: EnumId(1), name: "stage".into(), labels: Vec::new(), comment: None };
+    let mut stage = Enum {
+        id: EnumId(1),
+        name: "stage".into(),
+        schema: 0,
+        owner: 0,
+        labels: Vec::new(),
+        comment: None,
+    };
     ["first", "last"].iter().for_each(|text| stage.add(text, None, true).unwrap());
     let ends = stage.labels.clone();
     let error = (0..).find_map(|nth| stage.add(&nth.to_string(), Some("last"), false).err());

@@ -57,6 +57,13 @@ impl<'a> Gateway<'a> {
         Ok(client)
     }
 
+    /// A session that can name the relations of every database, if its role is a superuser.
+    pub async fn connect_to_all_databases(&self) -> Result<Client> {
+        let client = self.connect().await?;
+        let set = format!("SET {} = on", weir_sql::ALL_DATABASES);
+        client.batch_execute(&set).await.map_err(explain).map(|()| client)
+    }
+
     /// A connection to the worker, which is under TLS already if there are certificates.
     pub async fn socket(&self) -> Result<Box<dyn Socket>> {
         let [Target::Tcp(host)] = self.config.get_hosts() else {

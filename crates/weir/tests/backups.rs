@@ -199,6 +199,47 @@ fn a_backup_that_release_0_1_wrote_is_restored_whole() -> Result<()> {
 }
 
 #[test]
+fn a_backup_has_every_database_and_schema() -> Result<()> {
+    let (source, target, dir) = (cluster(1)?, cluster(1)?, tempfile::tempdir()?);
+    let connect = |cluster: &Cluster, database: &str| {
+        let url = format!("postgresql://weir@{}/{database}", cluster.workers[0].sql());
+        Client::connect(&url, postgres::NoTls)
+    };
+    let first = [
+        "CREATE DATABASE \"Shop\"",
+        "ALTER DATABASE \"Shop\" SET search_path = b",
+        "DROP SCHEMA public",
+    ];
+    run_all(&mut connect(&source, "weir")?, &first);
+    let places = [("weir", "a"), ("Shop", "a"), ("Shop", "b"), ("postgres", "public")];
+    for (database, schema) in places {
+        connect(&source, database)?.batch_execute(&format!(
+            "CREATE SCHEMA IF NOT EXISTS {schema}; SET search_path = {schema};
+             CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (CACHE 1) PRIMARY KEY, up int REFERENCES t, place text);
+             CREATE MATERIALIZED VIEW v WITH (key = 'place') AS SELECT place, max(id) FROM t GROUP BY 1;
+             INSERT INTO t (up, place) VALUES (1, '{database}.{schema}')"
+        ))?;
+    }
+    succeeds(weir("backup", dir.path(), &addresses(&source)).output());
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    for (database, schema) in places {
+        let mut client = connect(&target, database)?;
+        client.batch_execute(&format!(
+            "INSERT INTO {schema}.t (place) SELECT place FROM {schema}.t"
+        ))?;
+        let found = value(&mut client, &format!("SELECT place FROM {schema}.v WHERE max > 1"));
+        assert_eq!(found, format!("{database}.{schema}"));
+        for sql in ["TABLE pg_namespace", "TABLE pg_database", "SHOW search_path"] {
+            assert_eq!(
+                text_rows(&mut client, sql)?,
+                text_rows(&mut connect(&source, database)?, sql)?
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_backup_is_of_one_position_whatever_happens_while_it_is_read() -> Result<()> {
     let (mut source, dir) = (cluster(3)?, tempfile::tempdir()?);
     let mut client = source.workers[1].connect()?;

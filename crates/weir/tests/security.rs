@@ -241,7 +241,7 @@ async fn clients_need_tls_and_the_right_password() {
     let mut migrate = Command::new(WEIR);
     migrate.args(["migrate", "--url", &format!("postgresql://weir@{first}/weir"), "--certs"]);
     assert!(!printed(migrate.arg(certs.path("operator")).arg(&script)).contains("horse"));
-    let roles = "SELECT rolname, rolsuper FROM pg_roles ORDER BY 1";
+    let roles = "SELECT rolname, rolsuper FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1";
     assert_eq!(printed(&mut certs.psql(first, &certs.operator(), roles)), "web|f\nweir|t\n");
 
     assert_says(&mut certs.psql(first, &certs.operator(), r"\dp names"), "web=r/weir");
@@ -336,7 +336,7 @@ async fn a_role_can_do_only_what_it_was_granted() {
         assert_eq!(code(web.batch_execute(sql).await), DENIED, "{sql}");
         assert_eq!(code(web.execute(sql, &[]).await), DENIED, "{sql}");
     }
-    assert_eq!(code(web.batch_execute("SET SESSION AUTHORIZATION weir").await), "0A000");
+    assert_eq!(code(web.batch_execute("SET SESSION AUTHORIZATION weir").await), DENIED);
 
     root.batch_execute("GRANT INSERT ON users TO PUBLIC").await.unwrap();
     let insert = "INSERT INTO users (name) VALUES ('bob')";

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use weir_jobs::{MigrationFacts, progress};
 use weir_log::Step;
-use weir_plan::Catalog;
+use weir_plan::{Catalog, SystemRead};
 use weir_sql::SystemTable;
 use weir_txn::Gateway;
-use weir_types::{Result, Row, TableId, Value};
+use weir_types::{Result, Row, Value};
 
 use crate::{backup, survey};
 
@@ -19,12 +19,18 @@ impl weir_txn::SystemTables for Tables {
     async fn rows(
         &self,
         worker: &Gateway,
-        table: TableId,
+        read: &SystemRead,
         step: &Arc<Step>,
         catalog: &Catalog,
     ) -> Result<Vec<Row>> {
-        let table = SystemTable::with_id(table).expect("the binder found the table");
-        if let Some(rows) = weir_types::aside::if_long(|| table.rows(catalog)).await {
+        let table = SystemTable::with_id(read.table).expect("the binder found the table");
+        // A sequence is outside all transactions, so its value is not that of the snapshot.
+        let latest = if table.shows_sequences() { worker.latest().await? } else { step.clone() };
+        let value = |id| {
+            let (sequence, drawn) = (latest.state.catalog.sequence(id)?, latest.state.drawn(id));
+            Some((backup::last_value(sequence, drawn), drawn > 0))
+        };
+        if let Some(rows) = weir_types::aside::if_long(|| table.rows(read, catalog, &value)).await {
             return Ok(rows);
         }
         Ok(match table.name() {

@@ -18,11 +18,12 @@ use weir_harness::{Cluster, Options, Postgres, connect, wait_for};
 const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/clients");
 
 /// Each client's name, and the shell command that runs it in `clients/`.
-const COMMANDS: [(&str, &str); 12] = [
+const COMMANDS: [(&str, &str); 13] = [
     ("psql", "psql -X -a -f psql/session.sql 2>&1"),
     ("psql-describe", "psql -X -a -v ON_ERROR_STOP=1 -f psql/describe.sql"),
     ("psql-zones", "psql -X -a -f psql/zones.sql 2>&1"),
     ("psql-sequences", "psql -X -a -f psql/sequences.sql 2>&1"),
+    ("psql-names", "psql -X -a -f psql/names.sql 2>&1"),
     ("pgbench", "bash pgbench/run"),
     ("psycopg", r#""$INSTALLED/python/bin/python" python/with_psycopg.py"#),
     ("asyncpg", r#""$INSTALLED/python/bin/python" python/with_asyncpg.py"#),

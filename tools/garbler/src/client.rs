@@ -51,7 +51,7 @@ const SCHEMA: [&str; 5] = [
 
 const OPENINGS: [&[&[u8]]; 5] = [
     &[
-        b"\0\x03\0\0user\0weir\0database\0weir\0options\0-c DateStyle=ISO --search_path=a\\ b\0\0",
+        b"\0\x03\0\0user\0weir\0database\0weir\0options\0-c DateStyle=ISO --search_path=a,\\ b\0\0",
         b"QSHOW ALL\0",
     ],
     &[

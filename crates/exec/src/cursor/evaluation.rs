@@ -11,7 +11,7 @@ use bytes::Bytes;
 use weir_expr::{Context, Expr, evaluate_into};
 use weir_plan::{Lookup, Prefix, Range};
 use weir_types::fuel::{self, Meter};
-use weir_types::{HashMap, Lease, Result, Row, SequenceId, TableId, Value, aside};
+use weir_types::{HashMap, Lease, Result, Row, SequenceId, Value, aside};
 
 use super::siblings::Siblings;
 use super::{BoxCursor, Next, open};
@@ -42,7 +42,7 @@ pub(crate) struct Run<'a> {
     /// Equal ranges are asked for once.
     ranges: HashMap<Range, Ticket<Prefix>>,
     rounds: Vec<(Round, Ticket<Vec<Page>>)>,
-    system_tables: Vec<(TableId, Ticket<Vec<Row>>)>,
+    system_tables: Vec<(weir_plan::SystemRead, Ticket<Vec<Row>>)>,
     draws: BTreeMap<SequenceId, usize>,
     pub(super) siblings: Vec<Siblings>,
     /// Where a projection builds its row. It is empty at all other times.
@@ -152,7 +152,7 @@ impl Run<'_> {
         self.rounds.push_mut((round, Ticket::default())).1.clone()
     }
 
-    pub fn request_system_rows(&mut self, table: TableId) -> Ticket<Vec<Row>> {
+    pub fn request_system_rows(&mut self, table: weir_plan::SystemRead) -> Ticket<Vec<Row>> {
         self.system_tables.push_mut((table, Ticket::default())).1.clone()
     }
 
@@ -195,7 +195,7 @@ impl Run<'_> {
             }
         }
         for (table, ticket) in std::mem::take(&mut self.system_tables) {
-            let _ = ticket.set(snapshot.system_rows(table, catalog).await?);
+            let _ = ticket.set(snapshot.system_rows(&table, catalog).await?);
         }
         for (sequence, count) in std::mem::take(&mut self.draws) {
             self.scope.stock_up(sequence, count).await?;

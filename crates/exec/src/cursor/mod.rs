@@ -81,7 +81,7 @@ pub(crate) fn open<'a>(step: &'a Step, params: &Row) -> BoxCursor<'a> {
     match step {
         Step::Scan(scan) => Box::new(scan::ScanCursor::new(scan, own())),
         Step::Pushdown(pushdown) => Box::new(pushdown::PushdownCursor::new(pushdown, None, own())),
-        Step::System(table) => Box::new(System { table: *table, ticket: None, rows: None }),
+        Step::System(table) => Box::new(System { table: table.clone(), ticket: None, rows: None }),
         Step::Values(rows) => Box::new(Values { rows: rows.iter(), params: own() }),
         Step::Filter { input, tests } => {
             Box::new(Filter { input: open(input, params), tests, params: own() })
@@ -180,7 +180,7 @@ fn give(row: &[Value], out: &mut Vec<Value>) -> Next {
 }
 
 struct System {
-    table: weir_types::TableId,
+    table: weir_plan::SystemRead,
     ticket: Option<Ticket<Vec<Row>>>,
     rows: Option<std::vec::IntoIter<Row>>,
 }
@@ -188,7 +188,8 @@ struct System {
 impl Cursor for System {
     fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         if self.rows.is_none() {
-            let ticket = self.ticket.get_or_insert_with(|| run.request_system_rows(self.table));
+            let ticket =
+                self.ticket.get_or_insert_with(|| run.request_system_rows(self.table.clone()));
             self.rows = ticket.get().cloned().map(Vec::into_iter);
         }
         match &mut self.rows {

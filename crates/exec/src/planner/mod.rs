@@ -178,8 +178,9 @@ impl<'a> Planner<'a> {
     fn source(&mut self, plan: &Plan, tests: Vec<Expr>, want: &Want) -> Result<Planned> {
         self.count_try(tests.len())?;
         match plan {
-            Plan::Table { id, .. } if is_system_table(*id) => {
-                Ok(Planned::leaf(Step::System(*id), KEY_ROWS).filter(tests))
+            Plan::Table { id, width } if is_system_table(*id) => {
+                let read = weir_plan::SystemRead::new(*id, *width, &tests);
+                Ok(Planned::leaf(Step::System(read), KEY_ROWS).filter(tests))
             }
             Plan::Constant { rows, .. } => {
                 let values = Planned::leaf(Step::Values(rows.clone()), rows.len() as f64);

@@ -130,6 +130,8 @@ impl Run {
         let mut ids = catalog.ids();
         let id = ViewId(ids.allocate());
         let mut view = View {
+            belongs: Default::default(),
+            is_unpopulated: false,
             id,
             name: format!("v{}", id.0),
             definition: Default::default(),

@@ -68,7 +68,8 @@ fn another_migrations_index_hides_no_row_that_refers_to_a_deleted_one() {
     let published = database.snapshot.catalog();
     let (child, key) = published.foreign_keys().next().unwrap();
     let constraint = Constraint::ForeignKey(child.id, key.clone());
-    let indexes = ["one", "other"].map(|name| published.index_named(name).unwrap());
+    let indexes = ["one", "other"]
+        .map(|name| published.index_named(weir_plan::NamespaceId::PUBLIC, name).unwrap());
     let mut pending = Catalog::clone(published);
     pending.apply(&[Table { foreign_keys: Vec::new(), ..Table::clone(child) }.into()]);
     pending.apply(&indexes.map(|index| Index { ready: false, ..Index::clone(index) }.into()));
@@ -96,7 +97,9 @@ fn a_key_without_an_index_is_checked_by_a_scan() {
     let constraint = Constraint::ForeignKey(child.id, key.clone());
     let mut bare = Catalog::clone(published);
     bare.apply(&[Table { foreign_keys: Vec::new(), ..Table::clone(child) }.into()]);
-    bare.apply(&[Edit::Remove(ObjectId::Index(published.index_named("by_p").unwrap().id))]);
+    bare.apply(&[Edit::Remove(ObjectId::Index(
+        published.index_named(weir_plan::NamespaceId::PUBLIC, "by_p").unwrap().id,
+    ))]);
     let bare = Arc::new(bare);
     for (id, is_broken) in [(1, true), (2, false)] {
         let (snapshot, mut open) = (Arc::new(database.snapshot.clone()), database.begin());

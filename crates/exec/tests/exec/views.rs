@@ -27,7 +27,15 @@ fn indexes(database: &Database) -> String {
 }
 
 fn readers(database: &Database, view: &str) -> Vec<ReaderId> {
-    database.snapshot.catalog().view_named(view).unwrap().readers.iter().map(|r| r.id).collect()
+    database
+        .snapshot
+        .catalog()
+        .view_named(weir_plan::NamespaceId::PUBLIC, view)
+        .unwrap()
+        .readers
+        .iter()
+        .map(|r| r.id)
+        .collect()
 }
 
 #[test]
@@ -98,7 +106,8 @@ fn a_reader_that_would_come_out_the_same_is_kept() {
 fn widening_a_column_widens_the_views_of_it() {
     let mut database = tallies();
     database.run("ALTER TABLE votes ALTER story TYPE bigint").unwrap();
-    let best = database.snapshot.catalog().view_named("best").unwrap();
+    let best =
+        database.snapshot.catalog().view_named(weir_plan::NamespaceId::PUBLIC, "best").unwrap();
     assert_eq!(best.query.columns[0].ty, weir_types::Type::Int8);
 }
 
@@ -124,7 +133,8 @@ fn a_view_is_never_bound_again_to_a_column_that_has_taken_a_name_over() {
     database.run("ALTER TABLE votes RENAME TO ballots").unwrap();
     database.run("ALTER MATERIALIZED VIEW tally RENAME TO votes").unwrap();
     database.run("ALTER TABLE ballots ALTER story TYPE bigint").unwrap();
-    let best = database.snapshot.catalog().view_named("best").unwrap();
+    let best =
+        database.snapshot.catalog().view_named(weir_plan::NamespaceId::PUBLIC, "best").unwrap();
     assert_eq!(best.query.columns[0].ty, weir_types::Type::Int8);
     database.run("ALTER TABLE ballots DROP weight").unwrap();
     let error = database.run("ALTER TABLE ballots DROP old_weight").unwrap_err();
@@ -443,7 +453,9 @@ fn a_new_stored_table_does_not_copy_the_aggregates_of_one_that_its_view_shares()
     database.run("CREATE TABLE stories (id int PRIMARY KEY)").unwrap();
     database.run(view).unwrap();
     let catalog = database.snapshot.catalog();
-    let stored = catalog.derived_from(catalog.table_named("votes").unwrap().id).iter();
+    let stored = catalog
+        .derived_from(catalog.table_named(weir_plan::NamespaceId::PUBLIC, "votes").unwrap().id)
+        .iter();
     let counts = stored.filter_map(|&id| match catalog.table(id)?.derivation.as_deref()? {
         Derivation::Groups(groups) => Some(groups.aggregates.len()),
         Derivation::Join(_) => None,

@@ -34,7 +34,7 @@ impl Build {
         for ddl in statements(&script) {
             catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().0;
         }
-        let votes = catalog.table_named("votes").unwrap().id;
+        let votes = catalog.table_named(weir_plan::NamespaceId::PUBLIC, "votes").unwrap().id;
         let counts = catalog.derived_from(votes)[0];
         catalog.keep_up(counts, Upkeep::Rebuild);
         let mut build = Build { database: MemorySnapshot::default(), votes, counts };
@@ -144,9 +144,10 @@ async fn a_count_and_its_ranking_take_one_round_of_lookups() {
     let insert = |table, values: [i64; 2]| {
         [Change { table, before: None, after: Some(PackedRow::pack(&values.map(Value::Int))) }]
     };
-    build
-        .database
-        .apply(&insert(build.database.catalog().table_named("stories").unwrap().id, [1, 1]));
+    build.database.apply(&insert(
+        build.database.catalog().table_named(weir_plan::NamespaceId::PUBLIC, "stories").unwrap().id,
+        [1, 1],
+    ));
     build.database.build().await;
     build.database.take_cost();
     let (transaction, vote) = (build.database.begin(), insert(build.votes, [100, 1]));

@@ -188,6 +188,7 @@ fn schema() -> Vec<Edit> {
         derivation: None,
         id: TABLE,
         name: "counters".into(),
+        belongs: Default::default(),
         columns,
         primary: PRIMARY,
         checks,

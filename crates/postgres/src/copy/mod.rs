@@ -17,6 +17,7 @@ use self::encode::Encoder;
 use crate::backend::Signal;
 use crate::connection::Connection;
 use crate::frontend::{BYTE_FUEL, Message, violation};
+use crate::interval::{is_restyled, with_iso_intervals};
 use crate::reply::Reply;
 
 /// What the binary format starts with.
@@ -137,11 +138,15 @@ impl Connection {
         let (mut count, mut delivery) =
             (0, crate::wire::Delivery::of(&rows, self.session.budget()));
         delivery.is_patient = format.compact;
+        let is_iso = format.encoding != CopyEncoding::Binary
+            && !format.compact
+            && is_restyled(&self.session, &columns);
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
                 let typed = row.iter().zip(columns.iter().map(|column| &column.ty));
                 let compacted = format.compact.then(|| compact_row(typed)).flatten();
-                let row = compacted.as_deref().unwrap_or(row);
+                let restyled = is_iso.then(|| with_iso_intervals(row, |_| true));
+                let row = compacted.as_deref().or(restyled.as_deref()).unwrap_or(row);
                 let fuel = delivery.admit(row, &columns, &mut self.session).await?;
                 let values = (0..columns.len()).map(|index| &row[index]);
                 let encode = || {

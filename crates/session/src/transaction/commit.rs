@@ -81,7 +81,7 @@ impl Session {
             Box::pin(self.commit_migration(draft, transaction)).await.map_err(expired)?
         } else {
             let run = data.run(retry);
-            self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
+            self.losses.only_reads_some = data.workspace.only_reads_some(self.role());
             self.losses.worked = data.worked;
             let transaction = Committing::new(data.workspace, self.now(), retry);
             let locks = &mut self.relation_locks;

@@ -108,7 +108,7 @@ impl Session {
         binding: &Binding,
         input: &Input,
     ) -> Result<Outcome> {
-        let (saved, role) = (self.last_values.save(), self.role);
+        let (saved, role) = (self.last_values.save(), self.role());
         // Any role may set its own password.
         let may_lock = self.catalog().roles().get(role).is_some_and(|role| role.superuser);
         let transaction = &self.data().workspace.transaction;

@@ -79,7 +79,7 @@ impl Session {
 
     fn locks_what_it_reads(&self) -> bool {
         let Some(open) = &self.transaction else { return false };
-        let may_write = || !open.read_only && self.catalog().roles().may_write(self.role);
+        let may_write = || !open.read_only && self.catalog().may_write(self.role());
         open.data.as_ref().is_some_and(|data| data.has_written())
             || (open.explicit || open.is_rerun) && may_write()
     }

@@ -27,7 +27,7 @@ impl Session {
             transaction.has_writes()
                 && transaction.bytes_copied_on_write() <= MAX_WRITTEN_BYTES
                 && data.draft.is_none()
-                && !data.workspace.only_reads_some(self.role)
+                && !data.workspace.only_reads_some(self.role())
         });
         if !may_ask || until.is_some_and(|until| until <= Instant::now()) {
             return Ok(());

@@ -85,7 +85,11 @@ impl Session {
         self.confirm(result).await
     }
 
-    pub(crate) async fn set_constraints(&mut self, names: &[String], deferred: bool) -> Result<()> {
+    pub(crate) async fn set_constraints(
+        &mut self,
+        names: &[(weir_plan::NamespaceId, String)],
+        deferred: bool,
+    ) -> Result<()> {
         if self.transaction.is_none() {
             self.warn_outside_block("SET CONSTRAINTS");
             return Ok(());
@@ -111,7 +115,7 @@ impl Session {
             Err(error) if depends_on_rows(&error) => {
                 let data = self.data();
                 let (validation, run) = (data.workspace.validation(), data.run(Retry::Ours));
-                let role = self.role;
+                let role = self.role();
                 self.losses.only_reads_some = self.data().workspace.only_reads_some(role);
                 // A batch is run again until this holds, which on a busy table takes precedence.
                 let refusal = match self.in_block() {

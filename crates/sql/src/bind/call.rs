@@ -288,11 +288,15 @@ impl Binder<'_> {
             SvfopCurrentTimestampN => Type::TimestampTz,
             SvfopLocaltimestampN => Type::Timestamp,
             SvfopLocaltimeN => Type::Time,
-            SvfopCurrentRole | SvfopCurrentUser | SvfopUser | SvfopSessionUser => {
+            SvfopCurrentRole | SvfopCurrentUser | SvfopUser => {
+                let role = self.session()?.path().role;
+                return Ok((Expr::literal(self.viewpoint.role_name(role)), Type::Name));
+            }
+            SvfopSessionUser => {
                 return Ok((Expr::literal(self.setting("session_authorization")?), Type::Name));
             }
-            SvfopCurrentCatalog => return Ok((Expr::literal("weir"), Type::Name)),
-            SvfopCurrentSchema => return Ok((Expr::literal("public"), Type::Name)),
+            SvfopCurrentCatalog => return self.current_database(),
+            SvfopCurrentSchema => return self.current_schema(),
             SvfopCurrentTime | SvfopCurrentTimeN => return Err(Error::unsupported("CURRENT_TIME")),
             SqlvalueFunctionOpUndefined => return Err(ast::malformed()),
         };
@@ -317,11 +321,10 @@ impl Binder<'_> {
             // Every worker takes writes.
             ("pg_is_in_recovery", []) => (Expr::FALSE, Type::Bool),
             ("pg_backend_pid", []) => (Expr::literal(self.session()?.process_id()), Type::Int4),
-            ("current_database", []) => (Expr::literal("weir"), Type::Name),
-            ("current_schema", []) => (Expr::literal("public"), Type::Name),
+            ("current_database", []) => self.current_database()?,
+            ("current_schema", []) => self.current_schema()?,
             ("current_schemas", [Some(Value::Bool(implicit))]) => {
-                let schemas = ["pg_catalog", "public"].map(Value::text);
-                (Expr::literal(schemas[usize::from(!implicit)..].to_vec()), Type::array(Type::Name))
+                (Expr::literal(self.current_schemas(*implicit)?), Type::array(Type::Name))
             }
             ("current_setting", [Some(Value::Text(setting)), lenient @ ..])
                 if lenient.len() < 2 =>

@@ -5,13 +5,15 @@ use pg_query::protobuf::{
     VariableSetStmt,
 };
 use pg_query::{Node, NodeEnum};
-use weir_expr::Expr;
-use weir_plan::{Catalog, Column, Object};
+use weir_expr::{Expr, quote_ident};
+use weir_plan::{Catalog, Column, NamespaceId, Object, SearchPath};
 use weir_types::{Error, Interval, Result, Type, datetime};
 
 use super::scope::Scope;
 use super::{Binder, type_name};
 use crate::ast::{self, bail, cast, refuse};
+use crate::system::objects::constraints;
+use crate::viewpoint::Viewpoint;
 use crate::{Isolation, Parsed, Statement, TransactionModes};
 
 /// The options that only `VACUUM` has, and that are on or off.
@@ -26,7 +28,7 @@ const VACUUM_FLAGS: [&str; 8] = [
     "truncate",
 ];
 
-pub(super) fn bind(node: &NodeEnum, text: &str, catalog: &Catalog) -> Result<Statement> {
+pub(super) fn bind(node: &NodeEnum, text: &str, viewpoint: &Viewpoint) -> Result<Statement> {
     Ok(match node {
         NodeEnum::TransactionStmt(statement) => transaction(statement)?,
         NodeEnum::VariableSetStmt(statement) => set(statement)?,
@@ -61,7 +63,7 @@ pub(super) fn bind(node: &NodeEnum, text: &str, catalog: &Catalog) -> Result<Sta
             Statement::Close(Some(close.portalname.clone()).filter(|name| !name.is_empty()))
         }
         NodeEnum::ConstraintsSetStmt(set) => {
-            let name = |node: &Node| Ok(super::name_in_public(cast!(node, RangeVar))?.to_owned());
+            let name = |node: &Node| constraint_name(node, viewpoint);
             let names = set.constraints.iter().map(name).collect::<Result<_>>()?;
             Statement::SetConstraints { names, deferred: set.deferred }
         }
@@ -69,7 +71,7 @@ pub(super) fn bind(node: &NodeEnum, text: &str, catalog: &Catalog) -> Result<Sta
         NodeEnum::PrepareStmt(prepare) => {
             let params = prepare.argtypes.iter().map(|ty| {
                 // A parameter has no length or scale, and so is neither padded nor rounded.
-                Ok(type_name(cast!(ty, TypeName), catalog)?.base())
+                Ok(type_name(cast!(ty, TypeName), viewpoint)?.base())
             });
             Statement::Prepare {
                 name: prepare.name.clone(),
@@ -86,6 +88,17 @@ pub(super) fn bind(node: &NodeEnum, text: &str, catalog: &Catalog) -> Result<Sta
         }
         _ => return Err(Error::unsupported(command_name(text))),
     })
+}
+
+/// The name of some constraints, with the first schema on the path that has any by that name.
+fn constraint_name(node: &Node, viewpoint: &Viewpoint) -> Result<(NamespaceId, String)> {
+    let (written, all) = (cast!(node, RangeVar), constraints(viewpoint));
+    let name = &written.relname;
+    let has_it = |id: &_| all.iter().any(|it| it.name == name && it.table.belongs.schema == *id);
+    match viewpoint.qualifier(written)?.or_else(|| viewpoint.searched().find(has_it)) {
+        Some(schema) => Ok((schema, name.clone())),
+        None => bail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist"),
+    }
 }
 
 /// The keywords that a statement starts with.
@@ -130,7 +143,7 @@ fn modes(options: &[Node]) -> Result<TransactionModes> {
     Ok(modes)
 }
 
-fn set(set: &VariableSetStmt) -> Result<Statement> {
+pub(crate) fn set(set: &VariableSetStmt) -> Result<Statement> {
     let (name, local) = (set.name.to_lowercase(), set.is_local);
     Ok(match (set.kind(), name.as_str()) {
         // As a string, the same offset would be westward.
@@ -143,7 +156,12 @@ fn set(set: &VariableSetStmt) -> Result<Statement> {
         }
         (VariableSetKind::VarSetValue, _) => {
             let values = set.args.iter().map(ast::constant_text).collect::<Option<Vec<_>>>();
-            let Some(values) = values else { bail!(SYNTAX_ERROR, "SET {name} takes constants") };
+            let Some(mut values) = values else {
+                bail!(SYNTAX_ERROR, "SET {name} takes constants")
+            };
+            if name == "search_path" {
+                values = values.iter().map(|schema| quote_ident(schema)).collect();
+            }
             Statement::Set { name, value: Some(values.join(", ")), local }
         }
         (VariableSetKind::VarSetDefault, _) => Statement::Set { name, value: None, local },
@@ -226,12 +244,14 @@ impl Arguments {
         params: &[Type],
         catalog: &Catalog,
         zone: &datetime::Zone,
+        path: &SearchPath,
     ) -> Result<Vec<Expr>> {
         if self.0.len() != params.len() {
             bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement");
         }
         let mut binder = Binder::new(catalog, None);
         binder.resolver.zone = zone.clone();
+        binder.viewpoint = Viewpoint::new(catalog, path.clone());
         binder.within(Scope::default(), |binder| {
             let argument = |(index, (node, ty)): (usize, (&Node, &Type))| {
                 let value = binder.expr(node)?;

@@ -8,11 +8,13 @@
 use std::borrow::Cow;
 
 use pg_query::protobuf::{
-    Alias, LimitOption, ResTarget, ScanToken, SelectStmt, SetOperation, Token, a_const,
+    Alias, LimitOption, RangeVar, ResTarget, ScanToken, SelectStmt, SetOperation, Token, a_const,
 };
 use pg_query::{DeparseOptions, Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column, Definition, Names, Object, ObjectId, Plan, Query, Table, View};
+use weir_plan::{
+    Catalog, Column, Definition, Names, Object, ObjectId, Plan, Query, SearchPath, Table, View,
+};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, fuel};
 
@@ -21,12 +23,13 @@ use super::from::Source;
 use super::order::{Order, Origin};
 use super::scope::{Field, Relation, Scope};
 use crate::ast::{self, bail, cast};
+use crate::viewpoint::{Named, Viewpoint};
 
 /// The text of a definition.
 #[derive(Clone, Copy)]
 pub(crate) enum Text<'a> {
-    /// Part of the statement at hand, whose session is in this zone.
-    New(&'a Node, &'a Zone),
+    /// Part of the statement at hand, whose session has this zone and this path.
+    New(&'a Node, &'a Zone, &'a SearchPath),
     /// What the catalog has kept.
     Kept(&'a Definition),
 }
@@ -95,11 +98,11 @@ pub(crate) fn view(
 /// query is then kept in the statement's own words, which are less tidy.
 pub(crate) fn new_view(
     (node, statement): (&Node, &str),
-    zone: &Zone,
+    (zone, path): (&Zone, &SearchPath),
     materialized: bool,
     catalog: &Catalog,
 ) -> Result<(ViewQuery, Definition)> {
-    let (bound, mut definition) = view(Text::New(node, zone), materialized, catalog)?;
+    let (bound, mut definition) = view(Text::New(node, zone, path), materialized, catalog)?;
     if let Some(column) = bound.query.columns.iter().find(|column| column.ty.has_record()) {
         bail!(INVALID_TABLE_DEFINITION, "column \"{}\" has pseudo-type {}", column.name, column.ty);
     }
@@ -143,7 +146,10 @@ impl<'a> Binder<'a> {
     pub(super) fn for_text(text: Text<'a>, catalog: &'a Catalog) -> Binder<'a> {
         let mut binder = Binder::new(catalog, None);
         let zone = match text {
-            Text::New(_, zone) => zone,
+            Text::New(_, zone, path) => {
+                binder.viewpoint = Viewpoint::new(catalog, path.clone());
+                zone
+            }
             Text::Kept(definition) => {
                 binder.vocabulary = Some(&definition.vocabulary);
                 binder.resolver.enums.as_written =
@@ -174,7 +180,7 @@ impl<'a> Binder<'a> {
     ) -> Result<(T, Definition)> {
         fuel::check_stop()?;
         match text {
-            Text::New(node, zone) => {
+            Text::New(node, zone, _) => {
                 let bound = bind(self, node)?;
                 self.mentions.extend(self.resolver.enums.used.iter().map(|&id| ObjectId::Enum(id)));
                 let named = self.uses.union(&self.mentions);
@@ -182,7 +188,7 @@ impl<'a> Binder<'a> {
                     sql: write(node)?,
                     vocabulary: named
                         .filter_map(|&id| self.catalog.object(id))
-                        .map(names)
+                        .map(|object| names(object, &self.viewpoint))
                         .collect(),
                     zone: zone.clone(),
                     takes_whole_rows: self.takes_whole_rows.get(),
@@ -315,6 +321,7 @@ impl<'a> Binder<'a> {
 
     /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.
     pub(super) fn view_item(&mut self, view: &'a View, alias: Option<&Alias>) -> Result<Source> {
+        self.check_populated(view)?;
         let (width, mut order) = if view.materialized {
             // A view's rows end with what it only sorts by. If that changes, the views above are bound again.
             let Query { plan, order, .. } = &view.query;
@@ -328,7 +335,9 @@ impl<'a> Binder<'a> {
         let (mut plan, columns) = (Plan::View { id: view.id, width }, &view.query.columns);
         let relation = match self.known_names(ObjectId::View(view.id)) {
             None => {
-                Relation::new(&view.name, columns.iter().map(|c| (c.name.clone(), c.ty.clone())))
+                let columns = columns.iter().map(|c| (c.name.clone(), c.ty.clone()));
+                let schema = self.viewpoint.name_of(view.belongs.schema).to_owned();
+                Relation { schema, ..Relation::new(&view.name, columns) }
             }
             // A view that has been replaced may have its columns in another order, or lack some.
             Some(known) => {
@@ -349,6 +358,7 @@ impl<'a> Binder<'a> {
                     && !known.columns.iter().flatten().eq(columns.iter().map(|c| &c.name));
                 Relation {
                     name: known.relation.clone(),
+                    schema: known.schema.clone(),
                     fields,
                     is_outdated,
                     ..Relation::default()
@@ -367,10 +377,27 @@ impl<'a> Binder<'a> {
         Ok(Source { plan, scope: Scope::of(relation.declared_as(alias)?), order })
     }
 
+    /// Fails if a statement would read a materialized view that was made `WITH NO DATA`, and not refreshed since.
+    fn check_populated(&self, view: &View) -> Result<()> {
+        let beneath = view.query.plan.operators().filter_map(|plan| match plan {
+            Plan::View { id, .. } if !view.materialized => self.catalog.view(*id).map(|it| &**it),
+            _ => None,
+        });
+        match beneath.chain([view]).find(|it| it.is_unpopulated && self.environment.is_some()) {
+            Some(View { name, .. }) => {
+                let message = format!("materialized view \"{name}\" has not been populated");
+                Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                    .with_hint("Use the REFRESH MATERIALIZED VIEW command."))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The columns of `table`, as the text that is being bound knows them.
     pub(super) fn table_relation(&self, table: &Table) -> Relation {
         let Some(known) = self.known_names(ObjectId::Table(table.id)) else {
-            return Relation::of_table(table);
+            let schema = self.viewpoint.name_of(table.belongs.schema).to_owned();
+            return Relation { schema, ..Relation::of_table(table) };
         };
         // A column that has been dropped since still holds its place, in an alias list too.
         let fields = known.columns.iter().enumerate().filter_map(|(column, name)| {
@@ -380,6 +407,7 @@ impl<'a> Binder<'a> {
         let is_outdated = !known.columns.iter().flatten().eq(present);
         Relation {
             name: known.relation.clone(),
+            schema: known.schema.clone(),
             fields: fields.collect(),
             is_outdated,
             ..Relation::default()
@@ -387,12 +415,23 @@ impl<'a> Binder<'a> {
     }
 
     /// The relation that the text which is being bound means by `name`.
-    pub(super) fn named(&self, name: &str) -> Option<&'a Object> {
-        let found = match self.vocabulary {
-            Some(all) => self.catalog.object(all.iter().find(|known| known.relation == name)?.of),
-            None => self.catalog.named(name),
+    pub(super) fn named(&self, name: &RangeVar) -> Result<Option<Named<'a>>> {
+        let Some(all) = self.vocabulary else { return self.viewpoint.find(name) };
+        let is_meant = |known: &&Names| match &*name.schemaname {
+            "" => !known.is_off_path,
+            schema => known.schema == schema,
         };
-        found.filter(|object| !matches!(object, Object::Enum(_)))
+        Ok(
+            match all
+                .iter()
+                .filter(|it| !matches!(it.of, ObjectId::Enum(_)))
+                .filter(is_meant)
+                .find(|known| known.relation == name.relname)
+            {
+                Some(known) => self.catalog.object(known.of).map(Named::Object),
+                None => self.viewpoint.find(name)?.filter(|it| matches!(it, Named::System(_))),
+            },
+        )
     }
 
     fn known_names(&self, id: ObjectId) -> Option<&'a Names> {
@@ -401,7 +440,7 @@ impl<'a> Binder<'a> {
 }
 
 /// What `object` and its columns are called now.
-pub(super) fn names(object: &Object) -> Names {
+pub(super) fn names(object: &Object, viewpoint: &Viewpoint) -> Names {
     let columns = match object {
         Object::Table(table) => {
             table.columns.iter().map(|c| (!c.dropped).then(|| c.name.clone())).collect()
@@ -410,7 +449,17 @@ pub(super) fn names(object: &Object) -> Names {
         Object::Enum(of) => of.labels.iter().map(|label| Some(label.text.to_string())).collect(),
         Object::Index(_) | Object::Sequence(_) => Vec::new(),
     };
-    Names { of: object.id(), relation: object.name().to_owned(), columns }
+    let (schema, name) = (viewpoint.catalog.belonging(object).schema, object.name());
+    Names {
+        of: object.id(),
+        relation: name.to_owned(),
+        schema: viewpoint.name_of(schema).to_owned(),
+        is_off_path: match object {
+            Object::Enum(of) => !viewpoint.is_enum_visible(of),
+            _ => !viewpoint.is_visible(schema, name),
+        },
+        columns,
+    }
 }
 
 /// The text of a query. An expression is written as the query that selects it.

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use weir_expr::{CastContext, Enums, Expr, Typed, quote_ident};
-use weir_plan::{Catalog, Names, ObjectId};
+use weir_expr::{CastContext, Enums, Expr, Typed};
+use weir_plan::{Catalog, Names, NamespaceId, ObjectId};
 use weir_types::{Enum, Label, Result, Type, Value};
 
 use super::Binder;
@@ -26,25 +26,20 @@ pub(super) fn as_written(vocabulary: &[Names], catalog: &Catalog) -> Vec<Arc<Enu
     vocabulary.iter().filter_map(old).collect()
 }
 
-/// The enum that a name means. A built-in type hides one that is not qualified.
-pub(crate) fn enum_named<'a>(name: &[&str], catalog: &'a Catalog) -> Option<&'a Arc<Enum>> {
-    match *name {
-        [word] if Type::from_name(word).is_some() => None,
-        [word] | ["public", word] => catalog.enum_named(word),
-        _ => None,
-    }
-}
-
 impl<'a> Binder<'a> {
     /// The enum that the text which is being bound means by `name`.
     pub(super) fn enum_named(&self, name: &[&str]) -> Option<&'a Arc<Enum>> {
-        let Some(vocabulary) = self.vocabulary else { return enum_named(name, self.catalog) };
+        let Some(vocabulary) = self.vocabulary else { return self.viewpoint.enum_named(name) };
         if matches!(*name, ["pg_catalog", _])
             || matches!(*name, [word] if Type::from_name(word).is_some())
         {
             return None;
         }
-        vocabulary.iter().find_map(|known| match known.of {
+        let is_meant = |known: &&Names| match *name {
+            [.., schema, _] => known.schema == schema,
+            _ => !known.is_off_path,
+        };
+        vocabulary.iter().filter(is_meant).find_map(|known| match known.of {
             ObjectId::Enum(id) if name.last() == Some(&&*known.relation) => {
                 self.catalog.enum_type(id)
             }
@@ -59,8 +54,8 @@ impl<'a> Binder<'a> {
 
     /// The name of the type with this `oid`. That of a built-in one is `otherwise`.
     pub(super) fn name_of_type(&mut self, oid: Expr, otherwise: Expr) -> Result<Expr> {
-        let names = self.catalog.enums().flat_map(|of| {
-            let name = quote_ident(&of.name);
+        let names = self.viewpoint.enums().flat_map(|of| {
+            let name = self.viewpoint.type_name(&of.ty());
             [(of.id.array_oid(), format!("{name}[]")), (of.id.0, name)]
         });
         let name = Expr::Coalesce(vec![search(oid, names), otherwise]);
@@ -70,14 +65,17 @@ impl<'a> Binder<'a> {
     /// The oid of the type with this `name`. That of a built-in one is `otherwise`.
     fn oid_of_type(&mut self, name: Expr, otherwise: Expr) -> Result<Expr> {
         let mut spellings = Vec::new();
-        for of in self.catalog.enums() {
+        for of in self.viewpoint.enums() {
             for (oid, name) in
                 [(of.id.0, of.name.clone()), (of.id.array_oid(), format!("{}[]", of.name))]
             {
                 spellings.extend(
                     Type::from_name(&name).is_none().then(|| (vec![Value::text(&name)], oid)),
                 );
-                spellings.push((vec!["public".into(), name.into()], oid));
+                spellings.push((
+                    vec![self.viewpoint.name_of(NamespaceId(of.schema)).into(), name.into()],
+                    oid,
+                ));
             }
         }
         let oid = Expr::Coalesce(vec![

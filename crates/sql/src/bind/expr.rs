@@ -176,11 +176,8 @@ impl Binder<'_> {
     fn type_cast(&mut self, cast: &TypeCast) -> Result<Typed> {
         let name = cast.type_name.as_ref().ok_or_else(ast::malformed)?;
         let operand = ast::required(&cast.arg)?;
-        // The system tables hold functions by name, which a `regproc` is compared with.
-        if ast::builtin_name(&name.names) == Ok("regproc")
-            && let Some(function) = ast::constant_text(operand)
-        {
-            return Ok((Expr::literal(function.trim_start_matches("pg_catalog.")), Type::Name));
+        if let Ok("regproc" | "regprocedure") = ast::builtin_name(&name.names) {
+            return self.function_name(operand);
         }
         let ty = self.type_name(name)?;
         if let (NodeEnum::AArrayExpr(array), Some(element)) = (ast::node(operand)?, ty.element()) {
@@ -284,6 +281,9 @@ impl Binder<'_> {
         if is_slice {
             ast::refuse(value.1 == Type::Int2Vector, "a slice of an int2vector")?;
             return self.resolver.slice(value, bounds);
+        }
+        if let (Type::Name, [[_, Some(index)]]) = (&value.1, &bounds[..]) {
+            return self.letter_of(value, index.clone());
         }
         self.resolver.element(value, bounds.into_iter().flatten().flatten().collect())
     }

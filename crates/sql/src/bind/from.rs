@@ -13,8 +13,8 @@ use super::deferred::Stage;
 use super::order::Order;
 use super::query::Rows;
 use super::scope::{Relation, Scope};
-use crate::SystemTable;
 use crate::ast::{self, bail, cast, refuse};
+use crate::viewpoint::{Named, no_such_relation};
 
 /// Rows to read, and the names of their columns.
 pub(super) struct Source {
@@ -37,28 +37,6 @@ impl Source {
         let columns = rows.columns.into_iter().map(|column| (column.name, column.ty));
         let scope = Scope::of(Relation::new(name, columns).aliased(alias)?);
         Ok(Source { plan: rows.plan, scope, order: rows.order })
-    }
-}
-
-/// The name of the user's relation that `relation` means. As in a read, PostgreSQL's catalogs come first.
-pub(crate) fn relation_name(relation: &RangeVar) -> Result<&str> {
-    let name = name_in_public(relation)?;
-    if relation.schemaname.is_empty() && SystemTable::hides(name) {
-        return Err(Error::unsupported(format!("this use of the relation pg_catalog.{name}"))
-            .with_hint(format!("A relation of your own by that name is public.{name}.")));
-    }
-    Ok(name)
-}
-
-/// The name of a relation without its schema, which must be `public`.
-pub(crate) fn name_in_public(relation: &RangeVar) -> Result<&str> {
-    refuse(!matches!(&*relation.catalogname, "" | "weir"), "a reference to another database")?;
-    match relation.schemaname.as_str() {
-        "" | "public" => Ok(&relation.relname),
-        schema @ ("pg_catalog" | "information_schema" | "pg_temp") => {
-            Err(Error::unsupported(format!("the relation {schema}.{}", relation.relname)))
-        }
-        schema => bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist"),
     }
 }
 
@@ -121,25 +99,27 @@ impl<'a> Binder<'a> {
 
     /// The user's relation that a statement changes or maintains.
     pub(super) fn object(&self, relation: &RangeVar) -> Result<&'a Object> {
-        self.lookup(relation, relation_name(relation))
-            .map_err(|error| self.mark(relation.location, error))
+        match self.lookup(relation).map_err(|error| self.mark(relation.location, error))? {
+            Named::Object(object) => Ok(object),
+            Named::Reader(..) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is an index", relation.relname),
+            Named::System(table) => Err(table.is_read_only()),
+        }
     }
 
-    fn lookup(&self, relation: &RangeVar, own_name: Result<&str>) -> Result<&'a Object> {
-        let (schema, name) = (&relation.schemaname, &relation.relname);
-        let found = match own_name {
+    fn lookup(&self, relation: &RangeVar) -> Result<Named<'a>> {
+        let found = match self.named(relation) {
             Err(error) if error.code == SqlState::INVALID_SCHEMA_NAME => None,
-            name => self.named(name?),
+            found => found?,
         };
-        match found {
-            Some(object) => Ok(object),
-            None if name.starts_with("pg_") => {
+        match (found, &*relation.schemaname, &relation.relname) {
+            (Some(found), ..) => Ok(found),
+            (None, "" | "pg_catalog", name) if name.starts_with("pg_") => {
                 Err(Error::unsupported(format!("the relation pg_catalog.{name}")))
             }
-            None if schema.is_empty() => {
-                bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
+            (None, "information_schema", name) => {
+                Err(Error::unsupported(format!("the relation information_schema.{name}")))
             }
-            None => bail!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"),
+            _ => self.viewpoint.database().and(Err(no_such_relation(relation))),
         }
     }
 
@@ -171,18 +151,19 @@ impl<'a> Binder<'a> {
         {
             return Source::of_rows(rows, name, alias);
         }
-        if let Some(source) = self.system_item(relation)? {
-            return Ok(source);
+        if let Named::System(table) = self.lookup(relation)? {
+            return self.system_item(table, alias);
         }
-        let object = self.lookup(relation, name_in_public(relation))?;
+        let object = self.object(relation)?;
+        if let Object::Sequence(sequence) = object {
+            return self.sequence_item(sequence, alias);
+        }
         self.uses.insert(object.id());
         self.note_relation(relation, object.id());
         match object {
             Object::Table(table) => self.table_item(table, relation),
             Object::View(view) => self.view_item(view, alias),
-            Object::Sequence(_) => Err(Error::unsupported("reading a sequence as a table")),
-            Object::Enum(_) => unreachable!("a type is not a relation"),
-            Object::Index(_) => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
+            _ => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         }
     }
 
@@ -190,6 +171,7 @@ impl<'a> Binder<'a> {
         self.budget.charge(table.columns.len() / crate::limits::COPIED_NAMES_PER_NODE)?;
         let key = self.catalog.primary_key(table).columns.clone();
         let order = Order::arbitrary(key.iter().copied());
+        let key = if self.ignores_keys { Vec::new() } else { key };
         let named =
             Relation { key, ..self.table_relation(table) }.declared_as(relation.alias.as_ref())?;
         let plan = Plan::Table { id: table.id, width: table.columns.len() };
@@ -206,6 +188,10 @@ impl<'a> Binder<'a> {
         let [function] = &item.functions[..] else { return Err(ast::malformed()) };
         let node = cast!(function, List).items.first().ok_or_else(ast::malformed)?;
         let name = &self.headings.of(node).to_owned();
+        if name == "pg_options_to_table" {
+            let rows = self.query(&super::system::options_query(node)?)?;
+            return Source::of_rows(rows, name, item.alias.as_ref());
+        }
         let (kind, args, types, fields) = match self.json_record(node, &item.coldeflist)? {
             Some((objects, fields)) => {
                 (Some(TableFunctionKind::Unnest), vec![objects], vec![Type::Json], Some(fields))

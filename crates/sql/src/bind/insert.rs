@@ -223,7 +223,7 @@ impl Binder<'_> {
         }
         let given = infer.where_clause.as_deref();
         self.resolver.used_zone |= given.is_some();
-        let given = given.map(|node| Text::New(node, &self.resolver.zone));
+        let given = given.map(|node| Text::New(node, &self.resolver.zone, &self.viewpoint.path));
         let given = given.map(|text| super::predicate(text, table, self.catalog)).transpose()?;
         let given = Vec::from_iter(given.iter().flat_map(|(predicate, _)| predicate.conjuncts()));
         let is_implied =

@@ -1,31 +1,31 @@
-//! Questions about the catalog: system tables, `pg_get_*` and their kin, and casts between oids and
-//! names.
+//! Questions about the catalog: `pg_get_*`, `has_*_privilege` and their kin.
 //!
 //! A statement is bound to one version of the catalog. So a function of the catalog is lowered to a
 //! search of a constant that holds all its answers, and stays a pure expression that may be folded,
 //! repeated or sent to a shard like any other.
 
-use pg_query::protobuf::RangeVar;
 use weir_expr::{CastContext, Expr, Function, Typed, quote_ident};
-use weir_plan::{Object, Plan};
+use weir_plan::{Privilege, Role, RoleId};
 use weir_types::{Error, Result, SqlState, Type, Value};
 
 use super::Binder;
-use super::from::Source;
-use super::scope::{Relation, Scope};
-use crate::system::objects::{Kind, constraints, relations};
-use crate::system::{Schema, SystemTable, definitions};
+use crate::ast::bail;
+use crate::system::objects::{Kind, constraints, relations, schema_ids, sequences, views};
+use crate::system::{access, comments, definitions};
 
 /// Functions of things that Weir has none of, which queries of the empty catalogs still name.
-const OF_NOTHING: [&str; 8] = [
+const OF_NOTHING: [&str; 11] = [
     "pg_get_function_arguments",
+    "pg_get_function_identity_arguments",
+    "pg_get_function_sqlbody",
+    "pg_get_functiondef",
+    "pg_get_statisticsobjdef",
     "pg_get_function_result",
     "pg_get_partkeydef",
     "pg_get_ruledef",
     "pg_get_statisticsobjdef_columns",
     "pg_get_triggerdef",
     "pg_tablespace_location",
-    "shobj_description",
 ];
 
 /// A call of a built-in that SQL cannot name.
@@ -64,52 +64,7 @@ fn part_of(oid: Expr, number: Expr) -> Expr {
 }
 
 impl Binder<'_> {
-    /// The system table that `relation` names, if it names one.
-    pub(super) fn system_item(&mut self, relation: &RangeVar) -> Result<Option<Source>> {
-        let name = &relation.relname;
-        if relation.schemaname.is_empty()
-            && self.named(name).is_some()
-            && (!SystemTable::hides(name) || self.searches_public_first()?)
-        {
-            return Ok(None);
-        }
-        let table = SystemTable::named(&relation.schemaname, name);
-        // These can show keys and other data. Nothing can be granted on them, so they take a superuser.
-        let private = table.filter(|table| table.is_for_operators());
-        self.uses.extend(private.map(|table| weir_plan::ObjectId::Table(table.id)));
-        let (plan, columns): (_, Vec<_>) = match table {
-            Some(table) => (
-                Plan::Table { id: table.id, width: table.columns.len() },
-                table.columns.iter().map(|c| (c.name.to_owned(), c.ty.clone())).collect(),
-            ),
-            None if name == "pg_settings" && matches!(&*relation.schemaname, "" | "pg_catalog") => {
-                let settings = self.session()?.settings().into_iter();
-                let rows = settings.map(|(n, value)| vec![Expr::literal(n), Expr::literal(value)]);
-                let columns = ["name", "setting"].map(|name| (name.to_owned(), Type::Text));
-                (Plan::Constant { rows: rows.collect(), width: 2 }, columns.into())
-            }
-            None => return Ok(None),
-        };
-        self.may_introspect(name)?;
-        let plan = match table.filter(|table| table.lists_sessions()) {
-            Some(table) => table.seen_by(self.session()?.role(), plan, self.catalog),
-            None => plan,
-        };
-        let named = Relation::new(name, columns).declared_as(relation.alias.as_ref())?;
-        Ok(Some(Source::new(plan, Scope::of(named))))
-    }
-
-    /// Whether the session's `search_path` has `pg_catalog` after `public`. Left out, it comes first.
-    fn searches_public_first(&mut self) -> Result<bool> {
-        if self.environment.is_none() {
-            return Ok(false);
-        }
-        let path = self.session()?.setting("search_path").unwrap_or_default();
-        let place = |name| path.split(',').position(|it| it.trim().trim_matches('"') == name);
-        Ok(place("pg_catalog") > place("public"))
-    }
-
-    fn may_introspect(&self, name: &str) -> Result<()> {
+    pub(super) fn may_introspect(&self, name: &str) -> Result<()> {
         if self.environment.is_some() {
             return Ok(());
         }
@@ -122,7 +77,7 @@ impl Binder<'_> {
         use Type::{Bool, Int4, Int8, Name, Oid, Text};
         let (takes, yields): (&[Type], _) = match (name, args.len()) {
             ("format_type" | "col_description", 2) => (&[Oid, Int4], Text),
-            ("obj_description", 1 | 2) => (&[Oid, Name], Text),
+            ("obj_description", 1 | 2) | ("shobj_description", 2) => (&[Oid, Name], Text),
             ("pg_get_constraintdef", 1 | 2) => (&[Oid, Bool], Text),
             ("pg_get_viewdef", 1 | 2) => (&[Type::RegClass, Bool], Text),
             ("pg_get_indexdef", 1 | 3) => (&[Oid, Int4, Bool], Text),
@@ -134,26 +89,28 @@ impl Binder<'_> {
             ("pg_get_userbyid", 1) => (&[Oid], Name),
             ("pg_encoding_to_char", 1) => (&[Int4], Name),
             ("to_regclass", 1) => (&[Text], Type::RegClass),
+            ("to_regnamespace", 1) => (&[Text], Type::RegNamespace),
+            ("acldefault", 2) => (&[Type::Char, Oid], Type::array(Text)),
             ("to_regtype", 1) => (&[Text], Type::RegType),
             ("pg_table_is_visible" | "pg_relation_is_publishable", 1) => (&[Oid], Bool),
             ("pg_type_is_visible" | "pg_function_is_visible", 1) => (&[Oid], Bool),
             ("pg_collation_is_visible", 1) => (&[Oid], Bool),
-            ("pg_table_size" | "pg_relation_size" | "pg_total_relation_size", 1) => {
-                (&[Type::RegClass], Int8)
+            (
+                "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size",
+                1,
+            ) => (&[Type::RegClass], Int8),
+            (
+                "has_table_privilege" | "has_any_column_privilege" | "has_sequence_privilege",
+                2 | 3,
+            )
+            | ("has_schema_privilege" | "has_database_privilege" | "pg_has_role", 2 | 3) => {
+                return self.privilege_function(name, args).map(Some);
             }
-            ("has_table_privilege", 2) => (&[Type::RegClass, Text], Bool),
-            ("has_schema_privilege", 2) => (&[Type::RegNamespace, Text], Bool),
-            ("has_database_privilege", 2) => (&[Text, Text], Bool),
             ("pg_database_size", 1) => (&[Text], Int8),
             (_, 1 | 2) if OF_NOTHING.contains(&name) => (&[Oid, Text], Text),
             _ => return Ok(None),
         };
         self.may_introspect(name)?;
-        if name.ends_with("_privilege")
-            && self.session()?.setting("is_superuser").is_some_and(|value| value == "off")
-        {
-            return Err(Error::unsupported(format!("{name} for other than a superuser")));
-        }
         let mut exprs = Vec::new();
         for (arg, ty) in args.iter().zip(takes) {
             exprs.push(self.cast(arg.clone(), ty, CastContext::Assignment)?);
@@ -170,8 +127,8 @@ impl Binder<'_> {
     }
 
     fn answer(&self, name: &str, args: Vec<Expr>, pretty: bool) -> Expr {
-        let catalog = self.catalog;
-        let all = relations(catalog);
+        let viewpoint = &self.viewpoint;
+        let all = relations(viewpoint);
         let first = args[0].clone();
         let second = args.get(1).cloned();
         // Printing a definition binds it, which is too costly to do for all if one is asked for.
@@ -181,19 +138,25 @@ impl Binder<'_> {
             "format_type" => internal("type name(oid, int4)", args),
             // Expressions are held in the system tables as SQL already.
             "pg_get_expr" => first,
-            "obj_description" => search(first, all.iter().map(|r| (r.oid, r.comment))),
+            "obj_description" | "shobj_description" => {
+                let whole = comments::all(viewpoint).into_iter().filter(|it| it.column == 0);
+                search(first, whole.map(|it| (it.oid, it.text)))
+            }
             "col_description" => {
                 let columns = all.iter().flat_map(|r| r.columns().map(|column| (r.oid, column)));
                 let comments = columns.filter_map(|(oid, (n, c))| Some((part(oid, n), c.comment?)));
                 search(part_of(first, args[1].clone()), comments)
             }
             "pg_get_constraintdef" => {
-                let all = constraints(catalog).into_iter().filter(|it| is_asked(it.oid));
-                search(first, all.map(|it| (it.oid, definitions::constraint(&it, catalog, pretty))))
+                let all = constraints(viewpoint).into_iter().filter(|it| is_asked(it.oid));
+                search(
+                    first,
+                    all.map(|it| (it.oid, definitions::constraint(&it, viewpoint, pretty))),
+                )
             }
             "pg_get_viewdef" => {
-                let views = catalog.views().filter(|view| is_asked(view.id.0));
-                search(first, views.map(|view| (view.id.0, definitions::view(view, catalog))))
+                let views = views(viewpoint).filter(|view| is_asked(view.id.0));
+                search(first, views.map(|view| (view.id.0, definitions::view(view, viewpoint))))
             }
             "pg_get_indexdef" => {
                 let mut answers = Vec::new();
@@ -201,7 +164,7 @@ impl Binder<'_> {
                     let Kind::Index(key) = &index.kind else { continue };
                     answers.push((
                         part(index.oid, 0),
-                        definitions::index(index.name, key, catalog, pretty),
+                        definitions::index(index.name, key, viewpoint, pretty),
                     ));
                     let columns = index.columns();
                     answers.extend(
@@ -211,115 +174,118 @@ impl Binder<'_> {
                 search(part_of(first, second.unwrap_or(Expr::literal(0))), answers)
             }
             "pg_get_serial_sequence" => {
-                let owned = catalog.sequences().filter_map(|sequence| {
+                let owned = sequences(viewpoint).filter_map(|sequence| {
                     let (table, column) = sequence.owner?;
-                    let column = &catalog.table(table)?.columns.get(column)?.name;
+                    let column = &self.catalog.table(table)?.columns.get(column)?.name;
                     let key = vec![table.0.into(), Value::text(column)];
-                    Some((key, format!("public.{}", quote_ident(&sequence.name))))
+                    Some((key, viewpoint.full_name(sequence.belongs.schema, &sequence.name)))
                 });
                 let table = self.oid_named(first, &Type::RegClass);
                 search(Expr::Array(vec![table, args[1].clone()]), owned)
             }
-            "pg_get_userbyid" => only(name, first, (10, "weir")),
+            "pg_get_userbyid" => {
+                search(first, access::role_ids(viewpoint).map(|id| (id.0, viewpoint.role_name(id))))
+            }
+            "acldefault" => search(Expr::Array(args), access::default_lists(viewpoint)),
+            "to_regnamespace" => self.oid_named(first, &Type::RegNamespace),
             "pg_encoding_to_char" => only(name, first, (6, "UTF8")),
             "to_regclass" => self.oid_named(first, &Type::RegClass),
             "to_regtype" => internal("type named(text)", args),
-            "pg_table_is_visible" => {
-                search(first, all.iter().map(|r| (r.oid, r.schema != Schema::Information)))
+            "pg_table_is_visible" => search(
+                first,
+                all.iter().map(|r| (r.oid, viewpoint.is_visible(r.belongs.schema, r.name))),
+            ),
+            "pg_type_is_visible" => {
+                let hidden = viewpoint.enums().filter(|of| !viewpoint.is_enum_visible(of));
+                search(first, hidden.flat_map(|of| [(of.id.0, true), (of.id.array_oid(), true)]))
+                    .is_null()
             }
             "pg_relation_is_publishable" => Expr::FALSE,
             _ if name.ends_with("_is_visible") => Expr::TRUE,
-            // A superuser may do everything.
-            _ if name.ends_with("_privilege") => Expr::TRUE,
             // No one node knows a table's size.
             _ => Expr::NULL,
         }
     }
 
-    /// Each object that a value of `ty` can stand for: its oid, its schema if it has one, and its name.
-    fn named_objects(&self, ty: &Type) -> Vec<(u32, Option<Schema>, &str)> {
-        match ty {
-            Type::RegClass => {
-                let mut all = relations(self.catalog);
-                all.retain(|r| self.vocabulary.is_none() || r.schema != Schema::Public);
-                let known = self.vocabulary.into_iter().flatten();
-                let known = known.map(|k| (k.of.oid(), Some(Schema::Public), &*k.relation));
-                all.iter().map(|r| (r.oid, Some(r.schema), r.name)).chain(known).collect()
-            }
-            _ => Schema::ALL.iter().map(|schema| (schema.oid(), None, schema.name())).collect(),
-        }
-    }
-
-    /// The oid of the object of this kind that a string such as `'public."Votes"'` names, or NULL.
-    fn oid_named(&self, text: Expr, ty: &Type) -> Expr {
-        let mut spellings = Vec::new();
-        for (oid, schema, name) in self.named_objects(ty) {
-            spellings.extend(schema.map(|schema| (vec![schema.name().into(), name.into()], oid)));
-            let is_visible = match schema {
-                Some(Schema::Information) => false,
-                Some(Schema::Public) => !SystemTable::hides(name),
-                Some(Schema::Catalog) => SystemTable::hides(name) || self.named(name).is_none(),
-                None => true,
-            };
-            if is_visible {
-                spellings.push((vec![Value::text(name)], oid));
-            }
-        }
-        search(internal("name parts(text)", [text]), spellings)
-    }
-
-    /// What a `regclass` or a `regnamespace` is shown as.
-    pub(super) fn name_of(&mut self, (oid, ty): Typed) -> Result<Expr> {
-        self.may_introspect(&format!("the name of a {ty}"))?;
-        let digits = (self.budget.repeat_expr(&oid)?, Type::Oid);
-        let digits = self.resolver.cast(digits, &Type::Text, CastContext::Explicit)?;
-        let names = self.named_objects(&ty).into_iter().map(|(oid, schema, name)| match schema {
-            Some(schema @ Schema::Information) => (oid, format!("{}.{name}", schema.name())),
-            _ => (oid, quote_ident(name)),
-        });
-        let name = search(oid, names);
-        self.budget.charge_made(&name)?;
-        Ok(Expr::Coalesce(vec![name, digits]))
-    }
-
-    /// Like [`Resolver::cast`](weir_expr::Resolver::cast), which cannot tell names from oids.
-    pub(super) fn cast(&mut self, value: Typed, to: &Type, context: CastContext) -> Result<Expr> {
-        let is_name = value.1.is_string() || value.1 == Type::Unknown;
-        let is_digits = |text: &str| text.parse::<u32>().is_ok();
-        if value.1.names_object() && to.is_string() {
-            let name = self.name_of(value)?;
-            return self.resolver.cast((name, Type::Text), to, context);
-        }
-        if !to.names_object()
-            || !is_name
-            || value.0.as_literal().and_then(Value::as_str).is_some_and(is_digits)
-        {
-            return self.resolver.cast(value, to, context);
-        }
-        // PostgreSQL looks such a name up each time, even a constant one. A definition would keep the object.
-        // One that has come from an older backup has done so already, and must still be typed again.
-        if value.1 != Type::Unknown && self.vocabulary.is_none() {
-            self.may_introspect(&format!("a cast from text to {to}"))?;
-        }
-        let text = self.resolver.cast(value, &Type::Text, CastContext::Implicit)?;
-        let (code, kind) = match to {
-            Type::RegClass => (SqlState::UNDEFINED_TABLE, "relation"),
-            _ => (SqlState::INVALID_SCHEMA_NAME, "schema"),
+    /// `has_table_privilege` and its kin, which take a role or none, an object, and a list of privileges.
+    fn privilege_function(&mut self, name: &str, args: &[Typed]) -> Result<Typed> {
+        self.may_introspect(name)?;
+        let [role @ .., object, (words, _)] = args else { unreachable!("it has two or three") };
+        let computed = || Error::unsupported(format!("{name} of a computed role or privilege"));
+        let (catalog, roles) = (self.catalog, self.catalog.roles());
+        let role = match role.first().map(|(role, _)| role.as_literal()) {
+            None => roles.get(self.viewpoint.path.role),
+            Some(Some(Value::Text(name))) if &**name == "public" => roles.get(RoleId::PUBLIC),
+            Some(Some(Value::Text(name))) => roles.named(name),
+            Some(Some(&Value::Int(oid))) => roles.get(RoleId(oid as u32)),
+            Some(_) => return Err(computed()),
         };
-        if let Some(name) = text.as_literal() {
-            let oid = self.oid_named(text.clone(), to);
-            let named = self.catalog.objects().map(Object::id);
-            self.mentions.extend(named.filter(|id| oid == Expr::literal(i64::from(id.oid()))));
-            return match name.as_str().filter(|_| oid == Expr::NULL) {
-                Some(name) => Err(Error::new(code, format!("{kind} \"{name}\" does not exist"))),
-                None => Ok(oid),
+        let Some(role): Option<&Role> = role.map(|it| &**it) else {
+            bail!(UNDEFINED_OBJECT, "role does not exist")
+        };
+        let words = words.as_literal().and_then(Value::as_str).ok_or_else(computed)?;
+        let asked = |among| -> Result<Vec<Privilege>> {
+            let named = |word: &str| match Privilege::named(word.trim(), among) {
+                Some(privilege) => Ok(privilege),
+                None => bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\""),
             };
+            words.split(',').map(named).collect()
+        };
+        // A role or a database has no type that takes either its name or its oid.
+        let by =
+            if object.1.is_string() || object.1 == Type::Unknown { Type::Text } else { Type::Oid };
+        let key =
+            |oid: u32, name: &str| if by == Type::Oid { oid.into() } else { Value::text(name) };
+        let (ty, answers): (_, Vec<(Value, bool)>) = match name {
+            "pg_has_role" => {
+                let all =
+                    roles.iter().map(|it| (key(it.id.0, &it.name), roles.acts_for(role, it.id)));
+                (by.clone(), all.collect())
+            }
+            "has_database_privilege" => {
+                let (asked, all) =
+                    (asked(Privilege::ON_DATABASES)?, catalog.namespaces().within(None));
+                let may =
+                    |it| asked.iter().any(|&privilege| catalog.allows_in(role, it, privilege));
+                (by.clone(), all.map(|it| (key(it.id.0, &it.name), may(it))).collect())
+            }
+            "has_schema_privilege" => {
+                let (asked, mut theirs) = (asked(Privilege::ON_SCHEMAS)?, self.viewpoint.clone());
+                theirs.path.role = role.id;
+                let may = |id| role.superuser || asked.iter().any(|&it| theirs.may(it, id));
+                (Type::RegNamespace, schema_ids(&theirs).map(|id| (id.0.into(), may(id))).collect())
+            }
+            _ => {
+                let is_sequence = name == "has_sequence_privilege";
+                let asked = asked(if is_sequence {
+                    Privilege::ON_SEQUENCES
+                } else {
+                    Privilege::ON_RELATIONS
+                })?;
+                let all = relations(&self.viewpoint).into_iter().map(|it| {
+                    let may = |&privilege: &Privilege| match it.id() {
+                        Some(id) => catalog.allows(role, id, privilege),
+                        None => role.superuser || privilege == Privilege::Select,
+                    };
+                    (it.oid.into(), asked.iter().any(may))
+                });
+                (Type::RegClass, all.collect())
+            }
+        };
+        let object = self.cast(object.clone(), &ty, CastContext::Assignment)?;
+        let mut answer = search(self.budget.repeat_expr(&object)?, answers);
+        if ty == Type::Text {
+            let missing = match name {
+                "pg_has_role" => Error::new(SqlState::UNDEFINED_OBJECT, "role does not exist"),
+                _ => Error::new(SqlState::INVALID_CATALOG_NAME, "database does not exist"),
+            };
+            answer = Expr::when(
+                object.is_null(),
+                Expr::NULL,
+                Expr::Coalesce(vec![answer, Expr::Fail(missing)]),
+            );
         }
-        self.may_introspect(&format!("a cast to {to}"))?;
-        let missing = Expr::Fail(Error::new(code, format!("{kind} does not exist")));
-        let missing = Expr::when(self.budget.repeat_expr(&text)?.is_null(), Expr::NULL, missing);
-        let oid = self.oid_named(text, to);
-        self.budget.charge_made(&oid)?;
-        Ok(Expr::Coalesce(vec![oid, missing]))
+        self.budget.charge_made(&answer)?;
+        Ok((answer, Type::Bool))
     }
 }

@@ -26,6 +26,7 @@ mod ordered_set;
 mod query;
 mod record;
 mod recursion;
+mod regclass;
 mod restate;
 mod scope;
 mod select;
@@ -33,6 +34,7 @@ mod session;
 mod share;
 mod spread;
 mod subquery;
+mod system;
 mod types;
 mod update;
 mod window;
@@ -45,21 +47,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use pg_query::NodeEnum;
 use pg_query::protobuf::WindowDef;
 use weir_expr::{Expr, Resolver};
-use weir_plan::{Catalog, Column, Names, ObjectId, Privilege, Query, RoleId};
+use weir_plan::{Catalog, Column, Names, ObjectId, Privilege, Query, SearchPath};
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type, ViewId};
 
 use self::chain::Step;
 pub use self::control::Arguments;
+pub(crate) use self::control::set;
 use self::deferred::Deferred;
 pub(crate) use self::definition::{
     Text, ViewQuery, check, default, is_untyped, new_view, predicate, view,
 };
-pub(crate) use self::enums::enum_named;
-pub(crate) use self::from::{name_in_public, relation_name};
 use self::name::Headings;
 use self::order::Order;
-pub(crate) use self::restate::{restate_expression, restate_view};
+pub(crate) use self::restate::{relies_on_keys, restate_expression, restate_view};
 use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;
@@ -68,6 +69,7 @@ use self::with::Cte;
 use crate::ast::bail;
 use crate::ddl::Ddl;
 use crate::limits::Budget;
+use crate::viewpoint::Viewpoint;
 use crate::{Bound, Needs, Parsed, Statement};
 
 /// What a statement can ask about the session that it runs in.
@@ -75,9 +77,9 @@ pub trait Environment {
     /// The value of a setting, as `SHOW` gives it. `session_authorization` is the user's name.
     fn setting(&self, name: &str) -> Option<String>;
 
-    /// The session's role.
-    fn role(&self) -> RoleId {
-        RoleId::ROOT
+    /// The session's database, role and schemas.
+    fn path(&self) -> SearchPath {
+        SearchPath::default()
     }
 
     /// The number that the client was told on connecting.
@@ -135,7 +137,7 @@ pub fn bind(
     };
     let (binder, statement) = best_attempt(false);
     let mut statement = statement.or_else(|error| {
-        Needs::only(binder.needed_first.take()).check(environment.role(), catalog)?;
+        Needs::only(binder.needed_first.take()).check(environment.path().role, catalog)?;
         Err(parsed.origin.locate(error))
     })?;
     let mut without_ties = None;
@@ -160,6 +162,7 @@ pub fn bind(
 /// The state of binding one statement.
 struct Binder<'a> {
     catalog: &'a Catalog,
+    viewpoint: Viewpoint<'a>,
     /// Absent for a definition, which outlives any session and has no parameters.
     environment: Option<&'a dyn Environment>,
     resolver: Resolver,
@@ -191,6 +194,8 @@ struct Binder<'a> {
     vocabulary: Option<&'a [Names]>,
     /// For one that is being printed, the parts that may have to be written otherwise.
     sites: Option<restate::Sites>,
+    /// Whether to do without primary keys, in order to find out if a `GROUP BY` relies on one.
+    ignores_keys: bool,
     /// The queries of the plain views that it reads, in its own zone.
     plain_views: BTreeMap<ViewId, (Cow<'a, Query>, Order)>,
     /// The defaults that had to be bound again for its zone.
@@ -210,6 +215,7 @@ impl<'a> Binder<'a> {
     fn new(catalog: &'a Catalog, environment: Option<&'a dyn Environment>) -> Binder<'a> {
         Binder {
             catalog,
+            viewpoint: Viewpoint::new(catalog, environment.map(|it| it.path()).unwrap_or_default()),
             environment,
             resolver: Resolver { enums: enums::of(catalog), ..Resolver::default() },
             budget: Budget::default(),
@@ -228,6 +234,7 @@ impl<'a> Binder<'a> {
             mentions: BTreeSet::new(),
             vocabulary: None,
             sites: None,
+            ignores_keys: false,
             plain_views: BTreeMap::new(),
             local_defaults: Vec::new(),
             needed_first: RefCell::default(),
@@ -260,11 +267,14 @@ impl<'a> Binder<'a> {
             NodeEnum::LockStmt(lock) => self.lock_relations(lock)?,
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
             NodeEnum::ExplainStmt(explain) => self.explain(explain, parsed)?,
-            other if let Some(ddl) = Ddl::new(other, parsed.text(), &self.resolver.zone) => {
+            other
+                if let Some(ddl) =
+                    Ddl::new(other, parsed.text(), &self.resolver.zone, &self.viewpoint) =>
+            {
                 self.resolver.used_zone = true;
                 Statement::Ddl(ddl.written_at(&parsed.origin))
             }
-            other => control::bind(other, parsed.text(), self.catalog)?,
+            other => control::bind(other, parsed.text(), &self.viewpoint)?,
         })
     }
 }

@@ -10,16 +10,19 @@ use std::ops::Range;
 use pg_query::protobuf::{RangeVar, ScanToken, Token};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, quote_ident};
-use weir_plan::{Catalog, Definition, Names, Object, ObjectId, View};
+use weir_plan::{Definition, Names, Object, ObjectId, View};
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type, Value, fuel};
 
 use super::definition::{Text, names};
 use super::scope::{Field, Relation};
 use super::{Binder, view};
+use crate::viewpoint::Viewpoint;
 
 /// How many literals are tried one at a time, to find which of them are instants.
 const MAX_TRIED_LITERALS: usize = 64;
+/// How many are tried in every combination, to find which of them are labels.
+const MAX_TRIED_LABELS: usize = 6;
 /// About what a byte of a definition costs to parse and bind twice.
 const BYTE_FUEL: u64 = 1024;
 
@@ -81,19 +84,19 @@ impl Binder<'_> {
 }
 
 /// The query of a view, unless no text can be found for it.
-pub(crate) fn restate_view(kept: &View, catalog: &Catalog) -> Option<String> {
-    on_own_fuel(&kept.definition, || query_of(kept, catalog))
+pub(crate) fn restate_view(kept: &View, viewpoint: &Viewpoint) -> Option<String> {
+    on_own_fuel(&kept.definition, || query_of(kept, viewpoint))
 }
 
-fn query_of(kept: &View, catalog: &Catalog) -> Option<String> {
-    let text = Text::Kept(&kept.definition);
+fn query_of(kept: &View, viewpoint: &Viewpoint) -> Option<String> {
+    let (text, catalog) = (Text::Kept(&kept.definition), viewpoint.catalog);
     let mut binder = Binder { sites: Some(Sites::new()), ..Binder::for_text(text, catalog) };
     let bound = binder.define(text, |binder, node| binder.view_query(node, kept.materialized));
     let (wanted, sites) = (bound.ok()?.0.query, binder.sites?);
     let meaning = |text: Text| Ok(view(text, kept.materialized, catalog)?.0.query);
     let styles = [Style::AsItIs, Style::Expanded, Style::Aliased, Style::Selected];
     let sql = styles.into_iter().find_map(|style| {
-        let mut edits = Edits::of(&kept.definition, catalog)?;
+        let mut edits = Edits::of(&kept.definition, viewpoint)?;
         for (&location, site) in &sites {
             let at = edits.token_at(location)?;
             match site {
@@ -104,12 +107,12 @@ fn query_of(kept: &View, catalog: &Catalog) -> Option<String> {
                 Site::Star(..) => {}
             }
         }
-        if style != Style::Selected {
+        if style != Style::Selected || !edits.old_labels().is_empty() {
             return edits.verified(&wanted, &meaning);
         }
         // Every name sees just what it saw then, though the subqueries may leave another plan.
         let whole = |text: Text| Ok(view(text, kept.materialized, catalog)?.0);
-        let own = meaning_of(&edits.text(), &kept.definition.zone, &whole)?;
+        let own = meaning_of(&edits.text(), (&kept.definition.zone, viewpoint), &whole)?;
         (own.query.columns == wanted.columns && own.uses == kept.uses).then_some(())?;
         edits.verified(&own.query, &meaning)
     })?;
@@ -122,40 +125,52 @@ fn query_of(kept: &View, catalog: &Catalog) -> Option<String> {
     Some(format!("SELECT {columns} FROM ({sql}) {}({columns})", quote_ident(&kept.name)))
 }
 
+/// Whether a view's `GROUP BY` leaves out columns that only a primary key determines.
+pub(crate) fn relies_on_keys(kept: &View, viewpoint: &Viewpoint) -> bool {
+    let text = Text::Kept(&kept.definition);
+    let without_keys = || {
+        let mut binder = Binder { ignores_keys: true, ..Binder::for_text(text, viewpoint.catalog) };
+        binder.define(text, |binder, node| binder.view_query(node, kept.materialized)).err()
+    };
+    kept.definition.sql.to_ascii_lowercase().contains("group by")
+        && on_own_fuel(&kept.definition, without_keys).is_some()
+}
+
 /// A default or a condition on a row, which `meaning` binds. It is `preferred` if that means the same.
 pub(crate) fn restate_expression(
     definition: &Definition,
     preferred: String,
-    catalog: &Catalog,
+    viewpoint: &Viewpoint,
     (table, meaning): (Option<ObjectId>, Meaning<Expr>),
 ) -> Option<String> {
     on_own_fuel(definition, || {
         let wanted = meaning(Text::Kept(definition)).ok()?;
-        if meaning_of(&format!("SELECT {preferred}"), &definition.zone, meaning).as_ref()
+        if meaning_of(&format!("SELECT {preferred}"), (&definition.zone, viewpoint), meaning)
+            .as_ref()
             == Some(&wanted)
         {
             return Some(preferred);
         }
-        let sql = with_present_columns(definition, catalog, table)?.verified(&wanted, meaning)?;
+        let sql = with_present_columns(definition, viewpoint, table)?.verified(&wanted, meaning)?;
         Some(format!("({})", sql.strip_prefix("SELECT ")?))
     })
 }
 
 /// Each definition gets the fuel that it had when it was made, however many a statement prints.
-fn on_own_fuel(definition: &Definition, work: impl FnOnce() -> Option<String>) -> Option<String> {
+fn on_own_fuel<T>(definition: &Definition, work: impl FnOnce() -> Option<T>) -> Option<T> {
     fuel::foresee(definition.sql.len() as u64 * BYTE_FUEL).ok()?;
     if fuel::is_attempt() { work() } else { fuel::exempt(work) }
 }
 
 fn with_present_columns<'a>(
     definition: &'a Definition,
-    catalog: &'a Catalog,
+    viewpoint: &'a Viewpoint<'a>,
     table: Option<ObjectId>,
 ) -> Option<Edits<'a>> {
-    let mut edits = Edits::of(definition, catalog)?;
-    let tree = serde_json::to_value(crate::parse::query(&definition.sql).ok()?).ok()?;
-    for (location, parts) in column_references(&tree) {
-        let (then, now) = (edits.known(table?)?, names(catalog.object(table?)?));
+    let mut edits = Edits::of(definition, viewpoint)?;
+    for (location, parts) in dotted_names(&definition.sql, "ColumnRef", "fields")? {
+        let (then, now) =
+            (edits.known(table?)?, names(viewpoint.catalog.object(table?)?, viewpoint));
         let first = edits.token_at(location)?;
         let last = first + 2 * (parts - 1);
         let column = then.columns.iter().position(|it| *it == Some(edits.identifier(last)));
@@ -168,31 +183,35 @@ fn with_present_columns<'a>(
     Some(edits)
 }
 
-/// The offset of each reference to a column in `tree`, and how many names it has.
-fn column_references(tree: &serde_json::Value) -> Vec<(i32, usize)> {
-    let (mut found, mut unvisited) = (Vec::new(), vec![tree]);
+/// The offset of each name of one `kind` in the syntax tree of `sql`, and how many `parts` it has.
+fn dotted_names(sql: &str, kind: &str, parts: &str) -> Option<Vec<(i32, usize)>> {
+    let tree = serde_json::to_value(crate::parse::query(sql).ok()?).ok()?;
+    let (mut found, mut unvisited) = (Vec::new(), vec![&tree]);
     while let Some(node) = unvisited.pop() {
-        let reference = &node["ColumnRef"];
-        let parts = reference["location"].as_i64().zip(reference["fields"].as_array());
+        let parts = node[kind]["location"].as_i64().zip(node[kind][parts].as_array());
         found.extend(parts.map(|(location, parts)| (location as i32, parts.len())));
         unvisited.extend(node.as_array().into_iter().flatten());
         unvisited.extend(node.as_object().into_iter().flat_map(|fields| fields.values()));
     }
-    found
+    Some(found)
 }
 
 /// What `sql` comes to, if it is written now in `zone`.
-fn meaning_of<T>(sql: &str, zone: &Zone, meaning: Meaning<T>) -> Option<T> {
+fn meaning_of<T>(
+    sql: &str,
+    (zone, viewpoint): (&Zone, &Viewpoint),
+    meaning: Meaning<T>,
+) -> Option<T> {
     let select = crate::parse::query(sql).ok()?;
     let node = Node { node: Some(NodeEnum::SelectStmt(Box::new(select))) };
-    meaning(Text::New(&node, zone)).ok()
+    meaning(Text::New(&node, zone, &viewpoint.path)).ok()
 }
 
 /// The text of a definition, with some runs of its tokens replaced.
 #[derive(Clone)]
 struct Edits<'a> {
     definition: &'a Definition,
-    catalog: &'a Catalog,
+    viewpoint: &'a Viewpoint<'a>,
     tokens: Vec<ScanToken>,
     /// For the first token of each run, the token after it and what takes its place.
     replacements: BTreeMap<usize, (usize, String)>,
@@ -200,24 +219,56 @@ struct Edits<'a> {
 
 impl<'a> Edits<'a> {
     /// The text, with today's names in the strings that name relations.
-    fn of(definition: &'a Definition, catalog: &'a Catalog) -> Option<Edits<'a>> {
+    fn of(definition: &'a Definition, viewpoint: &'a Viewpoint<'a>) -> Option<Edits<'a>> {
         let tokens = pg_query::scan_tokens(&definition.sql).ok()?;
-        let mut edits = Edits { definition, catalog, tokens, replacements: BTreeMap::new() };
+        let mut edits = Edits { definition, viewpoint, tokens, replacements: BTreeMap::new() };
         for (at, string) in edits.strings() {
             let word = |offset| at.checked_add_signed(offset).map_or("", |at| edits.word(at));
             let is_name = matches!(word(-2), "nextval" | "currval")
                 || [word(-1), word(2)].contains(&"regclass")
                 || [word(2), word(4)] == ["pg_catalog", "regclass"];
             if is_name && string.parse::<u32>().is_err() {
-                let mut binder = Binder::for_text(Text::Kept(definition), catalog);
+                let mut binder = Binder::for_text(Text::Kept(definition), viewpoint.catalog);
                 let name = (Expr::literal(string), Type::Unknown);
                 binder.cast(name, &Type::RegClass, CastContext::Explicit).ok()?;
                 if let Some(&id) = binder.mentions.first() {
-                    edits.replace(at..at + 1, quoted(&edits.name_of(catalog.object(id)?, false)));
+                    edits.replace(
+                        at..at + 1,
+                        quoted(&edits.name_of(viewpoint.catalog.object(id)?, false)),
+                    );
                 }
             }
         }
+        if definition.enums().next().is_some() {
+            edits.rename_types()?;
+        }
         Some(edits)
+    }
+
+    fn rename_types(&mut self) -> Option<()> {
+        let binder = Binder::for_text(Text::Kept(self.definition), self.viewpoint.catalog);
+        for (location, parts) in dotted_names(&self.definition.sql, "type_name", "names")? {
+            // The grammar makes some casts of its own, which are nowhere in the text.
+            let Some(first) = self.token_at(location) else { continue };
+            let name = Vec::from_iter((0..parts).map(|nth| self.identifier(first + 2 * nth)));
+            if let Some(of) = binder.enum_named(&Vec::from_iter(name.iter().map(String::as_str))) {
+                self.replace(first..first + 2 * parts - 1, self.viewpoint.type_name(&of.ty()));
+            }
+        }
+        Some(())
+    }
+
+    /// The strings that may be labels of an enum which have been renamed, each with the new label.
+    fn old_labels(&self) -> Vec<(usize, &'a str)> {
+        let renamed = |(at, text): (usize, String)| {
+            self.definition.enums().find_map(|id| {
+                let (then, now) =
+                    (self.known(ObjectId::Enum(id))?, self.viewpoint.catalog.enum_type(id)?);
+                let place = then.columns.iter().position(|label| label.as_ref() == Some(&text))?;
+                Some((at, now.labels[place].text.as_str())).filter(|(_, label)| *label != text)
+            })
+        };
+        self.strings().into_iter().filter_map(renamed).collect()
     }
 
     fn word(&self, at: usize) -> &'a str {
@@ -248,13 +299,15 @@ impl<'a> Edits<'a> {
     }
 
     fn name_of(&self, object: &Object, in_full: bool) -> String {
-        format!("{}{}", if in_full { "public." } else { "" }, quote_ident(object.name()))
+        let (viewpoint, name) = (self.viewpoint, object.name());
+        let schema = viewpoint.catalog.belonging(object).schema;
+        if in_full { viewpoint.full_name(schema, name) } else { viewpoint.short_name(schema, name) }
     }
 
     /// Writes the `FROM` item that starts at the token `at` anew, under the name that the rest of the query uses.
     fn relation(&mut self, at: usize, item: &RangeVar, id: ObjectId, style: Style) -> Option<()> {
-        let object = self.catalog.object(id)?;
-        let (then, now) = (self.known(id)?, names(object));
+        let object = self.viewpoint.catalog.object(id)?;
+        let (then, now) = (self.known(id)?, names(object, self.viewpoint));
         let is_renamed = then.relation != now.relation;
         // A query of a `WITH` clause may have its new name.
         let is_shadowed =
@@ -286,7 +339,7 @@ impl<'a> Edits<'a> {
                     let value = match (place.map(|place| (place, &now.columns[place])), object) {
                         (Some((_, Some(present))), _) => quote_ident(present),
                         (Some((place, None)), Object::Table(table)) => {
-                            format!("NULL::{}", table.columns[place].ty)
+                            format!("NULL::{}", self.viewpoint.type_name(&table.columns[place].ty))
                         }
                         _ => "NULL".to_owned(),
                     };
@@ -305,8 +358,9 @@ impl<'a> Edits<'a> {
             let listed = Vec::from_iter(listed.iter().map(|name: &String| quote_ident(name)));
             source += &format!("({})", listed.join(", "));
         }
-        if alias.is_none() && needs_alias {
-            self.requalify(then, "");
+        if alias.is_none() {
+            let schema = format!("{}.", quote_ident(&now.schema));
+            self.requalify(then, if needs_alias { "" } else { &schema });
         }
         self.replace(at..end, source);
         Some(())
@@ -316,7 +370,7 @@ impl<'a> Edits<'a> {
     fn requalify(&mut self, relation: &Names, prefix: &str) {
         for at in 0..self.tokens.len() {
             if [self.word(at + 1), self.word(at + 3)] == ["."; 2]
-                && self.identifier(at) == "public"
+                && self.identifier(at) == relation.schema
                 && self.identifier(at + 2) == relation.relation
             {
                 self.replace(at..at + 2, prefix.to_owned());
@@ -337,9 +391,21 @@ impl<'a> Edits<'a> {
     /// The text, if it comes to `wanted`. Its instants are given offsets, so that it does in any zone.
     fn verified<T: PartialEq>(mut self, wanted: &T, meaning: Meaning<T>) -> Option<String> {
         let zone = &self.definition.zone;
-        let holds =
-            |edits: &Edits| meaning_of(&edits.text(), zone, meaning).as_ref() == Some(wanted);
-        holds(&self).then_some(())?;
+        let holds = |edits: &Edits| {
+            meaning_of(&edits.text(), (zone, edits.viewpoint), meaning).as_ref() == Some(wanted)
+        };
+        // Each bit keeps one of the strings as it is, for it may be plain text.
+        let labels = self.old_labels();
+        let relabelled = |kept: usize| {
+            let mut edits = self.clone();
+            for (nth, &(at, label)) in labels.iter().enumerate() {
+                if nth >= MAX_TRIED_LABELS || kept >> nth & 1 == 0 {
+                    edits.replace(at..at + 1, quoted(label));
+                }
+            }
+            edits
+        };
+        self = (0..1 << labels.len().min(MAX_TRIED_LABELS)).map(relabelled).find(holds)?;
         let local = |(at, text): (usize, String)| Some((at, as_instant(&text, zone)?));
         let local = Vec::from_iter(self.strings().into_iter().filter_map(local));
         // Only the binder knows which of them are instants. A date or a string would not stay

@@ -28,7 +28,11 @@ pub(super) struct Field {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Relation {
     pub name: String,
+    /// Its schema, if it is a table or a view with no alias.
+    pub schema: String,
     pub fields: Vec<Field>,
+    /// Columns that can be named, but that `*` leaves out.
+    pub system_fields: Vec<Field>,
     /// Columns that determine all the others, if any are known.
     pub key: Vec<usize>,
     /// Whether it is a function's result, so that its name alone stands for its only value.
@@ -70,6 +74,7 @@ impl Relation {
     pub fn aliased(mut self, alias: Option<&Alias>) -> Result<Relation> {
         let Some(alias) = alias else { return Ok(self) };
         self.name.clone_from(&alias.aliasname);
+        self.schema.clear();
         let (available, specified) = (self.fields.len(), alias.colnames.len());
         if specified > available {
             bail!(
@@ -111,6 +116,7 @@ impl Scope {
         self.fields.iter_mut().for_each(|field| field.column += by);
         for relation in &mut self.relations {
             relation.fields.iter_mut().for_each(|field| field.column += by);
+            relation.system_fields.iter_mut().for_each(|field| field.column += by);
             relation.key.iter_mut().for_each(|column| *column += by);
         }
         self
@@ -119,7 +125,10 @@ impl Scope {
     /// The names of both, whose columns are already numbered as one row.
     pub fn merged(mut self, other: Scope) -> Result<Scope> {
         for relation in other.relations {
-            if self.relation(&relation.name).is_some() {
+            let clashes = |it: &Relation| {
+                it.schema == relation.schema || it.schema.is_empty() || relation.schema.is_empty()
+            };
+            if self.relations_named(&relation.name).any(clashes) {
                 bail!(DUPLICATE_ALIAS, "table name \"{}\" specified more than once", relation.name);
             }
             self.relations.push(relation);
@@ -129,7 +138,11 @@ impl Scope {
     }
 
     pub fn relation(&self, name: &str) -> Option<&Relation> {
-        self.relations.iter().find(|relation| !name.is_empty() && relation.name == name)
+        self.relations_named(name).next()
+    }
+
+    fn relations_named(&self, name: &str) -> impl Iterator<Item = &Relation> {
+        self.relations.iter().filter(move |relation| !name.is_empty() && relation.name == name)
     }
 
     /// A column as an error message should name it.
@@ -178,14 +191,18 @@ impl Binder<'_> {
         if !qualifier.is_empty() {
             let (level, relation) = self.qualifier(qualifier)?;
             self.budget.charge(relation.fields.len() / COMPARED_NAMES_PER_NODE)?;
-            let Some(field) = find(&relation.fields, name)? else {
+            let Some(field) =
+                find(&relation.fields, name)?.or(find(&relation.system_fields, name)?)
+            else {
                 bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", relation.name);
             };
             return Ok(self.reference(level, field));
         }
         for (level, scope) in self.visible_scopes() {
             self.budget.charge(scope.fields.len() / COMPARED_NAMES_PER_NODE)?;
-            if let Some(field) = find(&scope.fields, name)? {
+            let mut system = scope.relations.iter().flat_map(|it| &it.system_fields);
+            let found = find(&scope.fields, name)?;
+            if let Some(field) = found.or_else(|| system.find(|it| it.name == *name)) {
                 return Ok(self.reference(level, field));
             }
         }
@@ -243,10 +260,19 @@ impl Binder<'_> {
     }
 
     pub(super) fn qualifier(&self, parts: &[&str]) -> Result<(Level, &Relation)> {
-        let ([name] | ["public" | "pg_catalog" | "information_schema", name]) = parts else {
-            return Err(Error::unsupported(format!("the qualifier {}", parts.join("."))));
-        };
-        let found = self.visible_scopes().find_map(|(at, scope)| Some((at, scope.relation(name)?)));
+        let written = crate::viewpoint::qualified_name(parts)?;
+        let (schema, name) = (&written.schemaname, &written.relname);
+        if !written.catalogname.is_empty() && self.vocabulary.is_none() {
+            self.viewpoint.qualifier(&written)?;
+        }
+        let mut all = self.visible_scopes().flat_map(|(level, scope)| {
+            let named = scope.relations_named(name);
+            named.filter(|it| schema.is_empty() || it.schema == *schema).map(move |it| (level, it))
+        });
+        let found = all.next();
+        if found.zip(all.next()).is_some_and(|(first, second)| first.0 == second.0) {
+            bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous");
+        }
         found.ok_or_else(|| {
             let hidden = self.scopes.iter().any(|scope| scope.relation(name).is_some());
             let problem = if hidden { "invalid reference to" } else { "missing" };

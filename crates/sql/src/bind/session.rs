@@ -21,9 +21,12 @@ impl Binder<'_> {
     pub(super) fn declare(&mut self, declare: &DeclareCursorStmt, text: &str) -> Result<Statement> {
         refuse(declare.options & BINARY != 0, "a BINARY cursor")?;
         refuse(declare.options & SCROLL != 0, "a SCROLL cursor")?;
-        refuse(declare.options & HOLD != 0, "a cursor WITH HOLD")?;
         let query = self.part(cast!(ast::required(&declare.query)?, SelectStmt), text)?;
-        Ok(Statement::Declare { name: declare.portalname.clone(), query })
+        Ok(Statement::Declare {
+            name: declare.portalname.clone(),
+            query,
+            hold: declare.options & HOLD != 0,
+        })
     }
 
     /// A query for the session to bind later. Binding it now finds its errors and its parameters.

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use pg_query::protobuf::TypeName;
-use weir_plan::{Catalog, Object};
+use weir_plan::Object;
 use weir_types::datetime::IntervalModifier;
 use weir_types::{Enum, Error, Precision, Result, Type};
 
 use super::Binder;
 use crate::ast::{self, bail, refuse};
+use crate::viewpoint::{Named, Viewpoint, qualified_name};
 
 /// The names in PostgreSQL's `pg_type`, which tell a type that Weir lacks from a misspelling.
 const POSTGRES_TYPES: &str = include_str!("postgres_types.txt");
@@ -20,20 +21,20 @@ impl Binder<'_> {
     pub(super) fn type_name(&mut self, name: &TypeName) -> Result<Type> {
         let own = self.enum_named(&ast::names(&name.names)?);
         self.resolver.enums.used.extend(own.map(|own| own.id));
-        resolve(name, own, self.catalog).map_err(|error| self.mark(name.location, error))
+        resolve(name, own, &self.viewpoint).map_err(|error| self.mark(name.location, error))
     }
 }
 
 /// The type that `name` names.
-pub(crate) fn type_name(name: &TypeName, catalog: &Catalog) -> Result<Type> {
-    Binder::new(catalog, None).type_name(name)
+pub(crate) fn type_name(name: &TypeName, viewpoint: &Viewpoint) -> Result<Type> {
+    Binder { viewpoint: viewpoint.clone(), ..Binder::new(viewpoint.catalog, None) }.type_name(name)
 }
 
 /// `own` is the enum of that name, if there is one.
-fn resolve(name: &TypeName, own: Option<&Arc<Enum>>, catalog: &Catalog) -> Result<Type> {
+fn resolve(name: &TypeName, own: Option<&Arc<Enum>>, viewpoint: &Viewpoint) -> Result<Type> {
     refuse(name.setof, "SETOF")?;
     refuse(name.pct_type, "%TYPE")?;
-    let base = own.map_or_else(|| built_in(name, catalog), |own| Ok(own.ty()))?;
+    let base = own.map_or_else(|| built_in(name, viewpoint), |own| Ok(own.ty()))?;
     let modifiers = name.typmods.iter().map(|node| ast::constant_text(node)?.parse().ok());
     let Some(modifiers) = modifiers.collect::<Option<Vec<i32>>>() else {
         bail!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers");
@@ -46,10 +47,11 @@ fn resolve(name: &TypeName, own: Option<&Arc<Enum>>, catalog: &Catalog) -> Resul
     Ok(if name.array_bounds.is_empty() || ty.element().is_some() { ty } else { Type::array(ty) })
 }
 
-fn built_in(name: &TypeName, catalog: &Catalog) -> Result<Type> {
-    if let [word] | ["public", word] = ast::names(&name.names)?[..]
-        && (name.names.len() > 1 || Type::from_name(word).is_none())
-        && let Some(Object::Table(_) | Object::View(_)) = catalog.named(word)
+fn built_in(name: &TypeName, viewpoint: &Viewpoint) -> Result<Type> {
+    let written = qualified_name(&ast::names(&name.names)?)?;
+    let word = &written.relname;
+    if (name.names.len() > 1 || Type::from_name(word).is_none())
+        && let Some(Named::Object(Object::Table(_) | Object::View(_))) = viewpoint.find(&written)?
     {
         return Err(Error::unsupported(format!("the row type of {word}")));
     }

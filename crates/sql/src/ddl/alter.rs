@@ -12,7 +12,7 @@ use weir_types::{Error, HashSet, MAX_MISSING_BYTES, Result, SqlState, TableId, V
 use super::constraint::Declared;
 use super::dependents::views_on_column;
 use super::drop::{Dependent, kind_named};
-use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
+use super::editor::{Editor, column_of, kind_of, wrong_kind};
 use super::table::check_width;
 use crate::ast::{self, cast, refuse};
 use crate::bind::{self, Text};
@@ -46,7 +46,7 @@ impl Editor {
     pub(super) fn alter_table(&mut self, alter: &AlterTableStmt) -> Result<()> {
         let kind = kind_named(alter.objtype())?;
         refuse(kind != "table", &format!("this form of ALTER {}", kind.to_uppercase()))?;
-        let id = match self.relation(subject(alter.relation.as_ref())?) {
+        let id = match self.subject(alter.relation.as_ref()) {
             Ok(Object::Table(table)) => table.id,
             Ok(other) => return Err(wrong_kind(other.name(), "table")),
             Err(missing) => return self.skip(alter.missing_ok, missing),
@@ -88,7 +88,9 @@ impl Editor {
                 let number = column()?;
                 let column = &table.columns[number];
                 check_not_identity(table, column)?;
-                let bind = |node| bind::default(Text::New(node, &self.zone), column, &self.catalog);
+                let bind = |node| {
+                    bind::default(Text::New(node, &self.zone, &self.path), column, &self.catalog)
+                };
                 let default = command.def.as_deref().map(bind).transpose()?;
                 self.edit_table(table.id, |table| table.columns[number].set_default(default));
             }
@@ -105,6 +107,9 @@ impl Editor {
             AtAlterColumnType => self.widen(table, column()?, cast!(definition()?, ColumnDef))?,
             AtAddConstraint => {
                 constraints.push(Declared::on_table(cast!(definition()?, Constraint)));
+            }
+            AtChangeOwner => {
+                self.give(Object::Table(self.table(table.id)), command.newowner.as_ref())?
             }
             AtDropConstraint => self.drop_constraint(table, command)?,
             other => return Err(Error::unsupported(spelling(other))),
@@ -233,7 +238,7 @@ impl Editor {
 
     pub(super) fn rename(&mut self, rename: &RenameStmt) -> Result<()> {
         refuse(rename.relation.is_none(), "renaming anything but a relation or a part of one")?;
-        let object = match self.relation(subject(rename.relation.as_ref())?) {
+        let object = match self.subject(rename.relation.as_ref()) {
             Ok(object) => object,
             Err(missing) => return self.skip(rename.missing_ok, missing),
         };
@@ -264,7 +269,7 @@ impl Editor {
         self.check_has_constraint(table, old)?;
         if let Some(index) = self.key_constraint(table, old) {
             // The name of its index is taken first, and a relation that has it gives another error.
-            self.claim(&new, false)?;
+            self.claim(table.belongs.schema, &new, false)?;
             self.check_constraint_name(table, &new)?;
             return self.rename_relation(Object::Index(index), new);
         }
@@ -278,7 +283,7 @@ impl Editor {
     }
 
     fn rename_relation(&mut self, object: Object, name: String) -> Result<()> {
-        self.claim(&name, false)?;
+        self.claim(self.catalog.belonging(&object).schema, &name, false)?;
         self.put(renamed(object, name));
         Ok(())
     }
@@ -325,7 +330,6 @@ fn spelling(action: AlterTableType) -> String {
         AtSetOptions | AtSetRelOptions => "SET (...)",
         AtResetOptions | AtResetRelOptions => "RESET (...)",
         AtGenericOptions | AtAlterColumnGenericOptions => "OPTIONS (...)",
-        AtChangeOwner => "OWNER TO",
         AtClusterOn => "CLUSTER ON",
         AtDropCluster => "SET WITHOUT CLUSTER",
         AtDropOids => "SET WITHOUT OIDS",

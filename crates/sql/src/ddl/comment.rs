@@ -1,15 +1,26 @@
 //! `COMMENT ON`. A comment lives in what it describes, and so is renamed and dropped with it.
 
-use pg_query::protobuf::{CommentStmt, ObjectType, RangeVar};
-use weir_plan::{Object, View};
+use pg_query::protobuf::{CommentStmt, ObjectType};
+use weir_plan::{Namespace, Object, View};
 use weir_types::{Error, Result};
 
-use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
+use super::editor::{Editor, column_of, kind_of, wrong_kind};
 use crate::ast::{self, bail, cast};
+use crate::viewpoint::qualified_name;
 
 impl Editor {
     pub(super) fn comment(&mut self, statement: &CommentStmt) -> Result<()> {
+        let comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
+        let name = || Ok(&cast!(ast::required(&statement.object)?, String).sval);
         let kind = match statement.objtype() {
+            kind @ (ObjectType::ObjectSchema | ObjectType::ObjectDatabase) => {
+                let namespace = self.own_namespace(kind, name()?)?;
+                self.put_namespace(Namespace { comment, ..namespace });
+                return Ok(());
+            }
+            ObjectType::ObjectExtension => {
+                return self.comment_on_extension(name()?, &statement.comment);
+            }
             ObjectType::ObjectTable | ObjectType::ObjectColumn => "table",
             ObjectType::ObjectView => "view",
             ObjectType::ObjectMatview => "materialized view",
@@ -18,14 +29,11 @@ impl Editor {
         let mut names = ast::names(&cast!(ast::required(&statement.object)?, List).items)?;
         let column =
             if statement.objtype() == ObjectType::ObjectColumn { names.pop() } else { None };
-        let mut parts = names.into_iter().rev().map(str::to_owned);
-        let Some(relname) = parts.next() else {
-            bail!(SYNTAX_ERROR, "column name must be qualified")
-        };
-        let [schemaname, catalogname] = [(); 2].map(|()| parts.next().unwrap_or_default());
-        let relation = RangeVar { catalogname, schemaname, relname, ..RangeVar::default() };
-        let comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
-        match (self.relation(subject(Some(&relation))?)?, column) {
+        if names.is_empty() {
+            bail!(SYNTAX_ERROR, "column name must be qualified");
+        }
+        let relation = qualified_name(&names)?;
+        match (self.subject(Some(&relation))?, column) {
             (Object::View(_), Some(_)) => {
                 return Err(Error::unsupported("COMMENT on a view's column"));
             }

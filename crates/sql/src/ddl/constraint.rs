@@ -6,10 +6,13 @@ use std::sync::Arc;
 use pg_query::Node;
 use pg_query::protobuf::{ConstrType, Constraint};
 use weir_expr::CastContext;
-use weir_plan::{Check, ForeignKey, Index, IndexClauses, Object, ReferentialAction, Table, Timing};
+use weir_plan::{
+    Check, ForeignKey, Index, IndexClauses, NamespaceId, Object, ObjectId, Privilege,
+    ReferentialAction, Table, Timing,
+};
 use weir_types::{Error, HashSet, IndexId, Notice, Result, SqlState, TableId, Type, fuel};
 
-use super::editor::{Editor, choose_name, index_name_parts, name_parts, subject, wrong_kind};
+use super::editor::{Editor, choose_name, index_name_parts, name_parts, wrong_kind};
 use super::index::check_key_types;
 use crate::ast::{self, refuse};
 use crate::bind::{self, Text};
@@ -147,13 +150,14 @@ impl Editor {
         };
         let name = match declared.name {
             "" => {
-                let is_constraint = self.any_table_has_constraint();
-                let is_taken = |name: &str| self.is_taken(name) || is_constraint(name);
+                let is_constraint = self.any_table_has_constraint(table.belongs.schema);
+                let is_taken =
+                    |name: &str| self.is_taken(table.belongs.schema, name) || is_constraint(name);
                 choose_name(&index_name_parts(&name_parts(table, &named_after)), label, is_taken)
             }
             name => name.to_owned(),
         };
-        self.claim(&name, false)?;
+        self.claim(table.belongs.schema, &name, false)?;
         self.check_constraint_name(table, &name)?;
         self.put(Index {
             name,
@@ -166,7 +170,7 @@ impl Editor {
     }
 
     fn add_check(&mut self, table: &Table, node: &Constraint) -> Result<()> {
-        let text = Text::New(ast::required(&node.raw_expr)?, &self.zone);
+        let text = Text::New(ast::required(&node.raw_expr)?, &self.zone, &self.path);
         let (expr, definition) = bind::check(text, table, &self.catalog)?;
         let columns: Vec<usize> = expr.columns().into_iter().collect();
         let named_after = if columns.len() == 1 { &columns[..] } else { &[] };
@@ -189,10 +193,11 @@ impl Editor {
         refuse(node.fk_matchtype == "f" && written.len() > 1, "MATCH FULL")?;
         refuse(node.fk_with_period || node.pk_with_period, "PERIOD")?;
         refuse(!node.fk_del_set_cols.is_empty(), "a column list in ON DELETE SET")?;
-        let parent_name = subject(node.pktable.as_ref())?;
-        let Object::Table(parent) = self.relation(parent_name)? else {
-            return Err(wrong_kind(parent_name, "table"));
+        let parent = match self.relation(node.pktable.as_ref())? {
+            Object::Table(parent) => parent,
+            other => return Err(wrong_kind(other.name(), "table")),
         };
+        self.require(Privilege::References, ObjectId::Table(parent.id))?;
         let (index, referenced) = self.referenced_key(&parent, &node.pk_attrs)?;
         if referenced.len() != written.len() {
             let message = "number of referencing and referenced columns for foreign key disagree";
@@ -264,17 +269,21 @@ impl Editor {
         if !node.conname.is_empty() {
             return node.conname.clone();
         }
-        choose_name(&name_parts(table, columns), label, self.any_table_has_constraint())
+        choose_name(
+            &name_parts(table, columns),
+            label,
+            self.any_table_has_constraint(table.belongs.schema),
+        )
     }
 
     /// A test for names. Two tables may be told to use one name, but PostgreSQL never chooses such a one.
-    fn any_table_has_constraint(&self) -> impl Fn(&str) -> bool {
+    fn any_table_has_constraint(&self, schema: NamespaceId) -> impl Fn(&str) -> bool {
         // As many names may be tried as there are constraints.
-        let names =
-            HashSet::from_iter(self.catalog.tables().flat_map(|it| checks_and_foreign_keys(it)));
+        let tables = self.catalog.tables().filter(|it| it.belongs.schema == schema);
+        let names = HashSet::from_iter(tables.flat_map(|it| checks_and_foreign_keys(it)));
         move |name| {
             names.contains(name)
-                || self.catalog.index_named(name).is_some_and(|index| index.constraint)
+                || self.catalog.index_named(schema, name).is_some_and(|index| index.constraint)
         }
     }
 
@@ -295,7 +304,7 @@ impl Editor {
     /// The index behind a primary key or a unique constraint.
     pub(super) fn key_constraint(&self, table: &Table, name: &str) -> Option<Arc<Index>> {
         self.catalog
-            .index_named(name)
+            .index_named(table.belongs.schema, name)
             .filter(|index| index.constraint && index.table == table.id)
             .cloned()
     }

@@ -3,15 +3,15 @@
 
 use std::sync::Arc;
 
-use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, RangeVar};
+use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType};
 use weir_expr::Expr;
 use weir_plan::{Index, Object, ObjectId, View};
-use weir_types::{Error, HashSet, Notice, Result, SequenceId, SqlState, TableId, ViewId, fuel};
+use weir_types::{Error, HashSet, ReaderId, Result, SequenceId, SqlState, TableId, ViewId, fuel};
 
 use super::dependents::views_above;
 use super::editor::{Editor, describe, kind_of, wrong_kind};
 use crate::ast::{self, cast};
-use crate::bind;
+use crate::viewpoint::{Named, qualified_name};
 
 /// Something that cannot outlive what is being dropped.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -27,31 +27,40 @@ impl Editor {
         let mut doomed: Vec<Object> = Vec::new();
         for parts in &drop.objects {
             fuel::check_stop()?;
-            let relation = match ast::names(&cast!(parts, List).items)?[..] {
-                [name] => range_var("", name),
-                [schema, name] => range_var(schema, name),
-                _ => return Err(Error::unsupported("a name with a database in it")),
-            };
-            let name = bind::relation_name(&relation)?;
-            match self.catalog.named(name).cloned().as_ref() {
-                Some(object) if kind_of(object) != kind => return Err(wrong_kind(name, kind)),
-                Some(object) if doomed.contains(object) => {}
-                Some(object) => doomed.push(object.clone()),
-                None if kind == "index" && self.drop_reader(name) => {}
-                None => {
+            let written = qualified_name(&ast::names(&cast!(parts, List).items)?)?;
+            let (name, viewpoint) = (&written.relname, self.viewpoint());
+            let error = match viewpoint.find(&written) {
+                Ok(Some(Named::Object(object))) if kind_of(object) == kind => {
+                    // The owner of a schema may drop what others have made in it.
+                    let schema =
+                        self.catalog.namespaces().get(self.catalog.belonging(object).schema);
+                    if schema.is_none_or(|schema| self.check_namespace_owner(schema).is_err()) {
+                        self.check_owner(object)?;
+                    }
+                    doomed.extend((!doomed.contains(object)).then(|| object.clone()));
+                    continue;
+                }
+                Ok(Some(Named::Reader(view, reader))) if kind == "index" => {
+                    self.drop_reader(view.clone(), reader.id)?;
+                    continue;
+                }
+                Ok(Some(Named::System(table))) => return Err(table.is_read_only()),
+                Ok(Some(_)) => return Err(wrong_kind(name, kind)),
+                Ok(None) => {
                     let code = match kind {
                         "index" => SqlState::UNDEFINED_OBJECT,
                         _ => SqlState::UNDEFINED_TABLE,
                     };
-                    let error = Error::new(code, format!("{kind} \"{name}\" does not exist"));
-                    self.skip(drop.missing_ok, error)?;
+                    Error::new(code, format!("{kind} \"{name}\" does not exist"))
                 }
-            }
+                Err(error) => error,
+            };
+            self.skip(drop.missing_ok, error)?;
         }
         self.drop_objects(&doomed, drop.behavior())
     }
 
-    fn drop_objects(&mut self, doomed: &[Object], behavior: DropBehavior) -> Result<()> {
+    pub(super) fn drop_objects(&mut self, doomed: &[Object], behavior: DropBehavior) -> Result<()> {
         let ids = HashSet::from_iter(doomed.iter().map(Object::id));
         let goes_anyway = |dependent: &Dependent| {
             let holder = match *dependent {
@@ -212,16 +221,7 @@ impl Editor {
         behavior: DropBehavior,
     ) -> Result<()> {
         let names: Vec<String> = dependents.iter().map(|d| self.describe_dependent(d)).collect();
-        if behavior != DropBehavior::DropCascade && !names.is_empty() {
-            let lines: Vec<_> =
-                names.iter().map(|name| format!("{name} depends on {what}")).collect();
-            let message = format!("cannot drop {what} because other objects depend on it");
-            return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                .with_detail(lines.join("\n"))
-                .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
-        }
-        self.notices
-            .extend(names.iter().map(|name| Notice::new(format!("drop cascades to {name}"))));
+        self.announce_cascade(what, &names, behavior)?;
         for dependent in dependents {
             fuel::check_stop()?;
             match dependent {
@@ -254,13 +254,11 @@ impl Editor {
         }
     }
 
-    /// Drops the index on a view that has this name, if there is one.
-    fn drop_reader(&mut self, name: &str) -> bool {
-        let Some((view, reader)) = self.reader_named(name) else { return false };
-        let (mut view, id): (View, _) = (Arc::as_ref(view).clone(), reader.id);
+    /// Drops an index on a view.
+    fn drop_reader(&mut self, mut view: View, id: ReaderId) -> Result<()> {
+        self.check_owner(&Object::View(Arc::new(view.clone())))?;
         view.readers.retain(|reader| reader.id != id);
-        // It had all that it needed before, and so cannot be refused.
-        self.put_view(view).is_ok()
+        self.put_view(view)
     }
 }
 
@@ -277,8 +275,4 @@ pub(super) fn kind_named(kind: ObjectType) -> Result<&'static str> {
             Err(Error::unsupported(format!("ALTER {words}")))
         }
     }
-}
-
-fn range_var(schema: &str, name: &str) -> RangeVar {
-    RangeVar { schemaname: schema.to_owned(), relname: name.to_owned(), ..RangeVar::default() }
 }

@@ -4,13 +4,16 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use pg_query::protobuf::RangeVar;
-use weir_plan::{Advice, Catalog, Edit, Ids, Index, Object, ObjectId, Reader, Table, View};
+use weir_plan::{
+    Advice, Belonging, Catalog, Edit, Ids, Index, NamespaceId, Object, ObjectId, Privilege, Reader,
+    SearchPath, Table, View,
+};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, SqlState, TableId};
 
 use super::Advise;
-use crate::ast::refuse;
-use crate::bind;
+use crate::ast::{self, bail, refuse};
+use crate::viewpoint::{Named, Viewpoint, no_such_relation, reader_named};
 
 /// PostgreSQL's longest identifier.
 const MAX_NAME_BYTES: usize = 63;
@@ -21,6 +24,8 @@ pub(super) struct Editor {
     pub now: i64,
     /// The zone that the statement's definitions are written in.
     pub zone: Zone,
+    /// Who sent the statement, and where its names are looked for.
+    pub path: SearchPath,
     pub advise: Advise,
     pub notices: Vec<Notice>,
     ids: Ids,
@@ -28,8 +33,8 @@ pub(super) struct Editor {
 
 impl Editor {
     pub fn new(catalog: &Catalog, now: i64, advise: Advise) -> Editor {
-        let (zone, notices) = Default::default();
-        Editor { catalog: catalog.clone(), now, zone, advise, notices, ids: catalog.ids() }
+        let (zone, path, notices) = Default::default();
+        Editor { catalog: catalog.clone(), now, zone, path, advise, notices, ids: catalog.ids() }
     }
 
     pub fn finish(self) -> (Catalog, Vec<Notice>) {
@@ -49,8 +54,7 @@ impl Editor {
                 self.put(Edit::Put(object));
                 continue;
             };
-            let name =
-                self.choose_name(&name_parts(&self.table(index.table), &index.columns), "auto");
+            let name = self.implicit_name(&index);
             self.put(Index { name, ..Index::clone(&index) });
         }
         Ok((Reader { indexes, ..reader.clone() }, notices))
@@ -87,27 +91,59 @@ impl Editor {
         self.put(table);
     }
 
-    /// The relation that a statement names, which must exist.
-    pub fn relation(&self, name: &str) -> Result<Object> {
-        self.catalog.named(name).filter(|it| !matches!(it, Object::Enum(_))).cloned().ok_or_else(
-            || Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")),
-        )
+    pub fn viewpoint(&self) -> Viewpoint<'_> {
+        Viewpoint::new(&self.catalog, self.path.clone())
     }
 
-    /// The reader that `CREATE INDEX` on a view gave this name.
-    pub fn reader_named(&self, name: &str) -> Option<(&Arc<View>, &Reader)> {
-        self.catalog.views().find_map(|view| {
-            Some((view, view.readers.iter().find(|r| r.name.as_deref() == Some(name))?))
-        })
+    /// A relation that the statement names, which must exist.
+    pub fn relation(&self, name: Option<&RangeVar>) -> Result<Object> {
+        let name = name.ok_or_else(ast::malformed)?;
+        match self.viewpoint().find(name)?.ok_or_else(|| no_such_relation(name))? {
+            Named::Object(object) => Ok(object.clone()),
+            Named::Reader(..) => Err(Error::unsupported("this use of an index on a view")),
+            Named::System(table) => Err(table.is_read_only()),
+        }
     }
 
-    pub fn is_taken(&self, name: &str) -> bool {
-        self.catalog.named(name).is_some() || self.reader_named(name).is_some()
+    /// The relation that the statement changes, which must be its role's.
+    pub fn subject(&self, name: Option<&RangeVar>) -> Result<Object> {
+        let object = self.relation(name)?;
+        self.check_owner(&object).map(|()| object)
+    }
+
+    pub fn check_owner(&self, object: &Object) -> Result<()> {
+        if !self.viewpoint().acts_for(self.catalog.belonging(object).owner) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be owner of {}", describe(object));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the statement's role has `privilege` on `object`.
+    pub fn require(&self, privilege: Privilege, object: ObjectId) -> Result<()> {
+        crate::Needs::only(vec![(object, privilege)]).check(self.path.role, &self.catalog)
+    }
+
+    /// The schema, the owner and the name of the relation that the statement makes.
+    pub fn new_name<'n>(&self, name: Option<&'n RangeVar>) -> Result<(Belonging, &'n str)> {
+        let (relation, viewpoint) = (name.ok_or_else(ast::malformed)?, self.viewpoint());
+        refuse(relation.relpersistence == "t", "TEMPORARY")?;
+        refuse(relation.relpersistence == "u", "UNLOGGED")?;
+        let Some(schema) = viewpoint.qualifier(relation)?.or(viewpoint.listed().first().copied())
+        else {
+            bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in")
+        };
+        viewpoint.require(Privilege::Create, schema)?;
+        Ok((Belonging { schema, owner: self.path.role }, &relation.relname))
+    }
+
+    pub fn is_taken(&self, schema: NamespaceId, name: &str) -> bool {
+        self.catalog.named(schema, name).is_some()
+            || reader_named(&self.catalog, schema, name).is_some()
     }
 
     /// Whether a relation called `name` is to be made. It is not if one exists and that is `fine`.
-    pub fn claim(&mut self, name: &str, fine: bool) -> Result<bool> {
-        if !self.is_taken(name) {
+    pub fn claim(&mut self, schema: NamespaceId, name: &str, fine: bool) -> Result<bool> {
+        if !self.is_taken(schema, name) {
             return Ok(true);
         }
         let message = format!("relation \"{name}\" already exists");
@@ -116,7 +152,12 @@ impl Editor {
 
     /// Turns `error` into a notice if the statement said `IF EXISTS` or `IF NOT EXISTS`.
     pub fn skip(&mut self, allowed: bool, error: Error) -> Result<()> {
-        if !allowed {
+        if !allowed
+            || matches!(
+                error.code,
+                SqlState::INSUFFICIENT_PRIVILEGE | SqlState::FEATURE_NOT_SUPPORTED
+            )
+        {
             return Err(error);
         }
         self.notices.push(Notice::new(format!("{}, skipping", error.message)));
@@ -124,8 +165,19 @@ impl Editor {
     }
 
     /// A name like PostgreSQL's `votes_story_id_idx` that no relation has.
-    pub fn choose_name(&self, parts: &[impl Borrow<str>], label: &str) -> String {
-        choose_name(parts, label, |name| self.is_taken(name))
+    pub fn choose_name(
+        &self,
+        schema: NamespaceId,
+        parts: &[impl Borrow<str>],
+        label: &str,
+    ) -> String {
+        choose_name(parts, label, |name| self.is_taken(schema, name))
+    }
+
+    /// A name for an index that Weir keeps for itself.
+    pub fn implicit_name(&self, index: &Index) -> String {
+        let table = self.table(index.table);
+        self.choose_name(table.belongs.schema, &name_parts(&table, &index.columns), "auto")
     }
 }
 
@@ -164,19 +216,6 @@ pub(super) fn index_name_parts(parts: &[&str]) -> Vec<String> {
 pub(super) fn name_parts<'a>(table: &'a Table, columns: &[usize]) -> Vec<&'a str> {
     let columns = columns.iter().map(|&column| table.columns[column].name.as_str());
     std::iter::once(table.name.as_str()).chain(columns).collect()
-}
-
-/// The name of the relation that a statement is about.
-pub(super) fn subject(relation: Option<&RangeVar>) -> Result<&str> {
-    bind::relation_name(relation.ok_or_else(crate::ast::malformed)?)
-}
-
-/// The name of the relation that a statement makes.
-pub(super) fn new_name(relation: Option<&RangeVar>) -> Result<&str> {
-    let relation = relation.ok_or_else(crate::ast::malformed)?;
-    refuse(relation.relpersistence == "t", "TEMPORARY")?;
-    refuse(relation.relpersistence == "u", "UNLOGGED")?;
-    bind::name_in_public(relation)
 }
 
 pub(super) fn column_of(table: &Table, name: &str) -> Result<usize> {

@@ -6,16 +6,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pg_query::protobuf::{
-    AlterEnumStmt, CreateEnumStmt, DropBehavior, DropStmt, ObjectType, RangeVar,
-};
+use pg_query::protobuf::{AlterEnumStmt, CreateEnumStmt, DropBehavior, DropStmt, ObjectType};
 use pg_query::{Node, NodeEnum};
-use weir_plan::{Definition, Index, Object, ObjectId, Table, View};
+use weir_plan::{Definition, Index, NamespaceId, Object, ObjectId, Table, View};
 use weir_types::{Enum, EnumId, Error, Notice, Result, SqlState, fuel};
 
-use super::editor::{Editor, describe, new_name};
+use super::editor::{Editor, describe};
 use crate::ast::{self, bail, cast};
 use crate::bind::{self, Text};
+use crate::viewpoint::qualified_name;
 
 /// The command tag of `node`, if it is about a type.
 pub(super) fn tag(node: &NodeEnum) -> Option<&'static str> {
@@ -23,6 +22,8 @@ pub(super) fn tag(node: &NodeEnum) -> Option<&'static str> {
         NodeEnum::CreateEnumStmt(_) => return Some("CREATE TYPE"),
         NodeEnum::AlterEnumStmt(_) => return Some("ALTER TYPE"),
         NodeEnum::RenameStmt(rename) => (rename.rename_type(), "ALTER TYPE"),
+        NodeEnum::AlterOwnerStmt(alter) => (alter.object_type(), "ALTER TYPE"),
+        NodeEnum::AlterObjectSchemaStmt(alter) => (alter.object_type(), "ALTER TYPE"),
         NodeEnum::DropStmt(drop) => (drop.remove_type(), "DROP TYPE"),
         NodeEnum::CommentStmt(comment) => (comment.objtype(), "COMMENT"),
         _ => return None,
@@ -43,10 +44,16 @@ impl Editor {
         match node {
             NodeEnum::CreateEnumStmt(create) => self.create_enum(create),
             NodeEnum::AlterEnumStmt(alter) => self.alter_labels(alter),
+            NodeEnum::AlterOwnerStmt(alter) => {
+                self.give(Object::Enum(subject(&alter.object)?.into()), alter.newowner.as_ref())
+            }
+            NodeEnum::AlterObjectSchemaStmt(alter) => {
+                self.move_to(Object::Enum(subject(&alter.object)?.into()), &alter.newschema)
+            }
             NodeEnum::DropStmt(drop) => self.drop_enums(drop),
             NodeEnum::RenameStmt(rename) => {
                 let old = subject(&rename.object)?;
-                self.check_type_name(&rename.newname)?;
+                self.check_type_name(NamespaceId(old.schema), &rename.newname)?;
                 self.replace_enum(Enum { name: rename.newname.clone(), ..old })
             }
             NodeEnum::CommentStmt(statement) => {
@@ -59,26 +66,28 @@ impl Editor {
 
     fn enum_named(&self, name: &[Node]) -> Result<Enum> {
         let name = ast::names(name)?;
-        match bind::enum_named(&name, &self.catalog) {
-            Some(found) => Ok(Enum::clone(found)),
+        match self.viewpoint().enum_named(&name) {
+            Some(found) => {
+                self.check_owner(&Object::Enum(found.clone())).map(|()| Enum::clone(found))
+            }
             None => bail!(UNDEFINED_OBJECT, "type \"{}\" does not exist", name.join(".")),
         }
     }
 
-    fn check_type_name(&self, name: &str) -> Result<()> {
-        if self.is_taken(name) {
+    fn check_type_name(&self, schema: NamespaceId, name: &str) -> Result<()> {
+        if self.is_taken(schema, name) {
             bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         Ok(())
     }
 
     fn create_enum(&mut self, create: &CreateEnumStmt) -> Result<()> {
-        let mut parts = ast::names(&create.type_name)?.into_iter().rev().map(str::to_owned);
-        let [relname, schemaname, catalogname] = [(); 3].map(|()| parts.next().unwrap_or_default());
-        let name = RangeVar { catalogname, schemaname, relname, ..RangeVar::default() };
-        let name = new_name(Some(&name))?.to_owned();
-        self.check_type_name(&name)?;
-        let mut new = Enum { id: EnumId(self.fresh_id()), name, labels: Vec::new(), comment: None };
+        let name = qualified_name(&ast::names(&create.type_name)?)?;
+        let (belongs, name) = self.new_name(Some(&name))?;
+        self.check_type_name(belongs.schema, name)?;
+        let (id, schema, owner) = (EnumId(self.fresh_id()), belongs.schema.0, belongs.owner.0);
+        let mut new =
+            Enum { id, name: name.to_owned(), schema, owner, labels: Vec::new(), comment: None };
         for label in ast::names(&create.vals)? {
             fuel::check_stop()?;
             new.add(label, None, true)?;

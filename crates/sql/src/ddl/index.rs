@@ -11,7 +11,7 @@ use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Definition, Index, IndexClauses, Object, ObjectId, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
-use super::editor::{Editor, column_of, index_name_parts, name_parts, subject, wrong_kind};
+use super::editor::{Editor, column_of, index_name_parts, wrong_kind};
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text};
 
@@ -23,16 +23,17 @@ impl Editor {
         refuse(!create.options.is_empty(), "a storage parameter")?;
         refuse(!create.table_space.is_empty(), "TABLESPACE")?;
         check_method(create)?;
-        let relation = self.relation(subject(create.relation.as_ref())?)?;
+        let relation = self.subject(create.relation.as_ref())?;
         let columns = column_names(&create.index_params)?;
         check_classes(&create.index_params, &relation)?;
         let included = column_names(&create.index_including_params)?;
         let parts = [&[relation.name()], &columns[..], &included].concat();
+        let schema = self.catalog.belonging(&relation).schema;
         let name = match create.idxname.as_str() {
-            "" => self.choose_name(&index_name_parts(&parts), "idx"),
+            "" => self.choose_name(schema, &index_name_parts(&parts), "idx"),
             name => name.to_owned(),
         };
-        if !self.claim(&name, create.if_not_exists)? {
+        if !self.claim(schema, &name, create.if_not_exists)? {
             return Ok(());
         }
         match relation {
@@ -41,7 +42,7 @@ impl Editor {
                 let columns = numbers(&columns, |name| table.column_named(name))?;
                 let predicate = create.where_clause.as_deref();
                 let predicate = predicate.map(|node| {
-                    bind::predicate(Text::New(node, &self.zone), &table, &self.catalog)
+                    bind::predicate(Text::New(node, &self.zone, &self.path), &table, &self.catalog)
                 });
                 let predicate = predicate.transpose()?;
                 let clauses = clauses(create, included, |name| column_of(&table, name))?;
@@ -110,7 +111,7 @@ impl Editor {
 
     /// Leaves an index to whatever relies on it. If nothing does, it is among the [`unused`].
     pub(super) fn disown(&mut self, index: &Index) {
-        let name = self.choose_name(&name_parts(&self.table(index.table), &index.columns), "auto");
+        let name = self.implicit_name(index);
         self.put(Index {
             name,
             unique: false,

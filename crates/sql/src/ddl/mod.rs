@@ -8,13 +8,16 @@
 //! whose turns edit, bind or search calls [`check_stop`](weir_types::fuel::check_stop), as the planner does.
 
 mod alter;
+mod belonging;
 mod comment;
 mod constraint;
 mod dependents;
 mod drop;
 mod editor;
 mod enums;
+mod grant;
 mod index;
+mod namespace;
 mod renew;
 mod restore;
 mod role;
@@ -29,8 +32,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
-use pg_query::protobuf::{DropStmt, ObjectType, Token};
-use weir_plan::{Advice, Catalog, Reader, View};
+use pg_query::protobuf::{AlterRoleSetStmt, DropStmt, ObjectType, Token};
+use weir_plan::{Advice, Catalog, Reader, SearchPath, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result};
 
@@ -38,11 +41,12 @@ use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::renew::{OldRows, renew};
-pub use self::restore::{MARKER as RESTORE_MARKER, fence_of, image, superseded};
+pub use self::restore::{MARKER as RESTORE_MARKER, fence_of, image, restore_object, superseded};
 pub use self::size::check_size;
 pub use self::view::learn;
 pub use self::widen::widens;
 use crate::position::Origin;
+use crate::viewpoint::Viewpoint;
 
 /// Says what one way of reading a view needs. What it makes gets its ids from the function that it is given.
 pub type Advise = fn(&View, &Reader, &Catalog, &mut dyn FnMut() -> u32) -> Result<Advice>;
@@ -59,18 +63,44 @@ pub struct Ddl {
     origin: Origin,
     /// The time zone of the session that sent it.
     zone: Zone,
+    /// That session's role, and where it looks for names.
+    path: SearchPath,
+    /// Whether the role was a superuser then, so that no owner is asked for.
+    is_superusers: bool,
 }
 
 impl Ddl {
     /// The statement, if `node` is one that changes the schema.
-    pub(crate) fn new(node: &NodeEnum, text: &str, zone: &Zone) -> Option<Ddl> {
+    pub(crate) fn new(
+        node: &NodeEnum,
+        text: &str,
+        zone: &Zone,
+        viewpoint: &Viewpoint,
+    ) -> Option<Ddl> {
         let tag = match node {
             _ if let Some(tag) = enums::tag(node) => tag,
+            NodeEnum::CreatedbStmt(_) => "CREATE DATABASE",
+            NodeEnum::DropdbStmt(_) => "DROP DATABASE",
+            NodeEnum::AlterDatabaseSetStmt(alter) => {
+                let (database, setstmt) = (alter.dbname.clone(), alter.setstmt.clone());
+                let node =
+                    NodeEnum::AlterRoleSetStmt(AlterRoleSetStmt { role: None, database, setstmt });
+                return Some(Ddl {
+                    tag: "ALTER DATABASE",
+                    ..Ddl::new(&node, text, zone, viewpoint)?
+                });
+            }
+            NodeEnum::CreateSchemaStmt(_) => "CREATE SCHEMA",
+            NodeEnum::CreateExtensionStmt(_) => "CREATE EXTENSION",
+            NodeEnum::AlterOwnerStmt(alter) => alter_tag(alter.object_type())?,
+            NodeEnum::AlterObjectSchemaStmt(alter) => alter_tag(alter.object_type())?,
+            NodeEnum::GrantRoleStmt(grant) if grant.is_grant => "GRANT ROLE",
+            NodeEnum::GrantRoleStmt(_) => "REVOKE ROLE",
             NodeEnum::CreateStmt(_) => "CREATE TABLE",
             NodeEnum::CommentStmt(_) => "COMMENT",
             NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
             NodeEnum::CreateRoleStmt(_) => "CREATE ROLE",
-            NodeEnum::AlterRoleStmt(_) => "ALTER ROLE",
+            NodeEnum::AlterRoleStmt(_) | NodeEnum::AlterRoleSetStmt(_) => "ALTER ROLE",
             NodeEnum::DropRoleStmt(_) => "DROP ROLE",
             NodeEnum::GrantStmt(grant) if grant.is_grant => "GRANT",
             NodeEnum::GrantStmt(_) => "REVOKE",
@@ -78,16 +108,14 @@ impl Ddl {
             NodeEnum::ViewStmt(_) => "CREATE VIEW",
             NodeEnum::CreateTableAsStmt(_) => "CREATE MATERIALIZED VIEW",
             NodeEnum::RefreshMatViewStmt(_) => "REFRESH MATERIALIZED VIEW",
-            NodeEnum::AlterTableStmt(_) => "ALTER TABLE",
+            NodeEnum::AlterTableStmt(alter) => alter_tag(alter.objtype()).unwrap_or("ALTER TABLE"),
             NodeEnum::CallStmt(call) if restore::is_restore(call) => "CALL",
-            NodeEnum::RenameStmt(rename) => match rename.rename_type() {
-                ObjectType::ObjectIndex => "ALTER INDEX",
-                ObjectType::ObjectView => "ALTER VIEW",
-                ObjectType::ObjectMatview => "ALTER MATERIALIZED VIEW",
-                ObjectType::ObjectSequence => "ALTER SEQUENCE",
-                _ => "ALTER TABLE",
-            },
+            NodeEnum::RenameStmt(rename) => {
+                alter_tag(rename.rename_type()).unwrap_or("ALTER TABLE")
+            }
             NodeEnum::DropStmt(drop) => match drop.remove_type() {
+                ObjectType::ObjectSchema => "DROP SCHEMA",
+                ObjectType::ObjectExtension => "DROP EXTENSION",
                 ObjectType::ObjectTable => "DROP TABLE",
                 ObjectType::ObjectIndex => "DROP INDEX",
                 ObjectType::ObjectView => "DROP VIEW",
@@ -107,6 +135,8 @@ impl Ddl {
             view_text,
             origin: Origin::default(),
             zone: zone.clone(),
+            path: viewpoint.path.clone(),
+            is_superusers: viewpoint.is_superuser(),
         })
     }
 
@@ -133,6 +163,36 @@ impl Ddl {
         matches!(*self.node, NodeEnum::CallStmt(_))
     }
 
+    /// Whether its role must be a superuser, from now until it takes effect.
+    pub(crate) fn takes_superuser(&self) -> bool {
+        use NodeEnum::{AlterRoleStmt, CallStmt, CreateRoleStmt, DropRoleStmt, GrantRoleStmt};
+        self.is_superusers
+            || matches!(
+                *self.node,
+                CreateRoleStmt(_)
+                    | AlterRoleStmt(_)
+                    | DropRoleStmt(_)
+                    | GrantRoleStmt(_)
+                    | CallStmt(_)
+            )
+    }
+
+    /// The role and the search path of the session that sent it.
+    pub fn path(&self) -> &SearchPath {
+        &self.path
+    }
+
+    /// The setting and the value that it has sessions start with, if it does that. Only a session can check those.
+    pub fn setting(&self) -> Option<(String, String)> {
+        let NodeEnum::AlterRoleSetStmt(alter) = &*self.node else { return None };
+        let crate::Statement::Set { name, value, .. } =
+            crate::bind::set(alter.setstmt.as_ref()?).ok()?
+        else {
+            return None;
+        };
+        Some((name, value?))
+    }
+
     /// The role whose password it sets, if it does nothing else.
     pub(crate) fn password_of(&self) -> Option<&str> {
         let NodeEnum::AlterRoleStmt(alter) = &*self.node else { return None };
@@ -155,8 +215,33 @@ impl Ddl {
     ) -> Result<(Catalog, Vec<Notice>)> {
         let mut editor = Editor::new(catalog, now, advise);
         editor.zone = self.zone.clone();
+        // Nothing may come to depend on another database.
+        editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
+        editor.viewpoint().database()?;
         match &*self.node {
             node if enums::tag(node).is_some() => editor.change_type(node),
+            NodeEnum::CreatedbStmt(create) => editor.create_database(create),
+            NodeEnum::DropdbStmt(drop) => editor.drop_database(drop),
+            NodeEnum::CreateSchemaStmt(create) => editor.create_schema(create),
+            NodeEnum::DropStmt(drop) if self.tag == "DROP SCHEMA" => editor.drop_schemas(drop),
+            NodeEnum::CreateExtensionStmt(create) => editor.create_extension(create),
+            NodeEnum::DropStmt(drop) if self.tag == "DROP EXTENSION" => {
+                editor.drop_extensions(drop)
+            }
+            NodeEnum::RenameStmt(rename)
+                if matches!(self.tag, "ALTER SCHEMA" | "ALTER DATABASE") =>
+            {
+                editor.rename_namespace(rename)
+            }
+            NodeEnum::AlterOwnerStmt(alter) => editor.alter_owner(alter),
+            NodeEnum::AlterTableStmt(alter)
+                if let Some(role) = belonging::only_new_owner(alter) =>
+            {
+                editor.alter_relation_owner(alter, role)
+            }
+            NodeEnum::AlterObjectSchemaStmt(alter) => editor.set_schema(alter),
+            NodeEnum::AlterRoleSetStmt(alter) => editor.alter_role_set(alter),
+            NodeEnum::GrantRoleStmt(grant) => editor.grant_roles(grant),
             NodeEnum::CreateStmt(create) => editor.create_table(create),
             NodeEnum::CommentStmt(comment) => editor.comment(comment),
             NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),
@@ -177,8 +262,24 @@ impl Ddl {
             _ => Err(Error::unsupported(self.tag)),
         }
         .map_err(|error| self.origin.locate(error))?;
+        if !self.is_superusers {
+            editor.check_new_defaults(catalog)?;
+        }
         Ok(editor.finish())
     }
+}
+
+fn alter_tag(kind: ObjectType) -> Option<&'static str> {
+    Some(match kind {
+        ObjectType::ObjectDatabase => "ALTER DATABASE",
+        ObjectType::ObjectSchema => "ALTER SCHEMA",
+        ObjectType::ObjectTable => "ALTER TABLE",
+        ObjectType::ObjectIndex => "ALTER INDEX",
+        ObjectType::ObjectView => "ALTER VIEW",
+        ObjectType::ObjectMatview => "ALTER MATERIALIZED VIEW",
+        ObjectType::ObjectSequence => "ALTER SEQUENCE",
+        _ => return None,
+    })
 }
 
 /// Blanks the `OR REPLACE` of each `CREATE OR REPLACE MATERIALIZED VIEW`, which PostgreSQL's

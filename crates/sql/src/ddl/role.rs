@@ -1,4 +1,4 @@
-//! `CREATE`, `ALTER` and `DROP ROLE`, `GRANT` and `REVOKE`.
+//! `CREATE`, `ALTER` and `DROP ROLE`, membership, and the settings that sessions start with.
 //!
 //! A password becomes a verifier here, and neither is ever quoted in an error.
 
@@ -6,24 +6,19 @@ use std::sync::Arc;
 
 use pg_query::Node;
 use pg_query::protobuf::{
-    AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, GrantStmt, GrantTargetType, ObjectType,
-    RoleSpec, RoleSpecType, RoleStmtType,
+    AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, GrantRoleStmt,
+    ObjectType, RoleSpec, RoleSpecType, RoleStmtType,
 };
-use weir_plan::{Edit, Object, Privilege, Role, RoleId};
+use weir_plan::{Edit, Namespace, Role, RoleId};
 use weir_scram::Verifier;
 use weir_types::{Error, Result, SqlState, fuel};
 
-use super::editor::{Editor, subject, wrong_kind};
+use super::editor::{Editor, describe};
 use crate::ast::{self, bail, cast, refuse};
+use crate::{Statement, bind};
 
-const ON_RELATIONS: &[(&str, Privilege)] = &[
-    ("select", Privilege::Select),
-    ("insert", Privilege::Insert),
-    ("update", Privilege::Update),
-    ("delete", Privilege::Delete),
-    ("truncate", Privilege::Truncate),
-];
-const ON_SEQUENCES: &[(&str, Privilege)] = &[("usage", Privilege::Usage)];
+/// How many settings a role may have for one database, or for all.
+const MAX_SETTINGS: usize = 64;
 
 /// The role whose password `alter` sets, if it does nothing else.
 pub(super) fn password_of(alter: &AlterRoleStmt) -> Option<&str> {
@@ -38,6 +33,9 @@ impl Editor {
         let name = &create.role;
         if self.catalog.roles().named(name).is_some() {
             bail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
+        }
+        if name.starts_with("pg_") {
+            bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         }
         let login = create.stmt_type() == RoleStmtType::RolestmtUser;
         let role = Role { login, ..Role::new(RoleId(self.fresh_id()), name) };
@@ -62,10 +60,16 @@ impl Editor {
                 "password" => role.password = self.verifier(&role, option)?,
                 "superuser" => role.superuser = ast::option_flag(option)?,
                 "canlogin" => role.login = ast::option_flag(option)?,
+                "createdb" => role.creates_databases = ast::option_flag(option)?,
+                "addroleto" => {
+                    for group in &cast!(ast::required(&option.arg)?, List).items {
+                        role.member_of.insert(self.role(cast!(group, RoleSpec))?.id);
+                    }
+                }
                 // These say what is true of every role.
+                "connectionlimit" if ast::option_text(option)? == "-1" => {}
                 "inherit" if ast::option_flag(option)? => {}
-                "createdb" | "createrole" | "isreplication" | "bypassrls"
-                    if !ast::option_flag(option)? => {}
+                "createrole" | "isreplication" | "bypassrls" if !ast::option_flag(option)? => {}
                 _ => return Err(Error::unsupported(format!("the role option {name}"))),
             }
         }
@@ -99,7 +103,10 @@ impl Editor {
                 Ok(Role { id: RoleId::ROOT, name, .. }) => {
                     bail!(DEPENDENT_OBJECTS_STILL_EXIST, "role \"{name}\" cannot be dropped")
                 }
-                Ok(role) => self.put(Edit::RemoveRole(role.id)),
+                Ok(role) => {
+                    self.check_owns_nothing(&role)?;
+                    self.put(Edit::RemoveRole(role.id));
+                }
                 Err(error) => {
                     self.skip(drop.missing_ok && error.code == SqlState::UNDEFINED_OBJECT, error)?;
                 }
@@ -108,83 +115,100 @@ impl Editor {
         Ok(())
     }
 
-    fn role(&self, spec: &RoleSpec) -> Result<Role> {
-        let name = &spec.rolename;
-        refuse(spec.roletype() != RoleSpecType::RolespecCstring, "a keyword for a role's name")?;
+    /// What a superuser owns passes to the first one, which has the same rights.
+    fn check_owns_nothing(&self, role: &Role) -> Result<()> {
+        let (all, objects) = (self.catalog.namespaces(), self.catalog.objects());
+        let namespaces = all.within(None).flat_map(|it| all.within(Some(it.id)).chain([it]));
+        let namespaces = namespaces.filter(|it| it.owner == role.id);
+        let mut owned =
+            (objects.filter(|it| it.belongs().is_some_and(|it| it.owner == role.id)).map(describe))
+                .chain(namespaces.map(|it| format!("{} {}", Namespace::kind(it), it.name)));
+        let Some(first) = owned.next().filter(|_| !role.superuser) else { return Ok(()) };
+        let message =
+            format!("role \"{}\" cannot be dropped because some objects depend on it", role.name);
+        Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+            .with_detail(format!("owner of {first}")))
+    }
+
+    pub(super) fn role(&self, spec: &RoleSpec) -> Result<Role> {
+        match spec.roletype() {
+            RoleSpecType::RolespecCurrentUser | RoleSpecType::RolespecCurrentRole => {
+                self.role_named(self.viewpoint().role_name(self.path.role))
+            }
+            RoleSpecType::RolespecSessionUser => {
+                Err(Error::unsupported("SESSION_USER as a role's name"))
+            }
+            RoleSpecType::RolespecPublic => self.role_named("public"),
+            _ => self.role_named(&spec.rolename),
+        }
+    }
+
+    pub(super) fn role_named(&self, name: &str) -> Result<Role> {
         let Some(role) = self.catalog.roles().named(name) else {
             bail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
         };
         Ok(Role::clone(role))
     }
 
-    /// `GRANT` or `REVOKE`.
-    pub(super) fn grant(&mut self, grant: &GrantStmt) -> Result<()> {
-        refuse(grant.grant_option, "GRANT OPTION")?;
-        refuse(grant.grantor.is_some(), "GRANTED BY")?;
-        let (objects, privileges) = (self.granted_objects(grant)?, privileges(grant)?);
-        for grantee in &grant.grantees {
-            fuel::check_stop()?;
-            let grantee = cast!(grantee, RoleSpec);
-            let mut role = match self.catalog.roles().get(RoleId::PUBLIC) {
-                Some(all) if grantee.roletype() == RoleSpecType::RolespecPublic => Role::clone(all),
-                _ => self.role(grantee)?,
-            };
-            role.grants.retain(|(object, _)| self.catalog.object(*object).is_some());
-            for object in &objects {
+    pub(super) fn everyone(&self) -> Role {
+        Role::clone(self.catalog.roles().get(RoleId::PUBLIC).expect("it cannot be dropped"))
+    }
+
+    /// `GRANT` or `REVOKE` of membership.
+    pub(super) fn grant_roles(&mut self, grant: &GrantRoleStmt) -> Result<()> {
+        refuse(!grant.opt.is_empty(), "an option on the membership of a role")?;
+        for group in &grant.granted_roles {
+            for member in &grant.grantee_roles {
                 fuel::check_stop()?;
-                for &privilege in &privileges {
-                    match grant.is_grant {
-                        true => role.grants.insert((object.id(), privilege)),
-                        false => role.grants.remove(&(object.id(), privilege)),
-                    };
+                let group = self.role_named(&cast!(group, AccessPriv).priv_name)?;
+                let mut member = self.role(cast!(member, RoleSpec))?;
+                let above = self.catalog.roles().memberships(&group);
+                if !grant.is_grant {
+                    member.member_of.remove(&group.id);
+                } else if above.iter().any(|role| role.id == member.id) {
+                    let (group, member) = (&group.name, &member.name);
+                    bail!(
+                        INVALID_GRANT_OPERATION,
+                        "role \"{group}\" is a member of role \"{member}\""
+                    );
+                } else {
+                    member.member_of.insert(group.id);
                 }
+                self.put(Edit::PutRole(Arc::new(member)));
             }
-            self.put(Edit::PutRole(Arc::new(role)));
         }
         Ok(())
     }
 
-    fn granted_objects(&self, grant: &GrantStmt) -> Result<Vec<Object>> {
-        let (kind, fits): (_, fn(&Object) -> bool) = match grant.objtype() {
-            ObjectType::ObjectTable => ("table or view", |object| {
-                matches!(object, Object::View(_))
-                    || matches!(object, Object::Table(t) if t.derivation.is_none())
-            }),
-            ObjectType::ObjectSequence => ("sequence", |o| matches!(o, Object::Sequence(_))),
-            _ => return Err(Error::unsupported("a privilege on other than a relation")),
-        };
-        if grant.targtype() == GrantTargetType::AclTargetAllInSchema {
-            if let Some(schema) = ast::names(&grant.objects)?.iter().find(|s| **s != "public") {
-                bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
-            }
-            return Ok(self.catalog.objects().filter(|object| fits(object)).cloned().collect());
+    /// `ALTER ROLE ... SET`, of one role or all, and in one database or all. The session has checked the value.
+    pub(super) fn alter_role_set(&mut self, alter: &AlterRoleSetStmt) -> Result<()> {
+        let mut role =
+            alter.role.as_ref().map_or_else(|| Ok(self.everyone()), |it| self.role(it))?;
+        let database = Some(&alter.database).filter(|name| !name.is_empty());
+        let database =
+            database.map(|it| self.namespace(ObjectType::ObjectDatabase, it)).transpose()?;
+        match &database {
+            Some(database) if role.id == RoleId::PUBLIC => self.check_namespace_owner(database)?,
+            _ if role.id == self.path.role || self.viewpoint().is_superuser() => {}
+            _ => bail!(INSUFFICIENT_PRIVILEGE, "permission denied"),
         }
-        let named = |relation: &Node| {
-            let object = self.relation(subject(Some(cast!(relation, RangeVar)))?)?;
-            if fits(&object) { Ok(object) } else { Err(wrong_kind(object.name(), kind)) }
-        };
-        grant.objects.iter().map(named).collect()
-    }
-}
-
-fn privileges(grant: &GrantStmt) -> Result<Vec<Privilege>> {
-    let known = match grant.objtype() {
-        ObjectType::ObjectSequence => ON_SEQUENCES,
-        _ => ON_RELATIONS,
-    };
-    if grant.privileges.is_empty() {
-        return Ok(known.iter().map(|&(_, privilege)| privilege).collect());
-    }
-    let named = |node: &Node| {
-        let given = cast!(node, AccessPriv);
-        refuse(!given.cols.is_empty(), "a privilege on columns")?;
-        match known.iter().find(|(name, _)| *name == given.priv_name) {
-            Some(&(_, privilege)) => Ok(privilege),
-            None => {
-                let name = given.priv_name.to_uppercase();
-                Err(Error::unsupported(format!("the privilege {name} on this kind of object")))
+        let settings = role.settings.entry(database.map(|it| it.id)).or_default();
+        match bind::set(alter.setstmt.as_ref().ok_or_else(ast::malformed)?)? {
+            Statement::Set { name, value: Some(value), .. } => drop(settings.insert(name, value)),
+            Statement::Set { name, .. } | Statement::Reset(Some(name)) => {
+                drop(settings.remove(&name))
             }
+            Statement::Reset(None) => settings.clear(),
+            _ => return Err(Error::unsupported("this form of SET for a role or a database")),
         }
-    };
-    grant.privileges.iter().map(named).collect()
+        if settings.len() > MAX_SETTINGS {
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a role or a database can have at most {MAX_SETTINGS} settings"
+            );
+        }
+        role.settings.retain(|_, settings| !settings.is_empty());
+        self.put(Edit::PutRole(Arc::new(role)));
+        Ok(())
+    }
 }

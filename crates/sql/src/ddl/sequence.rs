@@ -5,19 +5,21 @@ use std::collections::BTreeSet;
 use pg_query::Node;
 use pg_query::protobuf::{CreateSeqStmt, DefElem};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column, Sequence, Table};
+use weir_plan::{Belonging, Column, Sequence, Table};
 use weir_types::{Error, Result, SequenceId, SqlState, Type};
 
-use super::editor::{Editor, new_name};
+use super::editor::Editor;
 use crate::ast::{self, cast, refuse};
 use crate::bind;
+use crate::viewpoint::Viewpoint;
 
 impl Editor {
     pub(super) fn create_sequence(&mut self, create: &CreateSeqStmt) -> Result<()> {
-        let name = new_name(create.sequence.as_ref())?;
-        if self.claim(name, create.if_not_exists)? {
+        let (belongs, name) = self.new_name(create.sequence.as_ref())?;
+        if self.claim(belongs.schema, name, create.if_not_exists)? {
             let id = SequenceId(self.fresh_id());
-            self.put(define(id, name.to_owned(), Type::Int8, &create.options, &self.catalog)?);
+            let name = (belongs, name.to_owned());
+            self.put(define(id, name, Type::Int8, &create.options, &self.viewpoint())?);
         }
         Ok(())
     }
@@ -30,8 +32,10 @@ impl Editor {
         options: &[Node],
     ) -> Result<()> {
         let id = SequenceId(self.fresh_id());
-        let name = self.choose_name(&[table.name.as_str(), &column.name], "seq");
-        let sequence = define(id, name, column.ty.clone(), options, &self.catalog)?;
+        let name =
+            self.choose_name(table.belongs.schema, &[table.name.as_str(), &column.name], "seq");
+        let sequence =
+            define(id, (table.belongs, name), column.ty.clone(), options, &self.viewpoint())?;
         self.put(Sequence { owner: Some((table.id, table.columns.len())), ..sequence });
         column.default = Some(Expr::NextValue(id));
         column.not_null = true;
@@ -41,10 +45,10 @@ impl Editor {
 
 fn define(
     id: SequenceId,
-    name: String,
+    (belongs, name): (Belonging, String),
     mut ty: Type,
     options: &[Node],
-    catalog: &Catalog,
+    viewpoint: &Viewpoint,
 ) -> Result<Sequence> {
     let (mut start, mut increment, mut min, mut max) = (None, None, None, None);
     let mut cache = None;
@@ -55,7 +59,7 @@ fn define(
             return Err(Error::new(SqlState::SYNTAX_ERROR, "conflicting or redundant options"));
         }
         match option.defname.as_str() {
-            "as" => ty = bind::type_name(cast!(ast::required(&option.arg)?, TypeName), catalog)?,
+            "as" => ty = bind::type_name(cast!(ast::required(&option.arg)?, TypeName), viewpoint)?,
             "start" => start = number(option)?,
             "increment" => increment = number(option)?,
             "minvalue" => min = number(option)?,
@@ -81,7 +85,7 @@ fn define(
     } else if !(min..=max).contains(&start) {
         Err(invalid(format!("START value ({start}) must be between {min} and {max}")))
     } else {
-        Ok(Sequence { id, name, ty, start, increment, min, max, owner: None, cache })
+        Ok(Sequence { id, name, belongs, ty, start, increment, min, max, owner: None, cache })
     }
 }
 

@@ -4,7 +4,7 @@ use serde::Serialize;
 use weir_plan::{Catalog, Edit, Object};
 use weir_types::{Error, Result, SqlState};
 
-use super::restore::MARKER;
+use super::restore::{MARKER, restore_object};
 use crate::footprint::TEXT_COPIES;
 use crate::limits::{MAX_CATALOG_GROWTH, MAX_TEXT_BYTES, RESTORE_CALL_BYTES};
 
@@ -22,6 +22,7 @@ impl Size {
         let mut size = Size::default();
         catalog.objects().for_each(|object| size.add_object(object));
         size.add(encoded(catalog.roles()), 0);
+        size.add(encoded(catalog.namespaces()), 0);
         size
     }
 
@@ -60,7 +61,7 @@ pub fn check_size<'a>(
     parsing_bytes: usize,
 ) -> Result<()> {
     // What a restore brings has been accepted once. Its views may share less here than they did there.
-    if before.named(MARKER).is_some() != after.named(MARKER).is_some() {
+    if restore_object(before, MARKER).is_some() != restore_object(after, MARKER).is_some() {
         return Ok(());
     }
     let (new, mut more) = (Size::of(after), Size::default());
@@ -68,7 +69,8 @@ pub fn check_size<'a>(
         match edit {
             Edit::Put(object) => more.add_object(object),
             Edit::PutRole(role) => more.add(encoded(role), 0),
-            Edit::Remove(_) | Edit::RemoveRole(_) | Edit::Take(_) => {}
+            Edit::PutNamespace(namespace) => more.add(encoded(namespace), 0),
+            Edit::RemoveNamespace(_) | Edit::Remove(_) | Edit::RemoveRole(_) | Edit::Take(_) => {}
         }
     }
     let max_text = MAX_TEXT_BYTES.min(parsing_bytes / TEXT_COPIES);

@@ -2,20 +2,21 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{ColumnDef, ConstrType, Constraint, CreateStmt, OnCommitAction, TypeName};
-use weir_plan::{Catalog, Column, Identity, Table, Timing};
+use weir_plan::{Column, Identity, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
 use super::constraint::{Declared, without_repeated_keys};
-use super::editor::{Editor, new_name};
+use super::editor::Editor;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text};
+use crate::viewpoint::Viewpoint;
 
 /// PostgreSQL's limit, which also counts dropped columns.
 const MAX_COLUMNS: usize = 1600;
 
 impl Editor {
     pub(super) fn create_table(&mut self, create: &CreateStmt) -> Result<()> {
-        let name = new_name(create.relation.as_ref())?;
+        let (belongs, name) = self.new_name(create.relation.as_ref())?;
         refuse(create.partspec.is_some() || create.partbound.is_some(), "table partitioning")?;
         refuse(!create.inh_relations.is_empty(), "INHERITS")?;
         refuse(create.of_typename.is_some(), "a typed table")?;
@@ -23,7 +24,7 @@ impl Editor {
         refuse(create.oncommit() != OnCommitAction::OncommitNoop, "ON COMMIT")?;
         refuse(!create.tablespacename.is_empty(), "TABLESPACE")?;
         refuse(!create.access_method.is_empty(), "a table access method")?;
-        if !self.claim(name, create.if_not_exists)? {
+        if !self.claim(belongs.schema, name, create.if_not_exists)? {
             return Ok(());
         }
         let (id, primary) = (TableId(self.fresh_id()), IndexId(self.fresh_id()));
@@ -31,6 +32,7 @@ impl Editor {
             derivation: None,
             id,
             name: name.to_owned(),
+            belongs,
             columns: Vec::new(),
             primary,
             checks: Vec::new(),
@@ -71,7 +73,7 @@ impl Editor {
         check_new_column(&table, definition)?;
         let type_name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let serial = serial_type(type_name)?;
-        let ty = serial.clone().map_or_else(|| column_type(type_name, &self.catalog), Ok)?;
+        let ty = serial.clone().map_or_else(|| column_type(type_name, &self.viewpoint()), Ok)?;
         check_collation(definition, &ty)?;
         let mut column = Column::new(&definition.colname, ty);
         column.precision = bind::time_precision(type_name);
@@ -95,7 +97,7 @@ impl Editor {
                 }
                 ConstrType::ConstrDefault => {
                     let default = ast::required(&constraint.raw_expr)?;
-                    let text = Text::New(default, &self.zone);
+                    let text = Text::New(default, &self.zone, &self.path);
                     column.set_default(Some(bind::default(text, &column, &self.catalog)?));
                 }
                 ConstrType::ConstrIdentity => {
@@ -156,8 +158,8 @@ pub(super) fn duplicate_column(name: &str) -> Error {
     Error::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once"))
 }
 
-pub(super) fn column_type(name: &TypeName, catalog: &Catalog) -> Result<Type> {
-    match bind::type_name(name, catalog)? {
+pub(super) fn column_type(name: &TypeName, viewpoint: &Viewpoint) -> Result<Type> {
+    match bind::type_name(name, viewpoint)? {
         ty @ (Type::Unknown | Type::Void) => {
             let message = format!("a column cannot have pseudo-type {ty}");
             Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message))

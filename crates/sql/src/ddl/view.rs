@@ -10,22 +10,26 @@ use pg_query::protobuf::{
     CreateTableAsStmt, DefElem, IndexStmt, ObjectType, RefreshMatViewStmt, ViewCheckOption,
     ViewStmt,
 };
-use weir_plan::{Catalog, IndexClauses, LearnedRead, Object, ObjectId, Query, Reader, View};
+use weir_plan::{
+    Belonging, Catalog, IndexClauses, LearnedRead, Object, ObjectId, Query, Reader, View,
+};
 use weir_types::datetime::Zone;
 use weir_types::{Error, ReaderId, Result, SqlState, ViewId, fuel};
 
 use super::Advise;
 use super::dependents::views_above;
-use super::editor::{Editor, describe, new_name, subject, wrong_kind};
+use super::editor::{Editor, describe, wrong_kind};
 use super::index::{check_key_types, clauses, numbers};
 use super::table::duplicate_column;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text, ViewQuery};
+use crate::needs;
 use crate::optimize::{columns_read, inline_views};
+use crate::system::definitions::OPTIONS_COMMENT;
 
 /// What `CREATE VIEW` and `CREATE MATERIALIZED VIEW` both say.
 struct Request<'a> {
-    name: &'a str,
+    name: (Belonging, &'a str),
     aliases: &'a [Node],
     query: &'a Node,
     /// The text of the whole statement.
@@ -33,6 +37,7 @@ struct Request<'a> {
     /// The key's columns, for a materialized view.
     key: Option<Vec<String>>,
     zone: Zone,
+    is_unpopulated: bool,
     replace: bool,
     if_not_exists: bool,
 }
@@ -42,11 +47,12 @@ impl Editor {
         refuse(!create.options.is_empty(), "an option on a plain view")?;
         refuse(create.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
         self.define(Request {
-            name: new_name(create.view.as_ref())?,
+            name: self.new_name(create.view.as_ref())?,
             aliases: &create.aliases,
             query: ast::required(&create.query)?,
             statement,
             key: None,
+            is_unpopulated: false,
             zone: self.zone.clone(),
             replace: create.replace,
             if_not_exists: false,
@@ -61,47 +67,56 @@ impl Editor {
     ) -> Result<()> {
         refuse(create.objtype() != ObjectType::ObjectMatview, "CREATE TABLE AS")?;
         let into = ast::required(&create.into)?;
-        refuse(into.skip_data, "WITH NO DATA")?;
         refuse(!into.table_space_name.is_empty(), "TABLESPACE")?;
-        refuse(!into.access_method.is_empty(), "a table access method")?;
-        let Options { key, zone } = options(&into.options)?;
+        refuse(!matches!(&*into.access_method, "" | "heap"), "a table access method")?;
+        let Options { key, zone } =
+            options(&[&into.options[..], &commented_options(statement)?].concat())?;
         self.define(Request {
-            name: new_name(into.rel.as_ref())?,
+            name: self.new_name(into.rel.as_ref())?,
             aliases: &into.col_names,
             query: ast::required(&create.query)?,
             statement,
             key: Some(key.unwrap_or_default()),
             zone: zone.unwrap_or_else(|| self.zone.clone()),
+            is_unpopulated: into.skip_data,
             replace,
             if_not_exists: create.if_not_exists,
         })
     }
 
-    /// A materialized view is never out of date, so there is only the name to check.
-    pub(super) fn refresh(&self, refresh: &RefreshMatViewStmt) -> Result<()> {
-        refuse(refresh.skip_data, "WITH NO DATA")?;
-        match self.relation(subject(refresh.relation.as_ref())?)? {
-            Object::View(view) if view.materialized => Ok(()),
+    /// A materialized view is never out of date, so this only says whether it may be read.
+    pub(super) fn refresh(&mut self, refresh: &RefreshMatViewStmt) -> Result<()> {
+        match self.subject(refresh.relation.as_ref())? {
+            Object::View(view) if view.materialized => {
+                if view.is_unpopulated != refresh.skip_data {
+                    self.put(View { is_unpopulated: refresh.skip_data, ..View::clone(&view) });
+                }
+                Ok(())
+            }
             other => Err(wrong_kind(other.name(), "materialized view")),
         }
     }
 
     fn define(&mut self, request: Request) -> Result<()> {
-        let Request { name, key, .. } = &request;
+        let Request { name: (belongs, name), key, .. } = &request;
         let kind = if key.is_some() { "materialized view" } else { "view" };
-        let old = match self.catalog.named(name).filter(|_| request.replace).cloned() {
-            Some(Object::View(old)) if old.materialized == key.is_some() => Some(old),
-            Some(_) => return Err(wrong_kind(name, kind)),
-            None if self.claim(name, request.if_not_exists)? => None,
-            None => return Ok(()),
-        };
+        let old =
+            match self.catalog.named(belongs.schema, name).filter(|_| request.replace).cloned() {
+                Some(Object::View(old)) if old.materialized == key.is_some() => Some(old),
+                Some(_) => return Err(wrong_kind(name, kind)),
+                None if self.claim(belongs.schema, name, request.if_not_exists)? => None,
+                None => return Ok(()),
+            };
+        old.iter().try_for_each(|old| self.check_owner(&Object::View(old.clone())))?;
         let source = (request.query, request.statement);
         let (ViewQuery { mut query, key_origins, uses }, definition) =
-            bind::new_view(source, &request.zone, key.is_some(), &self.catalog)?;
+            bind::new_view(source, (&request.zone, &self.path), key.is_some(), &self.catalog)?;
         name_columns(&mut query, &ast::names(request.aliases)?)?;
         let mut view = View {
             id: old.as_ref().map_or_else(|| ViewId(self.fresh_id()), |old| old.id),
             name: (*name).to_owned(),
+            belongs: old.as_ref().map_or(*belongs, |old| old.belongs),
+            is_unpopulated: request.is_unpopulated,
             definition,
             query,
             key_origins,
@@ -110,6 +125,16 @@ impl Editor {
             readers: Vec::new(),
             comment: old.as_ref().and_then(|old| old.comment.clone()),
         };
+        // It would cost the writers of those tables its indexes, even if nobody could read it.
+        if let Some(closed) = needs::closed_to_owner(&view, &self.catalog)
+            .filter(|_| !self.viewpoint().is_superuser())
+        {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied for {}",
+                needs::describe(closed, &self.catalog)
+            );
+        }
         if let Some(old) = &old {
             self.check_replaceable(old, &view)?;
         }
@@ -359,6 +384,22 @@ fn options(nodes: &[Node]) -> Result<Options> {
         }
     }
     Ok(options)
+}
+
+/// The options that a dump has put in a comment, where PostgreSQL passes over them.
+fn commented_options(statement: &str) -> Result<Vec<Node>> {
+    let tokens = statement.contains(OPTIONS_COMMENT).then(|| pg_query::scan_tokens(statement));
+    let words = tokens.into_iter().flatten().flatten();
+    let mut words = words.map(|token| &statement[token.start as usize..token.end as usize]);
+    let Some(list) = words.find_map(|it| it.strip_prefix(OPTIONS_COMMENT)?.strip_suffix("*/"))
+    else {
+        return Ok(Vec::new());
+    };
+    let parsed = crate::parse(&format!("CREATE VIEW v WITH {list} AS SELECT"))?;
+    match parsed.first().and_then(|parsed| parsed.node.as_deref()) {
+        Some(pg_query::NodeEnum::ViewStmt(view)) => Ok(view.options.clone()),
+        _ => Err(ast::malformed()),
+    }
 }
 
 /// The columns in `key = 'a, b'`, which are folded or quoted like any identifier.

@@ -27,7 +27,7 @@ impl Editor {
     ) -> Result<()> {
         let from = &table.columns[number].ty;
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
-        let to = column_type(name, &self.catalog)?;
+        let to = column_type(name, &self.viewpoint())?;
         if let Some(using) = &definition.raw_default {
             let is_plain = self.is_plain_conversion(using, &table.columns[number].name, name)?;
             refuse(!is_plain, "ALTER COLUMN ... TYPE ... USING anything but the column itself")?;
@@ -71,7 +71,7 @@ impl Editor {
     /// Whether `using` only spells out what happens without it, as Django and Knex do: it is `column`, perhaps cast `to` its new type.
     fn is_plain_conversion(&self, using: &Node, column: &str, to: &TypeName) -> Result<bool> {
         let meaning =
-            |name| column_type(name, &self.catalog).map(|ty| (ty, bind::time_precision(name)));
+            |name| column_type(name, &self.viewpoint()).map(|ty| (ty, bind::time_precision(name)));
         let operand = match ast::node(using)? {
             NodeEnum::TypeCast(cast) => {
                 let name = cast.type_name.as_ref().ok_or_else(ast::malformed)?;

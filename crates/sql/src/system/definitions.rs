@@ -6,54 +6,58 @@
 //! [restated](crate::bind::restate_expression) instead. What has no exact text is shown as NULL.
 
 use weir_expr::{Comparison, Expr, quote_ident};
-use weir_plan::{Catalog, Column, Definition, ObjectId, ReferentialAction, Table, View};
+use weir_plan::{Column, Definition, ObjectId, ReferentialAction, Table, View};
 use weir_types::{Type, Value};
 
 use super::objects::{Constraint, Key, Rule};
 use crate::bind::{self, Text, restate_expression, restate_view};
+use crate::extension::{self, EXTENSIONS};
+use crate::viewpoint::Viewpoint;
+
+/// The start of a comment in the query of a materialized view that holds its options.
+pub(crate) const OPTIONS_COMMENT: &str = "/* weir: WITH ";
 
 /// The default that a user gave to a column. An identity column is not said to have one.
-pub(crate) fn default(column: &Column, catalog: &Catalog) -> Option<String> {
+pub(crate) fn default(column: &Column, at: &Viewpoint) -> Option<String> {
     let expr = column.default.as_ref().filter(|_| column.identity.is_none())?;
     // The conversions on the way into the column were not written.
     let (expr, ty) = match column.unrounded(expr) {
         Expr::Cast(cast, operand) => (&**operand, &cast.from),
         expr => (expr, &column.ty),
     };
-    let text = Writer { catalog, columns: &[], pretty: false }.operand(expr, Some(ty));
+    let text = Writer { at, columns: &[], pretty: false }.operand(expr, Some(ty));
     let is_plain = matches!(expr, Expr::Literal(_) | Expr::NextValue(_) | Expr::Now);
     let Some(definition) = column.default_definition.as_ref().filter(|_| !is_plain) else {
         return Some(text);
     };
-    let meaning = |text: Text| Ok(bind::default(text, column, catalog)?.0);
-    restate_expression(definition, text, catalog, (None, &meaning))
+    let meaning = |text: Text| Ok(bind::default(text, column, at.catalog)?.0);
+    Some(qualify_calls(restate_expression(definition, text, at, (None, &meaning))?, at))
 }
 
 /// A check, or the predicate of an index.
 pub(crate) fn condition(
     (expr, definition): (&Expr, &Definition),
     table: &Table,
-    catalog: &Catalog,
+    at: &Viewpoint,
     pretty: bool,
 ) -> Option<String> {
-    let writer = Writer { catalog, columns: &table.columns, pretty };
+    let writer = Writer { at, columns: &table.columns, pretty };
     let text = writer.within(if pretty { Binding::Or } else { Binding::Atom }, expr, None);
-    let meaning = |text: Text| Ok(bind::check(text, table, catalog)?.0);
-    restate_expression(definition, text, catalog, (Some(ObjectId::Table(table.id)), &meaning))
+    let meaning = |text: Text| Ok(bind::check(text, table, at.catalog)?.0);
+    Some(qualify_calls(
+        restate_expression(definition, text, at, (Some(ObjectId::Table(table.id)), &meaning))?,
+        at,
+    ))
 }
 
-pub(crate) fn constraint(
-    constraint: &Constraint,
-    catalog: &Catalog,
-    pretty: bool,
-) -> Option<String> {
+pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) -> Option<String> {
     let list = |table: &Table, columns: &[usize]| {
         let names: Vec<_> = columns.iter().map(|&c| quote_ident(&table.columns[c].name)).collect();
         names.join(", ")
     };
     let (table, (_, kind)) = (constraint.table, constraint.kind());
     if let Rule::Check(rule) = constraint.rule {
-        let text = condition((&rule.expr, &rule.definition), table, catalog, pretty)?;
+        let text = condition((&rule.expr, &rule.definition), table, at, pretty)?;
         return Some(format!("{kind} ({text})"));
     }
     let mut text = format!("{kind} ({})", list(table, &constraint.columns()));
@@ -63,7 +67,7 @@ pub(crate) fn constraint(
     if let Rule::Foreign { key, parent, index } = constraint.rule {
         text += &format!(
             " REFERENCES {}({})",
-            quote_ident(&parent.name),
+            at.short_name(parent.belongs.schema, &parent.name),
             list(parent, &key.as_written(&index.columns))
         );
         for (event, what) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
@@ -88,12 +92,12 @@ pub(crate) fn action(action: ReferentialAction) -> (&'static str, &'static str) 
     }
 }
 
-pub(crate) fn predicate(key: &Key, catalog: &Catalog, pretty: bool) -> Option<String> {
+pub(crate) fn predicate(key: &Key, at: &Viewpoint, pretty: bool) -> Option<String> {
     let (partial, table) = key.partial?;
-    condition((&partial.predicate, &partial.definition), table, catalog, pretty)
+    condition((&partial.predicate, &partial.definition), table, at, pretty)
 }
 
-pub(crate) fn index(name: &str, key: &Key, catalog: &Catalog, pretty: bool) -> Option<String> {
+pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Option<String> {
     let mut columns: Vec<_> = key.described().iter().map(|c| quote_ident(&c.name)).collect();
     let included = columns.split_off(key.columns.len());
     for (text, &column) in columns.iter_mut().zip(key.columns) {
@@ -107,16 +111,16 @@ pub(crate) fn index(name: &str, key: &Key, catalog: &Catalog, pretty: bool) -> O
             (true, true) => " DESC",
         };
     }
+    let (schema, on) = (at.catalog.belonging(key.on).schema, key.on.name());
     let predicate = match key.partial {
-        Some(_) => format!(" WHERE {}", predicate(key, catalog, pretty)?),
+        Some(_) => format!(" WHERE {}", predicate(key, at, pretty)?),
         None => String::new(),
     };
     Some(format!(
-        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
+        "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
         if key.unique { "UNIQUE " } else { "" },
         quote_ident(name),
-        if pretty { "" } else { "public." },
-        quote_ident(key.on.name()),
+        if pretty { at.short_name(schema, on) } else { at.full_name(schema, on) },
         if key.clauses.is_hash { "hash" } else { "btree" },
         columns.join(", "),
         include_clause(&included.join(", ")),
@@ -128,8 +132,55 @@ fn include_clause(columns: &str) -> String {
     if columns.is_empty() { String::new() } else { format!(" INCLUDE ({columns})") }
 }
 
-pub(crate) fn view(view: &View, catalog: &Catalog) -> Option<String> {
-    Some(format!(" {};", restate_view(view, catalog)?))
+pub(crate) fn view(view: &View, at: &Viewpoint) -> Option<String> {
+    let (mut text, options) = (qualify_calls(restate_view(view, at)?, at), options(view));
+    if is_portable(at) && !options.is_empty() {
+        // An escape keeps a name from ending the comment.
+        let escape =
+            |value: &str| value.replace('\\', r"\\").replace('\'', "''").replace('*', r"\052");
+        let options = options.iter().map(|(name, value)| format!("{name} = E'{}'", escape(value)));
+        text += &format!(" {OPTIONS_COMMENT}({}) */", Vec::from_iter(options).join(", "));
+    }
+    Some(format!(" {text};"))
+}
+
+/// Whether the reader wants SQL that means the same wherever it is loaded. An empty path asks for that. The options of a
+/// materialized view, which PostgreSQL would refuse, are then in a comment of its query, and not in `reloptions`.
+pub(super) fn is_portable(at: &Viewpoint) -> bool {
+    at.listed().is_empty()
+}
+
+/// What the `WITH` of a materialized view says.
+pub(super) fn options(view: &View) -> Vec<(&'static str, String)> {
+    let key = view.readers.iter().filter(|it| it.name.is_none()).flat_map(|it| &it.key);
+    let key = Vec::from_iter(key.map(|&column| {
+        let name = &view.query.columns[column].name;
+        if name.contains(char::is_uppercase) { quote_ident(name) } else { name.clone() }
+    }));
+    let key = (!key.is_empty()).then(|| ("key", key.join(",")));
+    key.into_iter().chain(view.fixed_zone().map(|it| ("timezone", it.name().to_owned()))).collect()
+}
+
+/// `sql`, with each function of an extension named as PostgreSQL would have to have it.
+fn qualify_calls(mut sql: String, at: &Viewpoint) -> String {
+    if !sql.split(|it: char| !it.is_alphanumeric() && it != '_').any(extension::has_function) {
+        return sql;
+    }
+    let (written, tokens) = (sql.clone(), pg_query::scan_tokens(&sql).unwrap_or_default());
+    let word =
+        |nth: usize| tokens.get(nth).map_or("", |it| &written[it.start as usize..it.end as usize]);
+    for nth in (0..tokens.len())
+        .rev()
+        .filter(|&nth| extension::has_function(word(nth)) && word(nth + 1) == "(")
+    {
+        let extension = EXTENSIONS.iter().find(|it| (it.has)(word(nth))).map_or("", |it| it.name);
+        let schema = at.schemas().find(|schema| schema.extensions.contains(extension));
+        let needed = schema.filter(|schema| !at.listed().contains(&schema.id));
+        let first = if word(nth.wrapping_sub(1)) == "." { nth - 2 } else { nth };
+        let prefix = needed.map(|schema| quote_ident(&schema.name) + ".").unwrap_or_default();
+        sql.replace_range(tokens[first].start as usize..tokens[nth].start as usize, &prefix);
+    }
+    sql
 }
 
 /// How tightly an expression holds together.
@@ -143,7 +194,7 @@ enum Binding {
 }
 
 struct Writer<'a> {
-    catalog: &'a Catalog,
+    at: &'a Viewpoint<'a>,
     columns: &'a [Column],
     /// Whether to leave out the parentheses that plainly are not needed.
     pretty: bool,
@@ -195,10 +246,14 @@ impl Writer<'_> {
                 let all: Vec<_> = all.iter().cloned().map(Expr::Literal).collect();
                 self.bare(&Expr::Array(all), ty)
             }
-            Expr::Literal(value) => (Atom, literal(value, ty)),
+            Expr::Literal(value) => (Atom, literal(value, ty, self.at)),
             Expr::NextValue(id) => {
-                let name = self.catalog.sequence(*id).map(|sequence| quote_ident(&sequence.name));
-                let name = literal(&name.into(), Some(&Type::RegClass));
+                let name = self
+                    .at
+                    .catalog
+                    .sequence(*id)
+                    .map(|it| self.at.short_name(it.belongs.schema, &it.name));
+                let name = literal(&name.into(), Some(&Type::RegClass), self.at);
                 (Atom, format!("nextval({name})"))
             }
             Expr::Now | Expr::Param(_) | Expr::Fail(_) => (Atom, expr.to_string()),
@@ -227,9 +282,14 @@ impl Writer<'_> {
             Expr::Array(all) => {
                 (Atom, format!("ARRAY[{}]", self.list(all, Or, ty.and_then(Type::element), ", ")))
             }
-            Expr::Cast(cast, operand) => {
-                (Atom, format!("{}::{}", self.operand(operand, Some(&cast.from)), cast.to))
-            }
+            Expr::Cast(cast, operand) => (
+                Atom,
+                format!(
+                    "{}::{}",
+                    self.operand(operand, Some(&cast.from)),
+                    self.at.type_name(&cast.to)
+                ),
+            ),
             Expr::Call(function, args) => match as_written(function.name(), args) {
                 ("time rounded", [Expr::Now, digits]) => {
                     (Atom, format!("CURRENT_TIMESTAMP({digits})"))
@@ -275,7 +335,7 @@ fn as_written<'a>(name: &'a str, args: &'a [Expr]) -> (&'a str, &'a [Expr]) {
     name.strip_prefix("zoned ").map_or((name, args), |name| (name, &args[..args.len() - 1]))
 }
 
-fn literal(value: &Value, ty: Option<&Type>) -> String {
+fn literal(value: &Value, ty: Option<&Type>, at: &Viewpoint) -> String {
     let own = match value {
         Value::Text(_) => Some(&Type::Text),
         Value::Interval(_) => Some(&Type::Interval),
@@ -294,7 +354,7 @@ fn literal(value: &Value, ty: Option<&Type>) -> String {
                 Type::Unknown => quoted,
                 // A bare `character` would mean `character(1)`.
                 Type::Bpchar(_) => format!("{quoted}::bpchar"),
-                ty => format!("{quoted}::{ty}"),
+                ty => format!("{quoted}::{}", at.type_name(&ty)),
             }
         }
     }

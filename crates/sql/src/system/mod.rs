@@ -4,54 +4,50 @@
 //! made when a one-off query reads it: from the catalog that the statement sees, or by the worker
 //! that runs it. No definition may depend on one, since no change to one ever reaches the log.
 
+mod absent;
+pub(crate) mod access;
 mod activity;
+pub(crate) mod comments;
 pub(crate) mod definitions;
+mod depend;
 pub(crate) mod objects;
 mod postgres;
 mod standard;
 
 use std::sync::LazyLock;
 
-use weir_plan::Catalog;
-use weir_types::{Row, TableId, Type, Value};
+use weir_plan::{Catalog, NamespaceId, RoleId, SearchPath, SystemRead};
+use weir_types::{Error, Row, SequenceId, TableId, Type, Value};
 
-/// A schema. There are these three, and no way to make another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Schema {
-    Catalog = 11,
-    Public = 2200,
-    Information = 13000,
-}
+use crate::viewpoint::Viewpoint;
 
-impl Schema {
-    pub const ALL: [Schema; 3] = [Schema::Catalog, Schema::Public, Schema::Information];
+pub(crate) const PG_CATALOG: NamespaceId = NamespaceId(11);
+const INFORMATION_SCHEMA: NamespaceId = NamespaceId(13000);
+/// The schemas that every database has, and that no catalog holds.
+pub(crate) const SYSTEM_SCHEMAS: [(NamespaceId, &str); 2] =
+    [(PG_CATALOG, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")];
 
-    pub fn name(self) -> &'static str {
-        match self {
-            Schema::Catalog => "pg_catalog",
-            Schema::Public => "public",
-            Schema::Information => "information_schema",
-        }
-    }
+/// Each has a value for each column that is not constant.
+type Rows = Vec<Vec<Value>>;
 
-    pub fn oid(self) -> u32 {
-        self as u32
-    }
-}
+/// Gives the last value of a sequence and whether that was handed out, unless the sequence is yet to be committed.
+type SequenceValues<'a> = &'a dyn Fn(SequenceId) -> Option<(i64, bool)>;
 
 /// Where the rows of a system table come from.
 #[derive(Clone, Copy)]
 enum Source {
     /// Weir has none of what it lists.
     Empty,
-    /// Each row has a value for each column that is not constant.
-    Catalog(fn(&Catalog) -> Vec<Vec<Value>>),
+    /// The catalog, as the reader sees it. Such a table has a hidden last column, for the reader's search path.
+    Catalog(fn(&Viewpoint) -> Rows),
+    /// The same, and the values of sequences.
+    Sequences(fn(&Viewpoint, SequenceValues) -> Rows),
     /// The worker that runs the query, which knows the table by its name.
     Worker,
 }
 
 /// A table's oid, name, columns and source. Each column is `name:type`, or `name:type=text` if it is
-/// the same in all rows. `NULL` is NULL.
+/// the same in all rows. `NULL` is NULL, and `@` the name of the database. SQL cannot see a name that starts with a dot.
 struct Declaration(u32, &'static str, &'static str, Source);
 
 /// Weir's own, which are in `pg_catalog` so that they need no qualification.
@@ -121,9 +117,9 @@ use row;
 /// A table whose rows are computed rather than stored.
 pub struct SystemTable {
     pub(crate) id: TableId,
-    pub(crate) schema: Schema,
+    pub(crate) schema: NamespaceId,
     name: &'static str,
-    pub(crate) columns: Vec<SystemColumn>,
+    columns: Vec<SystemColumn>,
     source: Source,
 }
 
@@ -135,10 +131,14 @@ pub(crate) struct SystemColumn {
 
 static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     let schemas = [
-        (Schema::Catalog, postgres::TABLES),
-        (Schema::Catalog, WEIR),
-        (Schema::Catalog, activity::TABLES),
-        (Schema::Information, standard::TABLES),
+        (PG_CATALOG, postgres::TABLES),
+        (PG_CATALOG, access::TABLES),
+        (PG_CATALOG, comments::TABLES),
+        (PG_CATALOG, depend::TABLES),
+        (PG_CATALOG, absent::TABLES),
+        (PG_CATALOG, WEIR),
+        (INFORMATION_SCHEMA, standard::TABLES),
+        (PG_CATALOG, activity::TABLES),
     ];
     let tables = schemas.into_iter().flat_map(|(schema, declarations)| {
         declarations.iter().map(move |&Declaration(oid, name, columns, source)| {
@@ -168,16 +168,44 @@ impl SystemTable {
         TABLES.iter().find(|table| table.id == id)
     }
 
-    /// The one that `schema.name` means. An empty schema is `pg_catalog`, which is always searched.
-    pub(crate) fn named(schema: &str, name: &str) -> Option<&'static SystemTable> {
-        let schema = if schema.is_empty() { Schema::Catalog.name() } else { schema };
-        TABLES.iter().find(|table| table.name == name && table.schema.name() == schema)
+    pub(crate) fn named(schema: NamespaceId, name: &str) -> Option<&'static SystemTable> {
+        TABLES.iter().find(|table| table.name == name && table.schema == schema)
     }
 
-    /// Whether `name` alone means one of PostgreSQL's catalogs, even if a user's relation has it too.
-    /// Weir's own tables give way instead, since an application cannot know to avoid their names.
-    pub(crate) fn hides(name: &str) -> bool {
-        name.starts_with("pg_") && (name == "pg_settings" || Self::named("", name).is_some())
+    /// The error for a statement that would do more than read it.
+    pub(crate) fn is_read_only(&self) -> Error {
+        let name = self.name;
+        Error::unsupported(format!("this use of the system table {name}")).with_hint(format!(
+            "A relation of your own by that name needs its schema, as in public.{name}."
+        ))
+    }
+
+    /// The columns that SQL can see, which come first.
+    pub(crate) fn columns(&self) -> impl Iterator<Item = &SystemColumn> {
+        self.columns.iter().take_while(|column| !column.name.starts_with('.'))
+    }
+
+    pub(crate) fn place_of(&self, name: &str) -> usize {
+        self.columns.iter().position(|column| column.name == name).expect("it is declared")
+    }
+
+    fn has_argument(&self) -> bool {
+        matches!(self.source, Source::Catalog(_) | Source::Sequences(_))
+    }
+
+    pub(crate) fn width(&self) -> usize {
+        self.columns.len() + usize::from(self.has_argument())
+    }
+
+    /// What a reader with this `path` must have its last column equal, if its rows depend on the reader.
+    pub(crate) fn argument(&self, path: &SearchPath) -> Option<Value> {
+        self.has_argument()
+            .then(|| format!("{} {} {}", path.database.0, path.role.0, path.setting).into())
+    }
+
+    /// Whether its rows have the values of sequences.
+    pub fn shows_sequences(&self) -> bool {
+        matches!(self.source, Source::Sequences(_))
     }
 
     /// Its name, without its schema.
@@ -192,24 +220,62 @@ impl SystemTable {
     }
 
     /// Its rows, unless only a worker knows them.
-    pub fn rows(&self, catalog: &Catalog) -> Option<Vec<Row>> {
-        match self.source {
-            Source::Empty => Some(Vec::new()),
-            Source::Catalog(rows) => {
-                Some(rows(catalog).into_iter().map(|r| self.fill(r)).collect())
-            }
-            Source::Worker => None,
+    pub fn rows(
+        &self,
+        read: &SystemRead,
+        catalog: &Catalog,
+        values: SequenceValues,
+    ) -> Option<Vec<Row>> {
+        if !self.has_argument() {
+            return matches!(self.source, Source::Empty).then(Vec::new);
         }
+        let path = path_in(&read.argument).expect("the binder's test has reached the table");
+        let viewpoint = Viewpoint::new(catalog, path);
+        let rows = match self.source {
+            Source::Catalog(rows) => rows(&viewpoint),
+            Source::Sequences(rows) => rows(&viewpoint, values),
+            _ => unreachable!("it has an argument"),
+        };
+        let database = Value::text(viewpoint.name_of(viewpoint.path.database));
+        Some(
+            rows.into_iter()
+                .map(|row| {
+                    self.fill_in(&database, row)
+                        .into_iter()
+                        .chain([read.argument.clone()])
+                        .collect()
+                })
+                .collect(),
+        )
     }
 
     /// A whole row, given the values of the columns that are not constant.
     pub fn fill(&self, values: Vec<Value>) -> Row {
+        self.fill_in(&Value::Null, values).into_iter().collect()
+    }
+
+    fn fill_in(&self, database: &Value, values: Vec<Value>) -> Vec<Value> {
         let mut values = values.into_iter();
-        let value = |column: &SystemColumn| {
-            column.constant.clone().or_else(|| values.next()).expect("a value for each column")
+        let value = |column: &SystemColumn| match &column.constant {
+            Some(mark) if mark.as_str() == Some("@") => database.clone(),
+            Some(constant) => constant.clone(),
+            None => values.next().unwrap_or_else(|| panic!("a row of {} is too short", self.name)),
         };
         let row = self.columns.iter().map(value).collect();
         assert!(values.next().is_none(), "a row of {} is too long", self.name);
         row
     }
+}
+
+/// The path that [`SystemTable::argument`] was given.
+fn path_in(argument: &Value) -> Option<SearchPath> {
+    let mut parts = argument.as_str()?.splitn(3, ' ');
+    let database = NamespaceId(parts.next()?.parse().ok()?);
+    let role = RoleId(parts.next()?.parse().ok()?);
+    Some(SearchPath { database, role, setting: parts.next()?.into(), crosses_databases: false })
+}
+
+/// The oid of a table of `pg_catalog`, by which rows of the others say what kind of thing they are about.
+fn class(name: &str) -> u32 {
+    SystemTable::named(PG_CATALOG, name).expect("it is declared").id.0
 }

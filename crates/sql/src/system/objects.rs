@@ -1,23 +1,25 @@
-//! A catalog as PostgreSQL would see it: relations and constraints, each with an oid.
+//! One database as PostgreSQL would see it: relations and constraints, each with an oid.
 //!
 //! Only what a user made and can use is shown. A tool that compares schemas would otherwise try to
 //! drop the indexes that Weir builds for itself.
 
 use weir_expr::SortKey;
 use weir_plan::{
-    Catalog, Check, Column, ForeignKey, Index, IndexClauses, Object, Partial, Table, Timing, View,
+    Belonging, Check, Column, ForeignKey, Index, IndexClauses, NamespaceId, Object, ObjectId,
+    Partial, Sequence, Table, Timing, View,
 };
 use weir_types::Type;
 
-use super::{Schema, TABLES};
+use super::{INFORMATION_SCHEMA, SYSTEM_SCHEMAS, TABLES};
+use crate::viewpoint::Viewpoint;
 
-/// Checks and foreign keys have no ids, so they are numbered from here in each version of a catalog.
-const FIRST_CONSTRAINT_OID: u32 = 1 << 30;
+/// Constraints and defaults have no ids, so they are numbered from here in each version of a catalog.
+const FIRST_PART_OID: u32 = 1 << 30;
 
 /// A row of `pg_class`.
 pub(crate) struct Relation<'a> {
     pub oid: u32,
-    pub schema: Schema,
+    pub belongs: Belonging,
     pub name: &'a str,
     pub kind: Kind<'a>,
     pub comment: Option<&'a str>,
@@ -27,7 +29,7 @@ pub(crate) enum Kind<'a> {
     Table(&'a Table),
     View(&'a View),
     Index(Key<'a>),
-    Sequence,
+    Sequence(&'a Sequence),
     System(&'static super::SystemTable),
 }
 
@@ -73,15 +75,25 @@ fn view_columns(view: &View) -> Vec<Column> {
 }
 
 impl Relation<'_> {
+    /// What privileges on it are granted on, if it has any.
+    pub fn id(&self) -> Option<ObjectId> {
+        match self.kind {
+            Kind::Table(table) => Some(ObjectId::Table(table.id)),
+            Kind::View(view) => Some(ObjectId::View(view.id)),
+            Kind::Sequence(sequence) => Some(ObjectId::Sequence(sequence.id)),
+            Kind::Index(_) | Kind::System(_) => None,
+        }
+    }
+
     /// Its `relkind`.
     pub fn letter(&self) -> &'static str {
         match self.kind {
             Kind::View(view) if view.materialized => "m",
             Kind::View(_) => "v",
-            Kind::System(_) if self.schema == Schema::Information => "v",
+            Kind::System(_) if self.belongs.schema == INFORMATION_SCHEMA => "v",
             Kind::Table(_) | Kind::System(_) => "r",
             Kind::Index(_) => "i",
-            Kind::Sequence => "S",
+            Kind::Sequence(_) => "S",
         }
     }
 
@@ -91,7 +103,7 @@ impl Relation<'_> {
             Kind::Table(table) => table.columns.clone(),
             Kind::View(view) => view_columns(view),
             Kind::Index(key) => key.described(),
-            Kind::Sequence => vec![Column::new("last_value", Type::Int8)],
+            Kind::Sequence(_) => vec![Column::new("last_value", Type::Int8)],
             Kind::System(table) => {
                 table.columns.iter().map(|c| Column::new(c.name, c.ty.clone())).collect()
             }
@@ -100,18 +112,51 @@ impl Relation<'_> {
     }
 }
 
-pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
-    let mut relations = Vec::new();
-    let mut add = |oid, name, kind, comment| {
-        relations.push(Relation { oid, schema: Schema::Public, name, kind, comment });
-    };
-    for object in catalog.objects() {
+pub(crate) fn schema_ids(at: &Viewpoint) -> impl Iterator<Item = NamespaceId> {
+    SYSTEM_SCHEMAS.iter().map(|(id, _)| *id).chain(at.schemas().map(|schema| schema.id))
+}
+
+pub(crate) fn tables<'a>(at: &Viewpoint<'a>) -> impl Iterator<Item = &'a Table> {
+    at.catalog.tables().map(|it| &**it).filter(|table| at.has(table.belongs.schema))
+}
+
+pub(crate) fn views<'a>(at: &Viewpoint<'a>) -> impl Iterator<Item = &'a View> {
+    at.catalog.views().map(|it| &**it).filter(|view| at.has(view.belongs.schema))
+}
+
+pub(crate) fn sequences<'a>(at: &Viewpoint<'a>) -> impl Iterator<Item = &'a Sequence> {
+    at.catalog.sequences().map(|it| &**it).filter(|sequence| at.has(sequence.belongs.schema))
+}
+
+/// Each default that a user gave to a column: its oid, its table, and the column's `attnum`.
+pub(crate) fn defaults<'a>(
+    at: &Viewpoint<'a>,
+) -> impl Iterator<Item = (u32, &'a Table, i64, &'a Column)> {
+    let columns = tables(at).flat_map(|table| table.visible_columns().map(move |it| (table, it)));
+    let filled = columns.filter(|(_, (_, it))| it.default.is_some() && it.identity.is_none());
+    (FIRST_PART_OID..)
+        .zip(filled)
+        .map(|(oid, (table, (number, column)))| (oid, table, number as i64 + 1, column))
+}
+
+pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
+    let (catalog, mut relations) = (at.catalog, Vec::new());
+    for object in catalog.objects().filter(|it| at.has(catalog.belonging(it).schema)) {
+        let mut add = |oid, name, kind, comment| {
+            relations.push(Relation {
+                oid,
+                belongs: catalog.belonging(object),
+                name,
+                kind,
+                comment,
+            });
+        };
         let (oid, name) = (object.id().oid(), object.name());
         match object {
             Object::Table(table) if table.derivation.is_some() => {}
             Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),
             Object::Enum(_) => {}
-            Object::Sequence(_) => add(oid, name, Kind::Sequence, None),
+            Object::Sequence(sequence) => add(oid, name, Kind::Sequence(sequence), None),
             Object::Index(index) if index.ready && !index.implicit => {
                 let on = catalog.object(weir_plan::ObjectId::Table(index.table));
                 let on = on.expect("an index has a table");
@@ -148,7 +193,7 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
     }
     relations.extend(TABLES.iter().map(|table| Relation {
         oid: table.id.0,
-        schema: table.schema,
+        belongs: Belonging { schema: table.schema, ..Belonging::default() },
         name: table.name,
         kind: Kind::System(table),
         comment: None,
@@ -198,9 +243,9 @@ impl Constraint<'_> {
     }
 }
 
-pub(crate) fn constraints(catalog: &Catalog) -> Vec<Constraint<'_>> {
-    let mut constraints = Vec::new();
-    for table in catalog.tables() {
+pub(crate) fn constraints<'a>(at: &Viewpoint<'a>) -> Vec<Constraint<'a>> {
+    let (catalog, mut constraints) = (at.catalog, Vec::new());
+    for table in tables(at) {
         let keys = catalog.indexes_of(table.id).iter().filter(|i| i.ready && i.constraint);
         let keys = keys.map(|index| match index.id == table.primary {
             true => (&index.name, Rule::Primary(index)),
@@ -212,7 +257,7 @@ pub(crate) fn constraints(catalog: &Catalog) -> Vec<Constraint<'_>> {
             Some((&key.name, Rule::Foreign { key, parent: catalog.table(index.table)?, index }))
         });
         for (name, rule) in keys.chain(checks).chain(foreign) {
-            let oid = FIRST_CONSTRAINT_OID + constraints.len() as u32;
+            let oid = FIRST_PART_OID + constraints.len() as u32;
             constraints.push(Constraint { oid, name, table, rule });
         }
     }

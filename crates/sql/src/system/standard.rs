@@ -2,80 +2,139 @@
 //!
 //! As in PostgreSQL, the standard knows nothing of materialized views or indexes.
 
-use weir_plan::{Catalog, Column, Identity};
+use weir_plan::{Column, Identity, Privilege, RoleId, Table};
 use weir_types::{Type, Value};
 
-use super::objects::{Rule, constraints, relations};
-use super::{Declaration, Schema, Source, definitions, row};
+use super::objects::{self, Kind, Rule, constraints, relations};
+use super::{Declaration, Rows, Source, access, definitions, row};
+use crate::viewpoint::Viewpoint;
+
+const GRANTS: &str =
+    "grantor:name grantee:name table_catalog:name=@ table_schema:name table_name:name
+    privilege_type:varchar is_grantable:varchar";
 
 #[rustfmt::skip]
 pub(super) static TABLES: &[Declaration] = &[
-    Declaration(13001, "schemata", "catalog_name:name=weir schema_name:name schema_owner:name=weir",
-        Source::Catalog(|_| Schema::ALL.iter().map(|schema| row![schema.name()]).collect())),
-    Declaration(13002, "tables", "table_catalog:name=weir table_schema:name table_name:name
-        table_type:varchar", Source::Catalog(tables)),
-    Declaration(13003, "views", "table_catalog:name=weir table_schema:name=public table_name:name
+    Declaration(13001, "schemata", "catalog_name:name=@ schema_name:name schema_owner:name",
+        Source::Catalog(schemata)),
+    Declaration(13002, "tables", "table_catalog:name=@ table_schema:name table_name:name
+        table_type:varchar is_insertable_into:varchar is_typed:varchar=NO", Source::Catalog(tables)),
+    Declaration(13003, "views", "table_catalog:name=@ table_schema:name table_name:name
         view_definition:varchar check_option:varchar=NONE is_updatable:varchar=NO", Source::Catalog(views)),
-    Declaration(13004, "columns", "table_catalog:name=weir table_schema:name table_name:name column_name:name
+    Declaration(13004, "columns", "table_catalog:name=@ table_schema:name table_name:name column_name:name
         ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar
         character_maximum_length:int4 numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4
-        datetime_precision:int4 collation_name:name=NULL domain_name:name=NULL udt_catalog:name=weir
-        udt_schema:name=pg_catalog udt_name:name is_identity:varchar identity_generation:varchar
+        datetime_precision:int4 interval_type:varchar=NULL character_set_name:name=NULL collation_schema:name=NULL
+        collation_name:name=NULL domain_catalog:name=NULL domain_schema:name=NULL domain_name:name=NULL udt_catalog:name=@
+        udt_schema:name udt_name:name is_identity:varchar identity_generation:varchar
+        identity_start:varchar identity_increment:varchar identity_maximum:varchar identity_minimum:varchar
+        identity_cycle:varchar=NO is_updatable:varchar=YES
         is_generated:varchar=NEVER generation_expression:varchar=NULL", Source::Catalog(columns)),
-    Declaration(13005, "table_constraints", "constraint_catalog:name=weir constraint_schema:name=public
-        constraint_name:name table_catalog:name=weir table_schema:name=public table_name:name
+    Declaration(13005, "table_constraints", "constraint_catalog:name=@ constraint_schema:name
+        constraint_name:name table_catalog:name=@ table_schema:name table_name:name
         constraint_type:varchar is_deferrable:varchar initially_deferred:varchar enforced:varchar=YES",
         Source::Catalog(table_constraints)),
-    Declaration(13006, "key_column_usage", "constraint_catalog:name=weir constraint_schema:name=public
-        constraint_name:name table_catalog:name=weir table_schema:name=public table_name:name column_name:name
+    Declaration(13006, "key_column_usage", "constraint_catalog:name=@ constraint_schema:name
+        constraint_name:name table_catalog:name=@ table_schema:name table_name:name column_name:name
         ordinal_position:int4 position_in_unique_constraint:int4", Source::Catalog(key_columns)),
-    Declaration(13007, "constraint_column_usage", "table_catalog:name=weir table_schema:name=public
-        table_name:name column_name:name constraint_catalog:name=weir constraint_schema:name=public
+    Declaration(13007, "constraint_column_usage", "table_catalog:name=@ table_schema:name
+        table_name:name column_name:name constraint_catalog:name=@ constraint_schema:name
         constraint_name:name", Source::Catalog(used_columns)),
-    Declaration(13008, "referential_constraints", "constraint_catalog:name=weir constraint_schema:name=public
-        constraint_name:name unique_constraint_catalog:name=weir unique_constraint_schema:name=public
+    Declaration(13008, "referential_constraints", "constraint_catalog:name=@ constraint_schema:name
+        constraint_name:name unique_constraint_catalog:name=@ unique_constraint_schema:name
         unique_constraint_name:name match_option:varchar=NONE update_rule:varchar delete_rule:varchar",
         Source::Catalog(references)),
-    Declaration(13009, "check_constraints", "constraint_catalog:name=weir constraint_schema:name=public
+    Declaration(13009, "check_constraints", "constraint_catalog:name=@ constraint_schema:name
         constraint_name:name check_clause:varchar", Source::Catalog(checks)),
-    Declaration(13010, "sequences", "sequence_catalog:name=weir sequence_schema:name=public sequence_name:name
+    Declaration(13010, "sequences", "sequence_catalog:name=@ sequence_schema:name sequence_name:name
         data_type:varchar start_value:varchar minimum_value:varchar maximum_value:varchar increment:varchar
         cycle_option:varchar=NO", Source::Catalog(sequences)),
+    Declaration(13011, "table_privileges", GRANTS, Source::Catalog(grants)),
+    Declaration(13012, "role_table_grants", GRANTS, Source::Catalog(grants)),
+    Declaration(13013, "routines", "specific_catalog:name specific_schema:name specific_name:name routine_catalog:name
+        routine_schema:name routine_name:name routine_type:varchar data_type:varchar routine_definition:varchar",
+        Source::Empty),
+    Declaration(13014, "triggers", "trigger_catalog:name trigger_schema:name trigger_name:name
+        event_manipulation:varchar event_object_catalog:name event_object_schema:name event_object_table:name
+        action_statement:varchar action_timing:varchar", Source::Empty),
+    Declaration(13015, "domains", "domain_catalog:name domain_schema:name domain_name:name data_type:varchar",
+        Source::Empty),
 ];
 
 fn yes_no(yes: bool) -> &'static str {
     if yes { "YES" } else { "NO" }
 }
 
-fn tables(catalog: &Catalog) -> Vec<Vec<Value>> {
-    let rows = relations(catalog).into_iter().filter_map(|relation| {
+/// A name in the schema of `table`, after the name of that.
+fn beside(at: &Viewpoint, table: &Table, name: &str) -> Vec<Value> {
+    row![at.name_of(table.belongs.schema), name]
+}
+
+fn schemata(at: &Viewpoint) -> Rows {
+    objects::schema_ids(at)
+        .map(|id| row![at.name_of(id), at.role_name(access::owner_of(at, id))])
+        .collect()
+}
+
+fn grants(at: &Viewpoint) -> Rows {
+    let mut rows = Vec::new();
+    for it in relations(at).iter().filter(|it| matches!(it.letter(), "r" | "v")) {
+        let (Some(id), owner) = (it.id(), at.shown_role(it.belongs.owner)) else { continue };
+        for role in at.catalog.roles().iter() {
+            let grantee = if role.id == RoleId::PUBLIC { "PUBLIC" } else { &role.name };
+            let names = row![at.role_name(owner), grantee, at.name_of(it.belongs.schema), it.name];
+            let is_owner = role.id == owner;
+            let held = Privilege::ON_RELATIONS
+                .iter()
+                .filter(|&&it| is_owner || role.grants.contains(&(id, it)));
+            rows.extend(
+                held.map(|it| [names.clone(), row![it.spelling().0, yes_no(is_owner)]].concat()),
+            );
+        }
+    }
+    rows
+}
+
+fn tables(at: &Viewpoint) -> Rows {
+    let rows = relations(at).into_iter().filter_map(|relation| {
         let kind = match relation.letter() {
             "r" => "BASE TABLE",
             "v" => "VIEW",
             _ => return None,
         };
-        Some(row![relation.schema.name(), relation.name, kind])
+        let is_written = yes_no(matches!(relation.kind, Kind::Table(_)));
+        Some(row![at.name_of(relation.belongs.schema), relation.name, kind, is_written])
     });
     rows.collect()
 }
 
-fn views(catalog: &Catalog) -> Vec<Vec<Value>> {
-    let plain = catalog.views().filter(|view| !view.materialized);
-    plain.map(|view| row![&*view.name, definitions::view(view, catalog)]).collect()
+fn views(at: &Viewpoint) -> Rows {
+    let plain = objects::views(at).filter(|view| !view.materialized);
+    plain
+        .map(|view| row![at.name_of(view.belongs.schema), &*view.name, definitions::view(view, at)])
+        .collect()
 }
 
-fn columns(catalog: &Catalog) -> Vec<Vec<Value>> {
+fn columns(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
-    for table in relations(catalog).iter().filter(|table| matches!(table.letter(), "r" | "v")) {
+    for table in relations(at).iter().filter(|table| matches!(table.letter(), "r" | "v")) {
         rows.extend(table.columns().map(|(number, column)| {
-            let mut row = row![table.schema.name(), table.name, &*column.name, number];
-            row.extend(row![definitions::default(&column, catalog), yes_no(!column.not_null)]);
-            row.extend(type_description(&column));
+            let mut row = row![at.name_of(table.belongs.schema), table.name, &*column.name, number];
+            row.extend(row![definitions::default(&column, at), yes_no(!column.not_null)]);
+            row.extend(type_description(&column, at));
             let generation = column.identity.map(|identity| match identity {
                 Identity::Always => "ALWAYS",
                 Identity::ByDefault => "BY DEFAULT",
             });
             row.extend(row![yes_no(generation.is_some()), generation]);
+            let sequence = match column.default {
+                Some(weir_expr::Expr::NextValue(id)) if generation.is_some() => {
+                    at.catalog.sequence(id)
+                }
+                _ => None,
+            };
+            let numbers = sequence.map(|it| [it.start, it.increment, it.max, it.min]);
+            row.extend((0..4).map(|nth| Value::from(numbers.map(|all| all[nth].to_string()))));
             row
         }));
     }
@@ -83,7 +142,7 @@ fn columns(catalog: &Catalog) -> Vec<Vec<Value>> {
 }
 
 /// The columns from `data_type` to `udt_name`.
-fn type_description(column: &Column) -> Vec<Value> {
+fn type_description(column: &Column, at: &Viewpoint) -> Vec<Value> {
     let ty = &column.ty;
     let (name, catalog_name) = match ty.element() {
         Some(element) => ("ARRAY".to_owned(), format!("_{}", element.name())),
@@ -107,67 +166,84 @@ fn type_description(column: &Column) -> Vec<Value> {
         }
         _ => None,
     };
-    row![name, length, digits, radix, scale, fraction, catalog_name]
+    row![
+        name,
+        length,
+        digits,
+        radix,
+        scale,
+        fraction,
+        at.name_of(at.schema_of_type(ty)),
+        catalog_name
+    ]
 }
 
-fn table_constraints(catalog: &Catalog) -> Vec<Vec<Value>> {
-    let rows = constraints(catalog).into_iter().map(|c| {
+fn table_constraints(at: &Viewpoint) -> Rows {
+    let rows = constraints(at).into_iter().map(|c| {
         let [deferrable, deferred] = c.deferral().map(|is| if is { "YES" } else { "NO" });
-        row![c.name, &*c.table.name, c.kind().1, deferrable, deferred]
+        let names = [c.name, &c.table.name].map(|name| beside(at, c.table, name)).concat();
+        [names, row![c.kind().1, deferrable, deferred]].concat()
     });
     rows.collect()
 }
 
-fn key_columns(catalog: &Catalog) -> Vec<Vec<Value>> {
+fn key_columns(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
-    for key in constraints(catalog).iter().filter(|c| !matches!(c.rule, Rule::Check(_))) {
+    for key in constraints(at).iter().filter(|c| !matches!(c.rule, Rule::Check(_))) {
         rows.extend(key.columns().into_iter().zip(1..).map(|(column, place): (_, i32)| {
             let theirs = match key.rule {
                 Rule::Foreign { key, .. } => Some(key.written_order[place as usize - 1] as i32 + 1),
                 _ => None,
             };
-            row![key.name, &*key.table.name, &*key.table.columns[column].name, place, theirs]
+            let names =
+                [key.name, &key.table.name].map(|name| beside(at, key.table, name)).concat();
+            [names, row![&*key.table.columns[column].name, place, theirs]].concat()
         }));
     }
     rows
 }
 
 /// For a foreign key, these are the columns that it refers to.
-fn used_columns(catalog: &Catalog) -> Vec<Vec<Value>> {
+fn used_columns(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
-    for constraint in constraints(catalog) {
+    for constraint in constraints(at) {
         let (table, columns) = match constraint.rule {
             Rule::Foreign { parent, index, .. } => (parent, index.columns.clone()),
             _ => (constraint.table, constraint.columns()),
         };
         let names = columns.iter().map(|&column| &*table.columns[column].name);
-        rows.extend(names.map(|column| row![&*table.name, column, constraint.name]));
+        let (of, by) =
+            (beside(at, table, &table.name), beside(at, constraint.table, constraint.name));
+        rows.extend(names.map(|column| [&of[..], &[column.into()], &by].concat()));
     }
     rows
 }
 
-fn references(catalog: &Catalog) -> Vec<Vec<Value>> {
-    let rows = constraints(catalog).into_iter().filter_map(|constraint| {
-        let Rule::Foreign { key, index, .. } = constraint.rule else { return None };
+fn references(at: &Viewpoint) -> Rows {
+    let rows = constraints(at).into_iter().filter_map(|constraint| {
+        let Rule::Foreign { key, index, parent } = constraint.rule else { return None };
         let words = |action| definitions::action(action).1;
-        Some(row![constraint.name, &*index.name, words(key.on_update), words(key.on_delete)])
+        let (own, theirs) =
+            (beside(at, constraint.table, constraint.name), beside(at, parent, &index.name));
+        Some([own, theirs, row![words(key.on_update), words(key.on_delete)]].concat())
     });
     rows.collect()
 }
 
-fn checks(catalog: &Catalog) -> Vec<Vec<Value>> {
-    let checks = catalog.tables().flat_map(|table| table.checks.iter().map(move |c| (table, c)));
+fn checks(at: &Viewpoint) -> Rows {
+    let checks = objects::tables(at).flat_map(|table| table.checks.iter().map(move |c| (table, c)));
     let rows = checks.map(|(table, check)| {
-        let text = definitions::condition((&check.expr, &check.definition), table, catalog, false);
-        row![&*check.name, text]
+        let text = definitions::condition((&check.expr, &check.definition), table, at, false);
+        [beside(at, table, &check.name), row![text]].concat()
     });
     rows.collect()
 }
 
-fn sequences(catalog: &Catalog) -> Vec<Vec<Value>> {
-    let rows = catalog.sequences().map(|sequence| {
+fn sequences(at: &Viewpoint) -> Rows {
+    let rows = objects::sequences(at).map(|sequence| {
         let numbers = [sequence.start, sequence.min, sequence.max, sequence.increment];
-        let mut row = row![&*sequence.name, sequence.ty.to_string()];
+        let mut row =
+            row![at.name_of(sequence.belongs.schema), &*sequence.name, sequence.ty.to_string()];
         row.extend(numbers.map(|number| number.to_string().into()));
         row
     });

@@ -73,8 +73,9 @@ impl Database {
     }
 
     async fn execute(&mut self, statement: &Statement) -> Result<Written> {
-        self.snapshot.system_rows =
-            Some(|table, catalog| SystemTable::with_id(table).unwrap().rows(catalog).unwrap());
+        self.snapshot.system_rows = Some(|read, catalog| {
+            SystemTable::with_id(read.table).unwrap().rows(read, catalog, &|_| None).unwrap()
+        });
         let (mut transaction, context) = (self.snapshot.begin(), Context::default());
         let written = match statement {
             Statement::Query { query, .. } => {

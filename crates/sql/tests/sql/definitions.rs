@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_plan::{Edit, Object, Table};
+use weir_plan::{Edit, Object, SearchPath, Table};
 use weir_sql::Environment;
 use weir_types::datetime::Zone;
 
@@ -12,8 +12,12 @@ use crate::database::Database;
 struct Abroad;
 
 impl Environment for Abroad {
-    fn setting(&self, name: &str) -> Option<String> {
-        (name == "search_path").then(|| "public, pg_catalog".to_owned())
+    fn setting(&self, _: &str) -> Option<String> {
+        None
+    }
+
+    fn path(&self) -> SearchPath {
+        SearchPath { setting: "public, pg_catalog".into(), ..SearchPath::default() }
     }
 
     fn zone(&self) -> Zone {
@@ -111,7 +115,7 @@ fn a_catalog_hides_a_table_of_its_name_from_writes_as_from_reads() {
         assert_eq!(code(db, sql), "0A000", "{sql}");
     }
     assert_eq!(code(db, "SELECT id FROM pg_type"), "42703");
-    assert!(bind_abroad(db, "SELECT id FROM pg_type").reads_settings);
+    assert!(bind_abroad(db, "SELECT id FROM pg_type").needs.names_a_relation());
 }
 
 const EVENTS: &str = "CREATE TABLE t (id int PRIMARY KEY, at timestamptz, days int)";
@@ -168,7 +172,7 @@ fn such_a_default_from_an_older_backup_does_not_keep_its_column_from_changing() 
         "CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT nextval('s'))",
     ]);
     let mut catalog = db.catalog().clone();
-    let mut table = Table::clone(catalog.table_named("t").unwrap());
+    let mut table = Table::clone(catalog.table_named(weir_plan::NamespaceId::PUBLIC, "t").unwrap());
     table.columns[1].default_definition.as_mut().unwrap().sql = "SELECT nextval('s'::text)".into();
     catalog.apply(&[Edit::Put(Object::Table(Arc::new(table)))]);
     db.set_catalog(catalog);

@@ -141,7 +141,8 @@ fn a_unique_index_whose_condition_makes_values_comes_after_the_rows() {
     let image = weir_sql::ddl::image(made.catalog()).unwrap();
     for runs in ["1, 0", "2, 1"] {
         restored.run(&format!("CALL weir_begin_restore('{image}', {runs})")).unwrap();
-        let is_there = |name| restored.catalog().index_named(name).is_some();
+        let is_there =
+            |name| restored.catalog().index_named(weir_plan::NamespaceId::PUBLIC, name).is_some();
         assert_eq!(["plain", "costly"].map(is_there), [true, false]);
     }
     restored.run(&format!("CALL weir_finish_restore('{image}', 2)")).unwrap();

@@ -76,7 +76,11 @@ fn a_renewal_cannot_be_stopped_and_so_goes_through_the_catalog_once() {
     let mut database = Database::default();
     database.run(&expand("CREATE TABLE t (id int PRIMARY KEY, [c# int UNIQUE|,])")).unwrap();
     let catalog = database.catalog();
-    let renewed = renew(catalog, &[catalog.table_named("t").unwrap().id], OldRows::Dropped);
+    let renewed = renew(
+        catalog,
+        &[catalog.table_named(weir_plan::NamespaceId::PUBLIC, "t").unwrap().id],
+        OldRows::Dropped,
+    );
     assert!(renewed.indexes().all(|index| catalog.index(index.id).is_none()));
     assert_eq!(renewed.version(), catalog.version() + 1);
 }

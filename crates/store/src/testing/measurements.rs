@@ -53,6 +53,7 @@ impl Bench {
         let table = Table {
             id: VOTES,
             name: "votes".into(),
+            belongs: Default::default(),
             columns,
             primary: BY_ID,
             checks: vec![],

@@ -39,6 +39,7 @@ fn state() -> ClusterState {
     let table = Table {
         id: TABLE,
         name: "t".into(),
+        belongs: Default::default(),
         columns: columns.map(|(name, ty)| Column::new(name, ty)).into(),
         primary: indexes()[0].id,
         checks: vec![],

@@ -210,6 +210,7 @@ impl Writer {
         Table {
             id: TABLE,
             name,
+            belongs: Default::default(),
             columns,
             primary: BY_ID,
             checks: vec![],

@@ -40,8 +40,8 @@ impl Environment for WaitingSession<'_> {
         None
     }
 
-    fn role(&self) -> RoleId {
-        self.0.role
+    fn path(&self) -> weir_plan::SearchPath {
+        self.0.path.clone()
     }
 
     fn zone(&self) -> Zone {
@@ -59,8 +59,11 @@ impl Request {
         let is_kept = text.len() <= MAX_WAITING_BYTES
             && !self.ddl.tag().ends_with("ROLE")
             && !self.ddl.is_restore();
-        let statement =
-            || WaitingStatement { text: text.to_owned(), zone: zone.clone(), role: self.role };
+        let statement = || WaitingStatement {
+            text: text.to_owned(),
+            zone: zone.clone(),
+            path: self.ddl.path().clone(),
+        };
         Request { statement: is_kept.then(statement), ..self }
     }
 
@@ -69,7 +72,7 @@ impl Request {
         let parsed = weir_sql::parse(&statement.text)?.pop().unwrap_or_default();
         match weir_sql::bind(&parsed, catalog, &[], &WaitingSession(statement))? {
             Bound { statement: Statement::Ddl(ddl), needs, .. } => {
-                Ok(Request { ddl, role: statement.role, needs, statement: None })
+                Ok(Request { ddl, role: statement.path.role, needs, statement: None })
             }
             _ => Err(Error::unsupported("waiting for a statement that changes no schema")),
         }
@@ -105,7 +108,10 @@ pub struct Draft {
 fn is_skipped(ddl: &Ddl, before: &Catalog, after: &Catalog) -> bool {
     // The edit of a grant shows which object it was about only if it made a difference.
     let is_grant = matches!(ddl.tag(), "GRANT" | "REVOKE");
-    written(before, after).is_empty() || (is_grant && before.roles() == after.roles())
+    written(before, after).is_empty()
+        || (is_grant
+            && before.roles() == after.roles()
+            && before.namespaces() == after.namespaces())
 }
 
 /// The catalog without what running migrations have declared.
@@ -311,8 +317,8 @@ impl Draft {
             let mut future = Catalog::clone(&self.base);
             future.apply(publish);
             let Ok((after, _)) = drop.apply(&future, 0, advise) else { return false };
-            let others: BTreeSet<&str> = names(&self.base).chain(names(&after)).collect();
-            names(&future).any(|name| !others.contains(name))
+            let others: BTreeSet<_> = names(&self.base).chain(names(&after)).collect();
+            names(&future).any(|name| !others.contains(&name))
         };
         let running = self.origin.state.migrations.iter();
         running.filter(|(_, m)| cancels(&m.migration.publish)).map(|(&id, _)| id).collect()
@@ -380,7 +386,11 @@ fn is_auxiliary(object: &Object, catalog: &Catalog) -> bool {
 }
 
 /// The name of every relation, indexes on views included.
-fn names(catalog: &Catalog) -> impl Iterator<Item = &str> {
-    let readers = catalog.views().flat_map(|view| &view.readers);
-    catalog.objects().map(Object::name).chain(readers.filter_map(|reader| reader.name.as_deref()))
+fn names(catalog: &Catalog) -> impl Iterator<Item = (weir_plan::NamespaceId, &str)> {
+    let readers = catalog.views().flat_map(|view| {
+        view.readers
+            .iter()
+            .filter_map(|reader| Some((view.belongs.schema, reader.name.as_deref()?)))
+    });
+    catalog.objects().map(|it| (catalog.belonging(it).schema, it.name())).chain(readers)
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Definition, Edit, ForeignKey, Index, LockMode, Object, ObjectId, Plan, Relations,
-    RoleId, Table, View,
+    Catalog, Definition, Edit, ForeignKey, Index, LockMode, NamespaceId, Object, ObjectId, Plan,
+    Relations, RoleId, Table, View,
 };
 use weir_sql::ddl::unused;
 use weir_types::{HashMap, TableId};
@@ -23,6 +23,10 @@ pub struct Footprint {
     breaks: BTreeSet<ObjectId>,
     /// The objects that it uses.
     needs: BTreeSet<ObjectId>,
+    /// The schemas and databases that it puts something in.
+    enters: BTreeSet<NamespaceId>,
+    /// Those that it drops or renames.
+    closes: BTreeSet<NamespaceId>,
     /// The names that its statements were resolved by.
     names: BTreeSet<Name>,
     /// The names to which it gives another meaning.
@@ -34,7 +38,9 @@ pub struct Footprint {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
     Object(ObjectId),
-    Name(String),
+    Name(NamespaceId, String),
+    Namespace(NamespaceId),
+    NamespaceName(Option<NamespaceId>, String),
     /// The name of a table's constraint. Checks and foreign keys are not objects, and keys are.
     ConstraintName(TableId, String),
     Role(RoleId),
@@ -129,6 +135,8 @@ impl Footprint {
         self.claims.is_disjoint(&other.claims)
             && self.breaks.is_disjoint(&other.needs)
             && self.needs.is_disjoint(&other.breaks)
+            && self.enters.is_disjoint(&other.closes)
+            && self.closes.is_disjoint(&other.enters)
             && self.names.is_disjoint(&other.renames)
             && self.whole_rows.is_disjoint(&other.renames)
             && self.renames.is_disjoint(&other.whole_rows)
@@ -152,9 +160,21 @@ impl Footprint {
 
     /// Adds that of `edits` to `base`.
     pub fn add(&mut self, edits: &[Edit], base: &Catalog) {
+        self.claim_names(edits, base);
         for edit in edits {
             match edit {
                 Edit::Put(object) => self.put(object, base),
+                Edit::PutNamespace(new) => {
+                    let name = Claim::NamespaceName(new.database, new.name.clone());
+                    self.claims.extend([Claim::Namespace(new.id), name]);
+                    self.enters.extend(new.database);
+                    let old = base.namespaces().get(new.id);
+                    self.closes.extend(old.filter(|old| old.name != new.name).map(|old| old.id));
+                }
+                Edit::RemoveNamespace(id) => {
+                    self.claims.insert(Claim::Namespace(*id));
+                    self.closes.insert(*id);
+                }
                 Edit::Remove(id) if base.object(*id).is_some() => {
                     self.claims.insert(Claim::Object(*id));
                     self.breaks.insert(*id);
@@ -183,8 +203,29 @@ impl Footprint {
         }
     }
 
+    fn claim_names(&mut self, edits: &[Edit], base: &Catalog) {
+        let put = || {
+            edits.iter().filter_map(|edit| if let Edit::Put(it) = edit { Some(it) } else { None })
+        };
+        let by_id = HashMap::from_iter(put().map(|object| (object.id(), object)));
+        for object in put() {
+            let holder = if let Object::Index(it) = object {
+                ObjectId::Table(it.table)
+            } else {
+                object.id()
+            };
+            let Some(holder) = by_id.get(&holder).copied().or(base.object(holder)) else {
+                continue;
+            };
+            let schema = holder.belongs().unwrap_or_default().schema;
+            self.claims.insert(Claim::Name(schema, object.name().to_owned()));
+            // A stored table is in no schema that a user could drop it with.
+            let is_stored = matches!(holder, Object::Table(table) if table.derivation.is_some());
+            self.enters.extend((!is_stored).then_some(schema));
+        }
+    }
+
     fn put(&mut self, object: &Object, base: &Catalog) {
-        self.claims.insert(Claim::Name(object.name().to_owned()));
         self.needs.extend(object.enums().into_iter().map(ObjectId::Enum));
         match base.object(object.id()) {
             Some(old) => {
@@ -305,7 +346,8 @@ impl Footprint {
             _ => None,
         }));
         for reader in &view.readers {
-            self.claims.extend(reader.name.clone().map(Claim::Name));
+            self.claims
+                .extend(reader.name.clone().map(|name| Claim::Name(view.belongs.schema, name)));
             self.needs.extend(reader.indexes.iter().copied().map(ObjectId::Index));
         }
     }
@@ -321,7 +363,7 @@ pub fn reshapes(edits: &[Edit], base: &Catalog, table: TableId) -> bool {
     edits.iter().any(|edit| match edit {
         Edit::Put(object) => is_its(object),
         Edit::Remove(id) => base.object(*id).is_some_and(is_its),
-        Edit::Take(_) | Edit::PutRole(_) | Edit::RemoveRole(_) => false,
+        _ => false,
     })
 }
 

@@ -184,7 +184,8 @@ fn edits(from: &Catalog, to: &Catalog, is_same: impl Fn(&Edit, &Edit) -> bool) -
     let changed = to.objects().filter_map(|object| {
         unless_same(from.object(object.id()).cloned().map(Edit::Put), Edit::Put(object.clone()))
     });
-    let objects = gone.map(Edit::Remove).chain(changed);
+    let objects =
+        gone.map(Edit::Remove).chain(changed).chain(from.namespaces().edits_to(to.namespaces()));
     let (from, to) = (from.roles(), to.roles());
     let gone = from.iter().map(|role| role.id).filter(|&id| to.get(id).is_none());
     let changed = to.iter().filter_map(|role| {

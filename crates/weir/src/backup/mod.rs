@@ -54,7 +54,8 @@ pub struct Backup {
 
 impl Backup {
     pub async fn run(self) -> Result<()> {
-        let client = Gateway::new(&self.url, self.certs.as_deref())?.connect().await?;
+        let client =
+            Gateway::new(&self.url, self.certs.as_deref())?.connect_to_all_databases().await?;
         let manifest = begin(&client).await?;
         let archive = Archive::create(&self.dir)?;
         let dir = self.dir.display();

@@ -69,7 +69,8 @@ impl Restore {
         }
         let mut clients = Vec::new();
         for url in &self.url {
-            clients.push(Gateway::new(url, self.certs.as_deref())?.connect().await?);
+            clients
+                .push(Gateway::new(url, self.certs.as_deref())?.connect_to_all_databases().await?);
         }
         let watcher = Gateway::new(&self.url[0], self.certs.as_deref())?.connect().await?;
         wait_until_idle(&watcher).await?;

@@ -372,5 +372,5 @@ fn what_would_not_be_honoured_is_refused() {
         a.must("ROLLBACK");
         a.must(statement);
     }
-    assert!(a.ask("SET search_path = information_schema, public").contains("0A000"));
+    assert!(a.ask("SET session_replication_role = replica").contains("0A000"));
 }

@@ -8,6 +8,7 @@ mod crowding;
 mod guarantees;
 mod harm;
 mod malformed;
+mod names;
 mod pipelines;
 mod pools;
 mod progress;

@@ -59,6 +59,8 @@ fn values(status: Status, catalog: &Catalog) -> Vec<Value> {
         State::IdleInFailedTransaction => "idle in transaction (aborted)",
     };
     vec![
+        status.database.map(|id| id.0).into(),
+        status.database.and_then(|id| Some(catalog.namespaces().get(id)?.name.clone())).into(),
         status.pid.into(),
         status.role.map(|role| role.0).into(),
         status.role.and_then(|role| Some(catalog.roles().get(role)?.name.clone())).into(),

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Serialize};
 use weir_format::tagged::{self, Layout};
-use weir_plan::{Catalog, Ids, Index, IndexClauses, Object, Reader, Role, View};
+use weir_plan::{Catalog, Ids, Index, IndexClauses, Namespaces, Object, Reader, Role, View};
 use weir_types::{Error, Result, SqlState};
 
-use super::{MARKER, out_of_turn};
+use super::{MARKER, out_of_turn, restore_object};
 
 /// Raised by each release whose images can hold something new, which an older release would otherwise skip.
 const FORMAT: u32 = 7;
@@ -26,6 +26,8 @@ pub(super) struct Image {
     pub stored: Vec<Object>,
     pub views: Vec<(View, Vec<Key>)>,
     pub roles: Vec<Arc<Role>>,
+    #[serde(default)]
+    pub namespaces: Namespaces,
 }
 
 /// What a reader was asked to be.
@@ -39,7 +41,7 @@ pub(super) struct Key {
 
 /// The argument with which the two calls restore `catalog`, in which no migration has a part.
 pub fn image(catalog: &Catalog) -> Result<String> {
-    if catalog.named(MARKER).is_some() {
+    if restore_object(catalog, MARKER).is_some() {
         return Err(out_of_turn("the cluster holds an unfinished restore"));
     }
     let stored = catalog.objects().filter_map(|object| match object {
@@ -58,7 +60,8 @@ pub fn image(catalog: &Catalog) -> Result<String> {
     });
     let roles = catalog.roles().iter().cloned().collect();
     let (stored, views) = (stored.collect(), views.collect());
-    Ok(Image { ids: catalog.ids(), stored, views, roles }.encode())
+    Ok(Image { ids: catalog.ids(), stored, views, roles, namespaces: catalog.namespaces().clone() }
+        .encode())
 }
 
 impl Image {

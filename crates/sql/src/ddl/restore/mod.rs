@@ -3,7 +3,7 @@
 //! An image holds the bound form of everything, so nothing depends on writing SQL back or on what
 //! a name means today. Its ids are kept, which is why the cluster must never have used any.
 //!
-//! `weir_begin_restore` makes what rows need: tables, indexes and sequences. `weir_finish_restore`
+//! `weir_begin_restore` makes what rows need: databases, schemas, tables, indexes and sequences. `weir_finish_restore`
 //! adds what needs the rows, or would let others at them: foreign keys, views and roles. It also
 //! adds the checks and the partial unique indexes whose conditions are not [plain](is_plain).
 //!
@@ -16,7 +16,8 @@ mod image;
 use pg_query::protobuf::CallStmt;
 use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Column, Edit, ForeignKey, Index, Object, ObjectId, Reader, Sequence, Table,
+    Belonging, Catalog, Column, Edit, ForeignKey, Index, Namespace, NamespaceId, Object, ObjectId,
+    Reader, RoleId, Sequence, Table,
 };
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type, fuel};
 
@@ -42,10 +43,23 @@ pub fn superseded() -> Error {
     out_of_turn("this is not the current run of a restore into this cluster")
 }
 
+/// The schema `public` of the database `weir`, which holds the marker and the fence.
+fn own_schema(catalog: &Catalog) -> Option<NamespaceId> {
+    Some(catalog.namespaces().named(Some(NamespaceId::WEIR), "public")?.id)
+}
+
+/// The marker or the fence with this name.
+pub fn restore_object<'a>(catalog: &'a Catalog, name: &str) -> Option<&'a Object> {
+    catalog.named(own_schema(catalog)?, name)
+}
+
 impl Image {
     /// Whether `catalog` is as the first call left it, but for the ids that loads give to indexes.
     fn is_begun_in(&self, catalog: &Catalog) -> bool {
-        let is_there = |object: &Object| match (object, catalog.named(object.name())) {
+        let is_there = |object: &Object| match (
+            object,
+            catalog.named(catalog.belonging(object).schema, object.name()),
+        ) {
             (Object::Table(old), Some(Object::Table(new))) => {
                 Table { primary: new.primary, ..loadable(old) } == **new
             }
@@ -54,9 +68,9 @@ impl Image {
             }
             (old, new) => Some(old) == new,
         };
-        let marker = catalog.sequence_named(MARKER);
+        let marker = restore_object(catalog, MARKER);
         let mut early = self.stored.iter().filter(|object| late_index(object).is_none());
-        marker.is_some_and(|marker| marker.id.0 == self.ids.clone().allocate())
+        marker.is_some_and(|marker| marker.id().oid() == self.ids.clone().allocate())
             && catalog.objects().count() == early.clone().count() + OWN_OBJECTS
             && catalog.roles().iter().count() == Catalog::default().roles().iter().count()
             && early.all(is_there)
@@ -88,7 +102,11 @@ impl Editor {
 
     /// The number of the current run, or zero if no restore is unfinished.
     fn current_run(&self) -> i64 {
-        self.catalog.sequence_named(MARKER).map_or(0, |marker| marker.start)
+        if let Some(Object::Sequence(it)) = restore_object(&self.catalog, MARKER) {
+            it.start
+        } else {
+            0
+        }
     }
 
     /// Makes `run` the current run, in place of `previous`. It leaves that one's rows in the tables.
@@ -112,11 +130,20 @@ impl Editor {
                 Object::Table(table) => loadable(&table).into(),
                 other => Edit::Put(other),
             });
-            self.catalog.apply(&Vec::from_iter(stored));
+            let namespaces = self.catalog.namespaces().edits_to(&image.namespaces);
+            self.catalog.apply(&Vec::from_iter(stored.chain(namespaces)));
         }
         // Its id is above the image's, so none of those is handed out while the rows are loaded.
+        let id = SequenceId(image.ids.allocate());
+        let schema = own_schema(&self.catalog).unwrap_or_else(|| {
+            let lent = NamespaceId(image.ids.allocate());
+            self.put_namespace(Namespace::schema(lent, NamespaceId::WEIR, "public", RoleId::ROOT));
+            lent
+        });
+        let belongs = Belonging { schema, owner: RoleId::ROOT };
         self.put(Sequence {
-            id: SequenceId(image.ids.allocate()),
+            id,
+            belongs,
             name: MARKER.to_owned(),
             ty: Type::Int8,
             start: run,
@@ -126,28 +153,41 @@ impl Editor {
             owner: None,
             cache: None,
         });
-        self.put_fence(run)
+        self.put_fence(run, belongs)
     }
 
-    fn put_fence(&mut self, run: i64) -> Result<()> {
+    fn put_fence(&mut self, run: i64, belongs: Belonging) -> Result<()> {
         let (name, mut ids) = (fence_of(run), self.catalog.ids());
-        self.claim(&name, false)?;
+        self.claim(belongs.schema, &name, false)?;
         let (id, primary) = (TableId(ids.allocate()), IndexId(ids.allocate()));
         let key = Index {
-            name: self.choose_name(&[name.as_str()], "pkey"),
+            name: self.choose_name(belongs.schema, &[name.as_str()], "pkey"),
             unique: true,
             constraint: true,
             ..Index::new(primary, id, vec![0])
         };
         let columns = vec![Column { not_null: true, ..Column::new("id", Type::Int8) }];
         let (checks, foreign_keys, comment, derivation) = Default::default();
-        self.put(Table { id, name, columns, primary, checks, foreign_keys, comment, derivation });
+        self.put(Table {
+            id,
+            name,
+            belongs,
+            columns,
+            primary,
+            checks,
+            foreign_keys,
+            comment,
+            derivation,
+        });
         self.put(key);
         Ok(())
     }
 
     fn remove_fence(&mut self, run: i64) -> Result<()> {
-        let fence = self.catalog.table_named(&fence_of(run)).ok_or_else(superseded)?.clone();
+        let Some(Object::Table(fence)) = restore_object(&self.catalog, &fence_of(run)).cloned()
+        else {
+            return Err(superseded());
+        };
         self.remove(ObjectId::Index(fence.primary));
         self.remove(ObjectId::Table(fence.id));
         Ok(())
@@ -164,7 +204,8 @@ impl Editor {
         self.remove(ObjectId::Sequence(SequenceId(image.ids.allocate())));
         let views = image.views.iter().map(|(view, _)| Edit::from(view.clone()));
         let roles = image.roles.iter().cloned().map(Edit::PutRole);
-        self.catalog.apply(&Vec::from_iter(views.chain(roles)));
+        let namespaces = self.catalog.namespaces().edits_to(&image.namespaces);
+        self.catalog.apply(&Vec::from_iter(views.chain(roles).chain(namespaces)));
         // These come before the foreign keys, which may need them, and whose own indexes must not take their names.
         for index in image.stored.iter().filter_map(late_index) {
             fuel::check_stop()?;
@@ -179,7 +220,9 @@ impl Editor {
             }
             for key in &table.foreign_keys {
                 let old = image.stored.iter().find(|o| o.id() == ObjectId::Index(key.references));
-                let new = old.and_then(|old| self.catalog.index_named(old.name()));
+                let new = old.and_then(|old| {
+                    self.catalog.index_named(self.catalog.belonging(old).schema, old.name())
+                });
                 let references = new.expect("a foreign key refers to a user's index").id;
                 self.index_references(table.id, &key.columns)?;
                 let key = ForeignKey { references, ..key.clone() };

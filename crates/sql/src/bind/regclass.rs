@@ -1,0 +1,149 @@
+//! Names as values: casts between oids and names, and the session's database and schemas.
+
+use pg_query::Node;
+use weir_expr::{CastContext, Expr, Typed, quote_ident};
+use weir_plan::{NamespaceId, Privilege, split_identifiers};
+use weir_types::{Error, Result, SqlState, Type, Value};
+
+use super::Binder;
+use super::introspect::{internal, search};
+use crate::ast::{self, bail};
+use crate::system::objects::{relations, schema_ids};
+use crate::viewpoint::{Named, no_such_relation, no_such_schema, qualified_name};
+
+impl Binder<'_> {
+    /// The oid of the object of this kind that a string such as `'public."Votes"'` names, or NULL.
+    pub(super) fn oid_named(&self, text: Expr, ty: &Type) -> Expr {
+        let (viewpoint, mut spellings) = (&self.viewpoint, Vec::<(Vec<Value>, u32)>::new());
+        if *ty == Type::RegClass {
+            let all = relations(viewpoint).into_iter();
+            for it in all.filter(|it| viewpoint.may(Privilege::Usage, it.belongs.schema)) {
+                let schema = it.belongs.schema;
+                spellings.push((vec![viewpoint.name_of(schema).into(), it.name.into()], it.oid));
+                let is_visible = viewpoint.is_visible(schema, it.name);
+                spellings.extend(is_visible.then(|| (vec![it.name.into()], it.oid)));
+            }
+        } else {
+            spellings
+                .extend(schema_ids(viewpoint).map(|id| (vec![viewpoint.name_of(id).into()], id.0)));
+        }
+        search(internal("name parts(text)", [text]), spellings)
+    }
+
+    /// The same for a constant, which must name something.
+    fn oid_of_constant(&mut self, text: &str, ty: &Type) -> Result<u32> {
+        let name = match (split_identifiers(text, '.').as_deref(), ty) {
+            (Some([schema]), Type::RegNamespace) => {
+                return Ok(self
+                    .viewpoint
+                    .schema_named(schema)
+                    .ok_or_else(|| no_such_schema(schema))?
+                    .0);
+            }
+            (Some(parts @ [_, ..]), Type::RegClass) => qualified_name(parts)?,
+            _ => bail!(INVALID_NAME, "invalid name syntax"),
+        };
+        let found = self.named(&name)?.ok_or_else(|| no_such_relation(&name))?;
+        if let Named::Object(object) = found {
+            self.mentions.insert(object.id());
+        }
+        Ok(found.oid())
+    }
+
+    /// What a `regclass` or a `regnamespace` is shown as.
+    pub(super) fn name_of(&mut self, (oid, ty): Typed) -> Result<Expr> {
+        self.may_introspect(&format!("the name of a {ty}"))?;
+        let digits = (self.budget.repeat_expr(&oid)?, Type::Oid);
+        let digits = self.resolver.cast(digits, &Type::Text, CastContext::Explicit)?;
+        let viewpoint = &self.viewpoint;
+        let mut names: Vec<_> = if ty == Type::RegClass {
+            let all = relations(viewpoint).into_iter();
+            all.map(|it| (it.oid, viewpoint.short_name(it.belongs.schema, it.name))).collect()
+        } else {
+            schema_ids(viewpoint).map(|id| (id.0, quote_ident(viewpoint.name_of(id)))).collect()
+        };
+        names.push((0, "-".to_owned()));
+        let name = search(oid, names);
+        self.budget.charge_made(&name)?;
+        Ok(Expr::Coalesce(vec![name, digits]))
+    }
+
+    /// Like [`Resolver::cast`](weir_expr::Resolver::cast), which cannot tell names from oids.
+    pub(super) fn cast(&mut self, value: Typed, to: &Type, context: CastContext) -> Result<Expr> {
+        let is_name = value.1.is_string() || value.1 == Type::Unknown;
+        let is_digits = |text: &str| text.parse::<u32>().is_ok();
+        if value.1.names_object() && to.is_string() {
+            let name = self.name_of(value)?;
+            return self.resolver.cast((name, Type::Text), to, context);
+        }
+        if !to.names_object()
+            || !is_name
+            || value.0.as_literal().and_then(Value::as_str).is_some_and(is_digits)
+        {
+            return self.resolver.cast(value, to, context);
+        }
+        // PostgreSQL looks such a name up each time, even a constant one. A definition would keep the object.
+        // One that has come from an older backup has done so already, and must still be typed again.
+        if value.1 != Type::Unknown && self.vocabulary.is_none() {
+            self.may_introspect(&format!("a cast from text to {to}"))?;
+        }
+        let text = self.resolver.cast(value, &Type::Text, CastContext::Implicit)?;
+        if let Some(name) = text.as_literal() {
+            let oid = name.as_str().map(|name| self.oid_of_constant(name, to));
+            return Ok(Expr::literal(oid.transpose()?));
+        }
+        self.may_introspect(&format!("a cast to {to}"))?;
+        let (code, kind) = match to {
+            Type::RegClass => (SqlState::UNDEFINED_TABLE, "relation"),
+            _ => (SqlState::INVALID_SCHEMA_NAME, "schema"),
+        };
+        let missing = Expr::Fail(Error::new(code, format!("{kind} does not exist")));
+        let missing = Expr::when(self.budget.repeat_expr(&text)?.is_null(), Expr::NULL, missing);
+        let oid = self.oid_named(text, to);
+        self.budget.charge_made(&oid)?;
+        Ok(Expr::Coalesce(vec![oid, missing]))
+    }
+
+    /// A cast to `regproc` or `regprocedure`. The system tables hold functions by their names.
+    pub(super) fn function_name(&mut self, operand: &Node) -> Result<Typed> {
+        if let Some(function) = ast::constant_text(operand) {
+            let name = function.trim_start_matches("pg_catalog.").split('(').next();
+            return Ok((Expr::literal(name), Type::Name));
+        }
+        let (value, ty) = self.settled(operand)?;
+        let refusal = Expr::Fail(Error::unsupported(format!("a cast from {ty} to regproc")));
+        let name =
+            if ty == Type::Name { value } else { Expr::when(value.is_null(), Expr::NULL, refusal) };
+        Ok((name, Type::Name))
+    }
+
+    /// `name[index]`, which counts from zero.
+    pub(super) fn letter_of(&mut self, (name, _): Typed, index: Typed) -> Result<Typed> {
+        let one = (Expr::literal(1), Type::Int4);
+        let place = self.resolver.operator("+", vec![index, one.clone()])?;
+        Ok((self.resolver.function("substr", vec![(name, Type::Text), place, one])?.0, Type::Char))
+    }
+
+    pub(super) fn current_database(&self) -> Result<Typed> {
+        // A definition can hold only the name that never changes.
+        if self.viewpoint.path.database != NamespaceId::WEIR {
+            self.may_introspect("current_database")?;
+        }
+        Ok((Expr::literal(&*self.viewpoint.database()?.name), Type::Name))
+    }
+
+    pub(super) fn current_schema(&self) -> Result<Typed> {
+        Ok((Expr::literal(self.current_schemas(false)?.into_iter().next()), Type::Name))
+    }
+
+    pub(super) fn current_schemas(&self, with_implicit: bool) -> Result<Vec<Value>> {
+        // A definition from before there were schemas must still be typed again.
+        if self.vocabulary.is_none() {
+            self.may_introspect("current_schema")?;
+        }
+        let viewpoint = &self.viewpoint;
+        let all =
+            viewpoint.searched().filter(|id| with_implicit || viewpoint.listed().contains(id));
+        Ok(all.map(|id| viewpoint.name_of(id).into()).collect())
+    }
+}

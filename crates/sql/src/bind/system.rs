@@ -1,0 +1,103 @@
+//! Items of `FROM` that are not stored: system tables, and sequences.
+
+use pg_query::protobuf::{Alias, SelectStmt};
+use pg_query::{Node, NodeEnum};
+use weir_expr::Expr;
+use weir_plan::{ObjectId, Plan, Privilege, Sequence};
+use weir_types::{Error, Result, Type};
+
+use super::Binder;
+use super::from::Source;
+use super::scope::{Field, Relation, Scope};
+use crate::algebra::{columns, filter};
+use crate::ast::{self, bail, cast};
+use crate::system::{PG_CATALOG, SystemTable};
+
+impl Binder<'_> {
+    pub(super) fn system_item(
+        &mut self,
+        table: &SystemTable,
+        alias: Option<&Alias>,
+    ) -> Result<Source> {
+        let (name, width) = (table.name(), table.columns().count());
+        // These can show keys and other data. Nothing can be granted on them, so they take a superuser.
+        self.uses.extend(table.is_for_operators().then_some(ObjectId::Table(table.id)));
+        let oid = Expr::literal(table.id.0);
+        let plan = self.system_rows(table)?.project([columns(0..width), vec![oid]].concat());
+        let relation = Relation {
+            schema: self.viewpoint.name_of(table.schema).to_owned(),
+            system_fields: vec![Field {
+                name: "tableoid".to_owned(),
+                ty: Type::Oid,
+                column: width,
+            }],
+            ..Relation::new(name, table.columns().map(|it| (it.name.to_owned(), it.ty.clone())))
+        };
+        Ok(Source::new(plan, Scope::of(relation.declared_as(alias)?)))
+    }
+
+    fn system_rows(&mut self, table: &SystemTable) -> Result<Plan> {
+        self.may_introspect(table.name())?;
+        if table.name() == "pg_settings" {
+            let settings = self.session()?.settings().into_iter();
+            let rows =
+                settings.map(|(name, value)| vec![Expr::literal(name), Expr::literal(value)]);
+            return Ok(Plan::Constant { rows: rows.collect(), width: 2 });
+        }
+        let width = table.width();
+        if table.lists_sessions() {
+            return Ok(table.seen_by(
+                self.viewpoint.path.role,
+                Plan::Table { id: table.id, width },
+                self.catalog,
+            ));
+        }
+        let argument = table.argument(&self.viewpoint.path);
+        let test = argument.map(|it| Expr::Column(width - 1).equals(Expr::Literal(it)));
+        Ok(filter(Plan::Table { id: table.id, width }, test))
+    }
+
+    /// The one row of a sequence, which is made of its row in `pg_sequences`.
+    pub(super) fn sequence_item(
+        &mut self,
+        sequence: &Sequence,
+        alias: Option<&Alias>,
+    ) -> Result<Source> {
+        let id = ObjectId::Sequence(sequence.id);
+        if !self.viewpoint.role().is_some_and(|it| self.catalog.allows(it, id, Privilege::Select)) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for sequence {}", sequence.name);
+        }
+        let table = SystemTable::named(PG_CATALOG, "pg_sequences").expect("it is declared");
+        let [oid, last, is_committed] =
+            [".oid", "last_value", ".is_committed"].map(|name| Expr::Column(table.place_of(name)));
+        let refusal = Error::unsupported("reading a sequence in the transaction that creates it");
+        let known = |value| Expr::when(is_committed.clone(), value, Expr::Fail(refusal.clone()));
+        let value = Expr::Coalesce(vec![last.clone(), Expr::literal(sequence.start)]);
+        let plan = filter(self.system_rows(table)?, [oid.equals(Expr::literal(id.oid()))]);
+        let plan = plan.project(vec![known(value), Expr::literal(0), known(!last.is_null())]);
+        let columns =
+            [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+        let relation =
+            Relation::new(&sequence.name, columns.map(|(name, ty)| (name.to_owned(), ty)));
+        Ok(Source::new(plan, Scope::of(relation.declared_as(alias)?)))
+    }
+}
+
+/// The query that a `call` of `pg_options_to_table` stands for.
+pub(super) fn options_query(call: &Node) -> Result<SelectStmt> {
+    let [options] = &cast!(call, FuncCall).args[..] else {
+        bail!(UNDEFINED_FUNCTION, "pg_options_to_table takes one array");
+    };
+    let mut query = crate::parse::query(
+        "SELECT split_part(o, '=', 1) AS option_name, \
+         substr(o, nullif(strpos(o, '='), 0) + 1) AS option_value FROM unnest() AS o",
+    )?;
+    if let Some(NodeEnum::RangeFunction(item)) = &mut query.from_clause[0].node
+        && let Some(NodeEnum::List(parts)) = &mut item.functions[0].node
+        && let Some(NodeEnum::FuncCall(unnest)) = &mut parts.items[0].node
+    {
+        unnest.args.push(options.clone());
+        return Ok(query);
+    }
+    Err(ast::malformed())
+}

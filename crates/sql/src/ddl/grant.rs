@@ -1,0 +1,148 @@
+//! `GRANT` and `REVOKE` of privileges. Only an owner grants, and an owner keeps all of its own.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pg_query::Node;
+use pg_query::protobuf::{GrantStmt, GrantTargetType, ObjectType, RoleSpecType};
+use weir_expr::Expr;
+use weir_plan::{Catalog, Edit, Object, ObjectId, Privilege, Role};
+use weir_types::{Error, Result, fuel};
+
+use super::editor::{Editor, wrong_kind};
+use crate::ast::{self, bail, cast, refuse};
+
+impl Editor {
+    pub(super) fn grant(&mut self, grant: &GrantStmt) -> Result<()> {
+        refuse(grant.grant_option, "GRANT OPTION")?;
+        refuse(grant.grantor.is_some(), "GRANTED BY")?;
+        for grantee in &grant.grantees {
+            fuel::check_stop()?;
+            let role = match cast!(grantee, RoleSpec) {
+                all if all.roletype() == RoleSpecType::RolespecPublic => Ok(self.everyone()),
+                one => self.role(one),
+            };
+            match grant.objtype() {
+                ObjectType::ObjectTable | ObjectType::ObjectSequence => {
+                    let objects = self.granted_objects(grant)?;
+                    self.grant_on_relations(grant, &objects, role?)
+                }
+                ObjectType::ObjectSchema => {
+                    self.grant_on_namespaces(grant, Privilege::ON_SCHEMAS, &role?)
+                }
+                ObjectType::ObjectDatabase => {
+                    self.grant_on_namespaces(grant, Privilege::ON_DATABASES, &role?)
+                }
+                _ => Err(Error::unsupported(
+                    "a privilege on other than a relation, a schema or a database",
+                )),
+            }?;
+        }
+        Ok(())
+    }
+
+    fn grant_on_namespaces(
+        &mut self,
+        grant: &GrantStmt,
+        known: &[Privilege],
+        role: &Role,
+    ) -> Result<()> {
+        for name in ast::names(&grant.objects)? {
+            fuel::check_stop()?;
+            let mut namespace = self.own_namespace(grant.objtype(), name)?;
+            namespace.grants.retain(|(role, _)| self.catalog.roles().get(*role).is_some());
+            for privilege in privileges(grant, known, namespace.kind())? {
+                change(&mut namespace.grants, (role.id, privilege), grant.is_grant);
+            }
+            self.put_namespace(namespace);
+        }
+        Ok(())
+    }
+
+    fn grant_on_relations(
+        &mut self,
+        grant: &GrantStmt,
+        objects: &[Object],
+        mut role: Role,
+    ) -> Result<()> {
+        role.grants.retain(|(object, _)| self.catalog.object(*object).is_some());
+        for object in objects {
+            fuel::check_stop()?;
+            self.check_owner(object)?;
+            let privileges = match object {
+                Object::Sequence(_) => privileges(grant, Privilege::ON_SEQUENCES, "sequence")?,
+                _ => privileges(grant, Privilege::ON_RELATIONS, "table")?,
+            };
+            for privilege in privileges {
+                change(&mut role.grants, (object.id(), privilege), grant.is_grant);
+            }
+        }
+        self.put(Edit::PutRole(Arc::new(role)));
+        Ok(())
+    }
+
+    /// A default draws from its sequence with no privilege, so whoever has made one since `before` must have that.
+    pub(super) fn check_new_defaults(&self, before: &Catalog) -> Result<()> {
+        let mut drawn = BTreeSet::new();
+        for table in self.catalog.tables() {
+            let old = before.table(table.id).map_or(&[][..], |old| &old.columns);
+            for (number, column) in table.columns.iter().enumerate() {
+                let is_new = old.get(number).is_none_or(|old| old.default != column.default);
+                column.default.iter().filter(|_| is_new).for_each(|default| {
+                    default.visit(&mut |node| {
+                        if let Expr::NextValue(id) = node {
+                            drawn.insert(ObjectId::Sequence(*id));
+                        }
+                    });
+                });
+            }
+        }
+        drawn.into_iter().try_for_each(|sequence| self.require(Privilege::Usage, sequence))
+    }
+
+    fn granted_objects(&self, grant: &GrantStmt) -> Result<Vec<Object>> {
+        let of_sequences = grant.objtype() == ObjectType::ObjectSequence;
+        let fits = |object: &Object| match object {
+            Object::Table(_) | Object::View(_) => !of_sequences,
+            _ => of_sequences && matches!(object, Object::Sequence(_)),
+        };
+        if grant.targtype() == GrantTargetType::AclTargetAllInSchema {
+            let id = |name| Ok(self.namespace(ObjectType::ObjectSchema, name)?.id);
+            let schemas: Result<Vec<_>> = ast::names(&grant.objects)?.into_iter().map(id).collect();
+            return Ok(self.relations_in(&schemas?).into_iter().filter(fits).collect());
+        }
+        let named = |relation: &Node| match self.relation(Some(cast!(relation, RangeVar)))? {
+            object if fits(&object) || matches!(object, Object::Sequence(_)) => Ok(object),
+            other => Err(wrong_kind(
+                other.name(),
+                if of_sequences { "sequence" } else { "table or view" },
+            )),
+        };
+        grant.objects.iter().map(named).collect()
+    }
+}
+
+fn change<T: Ord>(grants: &mut BTreeSet<T>, grant: T, is_granted: bool) {
+    match is_granted {
+        true => grants.insert(grant),
+        false => grants.remove(&grant),
+    };
+}
+
+/// Those that `grant` lists, of the privileges that are `known` for its `kind` of object.
+fn privileges(grant: &GrantStmt, known: &[Privilege], kind: &str) -> Result<Vec<Privilege>> {
+    if grant.privileges.is_empty() {
+        return Ok(known.to_vec());
+    }
+    let named = |node: &Node| {
+        let given = cast!(node, AccessPriv);
+        refuse(!given.cols.is_empty(), "a privilege on columns")?;
+        match (Privilege::named(&given.priv_name, known), given.priv_name.to_uppercase()) {
+            (Some(privilege), _) => Ok(privilege),
+            (None, name) => {
+                bail!(INVALID_GRANT_OPERATION, "invalid privilege type {name} for {kind}")
+            }
+        }
+    };
+    grant.privileges.iter().map(named).collect()
+}

@@ -1,0 +1,95 @@
+//! `pg_depend`, by which a dump puts its statements in order. As in PostgreSQL, a view depends on others through its rule.
+
+use weir_expr::Expr;
+use weir_plan::ObjectId;
+
+use super::objects::{Kind, Rule, constraints, defaults, relations, views};
+use super::{Declaration, Rows, Source, access, class, row};
+use crate::bind::relies_on_keys;
+use crate::viewpoint::Viewpoint;
+
+#[rustfmt::skip]
+pub(super) static TABLES: &[Declaration] = &[
+    Declaration(2608, "pg_depend", "classid:oid objid:oid objsubid:int4=0 refclassid:oid refobjid:oid
+        refobjsubid:int4 deptype:char", Source::Catalog(dependencies)),
+    // A view's one rule has the view's own oid.
+    Declaration(2618, "pg_rewrite", "oid:oid rulename:name=_RETURN ev_class:oid ev_type:char=1 ev_enabled:char=O
+        is_instead:bool=t", Source::Catalog(|at| views(at).map(|view| row![view.id.0, view.id.0]).collect())),
+];
+
+/// The dependent stops a `DROP` of the other; goes with it; or is a part of it.
+const NORMAL: &str = "n";
+const AUTOMATIC: &str = "a";
+const INTERNAL: &str = "i";
+
+fn dependencies(at: &Viewpoint) -> Rows {
+    let [relation, schema, constraint, default, rule, extension] =
+        ["pg_class", "pg_namespace", "pg_constraint", "pg_attrdef", "pg_rewrite", "pg_extension"]
+            .map(class);
+    let (mut rows, constraints) = (Vec::new(), constraints(at));
+    for it in relations(at).into_iter().filter(|it| at.has(it.belongs.schema)) {
+        rows.extend(
+            it.id().map(|_| row![relation, it.oid, schema, it.belongs.schema.0, 0, NORMAL]),
+        );
+        let enums =
+            it.id().and_then(|id| at.catalog.object(id)).into_iter().flat_map(|it| it.enums());
+        rows.extend(enums.map(|of| row![relation, it.oid, class("pg_type"), of.0, 0, NORMAL]));
+        match it.kind {
+            Kind::Sequence(sequence) if let Some((table, column)) = sequence.owner => {
+                let table = at.catalog.table(table).expect("a sequence goes with its table");
+                let how =
+                    if table.columns[column].identity.is_some() { INTERNAL } else { AUTOMATIC };
+                rows.push(row![relation, it.oid, relation, table.id.0, column as i64 + 1, how]);
+            }
+            Kind::View(view) => {
+                rows.push(row![rule, it.oid, relation, it.oid, 0, INTERNAL]);
+                let named = view
+                    .definition
+                    .vocabulary
+                    .iter()
+                    .filter(|it| !matches!(it.of, ObjectId::Enum(_)));
+                rows.extend(
+                    named.map(|used| row![rule, it.oid, relation, used.of.oid(), 0, NORMAL]),
+                );
+                if relies_on_keys(view, at) {
+                    let keys = constraints.iter().filter(|key| {
+                        matches!(key.rule, Rule::Primary(_))
+                            && view.uses.contains(&ObjectId::Table(key.table.id))
+                    });
+                    rows.extend(keys.map(|key| row![rule, it.oid, constraint, key.oid, 0, NORMAL]));
+                }
+            }
+            _ => {}
+        }
+    }
+    rows.extend(at.enums().map(|of| row![class("pg_type"), of.id.0, schema, of.schema, 0, NORMAL]));
+    for it in &constraints {
+        let on = |column: usize| {
+            row![constraint, it.oid, relation, it.table.id.0, column as i64 + 1, AUTOMATIC]
+        };
+        rows.extend(it.columns().into_iter().map(on));
+        rows.extend(match it.rule {
+            Rule::Primary(index) | Rule::Unique(index) => {
+                Some(row![relation, index.id.0, constraint, it.oid, 0, INTERNAL])
+            }
+            Rule::Foreign { index, .. } => {
+                Some(row![constraint, it.oid, relation, index.id.0, 0, NORMAL])
+            }
+            Rule::Check(_) => None,
+        });
+    }
+    for (oid, table, number, column) in defaults(at) {
+        rows.push(row![default, oid, relation, table.id.0, number, AUTOMATIC]);
+        column.default.iter().for_each(|expr| {
+            expr.visit(&mut |node| {
+                if let Expr::NextValue(sequence) = node {
+                    rows.push(row![default, oid, relation, sequence.0, 0, NORMAL]);
+                }
+            });
+        });
+    }
+    rows.extend(
+        access::extensions(at).map(|(it, id)| row![extension, it.oid, schema, id.0, 0, NORMAL]),
+    );
+    rows
+}

@@ -1,0 +1,299 @@
+//! A catalog as one session sees it: which relation a name means, and which name to print for a relation.
+
+use std::sync::Arc;
+
+use pg_query::protobuf::RangeVar;
+use weir_expr::quote_ident;
+use weir_plan::{
+    Catalog, Namespace, NamespaceId, Object, Privilege, Reader, Role, RoleId, SearchPath, View,
+    split_identifiers,
+};
+use weir_types::{Enum, Error, Result, SqlState, Type};
+
+use crate::ast::bail;
+use crate::system::{PG_CATALOG, SYSTEM_SCHEMAS, SystemTable};
+
+/// The setting by which a superuser's session stands in the database `weir`, and names the relations
+/// of all others. Any server takes such a name, so a backup need not ask which release it talks to.
+pub const ALL_DATABASES: &str = "weir_backup.all_databases";
+
+/// A catalog and a search path.
+#[derive(Clone)]
+pub(crate) struct Viewpoint<'a> {
+    pub catalog: &'a Catalog,
+    pub path: SearchPath,
+    /// The schemas on the path that exist, and that the role may use.
+    listed: Vec<NamespaceId>,
+}
+
+/// What the name of a relation can mean.
+#[derive(Clone, Copy)]
+pub(crate) enum Named<'a> {
+    Object(&'a Object),
+    /// An index on a materialized view.
+    Reader(&'a View, &'a Reader),
+    System(&'static SystemTable),
+}
+
+impl Named<'_> {
+    pub fn oid(self) -> u32 {
+        match self {
+            Named::Object(object) => object.id().oid(),
+            Named::Reader(_, reader) => reader.id.0,
+            Named::System(table) => table.id.0,
+        }
+    }
+}
+
+impl<'a> Viewpoint<'a> {
+    pub fn new(catalog: &'a Catalog, path: SearchPath) -> Viewpoint<'a> {
+        let mut viewpoint = Viewpoint { catalog, path, listed: Vec::new() };
+        for name in split_identifiers(&viewpoint.path.setting, ',').unwrap_or_default() {
+            let name =
+                if name == "$user" { viewpoint.role_name(viewpoint.path.role) } else { &name };
+            let usable =
+                viewpoint.schema_named(name).filter(|&id| viewpoint.may(Privilege::Usage, id));
+            viewpoint.listed.extend(usable.filter(|id| !viewpoint.listed.contains(id)));
+        }
+        viewpoint
+    }
+
+    /// The session's role, unless that has been dropped.
+    pub fn role(&self) -> Option<&'a Role> {
+        self.catalog.roles().get(self.path.role).map(|role| &**role)
+    }
+
+    pub fn is_superuser(&self) -> bool {
+        self.role().is_some_and(|role| role.superuser)
+    }
+
+    /// Whether the session has the rights of `other`.
+    pub fn acts_for(&self, other: RoleId) -> bool {
+        self.role().is_some_and(|role| self.catalog.roles().acts_for(role, other))
+    }
+
+    /// The role that is shown for `id`. What a superuser owned when it was dropped is the first one's.
+    pub fn shown_role(&self, id: RoleId) -> RoleId {
+        let exists = id == RoleId::DATABASE_OWNER || self.catalog.roles().get(id).is_some();
+        if exists { id } else { RoleId::ROOT }
+    }
+
+    pub fn role_name(&self, id: RoleId) -> &'a str {
+        match self.catalog.roles().get(id) {
+            Some(role) => &role.name,
+            None if id == RoleId::DATABASE_OWNER => "pg_database_owner",
+            None => Role::ROOT_NAME,
+        }
+    }
+
+    /// The session's database, unless that has been dropped.
+    pub fn database(&self) -> Result<&'a Namespace> {
+        match self.catalog.namespaces().get(self.path.database) {
+            Some(database) => Ok(database),
+            None => bail!(INVALID_CATALOG_NAME, "this session's database has been dropped"),
+        }
+    }
+
+    /// The schemas that users have made in it.
+    pub fn schemas(&self) -> impl Iterator<Item = &'a Namespace> + use<'a> {
+        self.catalog.namespaces().within(Some(self.path.database)).map(|schema| &**schema)
+    }
+
+    /// Whether `schema` is one of those.
+    pub fn has(&self, schema: NamespaceId) -> bool {
+        self.catalog
+            .namespaces()
+            .get(schema)
+            .is_some_and(|it| it.database == Some(self.path.database))
+    }
+
+    pub fn schema_named(&self, name: &str) -> Option<NamespaceId> {
+        let system = SYSTEM_SCHEMAS.iter().find(|(_, own)| *own == name).map(|(id, _)| *id);
+        system.or_else(|| Some(self.schemas().find(|schema| schema.name == name)?.id))
+    }
+
+    /// The name of a database or a schema.
+    pub fn name_of(&self, id: NamespaceId) -> &'a str {
+        let system = SYSTEM_SCHEMAS.iter().find(|(own, _)| *own == id).map(|(_, name)| *name);
+        system.or_else(|| Some(&self.catalog.namespaces().get(id)?.name)).unwrap_or_default()
+    }
+
+    /// Whether the session has `privilege` on a database or a schema. The system's can only be used.
+    pub fn may(&self, privilege: Privilege, id: NamespaceId) -> bool {
+        match self.catalog.namespaces().get(id) {
+            Some(it) => self.role().is_some_and(|role| self.catalog.allows_in(role, it, privilege)),
+            None => privilege == Privilege::Usage,
+        }
+    }
+
+    pub fn require(&self, privilege: Privilege, id: NamespaceId) -> Result<NamespaceId> {
+        if !self.may(privilege, id) {
+            let kind = self.catalog.namespaces().get(id).map_or("schema", |it| it.kind());
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {}", self.name_of(id));
+        }
+        Ok(id)
+    }
+
+    /// The schemas on the path. New relations go in the first.
+    pub fn listed(&self) -> &[NamespaceId] {
+        &self.listed
+    }
+
+    /// Those, after `pg_catalog` unless they include it.
+    pub fn searched(&self) -> impl Iterator<Item = NamespaceId> {
+        let implicit = (!self.listed.contains(&PG_CATALOG)).then_some(PG_CATALOG);
+        implicit.into_iter().chain(self.listed.iter().copied())
+    }
+
+    /// The schema that is written before a name, if any.
+    pub fn qualifier(&self, name: &RangeVar) -> Result<Option<NamespaceId>> {
+        let RangeVar { catalogname: database, schemaname: schema, relname, .. } = name;
+        let found = match (&**database, &**schema) {
+            (_, "") => return Ok(None),
+            (_, "pg_temp") => {
+                return Err(Error::unsupported(format!("the relation pg_temp.{relname}")));
+            }
+            _ if database.is_empty() || *database == self.database()?.name => {
+                self.schema_named(schema)
+            }
+            _ if self.path.crosses_databases && self.is_superuser() => {
+                let all = self.catalog.namespaces();
+                all.named(None, database).and_then(|it| Some(all.named(Some(it.id), schema)?.id))
+            }
+            _ => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cross-database references are not implemented: \"{database}.{schema}.{relname}\""
+            ),
+        };
+        found.map(Some).ok_or_else(|| no_such_schema(schema))
+    }
+
+    /// What `name` means. A schema that does not exist is an error, and a relation is not.
+    pub fn find(&self, name: &RangeVar) -> Result<Option<Named<'a>>> {
+        Ok(match self.qualifier(name)? {
+            Some(schema) => self.find_in(self.require(Privilege::Usage, schema)?, &name.relname),
+            None => self.search(&name.relname).map(|(_, found)| found),
+        })
+    }
+
+    /// What `name` alone means, and where that is.
+    fn search(&self, name: &str) -> Option<(NamespaceId, Named<'a>)> {
+        let mut found = self.searched().filter_map(|it| Some((it, self.find_in(it, name)?)));
+        match found.next()? {
+            // Weir's own tables give way, since an application cannot know to avoid their names.
+            first @ (PG_CATALOG, _) if !name.starts_with("pg_") => found.next().or(Some(first)),
+            first => Some(first),
+        }
+    }
+
+    pub fn find_in(&self, schema: NamespaceId, name: &str) -> Option<Named<'a>> {
+        if SYSTEM_SCHEMAS.iter().any(|(id, _)| *id == schema) {
+            return SystemTable::named(schema, name).map(Named::System);
+        }
+        let reader =
+            || reader_named(self.catalog, schema, name).map(|(view, it)| Named::Reader(view, it));
+        self.catalog
+            .named(schema, name)
+            .filter(|it| !matches!(it, Object::Enum(_)))
+            .map(Named::Object)
+            .or_else(reader)
+    }
+
+    /// Whether `name` alone means the relation of that name in `schema`.
+    pub fn is_visible(&self, schema: NamespaceId, name: &str) -> bool {
+        self.search(name).is_some_and(|(found, _)| found == schema)
+    }
+
+    /// The enums of the database.
+    pub fn enums(&self) -> impl Iterator<Item = &'a Arc<Enum>> {
+        self.catalog.enums().filter(|of| self.has(NamespaceId(of.schema)))
+    }
+
+    /// The enum that a name means. A built-in type hides one that is not qualified.
+    pub fn enum_named(&self, parts: &[&str]) -> Option<&'a Arc<Enum>> {
+        let name = qualified_name(parts).ok()?;
+        let within = |schema| self.catalog.enum_named(schema, &name.relname);
+        match self.qualifier(&name).ok()? {
+            Some(schema) => within(schema).filter(|_| self.may(Privilege::Usage, schema)),
+            None if Type::from_name(&name.relname).is_some() => None,
+            None => self.searched().find_map(within),
+        }
+    }
+
+    /// Whether the name of an enum alone means it.
+    pub fn is_enum_visible(&self, of: &Enum) -> bool {
+        self.enum_named(&[&of.name]).is_some_and(|found| found.id == of.id)
+    }
+
+    /// The enum that `ty` is, or is an array of.
+    pub fn enum_of(&self, ty: &Type) -> Option<&'a Arc<Enum>> {
+        let Type::Enum(of) = ty.element().unwrap_or(ty) else { return None };
+        self.catalog.enum_type(of.id)
+    }
+
+    pub fn schema_of_type(&self, ty: &Type) -> NamespaceId {
+        self.enum_of(ty).map_or(PG_CATALOG, |of| NamespaceId(of.schema))
+    }
+
+    /// A type as SQL, with its schema only if that is needed.
+    pub fn type_name(&self, ty: &Type) -> String {
+        let Some(of) = self.enum_of(ty) else { return ty.to_string() };
+        let name = match self.is_enum_visible(of) {
+            true => quote_ident(&of.name),
+            false => self.full_name(NamespaceId(of.schema), &of.name),
+        };
+        if ty.element().is_some() { name + "[]" } else { name }
+    }
+
+    /// A relation as SQL, with its schema.
+    pub fn full_name(&self, schema: NamespaceId, name: &str) -> String {
+        format!("{}.{}", quote_ident(self.name_of(schema)), quote_ident(name))
+    }
+
+    /// A relation as SQL, with its schema only if that is needed.
+    pub fn short_name(&self, schema: NamespaceId, name: &str) -> String {
+        if self.is_visible(schema, name) { quote_ident(name) } else { self.full_name(schema, name) }
+    }
+}
+
+/// The reader to which `CREATE INDEX` on a view gave this name.
+pub(crate) fn reader_named<'a>(
+    catalog: &'a Catalog,
+    schema: NamespaceId,
+    name: &str,
+) -> Option<(&'a View, &'a Reader)> {
+    catalog.views().filter(|view| view.belongs.schema == schema).find_map(|view| {
+        Some((&**view, view.readers.iter().find(|it| it.name.as_deref() == Some(name))?))
+    })
+}
+
+/// A relation as a session that [crosses databases](SearchPath::crosses_databases) must write it.
+pub fn name_in_cluster(catalog: &Catalog, schema: NamespaceId, name: &str) -> String {
+    let viewpoint = Viewpoint::new(catalog, SearchPath::default());
+    let name = viewpoint.full_name(schema, name);
+    match catalog.namespaces().get(schema).and_then(|schema| schema.database) {
+        None | Some(NamespaceId::WEIR) => name,
+        Some(database) => format!("{}.{name}", quote_ident(viewpoint.name_of(database))),
+    }
+}
+
+/// The name that has these parts.
+pub(crate) fn qualified_name(parts: &[impl AsRef<str>]) -> Result<RangeVar> {
+    let mut backwards = parts.iter().rev().map(|part| part.as_ref().to_owned());
+    let [relname, schemaname, catalogname] = [(); 3].map(|()| backwards.next().unwrap_or_default());
+    if parts.len() > 3 {
+        let name = Vec::from_iter(parts.iter().map(AsRef::as_ref)).join(".");
+        bail!(SYNTAX_ERROR, "improper relation name (too many dotted names): {name}");
+    }
+    Ok(RangeVar { catalogname, schemaname, relname, ..RangeVar::default() })
+}
+
+pub(crate) fn no_such_schema(name: &str) -> Error {
+    Error::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
+}
+
+pub(crate) fn no_such_relation(name: &RangeVar) -> Error {
+    let dot = if name.schemaname.is_empty() { "" } else { "." };
+    let message = format!("relation \"{}{dot}{}\" does not exist", name.schemaname, name.relname);
+    Error::new(SqlState::UNDEFINED_TABLE, message)
+}
