@@ -18,7 +18,7 @@ use crate::limits::{
     FIRST_SHARDS, MAX_FIRST_ROWS, MAX_PAGES, MAX_SENT_BYTES, MAX_TINY_PAGES, ROUND_BYTES,
     TINY_PAGE_BYTES,
 };
-use crate::step::{Edges, Grouping, Pushdown};
+use crate::step::{Bounds, Edges, Grouping, Pushdown};
 
 pub(super) struct PushdownCursor<'a> {
     pushdown: &'a Pushdown,
@@ -77,12 +77,32 @@ impl<'a> PushdownCursor<'a> {
             }
         };
         let lookup = |target| Lookup { index: access.index, target, selection: selection.clone() };
+        if let Some(keys) = self.listed_keys(&key, run) {
+            let stored = keys.into_iter().filter(|key| scope.record_read(access, key));
+            return Ok(Some(stored.map(Target::Key).map(lookup).collect()));
+        }
         let shards = (0..scope.shared.snapshot.shard_count()).map(ShardId);
         Ok(Some(match self.record_read(&key, run) {
             false => Vec::new(),
             true if key.is_empty() => shards.map(Target::Shard).map(lookup).collect(),
             true => vec![lookup(Target::Key(key))],
         }))
+    }
+
+    /// Each key of a transaction's range of integers, if those are fewer than the shards that would all have to be asked.
+    fn listed_keys(&self, key: &Key, run: &Run) -> Option<Vec<Key>> {
+        (key.is_empty() && run.scope.records_ranges()).then_some(())?;
+        let Bounds { least, most } = &self.pushdown.edges.as_ref()?.bounds;
+        let edge = |bound: &Option<(Expr, bool)>, inward| {
+            let (value, is_included) = bound.as_ref()?;
+            match fuel::attempt(fuel::SLICE, || value.eval(&[], &run.context(&self.params)))? {
+                Ok(Value::Int(edge)) => edge.checked_add(if *is_included { 0 } else { inward }),
+                _ => None,
+            }
+        };
+        let (least, most) = (edge(least, 1)?, edge(most, -1)?);
+        let is_short = most.checked_sub(least)? < run.scope.shared.snapshot.shard_count().into();
+        is_short.then(|| (least..=most).map(|int| Key::of([Value::Int(int)])).collect())
     }
 
     /// Records a read of the rows with `key` that may pass, and says whether the snapshot has their table at all.

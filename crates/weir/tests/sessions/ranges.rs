@@ -18,16 +18,16 @@ fn start<const CLIENTS: usize>() -> (Cluster, [Client; CLIENTS]) {
 fn a_range_conflicts_with_a_phantom_and_not_with_its_neighbours() {
     let (_cluster, [mut a, mut b]) = start();
     for (nth, (write, outcome)) in [
-        ("UPDATE t SET n = 1 WHERE id BETWEEN 21 AND 30", "COMMIT"),
-        ("INSERT INTO t VALUES (9, 0), (21, 0)", "COMMIT"),
+        ("UPDATE t SET n = 1 WHERE id BETWEEN 201 AND 400", "COMMIT"),
+        ("INSERT INTO t VALUES (9, 0), (201, 0)", "COMMIT"),
         ("INSERT INTO t VALUES (15, 0)", "ERROR 40001"),
         ("UPDATE t SET id = 11 WHERE id = 500", "ERROR 40001"),
-        ("DELETE FROM t WHERE id = 20", "ERROR 40001"),
+        ("DELETE FROM t WHERE id = 200", "ERROR 40001"),
     ]
     .into_iter()
     .enumerate()
     {
-        a.must(&format!("BEGIN; SELECT count(*) FROM t WHERE id BETWEEN 10 AND 20; INSERT INTO notes VALUES ({nth})"));
+        a.must(&format!("BEGIN; SELECT count(*) FROM t WHERE id BETWEEN 10 AND 200; INSERT INTO notes VALUES ({nth})"));
         b.must(write);
         assert_eq!(a.ask("COMMIT"), format!("{outcome}; ready I"), "{write}");
     }
