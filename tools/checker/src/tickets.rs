@@ -46,6 +46,14 @@ pub struct Tickets {
     batches: RefCell<BTreeMap<i64, i64>>,
 }
 
+/// Judges the numbers of a `batch` that was sent after the `highest` had been seen.
+fn judge_order(rows: &Rows, batch: i64, highest: Option<i64>) -> Result<(), &'static str> {
+    match rows.iter().any(|row| row[1] == batch && Some(row[0]) < highest) {
+        true => Err("a number is lower than one that was given before it"),
+        false => Ok(()),
+    }
+}
+
 impl Tickets {
     /// The statements that create them. Each may be run again.
     pub fn schema() -> [String; 3] {
@@ -94,6 +102,7 @@ impl Tickets {
     ) -> Result<(), Mishap> {
         let (mut rng, batch) = (run.fork_rng(), self.next());
         let is_open = || self.open.get() == Some(queue);
+        let highest = self.batches.borrow().keys().next_back().copied();
         let issued = if rng.random() {
             if rng.random_ratio(1, 3) {
                 send(connection, "SET weir.copy = 'staged'").await?;
@@ -114,7 +123,8 @@ impl Tickets {
         send(connection, "SET weir.consistency = 'strict'").await?;
         let select = *["SELECT * FROM listing", LISTING].choose(&mut rng).expect("there are two");
         let rows = send(connection, select).await?;
-        if let Err(fault) = self.judge(&rows, is_open().then_some(batch)) {
+        let judgement = self.judge(&rows, is_open().then_some(batch));
+        if let Err(fault) = judgement.and(judge_order(&rows, batch, highest)) {
             run.violated(Kind::WrongAnswer, format!("{fault}: {rows:?} for {select}"));
         }
         Ok(())
@@ -154,5 +164,12 @@ mod tests {
         assert!(!passes(&[1, 2], 7, 1, None));
         assert!(!passes(&[1, 2, 3], 7, 0, None));
         assert!(!passes(&[3, 4, 5], 8, 1, None));
+    }
+
+    #[test]
+    fn a_batch_may_not_have_a_number_below_one_that_was_seen_before_it() {
+        let rows = vec![vec![3, 1, 1], vec![5, 2, 1], vec![7, 1, 1]];
+        let passes = [None, Some(3), Some(7)].map(|highest| judge_order(&rows, 2, highest).is_ok());
+        assert_eq!(passes, [true, true, false]);
     }
 }
