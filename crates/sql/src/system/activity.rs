@@ -13,7 +13,7 @@ pub(super) static TABLES: &[Declaration] = &[Declaration(
     12226,
     NAME,
     "datid:oid datname:name pid:int4 leader_pid:int4=NULL usesysid:oid usename:name application_name:text
-     client_addr:text client_hostname:text=NULL client_port:int4 backend_start:timestamptz xact_start:timestamptz
+     client_addr:inet client_hostname:text=NULL client_port:int4 backend_start:timestamptz xact_start:timestamptz
      query_start:timestamptz state_change:timestamptz wait_event_type:text wait_event:text state:text
      backend_xid:oid=NULL backend_xmin:oid=NULL query_id:int8=NULL query:text backend_type:text",
     Source::Worker,

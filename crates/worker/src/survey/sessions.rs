@@ -5,7 +5,7 @@ use weir_plan::Catalog;
 use weir_sql::SystemTable;
 use weir_txn::Gateway;
 use weir_txn::activity::{LockWait, State, Status};
-use weir_types::{Row, Value};
+use weir_types::{Row, Type, Value};
 
 use super::tree::{self, Question};
 
@@ -58,6 +58,7 @@ fn values(status: Status, catalog: &Catalog) -> Vec<Value> {
         State::IdleInTransaction => "idle in transaction",
         State::IdleInFailedTransaction => "idle in transaction (aborted)",
     };
+    let address = status.client.map(|client| client.ip().to_canonical().to_string());
     vec![
         status.database.map(|id| id.0).into(),
         status.database.and_then(|id| Some(catalog.namespaces().get(id)?.name.clone())).into(),
@@ -65,7 +66,7 @@ fn values(status: Status, catalog: &Catalog) -> Vec<Value> {
         status.role.map(|role| role.0).into(),
         status.role.and_then(|role| Some(catalog.roles().get(role)?.name.clone())).into(),
         status.application.into(),
-        status.client.map(|client| client.ip().to_canonical().to_string()).into(),
+        address.and_then(|text| Value::parse_text(&Type::Inet, &text).ok()).unwrap_or(Value::Null),
         status.client.map(|client| i32::from(client.port())).into(),
         Value::Timestamp(status.backend_start),
         time(status.xact_start),
