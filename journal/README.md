@@ -17,6 +17,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [a-log-that-goes-back](a-log-that-goes-back.md): the log goes on from the workers, and epochs keep two histories apart.
 - [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it. **Partly superseded:** the digests remain; tripwires and links are gone.
 - [replacing-a-voter](replacing-a-voter.md): the seats are fixed, and the log says who holds each.
+- [ranges-in-the-conflict-check](ranges-in-the-conflict-check.md): a range, or a long transaction, conflicts only with writes to what it read.
+- [ordered-sequences](ordered-sequences.md): ids rise with real time, at a round trip and no fsync for each draw.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring. **Partly superseded:** a drain no longer lowers the wanted number of replicas, and the log is not cut past a worker that is up and flushing.
 - [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded:** reads are no longer forwarded.
@@ -76,6 +78,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [hits-on-many-cores](hits-on-many-cores.md): copies for each thread, a runtime for each core, and ten thousand connections. **Partly superseded:** lanes and each thread's copies are gone.
 - [redoing-at-the-leader](redoing-at-the-leader.md): a simple update of a hot row is redone, not refused.
 - [many-writes](many-writes.md): where 50,000 writes a second spent their time, and how far apart entries should be.
+- [a-pool-reads-its-writes](a-pool-reads-its-writes.md): why `weir.consistency` is `auto`, and what that costs.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
 - [precedence](precedence.md): a transaction that keeps losing holds its rivals back. **Partly superseded:** it now also covers migrations, the catalog and the rows that stored tables were derived from, and is short for a role that only reads.
 - [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.
