@@ -56,6 +56,7 @@ fn copy_reads_what_postgres_reads_and_names_the_same_lines() {
         ("HEADER off", b"\xef\xbb\xbf1,a\n"),
         ("HEADER MATCH", b"id,\"s\"\n1,a"),
         ("HEADER MATCH", b"\xef\xbb\xbfid,s\n1,a\n"),
+        ("HEADER MATCH", b""),
         ("HEADER MATCH", b"id,S\n1,a\n"),
         ("HEADER MATCH", b"id,\n1,a\n"),
         ("HEADER MATCH", b"id;s\n1;a\n"),

@@ -205,6 +205,12 @@ impl<'a> Decoder<'a> {
     pub(super) fn finish(mut self) -> Result<Batch> {
         self.receive(&[], true);
         self.take_records(true)?;
+        if self.format.matches_header
+            && self.records == 0
+            && (self.ended || self.pending.is_empty())
+        {
+            self.line(b"").map_err(|error| self.locate(error))?;
+        }
         if !self.ended {
             let rest = self.pending.split();
             let result = match self.format.encoding {
