@@ -41,16 +41,18 @@ impl Session {
         if is_write {
             self.confirm_freshness().await?;
         }
-        // Each call's result takes its place.
+        // Each call's result takes the place of its arguments.
+        let others = statement.columns().map_or(0, |columns| columns.len() - 1);
         for (nth, call) in calls.iter_mut().enumerate() {
-            let result = self.call(effect, call).await;
+            let result = self.call(effect, &call[others..]).await;
             let has_written = is_write && nth > 0;
-            *call = [result.map_err(|it| if has_written { after_effect(it) } else { it })?].into();
+            let result = result.map_err(|it| if has_written { after_effect(it) } else { it })?;
+            *call = call[..others].iter().cloned().chain([result]).collect();
         }
         Ok(Outcome::Rows(Rows::selected(calls)))
     }
 
-    async fn call(&mut self, effect: Effect, call: &Row) -> Result<Value> {
+    async fn call(&mut self, effect: Effect, call: &[Value]) -> Result<Value> {
         let flag = call.get(2).is_none_or(Value::is_true);
         Ok(match (effect, &call[0], call.get(1).unwrap_or(&Value::Null)) {
             (Effect::Sleep, &Value::Float(seconds), _) => {

@@ -513,6 +513,8 @@ fn may_be_news(error: &Error) -> bool {
             | SqlState::UNDEFINED_COLUMN
             | SqlState::UNDEFINED_OBJECT
             | SqlState::INVALID_SCHEMA_NAME
+            // The label of an enum.
+            | SqlState::INVALID_TEXT_REPRESENTATION
             | SqlState::INSUFFICIENT_PRIVILEGE
             | SqlState::INVALID_COLUMN_REFERENCE
     )

@@ -163,14 +163,14 @@ pub enum Statement {
     },
     /// `CLOSE` of one cursor, or of all.
     Close(Option<String>),
-    /// A `SELECT` of nothing but a call that changes something.
+    /// A `SELECT` whose last item is a call that changes something.
     Perform {
         /// The function.
         effect: Effect,
-        /// A query with a row of arguments for each call, and the statement's parameters.
+        /// A query with the other items and the arguments of each call, and the statement's parameters.
         arguments: Parsed,
-        /// The column of the calls' results.
-        column: OutputColumn,
+        /// The columns of those items, and of the calls' results.
+        columns: Vec<OutputColumn>,
     },
     /// `PREPARE`.
     Prepare {
@@ -274,7 +274,7 @@ impl Statement {
         match self {
             Statement::Query { query, .. } => Some(&query.columns),
             Statement::Chain { steps, main } => steps[*main].columns(),
-            Statement::Perform { column, .. } => Some(std::slice::from_ref(column)),
+            Statement::Perform { columns, .. } => Some(columns),
             Statement::Insert(Insert { returning, .. })
             | Statement::Update(Update { returning, .. })
             | Statement::Delete(Delete { returning, .. }) => Some(&returning.as_ref()?.columns),

@@ -6,7 +6,7 @@ use weir_types::{Error, HashSet, Key, Result, SqlState, Value, check_size};
 use super::string::join;
 use super::{Args, ok};
 use crate::eval::order;
-use crate::function::{Builtin, lenient, strict};
+use crate::function::{Builtin, Function, lenient, strict};
 
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
@@ -23,6 +23,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("@>(T[], T[]) -> bool", |a| ok(flattened(a.array(1)).iter().all(member_of(a.array(0))))),
     strict("<@(T[], T[]) -> bool", |a| ok(flattened(a.array(0)).iter().all(member_of(a.array(1))))),
     strict("&&(T[], T[]) -> bool", |a| ok(flattened(a.array(0)).iter().any(member_of(a.array(1))))),
+    lenient("for elements(T, T[], text, bool) -> bool", for_elements),
     strict("trim_array(T[], int4) -> T[]", trim),
     lenient("array_to_string(printed[], text, text?) -> text", to_string),
     lenient("string_to_array(text, text, text?) -> text[]", from_string),
@@ -136,6 +137,20 @@ fn position(a: Args) -> Result<Value> {
         ));
     }
     ok(found.into_iter().find(|&at| Some(at) >= a.maybe_int(2)))
+}
+
+/// Applies the operator with the signature in the third argument. The fourth is the outcome that decides.
+fn for_elements(a: Args) -> Result<Value> {
+    let (operator, decisive) = (Function::known(a.text(2)), a.values[3].is_true());
+    let mut verdict = (!a.values[1].is_null()).then_some(!decisive);
+    for element in elements(a, 1) {
+        match operator.call(&[a.first(), element], a.context)? {
+            Value::Bool(outcome) if outcome == decisive => return ok(decisive),
+            Value::Null => verdict = None,
+            _ => {}
+        }
+    }
+    ok(verdict)
 }
 
 /// A test for being in an array, which NULL never passes.

@@ -25,7 +25,7 @@ use values::Generator;
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 21] = [
+const INTERNAL: [&str; 22] = [
     "bucket of",
     "is minus zero",
     "sum of copies",
@@ -38,6 +38,7 @@ const INTERNAL: [&str; 21] = [
     "type named",
     "json of row",
     "row of",
+    "for elements",
     "field of",
     "null fields",
     "sorted mode",

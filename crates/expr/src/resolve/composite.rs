@@ -2,7 +2,7 @@
 
 use weir_types::{Error, Result, SqlState, Type};
 
-use super::overload::Category;
+use super::overload::{self, Category};
 use super::{Resolver, Typed, folded};
 use crate::{CastContext, Expr, Function};
 
@@ -61,6 +61,32 @@ impl Resolver {
             ));
         }
         Ok((folded(Expr::Array(elements)), Type::array(ty)))
+    }
+
+    /// `value symbol ANY (array)` or `ALL`, for an operator that has no form of its own for arrays.
+    pub(super) fn each_element(
+        &mut self,
+        symbol: &str,
+        all: bool,
+        value: Typed,
+        (array, element): (Typed, Type),
+    ) -> Result<Expr> {
+        let types = [value.1.base(), element.base()];
+        let chosen = overload::choose_operator(symbol, &types)
+            .map_err(|miss| miss.of_operator(symbol, &types))?;
+        let refusal =
+            || Error::unsupported(format_args!("{symbol} with ANY or ALL of {}", types[1]));
+        let element =
+            chosen.parameter_type(1).filter(|ty| ty.element().is_none()).ok_or_else(refusal)?;
+        // A column stands in for the element, so that the call is not folded.
+        let call = self.apply(chosen, vec![value, (Expr::Column(0), element.clone())])?;
+        let (Expr::Call(function, mut args), Type::Bool) = call else {
+            let message = "op ANY/ALL (array) requires operator to yield boolean";
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+        };
+        args[1] = self.cast(array, &Type::array(element.clone()), CastContext::Implicit)?;
+        args.extend([Expr::literal(format!("{function:?}")), Expr::literal(!all)]);
+        Ok(folded(Expr::Call(Function::known("for elements(T, T[], text, bool)"), args)))
     }
 
     /// `array[i][j]`. A `jsonb` takes one subscript after another.

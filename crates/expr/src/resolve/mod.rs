@@ -164,6 +164,12 @@ impl Resolver {
         types: impl IntoIterator<Item = &'a Type>,
     ) -> Result<Type> {
         overload::common_type(types).map_err(|(a, b)| {
+            if a.has_record() && b.has_record() {
+                return Error::unsupported(format_args!(
+                    "{construct} of records whose fields differ in type"
+                ))
+                .with_hint("Cast the fields, even those that are NULL.");
+            }
             if Category::of(&a) == Category::of(&b) && a.oid() != b.oid() {
                 let message =
                     format!("{construct} could not convert type {} to {}", b.base(), a.base());
@@ -230,7 +236,8 @@ impl Resolver {
         let Some(comparison) = Comparison::from_symbol(symbol) else {
             let name = format!("{symbol} {}", if all { "ALL" } else { "ANY" });
             if Function::named(&name).next().is_none() {
-                return Err(Error::unsupported(name));
+                let element = element.clone();
+                return self.each_element(symbol, all, value, (array, element));
             }
             return Ok(self.operator(&name, vec![value, array])?.0);
         };

@@ -75,6 +75,7 @@ impl Binder<'_> {
             bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
         }
         if super::json_record::takes(name).is_some() {
+            refuse(name.contains("_populate_"), &format!("{name} outside FROM"))?;
             bail!(
                 SYNTAX_ERROR,
                 "a column definition list is required for functions returning \"record\""
@@ -373,7 +374,7 @@ impl Binder<'_> {
                 _,
             ) => {
                 return Err(Error::unsupported(format!("{name} in this place"))
-                    .with_hint("It must be all that a plain SELECT selects."));
+                    .with_hint("It must be the last item of a plain SELECT."));
             }
             _ => return Ok(None),
         }))

@@ -86,6 +86,8 @@ pub(super) fn bind(node: &NodeEnum, text: &str, viewpoint: &Viewpoint) -> Result
         NodeEnum::DeallocateStmt(deallocate) => {
             Statement::Deallocate((!deallocate.isall).then(|| deallocate.name.clone()))
         }
+        NodeEnum::CompositeTypeStmt(_) => return Err(Error::unsupported("a composite type")),
+        NodeEnum::CreateRangeStmt(_) => return Err(Error::unsupported("a range type")),
         _ => return Err(Error::unsupported(command_name(text))),
     })
 }

@@ -87,6 +87,10 @@ impl Binder<'_> {
             let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
             shared.push(self.share(name, sides)?);
         }
+        if join.jointype() != JoinType::JoinInner {
+            self.find_witnesses(&mut left, 0);
+            self.find_witnesses(&mut right, left.plan.width());
+        }
         let on_left = left.scope.relations.len();
         let mut scope = left.scope.merged(right.scope)?;
         let condition = match &join.quals {
@@ -150,6 +154,18 @@ impl Binder<'_> {
         let (plan, places) = extend(std::mem::replace(&mut left.plan, Plan::unit()), [Expr::TRUE]);
         left.plan = plan;
         Some(places[0])
+    }
+
+    /// Gives a [witness](Relation::witness) to each relation of a side whose columns start at `first`.
+    fn find_witnesses(&self, side: &mut Source, first: usize) {
+        const MAX_TRIED: usize = 8;
+        for relation in side.scope.relations.iter_mut().filter(|it| !it.may_be_absent) {
+            let is_sure =
+                |field: &Field| is_never_null(&side.plan, field.column - first, self.catalog);
+            let of_key = relation.fields.iter().position(|it| relation.key.contains(&it.column));
+            relation.witness =
+                of_key.or_else(|| relation.fields.iter().take(MAX_TRIED).position(is_sure));
+        }
     }
 
     fn order_of_join(&self, kind: JoinType, left: &Source, right: &Source) -> Order {

@@ -1,16 +1,19 @@
-//! `json_to_record`, `json_to_recordset` and their `jsonb` twins, whose columns the query lists.
+//! `json_to_record` and `json_populate_record`, with their twins for sets and for `jsonb`. Their columns are
+//! those that the query lists, or those of a table.
 
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Typed};
-use weir_types::{Result, Type};
+use weir_plan::{Column, Object};
+use weir_types::{Error, Result, Type};
 
 use super::introspect::internal;
 use super::{Binder, types};
 use crate::ast::{self, cast, refuse};
+use crate::viewpoint::qualified_name;
 
 /// If `name` is such a function, the type that it takes, and whether that is an array of objects.
 pub(super) fn takes(name: &str) -> Option<(Type, bool)> {
-    match name.split_once("_to_record")? {
+    match name.split_once("_to_record").or(name.split_once("_populate_record"))? {
         (ty @ ("json" | "jsonb"), end @ ("" | "set")) => Some((Type::from_name(ty)?, end == "set")),
         _ => None,
     }
@@ -19,23 +22,22 @@ pub(super) fn takes(name: &str) -> Option<(Type, bool)> {
 type Fields = Vec<(String, Typed)>;
 
 impl Binder<'_> {
-    /// If an item of `FROM` lists its `columns`: the array of its objects, and each column as a function of one of them.
+    /// If an item of `FROM` is such a call: the array of its objects, and each column as a function of one of them.
     pub(super) fn json_record(
         &mut self,
         function: &Node,
         columns: &[Node],
     ) -> Result<Option<(Expr, Fields)>> {
-        let (false, NodeEnum::FuncCall(call)) = (columns.is_empty(), ast::node(function)?) else {
-            return refuse(!columns.is_empty(), "a column definition list").map(|()| None);
-        };
-        let name = ast::builtin_name(&call.funcname)?;
-        let (Some((ty, is_set)), [document]) = (takes(name), &call.args[..]) else {
-            return Err(weir_types::Error::unsupported(format_args!(
-                "a column definition list for {name}"
-            )));
-        };
+        let other = || refuse(!columns.is_empty(), "a column definition list").map(|()| None);
+        let NodeEnum::FuncCall(call) = ast::node(function)? else { return other() };
+        let name = ast::builtin_name(&call.funcname).unwrap_or_default();
+        let Some((ty, is_set)) = takes(name) else { return other() };
         super::call::reject_aggregate_syntax(name, call)?;
-        super::select::check_count(columns.len())?;
+        let (columns, document) = match (name.contains("_to_"), &call.args[..], columns) {
+            (true, [document], [_, ..]) => (self.listed_fields(columns)?, document),
+            (false, [base, document], []) => (self.fields_of_null(base, name)?, document),
+            _ => return other(),
+        };
         let document = self.expr(document)?;
         let document = (self.cast(document, &ty, CastContext::Implicit)?, ty);
         let document = self.cast(document, &Type::Json, CastContext::Explicit)?;
@@ -45,20 +47,44 @@ impl Binder<'_> {
         };
         let mut fields = Fields::new();
         for column in columns {
-            let column = cast!(column, ColumnDef);
-            let name = column.type_name.as_ref().ok_or_else(ast::malformed)?;
-            let ty = self.type_name(name)?;
+            let ty = column.ty.clone();
             let is_document = matches!(ty.element().unwrap_or(&ty), Type::Json | Type::Jsonb);
             let kind = if is_document { "document" } else { "scalar" };
             let reader =
                 format!("member as {kind}{}(json, text)", ty.element().map_or("", |_| "s"));
             let text =
-                (internal(&reader, [Expr::Column(0), Expr::literal(&*column.colname)]), Type::Text);
+                (internal(&reader, [Expr::Column(0), Expr::literal(&*column.name)]), Type::Text);
             let read = (self.cast(text, &ty.base(), CastContext::Explicit)?, ty.base());
             let value = self.cast(read, &ty, CastContext::Assignment)?;
-            let value = types::time_precision(name).into_iter().fold(value, Expr::rounded_time);
-            fields.push((column.colname.clone(), (value, ty)));
+            fields.push((column.name.clone(), (column.rounded(value), ty)));
         }
         Ok(Some((objects, fields)))
+    }
+
+    fn listed_fields(&mut self, list: &[Node]) -> Result<Vec<Column>> {
+        super::select::check_count(list.len())?;
+        let column = |node: &Node| {
+            let column = cast!(node, ColumnDef);
+            let name = column.type_name.as_ref().ok_or_else(ast::malformed)?;
+            Ok(Column {
+                precision: types::time_precision(name),
+                ..Column::new(&column.colname, self.type_name(name)?)
+            })
+        };
+        list.iter().map(column).collect()
+    }
+
+    /// The columns of the table in `NULL::table`.
+    fn fields_of_null(&mut self, base: &Node, function: &str) -> Result<Vec<Column>> {
+        let refusal = || Error::unsupported(format_args!("{function} of other than NULL::table"));
+        let NodeEnum::TypeCast(cast) = ast::node(base)? else { return Err(refusal()) };
+        let name = ast::names(&cast.type_name.as_ref().ok_or_else(ast::malformed)?.names)?;
+        let is_null = self.expr(ast::required(&cast.arg)?)?.0 == Expr::NULL;
+        let (true, Object::Table(table)) = (is_null, self.object(&qualified_name(&name)?)?) else {
+            return Err(refusal());
+        };
+        // A view would have to follow each change of the table's columns.
+        refuse(self.environment.is_none(), &format!("{function} in a view"))?;
+        Ok(table.visible_columns().map(|(_, column)| column.clone()).collect())
     }
 }

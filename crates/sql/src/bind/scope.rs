@@ -39,6 +39,8 @@ pub(super) struct Relation {
     pub scalar: bool,
     /// Whether an outer join may put NULLs in place of its row.
     pub may_be_absent: bool,
+    /// The place of a field that is NULL only then, if one is known.
+    pub witness: Option<usize>,
     /// Whether it has gained or renamed columns since the definition that is being bound was written.
     pub is_outdated: bool,
     /// What a table or a view calls its columns, if an alias has renamed them. Its whole row keeps these names.
@@ -226,10 +228,9 @@ impl Binder<'_> {
             )
             .with_hint("Drop that first, or have it list its columns."));
         }
-        let key = relation.fields.iter().find(|field| relation.key.contains(&field.column));
-        let exists = match key {
+        let exists = match relation.witness {
             _ if !relation.may_be_absent => Expr::TRUE,
-            Some(key) => !self.reference(level, key).0.is_null(),
+            Some(place) => !self.reference(level, &relation.fields[place]).0.is_null(),
             None => {
                 return Err(Error::unsupported(
                     "a whole row that an outer join may lack, and that has no primary key,",

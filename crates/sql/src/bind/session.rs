@@ -21,7 +21,7 @@ impl Binder<'_> {
     pub(super) fn declare(&mut self, declare: &DeclareCursorStmt, text: &str) -> Result<Statement> {
         refuse(declare.options & BINARY != 0, "a BINARY cursor")?;
         refuse(declare.options & SCROLL != 0, "a SCROLL cursor")?;
-        let query = self.part(cast!(ast::required(&declare.query)?, SelectStmt), text)?;
+        let (query, _) = self.part(cast!(ast::required(&declare.query)?, SelectStmt), text)?;
         Ok(Statement::Declare {
             name: declare.portalname.clone(),
             query,
@@ -29,16 +29,19 @@ impl Binder<'_> {
         })
     }
 
-    /// A query for the session to bind later. Binding it now finds its errors and its parameters.
-    fn part(&mut self, select: &SelectStmt, text: &str) -> Result<Parsed> {
+    /// A query for the session to bind later. Binding it now finds its errors, its parameters and its columns.
+    fn part(&mut self, select: &SelectStmt, text: &str) -> Result<(Parsed, Vec<OutputColumn>)> {
         let rows = self.query(select)?;
-        self.finish(rows)?;
-        Ok(Parsed::new(NodeEnum::SelectStmt(Box::new(select.clone())), text))
+        let rows = self.with_names_for_oids(rows)?;
+        Ok((
+            Parsed::new(NodeEnum::SelectStmt(Box::new(select.clone())), text),
+            self.finish(rows)?.columns,
+        ))
     }
 
-    /// The statement, if all that `select` selects is one call of a function with an [`Effect`].
+    /// The statement, if the last item of `select` is a call of a function with an [`Effect`].
     pub(super) fn effect(&mut self, select: &SelectStmt, text: &str) -> Result<Option<Statement>> {
-        let [target] = &select.target_list[..] else { return Ok(None) };
+        let [before @ .., target] = &select.target_list[..] else { return Ok(None) };
         let target = cast!(target, ResTarget);
         let NodeEnum::FuncCall(call) = ast::node(ast::required(&target.val)?)? else {
             return Ok(None);
@@ -67,10 +70,12 @@ impl Binder<'_> {
             let val = Some(Box::new(casts.iter().fold(arg.clone(), |arg, ty| cast_to(arg, ty))));
             node(NodeEnum::ResTarget(Box::new(ResTarget { val, ..ResTarget::default() })))
         });
-        let arguments = SelectStmt { target_list: target_list.collect(), ..select.clone() };
+        let target_list = before.iter().cloned().chain(target_list).collect();
+        let arguments = SelectStmt { target_list, ..select.clone() };
         let name = if target.name.is_empty() { name } else { &target.name }.to_owned();
-        let arguments = self.part(&arguments, text)?;
-        Ok(Some(Statement::Perform { effect, arguments, column: OutputColumn { name, ty } }))
+        let (arguments, mut columns) = self.part(&arguments, text)?;
+        columns.splice(columns.len() - call.args.len().., [OutputColumn { name, ty }]);
+        Ok(Some(Statement::Perform { effect, arguments, columns }))
     }
 }
 

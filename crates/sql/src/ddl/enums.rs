@@ -58,7 +58,8 @@ impl Editor {
             }
             NodeEnum::CommentStmt(statement) => {
                 let comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
-                self.replace_enum(Enum { comment, ..subject(&statement.object)? })
+                let name = cast!(ast::required(&statement.object)?, TypeName);
+                self.enum_named(&name.names).map(|old| self.put(Enum { comment, ..old }))
             }
             _ => Err(ast::malformed()),
         }

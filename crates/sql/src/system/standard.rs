@@ -160,6 +160,7 @@ fn type_description(column: &Column, at: &Viewpoint) -> Vec<Value> {
         _ => (None, None, None),
     };
     let fraction = match ty {
+        Type::IntervalOf(_) => Some((ty.typmod() & 0xffff).min(6)),
         Type::Date => Some(0),
         Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
             Some(column.precision.map_or(6, i32::from))
