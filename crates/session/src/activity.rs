@@ -80,7 +80,7 @@ impl Session {
                     SqlState::INSUFFICIENT_PRIVILEGE,
                     format!("permission denied to {act}"),
                 )
-                .with_detail("Only a superuser may signal the session of another role."));
+                .with_detail("A session may be signalled by a superuser, or by a member of its role if that is no superuser."));
             }
             Signalled::Delivered => loop {
                 // It may have signalled itself.

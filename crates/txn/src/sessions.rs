@@ -14,7 +14,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::WorkerId;
 use weir_net::Request;
-use weir_plan::RoleId;
+use weir_plan::{Role, RoleId};
 use weir_types::{Error, Result, SqlState};
 
 use crate::Gateway;
@@ -84,7 +84,7 @@ pub enum Signalled {
     Nobody,
     /// Its worker has not answered.
     Unreachable,
-    /// The session is another role's, and the sender is no superuser.
+    /// The sender is no superuser, and the session is one's, or that of a role which the sender is no member of.
     Denied,
     /// The session has it.
     Delivered,
@@ -223,8 +223,12 @@ impl Gateway {
         let catalog = self.stream().head().state.catalog.clone();
         let table = self.sessions().0.table.lock();
         let Some((guard, _)) = table.open.get(&pid) else { return Signalled::Nobody };
-        let is_own = guard.activity.inspect(|status| status.role == Some(sender));
-        if !catalog.roles().get(sender).is_some_and(|role| role.superuser || is_own) {
+        let (roles, owner) = (catalog.roles(), guard.activity.inspect(|status| status.role));
+        let is_owner = |role: &&Role| Some(role.id) == owner && !role.superuser;
+        if !roles
+            .get(sender)
+            .is_some_and(|it| it.superuser || roles.memberships(it).iter().any(is_owner))
+        {
             return Signalled::Denied;
         }
         if terminates {

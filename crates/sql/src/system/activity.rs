@@ -1,4 +1,4 @@
-//! `pg_stat_activity`. Everyone may read it, but only a superuser sees what the sessions of other roles are doing.
+//! `pg_stat_activity`. Everyone may read it, but only superusers and members of its role see what a session is doing.
 
 use weir_expr::Expr;
 use weir_plan::{Catalog, Plan, RoleId};
@@ -27,7 +27,8 @@ impl SystemTable {
 
     /// Its `rows`, with what `viewer` may not know of them left out.
     pub(crate) fn seen_by(&self, viewer: RoleId, rows: Plan, catalog: &Catalog) -> Plan {
-        if catalog.roles().get(viewer).is_some_and(|role| role.superuser) {
+        let viewer = catalog.roles().get(viewer);
+        if viewer.is_some_and(|role| role.superuser) {
             return rows;
         }
         let owner = self
@@ -35,7 +36,9 @@ impl SystemTable {
             .iter()
             .position(|column| column.name == "usesysid")
             .expect("it is declared");
-        let is_own = Expr::Column(owner).not_distinct(Expr::literal(viewer.0));
+        let roles = viewer.into_iter().flat_map(|role| catalog.roles().memberships(role));
+        let is_own =
+            Expr::or(roles.map(|role| Expr::Column(owner).not_distinct(Expr::literal(role.id.0))));
         let shown = self.columns.iter().enumerate().map(|(nth, column)| match column.name {
             name if PUBLIC.contains(&name) => Expr::Column(nth),
             "query" => Expr::when(

@@ -111,6 +111,10 @@ fn a_role_sees_into_and_signals_only_its_own_sessions() {
     }
     assert_eq!(twin.receive(1), ENDED);
     other.must("SELECT 1");
+    a.must("GRANT other TO web");
+    await_shown(&mut web, pid(&other), columns, "other, idle, SELECT 1, t");
+    web.must(&format!("SELECT pg_terminate_backend({})", pid(&other)));
+    assert_eq!(other.receive(1), ENDED);
 }
 
 #[test]
