@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use weir_expr::{Aggregate, AggregateFunction, Context, Expr, SortKey, compare_rows};
-use weir_plan::{Catalog, JoinKey, JoinKind, Numbering, Plan, Top};
+use weir_plan::{Catalog, Frame, JoinKey, JoinKind, Numbering, Over, Plan, Top, WindowCall};
 use weir_types::{Row, TableId, Type, Value};
 
 /// An operator with more rows than this would take too long.
@@ -33,7 +33,11 @@ pub fn evaluate(plan: &Plan, data: &Data) -> Option<Vec<Row>> {
             let rows = evaluate(&data.catalog.view(*id).unwrap().query.plan, data)?;
             rows.iter().map(|row| row[..*width].into()).collect()
         }
-        Plan::Window { .. } | Plan::Recursive { .. } | Plan::WorkingTable { .. } => {
+        Plan::Window { over, .. } => {
+            let partitions = divide(rows, &over.partition).into_values();
+            partitions.flat_map(|rows| with_calls(over, rows, &context)).collect()
+        }
+        Plan::Recursive { .. } | Plan::WorkingTable { .. } => {
             unreachable!("these are compared with PostgreSQL instead")
         }
         Plan::Table { id, .. } => data.rows[id].clone(),
@@ -90,6 +94,24 @@ pub fn evaluate(plan: &Plan, data: &Data) -> Option<Vec<Row>> {
 pub fn sort(rows: &mut [Row], order: &[SortKey]) {
     rows.sort();
     rows.sort_by(|a, b| compare_rows(order, a, b));
+}
+
+/// The rows of one partition, with the kinds of call that the planner may compute in another way.
+fn with_calls(over: &Over, mut rows: Vec<Row>, context: &Context) -> Vec<Row> {
+    sort(&mut rows, &over.order);
+    let eval = |expr: &Expr, row: &Row| expr.eval(row, context).unwrap();
+    let value = |call: &WindowCall, at: usize| match call {
+        WindowCall::Aggregate(of, frame) if *frame == Frame::WHOLE => aggregate(of, &rows, context),
+        WindowCall::Nth { value, is_backward: false, .. } => eval(value, &rows[0]),
+        WindowCall::Neighbour { value, distance, is_backward, default } => {
+            let distance = eval(distance, &rows[at]).as_int().unwrap() as isize;
+            let place = at.wrapping_add_signed(if *is_backward { -distance } else { distance });
+            rows.get(place).map_or_else(|| eval(default, &rows[at]), |row| eval(value, row))
+        }
+        _ => unreachable!("frames are compared with PostgreSQL instead"),
+    };
+    let values = |at| Vec::from_iter(over.calls.iter().map(|call| value(call, at)));
+    rows.iter().enumerate().map(|(at, row)| concat(row, &values(at))).collect()
 }
 
 fn concat(left: &[Value], right: &[Value]) -> Row {
