@@ -282,12 +282,12 @@ pub enum Command {
         /// The first draw that is left for others.
         to: u64,
     },
-    /// Makes `next` the next draw of a sequence, and voids the draws that are reserved but unused.
+    /// Sets the state of a sequence, and voids the draws that are reserved but unused.
     Restart {
         /// The sequence.
         sequence: SequenceId,
-        /// What [`ClusterState::drawn`](crate::ClusterState::drawn) becomes.
-        next: u64,
+        /// What its next draw follows.
+        state: weir_plan::SequenceState,
     },
     /// Lets nodes use what a newer format has. The leader makes this once every member can read that.
     RaiseFormat {

@@ -6,6 +6,7 @@
 //! Nothing here does I/O or reads a clock.
 
 mod controller;
+mod course;
 mod entry;
 mod layout;
 mod lineage;
@@ -21,6 +22,7 @@ mod status;
 mod tree;
 
 pub use controller::Controller;
+pub use course::Course;
 pub use entry::{Command, Entry, LockHolder, LockOwner, Precedence, Submission, SubmissionId};
 pub use lineage::{Lineage, Stamp, Term};
 pub use locks::{LockRequest, StrongLocks};

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
-use weir_plan::{Catalog, Constraint, Edit, ObjectId, Upkeep};
+use weir_plan::{Catalog, Constraint, Edit, Object, ObjectId, Sequence, SequenceState, Upkeep};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
-    Absorption, Backfill, Command, Entry, Lineage, MigrationId, Placement, Roster,
+    Absorption, Backfill, Command, Course, Entry, Lineage, MigrationId, Placement, Roster,
     RunningMigration, StrongLocks, abridged,
 };
 
@@ -60,6 +60,7 @@ pub struct ClusterState {
     dropped_sequences: Arc<VecDeque<SequenceId>>,
     drawn: Arc<BTreeMap<SequenceId, u64>>,
     restarts: Arc<BTreeMap<SequenceId, u64>>,
+    courses: Arc<BTreeMap<SequenceId, Course>>,
 }
 
 /// Settings of the whole cluster.
@@ -98,6 +99,16 @@ impl ClusterState {
     /// How many values of a sequence have been reserved.
     pub fn drawn(&self, sequence: SequenceId) -> u64 {
         self.drawn.get(&sequence).copied().unwrap_or(0)
+    }
+
+    /// The values of a sequence's latest draws.
+    pub fn course(&self, sequence: SequenceId) -> Option<&Course> {
+        self.courses.get(&sequence)
+    }
+
+    /// The state of a sequence, once all the draws that are reserved have been made.
+    pub fn sequence_state(&self, sequence: SequenceId) -> Option<SequenceState> {
+        Some(self.course(sequence)?.state_before(self.drawn(sequence)))
     }
 
     /// How often a sequence has been restarted. A reservation is good only until this changes.
@@ -322,9 +333,8 @@ impl ClusterState {
             Command::Reserve { sequence, to, .. } => {
                 Arc::make_mut(&mut self.drawn).insert(*sequence, *to);
             }
-            Command::Restart { sequence, next } => {
-                Arc::make_mut(&mut self.drawn).insert(*sequence, *next);
-                *Arc::make_mut(&mut self.restarts).entry(*sequence).or_default() += 1;
+            Command::Restart { sequence, state } => {
+                self.begin_course(self.courses[sequence].sequence.clone(), *state);
             }
             Command::Load(id, loaded) => {
                 let running = self.migrations.get_mut(id).expect("the command was checked");
@@ -359,7 +369,38 @@ impl ClusterState {
         outcomes.push_front((id, reason));
     }
 
+    fn begin_course(&mut self, sequence: Arc<Sequence>, state: SequenceState) {
+        let id = sequence.id;
+        if self.courses.contains_key(&id) {
+            *Arc::make_mut(&mut self.restarts).entry(id).or_default() += 1;
+            // A reservation that is on its way must fail, or it would waste the first values.
+            *Arc::make_mut(&mut self.drawn).entry(id).or_default() += 1;
+        }
+        let course = Course { first: self.drawn(id), state, sequence };
+        Arc::make_mut(&mut self.courses).insert(id, course);
+    }
+
+    /// Has the draws of a sequence that has been made or altered go by its `new` definition.
+    fn follow_sequence(&mut self, new: &Arc<Sequence>) {
+        let state = match self.course(new.id).filter(|old| old.sequence.restart == new.restart) {
+            None => new.first_state(),
+            Some(old) if old.sequence.steps_like(new) => return,
+            Some(old) if old.can_follow(new, self.drawn(new.id)) => {
+                let course = Course { sequence: new.clone(), ..*old };
+                return drop(Arc::make_mut(&mut self.courses).insert(new.id, course));
+            }
+            Some(old) => old.state_before(self.drawn(new.id)),
+        };
+        let last_value = state.last_value.clamp(new.min, new.max);
+        self.begin_course(new.clone(), SequenceState { last_value, ..state });
+    }
+
     fn edit(&mut self, edits: &[Edit]) {
+        for edit in edits {
+            if let Edit::Put(Object::Sequence(sequence)) = edit {
+                self.follow_sequence(sequence);
+            }
+        }
         let removed = edits.iter().filter_map(|edit| match edit {
             Edit::Remove(ObjectId::Sequence(id)) => self.catalog.sequence(*id).map(|_| *id),
             _ => None,
@@ -373,6 +414,7 @@ impl ClusterState {
                 let forgotten = dropped.pop_back().expect("there are many");
                 Arc::make_mut(&mut self.drawn).remove(&forgotten);
                 Arc::make_mut(&mut self.restarts).remove(&forgotten);
+                Arc::make_mut(&mut self.courses).remove(&forgotten);
             }
         }
     }

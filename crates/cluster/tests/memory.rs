@@ -16,6 +16,8 @@ fn table(number: u32) -> [Edit; 2] {
         foreign_keys: vec![],
         comment: None,
         derivation: None,
+        options: vec![],
+        is_shadow: false,
     };
     [table.into(), Index::new(primary, id, vec![0]).into()]
 }

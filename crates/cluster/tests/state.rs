@@ -77,6 +77,8 @@ fn no_value_of_a_sequence_is_reserved_twice() {
         max: 99,
         owner,
         cache: None,
+        cycle: false,
+        restart: None,
     };
     let edits = vec![Edit::Put(Object::Sequence(Arc::new(made)))];
     once(&mut state, Command::Declare { base: 0, edits, migration: None });

@@ -45,6 +45,8 @@ fn table(id: TableId, primary: IndexId) -> Table {
         foreign_keys: vec![],
         comment: None,
         derivation: None,
+        options: vec![],
+        is_shadow: false,
     }
 }
 
@@ -401,6 +403,7 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
         timing: weir_plan::Timing::NotDeferrable,
         on_update,
         ordinal: 0,
+        not_valid: false,
     });
     let dropped = [ObjectId::Table(VOTES), ObjectId::Index(PRIMARY), ObjectId::Index(BY_STORY)];
     for (edits, refuses) in [

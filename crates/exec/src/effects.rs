@@ -13,18 +13,21 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use weir_expr::{Context, Effects, Expr};
-use weir_plan::Sequence;
+use weir_plan::{Restart, Sequence, SequenceState};
 use weir_types::{Error, Result, SequenceId, SqlState, fuel};
 
 use crate::limits::MAX_RECORDED_DRAWS;
 use crate::scope::{Scope, Shared};
 
+/// A value of a sequence, or `None` if it had run out.
+type Draw = Option<i64>;
+
 /// Draws that are reserved but not yet used.
 #[derive(Default)]
 pub(crate) struct Stock {
-    pub draws: BTreeMap<SequenceId, VecDeque<u64>>,
-    /// How often each sequence that the transaction itself created has been drawn from.
-    pub private: BTreeMap<SequenceId, u64>,
+    pub draws: BTreeMap<SequenceId, VecDeque<Draw>>,
+    /// The state of each sequence that the transaction itself has created or restarted, and then used.
+    pub private: BTreeMap<(SequenceId, Option<Restart>), SequenceState>,
     /// Sequences that were dropped after a statement that draws from them was bound.
     dropped: BTreeMap<SequenceId, Arc<Sequence>>,
     /// Random numbers that were put back, the next one last.
@@ -37,8 +40,9 @@ enum Taken {
     Random(u64),
     Draw {
         id: SequenceId,
-        draw: u64,
-        is_shared: bool,
+        value: i64,
+        /// If the sequence is the transaction's own, what it was before.
+        private: Option<(Option<Restart>, SequenceState)>,
         session: LastValues,
         /// That session's `currval` of the sequence, and the sequence of its `lastval`.
         before: (Option<i64>, Option<SequenceId>),
@@ -71,19 +75,19 @@ pub struct Recording {
 #[derive(Default)]
 struct Tape {
     /// Each with how many of them the present run has had.
-    tracks: BTreeMap<Option<SequenceId>, (Vec<u64>, usize)>,
+    tracks: BTreeMap<Option<SequenceId>, (Vec<Draw>, usize)>,
     length: usize,
 }
 
 impl Tape {
     /// Up to `count` of the draws that only an earlier run has had.
-    fn replay(&mut self, source: Option<SequenceId>, count: usize) -> &[u64] {
+    fn replay(&mut self, source: Option<SequenceId>, count: usize) -> &[Draw] {
         let Some((draws, had)) = self.tracks.get_mut(&source) else { return &[] };
         let start = std::mem::replace(had, draws.len().min(*had + count));
         &draws[start..*had]
     }
 
-    fn record(&mut self, source: Option<SequenceId>, new: &[u64]) {
+    fn record(&mut self, source: Option<SequenceId>, new: &[Draw]) {
         let new = &new[..new.len().min(MAX_RECORDED_DRAWS - self.length)];
         let (draws, had) = self.tracks.entry(source).or_default();
         draws.extend(new);
@@ -178,10 +182,10 @@ impl Stock {
         for taken in self.taken.drain(..).rev() {
             match taken {
                 Taken::Random(number) => self.randoms.push(number),
-                Taken::Draw { id, draw, is_shared, session, before: (value, sequence) } => {
-                    match is_shared {
-                        true => self.draws.entry(id).or_default().push_front(draw),
-                        false => _ = self.private.insert(id, draw),
+                Taken::Draw { id, value: drawn, private, session, before: (value, sequence) } => {
+                    match private {
+                        None => self.draws.entry(id).or_default().push_front(Some(drawn)),
+                        Some((restart, state)) => _ = self.private.insert((id, restart), state),
                     }
                     let mut latest = session.0.lock();
                     latest.values.remove(&id);
@@ -206,9 +210,13 @@ impl Scope {
         self.shared.stock.lock().dropped.extend(dropped.map(|old| (old.id, old.clone())));
     }
 
-    /// Whether a sequence's draws come from the log, as they do unless the transaction created it.
-    fn is_shared(&self, id: SequenceId) -> bool {
-        self.shared.stored.sequence(id).is_some()
+    /// Whether a sequence's draws come from the log, as they do unless the transaction created or restarted it.
+    pub fn is_shared(&self, id: SequenceId) -> bool {
+        let own = self.catalog.sequence(id);
+        self.shared
+            .stored
+            .sequence(id)
+            .is_some_and(|it| own.is_none_or(|own| own.restart == it.restart))
             || self.shared.stock.lock().dropped.contains_key(&id)
     }
 
@@ -244,9 +252,9 @@ impl Scope {
     fn next_random(&self) -> u64 {
         let new = self.shared.snapshot.random();
         let taped = |tape: &mut Tape| {
-            let replayed = tape.replay(None, 1).first().copied();
+            let replayed = tape.replay(None, 1).first().and_then(|it| it.map(i64::cast_unsigned));
             if replayed.is_none() {
-                tape.record(None, &[new]);
+                tape.record(None, &[Some(new.cast_signed())]);
             }
             replayed
         };
@@ -284,22 +292,31 @@ impl Effects for Scope {
         let sequence = self.catalog.sequence(id).or(stock.dropped.get(&id)).ok_or_else(|| {
             Error::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped")
         })?;
-        let draw = if is_shared {
+        let (draw, private) = if is_shared {
+            // Others go on drawing by the old increment until the transaction commits.
+            if self.shared.stored.sequence(id).is_some_and(|it| it.increment != sequence.increment)
+            {
+                let what =
+                    "nextval in the transaction that changes the increment, without RESTART,";
+                return Err(Error::unsupported(what));
+            }
             let draw = stock.draws.get_mut(&id).and_then(VecDeque::pop_front);
-            draw.ok_or_else(|| Error::unsupported("nextval in this part of a statement"))?
+            (draw.ok_or_else(|| Error::unsupported("nextval in this part of a statement"))?, None)
         } else {
-            let count = stock.private.entry(id).or_default();
-            *count += 1;
-            *count - 1
+            let state =
+                stock.private.entry((id, sequence.restart)).or_insert(sequence.first_state());
+            let before = std::mem::replace(state, sequence.advanced(*state, 1));
+            (sequence.value(before, 0), Some((sequence.restart, before)))
         };
-        let value = value_of(sequence, draw)?;
+        let value = draw.filter(|value| (sequence.min..=sequence.max).contains(value));
+        let value = value.ok_or_else(|| sequence.exhausted())?;
         let mut latest = self.last_values.0.lock();
         let before = latest.values.insert(id, value);
         if before.is_none() {
             latest.values.retain(|&id, _| self.catalog.sequence(id).is_some());
         }
         let (before, session) = ((before, latest.sequence.replace(id)), self.last_values.clone());
-        self.shared.note(stock, Taken::Draw { id, draw, is_shared, session, before });
+        self.shared.note(stock, Taken::Draw { id, value, private, session, before });
         Ok(value)
     }
 
@@ -317,14 +334,4 @@ impl Effects for Scope {
             )
         })
     }
-}
-
-fn value_of(sequence: &Sequence, draw: u64) -> Result<i64> {
-    let Sequence { name, start, increment, min, max, .. } = sequence;
-    let value = i128::from(*start) + i128::from(*increment) * i128::from(draw);
-    i64::try_from(value).ok().filter(|value| (min..=max).contains(&value)).ok_or_else(|| {
-        let (end, limit) = if *increment > 0 { ("maximum", max) } else { ("minimum", min) };
-        let message = format!("nextval: reached {end} value of sequence \"{name}\" ({limit})");
-        Error::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
-    })
 }

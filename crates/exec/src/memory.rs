@@ -38,7 +38,7 @@ type SystemRows = fn(&weir_plan::SystemRead, &Catalog) -> Vec<Row>;
 
 #[derive(Default)]
 struct Counters {
-    drawn: Mutex<BTreeMap<SequenceId, u64>>,
+    drawn: Mutex<BTreeMap<SequenceId, weir_plan::SequenceState>>,
     random: AtomicU64,
     requests: AtomicUsize,
     rows_read: AtomicUsize,
@@ -55,6 +55,11 @@ impl MemorySnapshot {
         if !Arc::ptr_eq(&self.catalog, &catalog) {
             (self.catalog, self.sorted) = (catalog, Arc::default());
         }
+    }
+
+    /// Sets the state of a sequence.
+    pub fn restart(&self, sequence: SequenceId, state: weir_plan::SequenceState) {
+        self.shared.drawn.lock().insert(sequence, state);
     }
 
     /// A transaction on the present rows, with all the memory that it wants.
@@ -219,11 +224,12 @@ impl Snapshot for MemorySnapshot {
         Ok(self.system_rows.map_or_else(Vec::new, |rows| rows(table, catalog)))
     }
 
-    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
+    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<Option<i64>>> {
         let mut drawn = self.shared.drawn.lock();
-        let next = drawn.entry(sequence).or_default();
-        *next += count as u64;
-        Ok((*next - count as u64..*next).collect())
+        let sequence = self.catalog.sequence(sequence).expect("it is older than the transaction");
+        let state = drawn.entry(sequence.id).or_insert(sequence.first_state());
+        let before = std::mem::replace(state, sequence.advanced(*state, count as u64));
+        Ok((0..count as u64).map(|nth| sequence.value(before, nth)).collect())
     }
 
     fn clock(&self) -> i64 {

@@ -41,8 +41,8 @@ pub trait Snapshot: Send + Sync {
         Err(Error::unsupported("a system table in this place"))
     }
 
-    /// `count` draws of a sequence, numbered from zero, that nobody else ever gets.
-    async fn draw(&self, _sequence: SequenceId, _count: usize) -> Result<Vec<u64>> {
+    /// The next `count` values of a sequence. Those after its last are `None`.
+    async fn draw(&self, _sequence: SequenceId, _count: usize) -> Result<Vec<Option<i64>>> {
         Err(Error::unsupported("nextval in this place"))
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use weir_expr::Context;
-use weir_plan::{Amendment, Catalog, Query, Read};
+use weir_plan::{Amendment, Catalog, Query, Read, Sequence, SequenceState};
 use weir_types::{Change, Lease, Result, Row, SequenceId, TableId, Value};
 
 use crate::deferral::{Modes, Suspects};
@@ -282,24 +282,24 @@ impl Transaction {
         self.scope.last_values = session.clone();
     }
 
-    /// Makes `next` the next draw of a sequence, if the transaction created it, and says whether it did.
-    pub fn restart_private(&self, sequence: SequenceId, next: u64) -> bool {
-        let is_private = self.scope.shared.stored.sequence(sequence).is_none();
+    /// Sets the state of a sequence, if the transaction created or restarted it, and says whether it did.
+    pub fn restart_private(&self, sequence: &Sequence, state: SequenceState) -> bool {
+        let is_private = !self.scope.is_shared(sequence.id);
         let mut stock = self.scope.shared.stock.lock();
-        stock.draws.remove(&sequence);
+        stock.draws.remove(&sequence.id);
         if is_private {
-            stock.private.insert(sequence, next);
+            stock.private.insert((sequence.id, sequence.restart), state);
         }
         is_private
     }
 
-    /// How many draws were made from each sequence that the transaction itself created.
-    pub fn private_draws(&self) -> Vec<(SequenceId, u64)> {
-        let stock = self.scope.shared.stock.lock();
-        let draws = stock.private.iter().map(|(&id, &count)| (id, count));
-        draws
-            .filter(|&(id, count)| count > 0 && self.scope.catalog.sequence(id).is_some())
-            .collect()
+    /// The state of each sequence that the transaction itself has created or restarted, and then used.
+    pub fn private_draws(&self) -> Vec<(SequenceId, SequenceState)> {
+        let (stock, catalog) = (self.scope.shared.stock.lock(), &self.scope.catalog);
+        let current = stock.private.iter().filter(|((id, restart), _)| {
+            catalog.sequence(*id).is_some_and(|it| it.restart == *restart)
+        });
+        current.map(|(&(id, _), &state)| (id, state)).collect()
     }
 
     /// Takes every row of `table` to have been read.

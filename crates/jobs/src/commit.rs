@@ -509,8 +509,8 @@ async fn submission_of(
 ) -> Result<Submission> {
     let mut submission = transaction.prepare(own).await?;
     let draws = transaction.transaction().private_draws().into_iter();
-    let reserve = |(sequence, to)| Command::Reserve { sequence, from: 0, to };
-    submission.commands.extend(draws.map(reserve));
+    let restart = |(sequence, state)| Command::Restart { sequence, state };
+    submission.commands.extend(draws.map(restart));
     Ok(submission)
 }
 

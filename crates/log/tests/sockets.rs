@@ -61,6 +61,8 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         foreign_keys: vec![],
         comment: None,
         derivation: None,
+        options: vec![],
+        is_shadow: false,
     };
     let (name, columns) = ("t_pkey".into(), vec![0]);
     let primary = Index {

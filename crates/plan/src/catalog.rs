@@ -139,13 +139,18 @@ impl Object {
     /// Whether SQL knows it by its name.
     fn is_visible(&self) -> bool {
         match self {
-            Object::Table(table) => table.derivation.is_none(),
+            Object::Table(table) => table.is_visible(),
             Object::Index(index) => index.ready,
             Object::View(_) | Object::Sequence(_) | Object::Enum(_) => true,
         }
     }
 
     fn greatest_id(&self) -> u32 {
+        if let Object::Sequence(sequence) = self
+            && let Some(restart) = sequence.restart
+        {
+            return restart.id.max(sequence.id.0);
+        }
         let readers = if let Object::View(view) = self { &view.readers[..] } else { &[] };
         readers.iter().map(|reader| reader.id.0).fold(self.id().oid(), u32::max)
     }
@@ -389,7 +394,7 @@ impl Catalog {
 
     /// Every table that SQL knows of, oldest first.
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.all_tables().filter(|table| table.derivation.is_none())
+        self.all_tables().filter(|table| table.is_visible())
     }
 
     /// Every stored table, oldest first.

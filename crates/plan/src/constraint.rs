@@ -1,7 +1,7 @@
 //! Constraints, apart from the catalog that declares them.
 //!
-//! A catalog holds only constraints that are true of all its rows. One that is still being checked
-//! is a value of this type in its migration, where no statement can see it.
+//! A catalog's constraints are true of all its rows, unless they are `NOT VALID`. One that is still
+//! being checked is a value of this type in its migration, where no statement can see it.
 
 use std::sync::Arc;
 
@@ -44,7 +44,7 @@ impl Constraint {
         let mut added = Vec::new();
         for table in after.tables() {
             let Some(old) = before.table(table.id) else {
-                let keys = table.foreign_keys.iter();
+                let keys = table.foreign_keys.iter().filter(|key| !key.not_valid);
                 let keys = keys.map(|key| Constraint::ForeignKey(table.id, key.clone()));
                 added.extend(
                     keys.filter(|key| key.tables(after).any(|t| before.table(t).is_some())),
@@ -62,12 +62,15 @@ impl Constraint {
         added
     }
 
-    fn of(table: &Table, catalog: &Catalog) -> Vec<Constraint> {
+    /// Those that hold of all the rows of `table`.
+    pub fn of(table: &Table, catalog: &Catalog) -> Vec<Constraint> {
         let columns = (0..table.columns.len()).filter(|&column| table.columns[column].not_null);
         let unique = catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
+        let checks = table.checks.iter().filter(|check| !check.not_valid);
+        let keys = table.foreign_keys.iter().filter(|key| !key.not_valid);
         (columns.map(|column| Constraint::NotNull(table.id, column)))
-            .chain(table.checks.iter().map(|check| Constraint::Check(table.id, check.clone())))
-            .chain(table.foreign_keys.iter().map(|k| Constraint::ForeignKey(table.id, k.clone())))
+            .chain(checks.map(|check| Constraint::Check(table.id, check.clone())))
+            .chain(keys.map(|k| Constraint::ForeignKey(table.id, k.clone())))
             .chain(unique.cloned().map(Constraint::Unique))
             .collect()
     }

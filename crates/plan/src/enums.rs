@@ -21,9 +21,10 @@ impl Object {
     pub fn enums(&self) -> BTreeSet<EnumId> {
         let (types, definitions): (Vec<&Type>, Vec<&Definition>) = match self {
             Object::Table(table) => {
-                let columns = || table.visible_columns().map(|(_, column)| column);
+                let columns = || table.columns.iter().filter(|column| !column.is_vacant());
                 let defaults = columns().filter_map(|column| column.default_definition.as_ref());
-                let checks = table.checks.iter().map(|check| &check.definition);
+                let generated = columns().flat_map(|it| &it.generated).map(|it| &it.definition);
+                let checks = table.checks.iter().map(|check| &check.definition).chain(generated);
                 (columns().map(|column| &column.ty).collect(), defaults.chain(checks).collect())
             }
             Object::Index(index) => {

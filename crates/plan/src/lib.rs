@@ -7,9 +7,11 @@ mod amendment;
 mod barrier;
 mod catalog;
 mod changes;
+mod column;
 mod constraint;
 mod display;
 mod enums;
+mod fill;
 mod learned;
 mod lookup;
 mod namespace;
@@ -21,6 +23,7 @@ mod recursion;
 mod relations;
 mod role;
 mod row_lock;
+mod sequence;
 mod shared_map;
 mod stored;
 mod table_function;
@@ -30,15 +33,17 @@ mod write;
 pub use amendment::{Amendment, Revision};
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, SystemRead, is_system_table};
 pub use changes::{ChangedRows, Changes};
+pub use column::{Column, Generated, Identity};
 pub use constraint::{Constraint, Requirement};
+pub use fill::{Fill, FillSource};
 pub use learned::LearnedRead;
 pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
 };
 pub use namespace::{Belonging, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers};
 pub use object::{
-    Check, Column, Definition, ForeignKey, Identity, Index, IndexClauses, Names, Partial, Reader,
-    ReferentialAction, Sequence, Table, Timing, View,
+    Check, Definition, ForeignKey, Index, IndexClauses, Names, Partial, Reader, ReferentialAction,
+    Table, Timing, View,
 };
 pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
@@ -47,6 +52,7 @@ pub use recursion::Recursion;
 pub use relations::{LockMode, Relations};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
+pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
 pub use stored::{
     Advice, Corrections, Derivation, Derived, Edge, Fact, Groups, Part, Question, Staleness,

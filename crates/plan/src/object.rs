@@ -5,12 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr, SortKey};
 use weir_types::datetime::Zone;
-use weir_types::{
-    Error, IndexId, PackedRow, ReaderId, Result, Row, SequenceId, SqlState, TableId, Type, Value,
-    ViewId,
-};
+use weir_types::{IndexId, PackedRow, ReaderId, Result, Row, TableId, Value, ViewId};
 
-use crate::{Belonging, Derivation, LearnedRead, ObjectId, Query};
+use crate::{Belonging, Column, Derivation, LearnedRead, ObjectId, Query};
 
 /// A table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +21,7 @@ pub struct Table {
     pub belongs: Belonging,
     /// Its columns. Published ones only ever append, so a column's number is its identity.
     pub columns: Vec<Column>,
-    /// The index that is its primary key.
+    /// The index that identifies its rows: its primary key, or else one on its [row id](Column::row_id).
     pub primary: IndexId,
     /// What must not be false of any row.
     pub checks: Vec<Check>,
@@ -34,9 +31,67 @@ pub struct Table {
     pub comment: Option<String>,
     /// How its rows follow from other tables', if it is a stored table. SQL cannot see such a table.
     pub derivation: Option<Arc<Derivation>>,
+    /// Its storage parameters, as `name=value`. They tune PostgreSQL's heap, and are kept only for the system catalogs.
+    #[serde(default)]
+    pub options: Vec<String>,
+    /// Whether it is still being [filled](crate::Fill). SQL cannot see such a table either.
+    #[serde(default)]
+    pub is_shadow: bool,
 }
 
 impl Table {
+    /// A table with no constraints.
+    pub fn new(
+        id: TableId,
+        name: impl Into<String>,
+        columns: Vec<Column>,
+        primary: IndexId,
+    ) -> Table {
+        let (checks, foreign_keys, comment, derivation, options, is_shadow) = Default::default();
+        let name = name.into();
+        Table {
+            id,
+            name,
+            belongs: Belonging::default(),
+            columns,
+            primary,
+            checks,
+            foreign_keys,
+            comment,
+            derivation,
+            options,
+            is_shadow,
+        }
+    }
+
+    /// Whether SQL knows of it.
+    pub fn is_visible(&self) -> bool {
+        self.derivation.is_none() && !self.is_shadow
+    }
+
+    /// The number of its [row id](Column::row_id), which it has if it has no primary key.
+    pub fn row_id(&self) -> Option<usize> {
+        self.columns.iter().position(Column::is_row_id)
+    }
+
+    /// Its generated columns, hidden or not, each with its expression.
+    pub fn generated_columns(&self) -> impl Iterator<Item = (usize, &Expr)> {
+        let columns = self.columns.iter().enumerate();
+        columns.filter_map(|(number, column)| Some((number, &column.generated.as_ref()?.expr)))
+    }
+
+    /// The hidden column that holds `expr` for an index.
+    pub fn column_holding(&self, expr: &Expr) -> Option<usize> {
+        let holds = |&(number, held): &(usize, &Expr)| self.columns[number].hidden && held == expr;
+        self.generated_columns().find(holds).map(|(number, _)| number)
+    }
+
+    /// PostgreSQL's number for a column. Hidden columns are not counted, and have zero.
+    pub fn attnum(&self, column: usize) -> i64 {
+        let shown = self.columns[..=column].iter().filter(|column| !column.hidden);
+        if self.columns[column].hidden { 0 } else { shown.count() as i64 }
+    }
+
     /// A packed row of the table, with a value for every column that it now has.
     pub fn unpack(&self, row: &[u8]) -> Row {
         let mut values = PackedRow::values_of(row);
@@ -66,103 +121,6 @@ impl Table {
     }
 }
 
-/// A column of a table.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Column {
-    /// Its name.
-    pub name: String,
-    /// Its type.
-    pub ty: Type,
-    /// For `timestamp(p)` and its kin, the digits after the point that a value is rounded to.
-    pub precision: Option<u8>,
-    /// Whether NULL is refused.
-    pub not_null: bool,
-    /// What an `INSERT` that omits it writes, already of type `ty`. None means NULL.
-    pub default: Option<Expr>,
-    /// How `default` was written, unless Weir made it for a serial or identity column.
-    pub default_definition: Option<Definition>,
-    /// Whether it is an identity column, whose `default` draws from a sequence.
-    pub identity: Option<Identity>,
-    /// Its value in rows written before it was added.
-    pub missing: Value,
-    /// Whether it has been dropped, and only holds its place.
-    pub dropped: bool,
-    /// What `COMMENT ON` said of it.
-    pub comment: Option<String>,
-}
-
-impl Column {
-    /// A nullable column with no default.
-    pub fn new(name: impl Into<String>, ty: Type) -> Column {
-        Column {
-            name: name.into(),
-            ty,
-            not_null: false,
-            default: None,
-            default_definition: None,
-            identity: None,
-            missing: Value::Null,
-            dropped: false,
-            precision: None,
-            comment: None,
-        }
-    }
-
-    /// Whether a writer fills the two in the same way.
-    pub fn is_filled_like(&self, other: &Column) -> bool {
-        (&self.name, &self.ty, &self.default, self.dropped)
-            == (&other.name, &other.ty, &other.default, other.dropped)
-    }
-
-    /// Sets or removes its default.
-    pub fn set_default(&mut self, default: Option<(Expr, Definition)>) {
-        (self.default, self.default_definition) = default.unzip();
-    }
-
-    /// `value`, which is of its type, as it is to be stored.
-    pub fn rounded(&self, value: Expr) -> Expr {
-        match self.precision {
-            Some(digits) => value.rounded_time(digits),
-            None => value,
-        }
-    }
-
-    /// What was given to [`Column::rounded`].
-    pub fn unrounded<'a>(&self, value: &'a Expr) -> &'a Expr {
-        value
-            .children()
-            .next()
-            .filter(|&given| self.rounded(given.clone()) == *value)
-            .unwrap_or(value)
-    }
-
-    /// What holds its place once it is dropped. Old rows still read the same.
-    pub fn placeholder(&self) -> Column {
-        Column { missing: self.missing.clone(), dropped: true, ..Column::new("", self.ty.clone()) }
-    }
-
-    /// What holds its place until it is published, or until another takes it. The name tells this from
-    /// a [placeholder](Self::placeholder), beneath which rows may still have the values that they were given.
-    pub fn unpublished(&self) -> Column {
-        // A migration may drop a column that it adds.
-        let name = if self.name.is_empty() { "?column?" } else { &self.name };
-        Column { name: name.to_owned(), ..self.placeholder() }
-    }
-
-    fn is_unpublished(&self) -> bool {
-        self.dropped && !self.name.is_empty()
-    }
-}
-
-/// When an identity column generates its value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Identity {
-    /// Unless the statement says `OVERRIDING SYSTEM VALUE`.
-    Always,
-    /// Unless the statement gives one.
-    ByDefault,
-}
-
 /// A `CHECK` constraint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Check {
@@ -172,6 +130,9 @@ pub struct Check {
     pub expr: Expr,
     /// How that was written.
     pub definition: Definition,
+    /// Whether rows that are older than it may break it.
+    #[serde(default)]
+    pub not_valid: bool,
 }
 
 /// A `FOREIGN KEY` constraint.
@@ -193,6 +154,9 @@ pub struct ForeignKey {
     pub timing: Timing,
     /// Greater than that of every foreign key that was made before it. Keys act in this order.
     pub ordinal: u64,
+    /// Whether rows that are older than it may break it.
+    #[serde(default)]
+    pub not_valid: bool,
 }
 
 impl ForeignKey {
@@ -264,12 +228,35 @@ pub struct Index {
 pub struct IndexClauses {
     /// `USING hash`.
     pub is_hash: bool,
+    /// `USING brin`.
+    #[serde(default)]
+    pub is_brin: bool,
     /// The columns that have `DESC` or `NULLS FIRST`.
     pub orders: Vec<SortKey>,
     /// The columns that have an operator class, each with its name.
     pub classes: Vec<(usize, String)>,
     /// The columns of `INCLUDE`.
     pub included: Vec<usize>,
+    /// Its storage parameters, as `name=value`.
+    #[serde(default)]
+    pub options: Vec<String>,
+}
+
+impl IndexClauses {
+    /// The name of the access method.
+    pub fn method(&self) -> &'static str {
+        match (self.is_hash, self.is_brin) {
+            (true, _) => "hash",
+            (_, true) => "brin",
+            _ => "btree",
+        }
+    }
+
+    /// Every mention of a column.
+    pub fn columns_mut(&mut self) -> impl Iterator<Item = &mut usize> {
+        let ordered = self.orders.iter_mut().map(|order| &mut order.column);
+        ordered.chain(self.classes.iter_mut().map(|(column, _)| column)).chain(&mut self.included)
+    }
 }
 
 /// The rows that a partial index is about.
@@ -409,6 +396,11 @@ pub struct Definition {
 }
 
 impl Definition {
+    /// The text of an expression, without the query around it.
+    pub fn expression(&self) -> &str {
+        self.sql.strip_prefix("SELECT ").unwrap_or(&self.sql)
+    }
+
     /// Whether it may take a row whole, as `to_jsonb(t)` does. In 0.1, only functions with this word in their names could.
     pub fn may_take_whole_rows(&self) -> bool {
         self.takes_whole_rows || self.sql.contains("json")
@@ -464,53 +456,5 @@ impl Reader {
         let (is_thorough, is_done) = (known().next().is_some(), known().any(|k| k.is_thorough));
         (!is_done && self.learned.len() < Self::MAX_LEARNED)
             .then_some(LearnedRead { pattern, is_thorough })
-    }
-}
-
-/// A source of distinct integers. Its next value is the cluster's state, not the catalog's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sequence {
-    /// Its identity.
-    pub id: SequenceId,
-    /// Its name.
-    pub name: String,
-    /// Its schema and its owner.
-    #[serde(default)]
-    pub belongs: Belonging,
-    /// The integer type that it was declared with.
-    pub ty: Type,
-    /// Its first value.
-    pub start: i64,
-    /// The step between values, never zero.
-    pub increment: i64,
-    /// Its least value.
-    pub min: i64,
-    /// Its greatest value.
-    pub max: i64,
-    /// The serial or identity column that it is dropped along with.
-    pub owner: Option<(TableId, usize)>,
-    /// Its `CACHE`, if it was given one. Above 1, workers keep blocks of its values, which then do not rise with time.
-    pub cache: Option<i64>,
-}
-
-impl Sequence {
-    /// The draw, counted from zero, that gives `value`.
-    pub fn draw_of(&self, value: i64) -> Result<u64> {
-        let Sequence { name, min, max, .. } = self;
-        if !(min..=max).contains(&&value) {
-            let message = format!(
-                "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
-            );
-            return Err(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
-        }
-        let (distance, step) =
-            (i128::from(value) - i128::from(self.start), i128::from(self.increment));
-        let draw =
-            i64::try_from(distance / step).ok().filter(|&draw| draw >= 0 && distance % step == 0);
-        draw.map(i64::unsigned_abs).ok_or_else(|| {
-            Error::unsupported(
-                "setval to a value that the sequence would never reach from its start",
-            )
-        })
     }
 }

@@ -296,7 +296,7 @@ fn any_query() -> Arc<ViewQuery> {
     };
     if let weir_sql::Statement::Ddl(ddl) = bound("CREATE MATERIALIZED VIEW v AS SELECT 1", &catalog)
     {
-        catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().0;
+        catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().catalog;
     }
     let weir_sql::Statement::Query { query, .. } = bound("TABLE v", &catalog) else {
         unreachable!()

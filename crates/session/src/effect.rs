@@ -100,9 +100,10 @@ impl Session {
             let message = format!("permission denied for sequence {}", sequence.name);
             return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         }
-        let next = sequence.draw_of(value)?.saturating_add(is_called.into());
-        if !self.executor().is_some_and(|transaction| transaction.restart_private(id, next)) {
-            let restart = self.command(Command::Restart { sequence: id, next }).await?;
+        let state = sequence.state_at(value, is_called)?;
+        if !self.executor().is_some_and(|transaction| transaction.restart_private(sequence, state))
+        {
+            let restart = self.command(Command::Restart { sequence: id, state }).await?;
             self.worker.restart_sequence(restart).await?;
         }
         if is_called {

@@ -6,6 +6,7 @@
 
 pub mod activity;
 pub mod commit;
+mod draws;
 mod fan_out;
 pub mod follow;
 pub mod footprint;

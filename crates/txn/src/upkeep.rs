@@ -94,7 +94,7 @@ mod tests {
             "CREATE TABLE votes (id int PRIMARY KEY, at timestamptz); CREATE TABLE other (id int PRIMARY KEY);
              CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM votes WHERE at > now()",
         ) {
-            catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().0;
+            catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().catalog;
         }
         catalog.assume_built();
         let commands = |table: &str, count: u32, run: Duration| {

@@ -452,8 +452,8 @@ impl Snapshot for StoreAt {
         self.worker.system_tables().rows(&self.worker, table, &self.step, catalog).await
     }
 
-    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
-        self.worker.draw(sequence, count).await
+    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<Option<i64>>> {
+        self.worker.draw_values(sequence, count).await
     }
 
     fn clock(&self) -> i64 {

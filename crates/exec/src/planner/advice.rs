@@ -219,19 +219,8 @@ impl Planner<'_> {
         let (key, columns) = columns_of(&derivation, &self.catalog);
         let index =
             Index { unique: true, implicit: true, ..Index::new(primary, id, (0..key).collect()) };
-        let (checks, foreign_keys, comment) = Default::default();
         let (name, derivation) = (format!("stored_{}", id.0), Some(Arc::new(derivation)));
-        let table = Table {
-            id,
-            name,
-            belongs: Default::default(),
-            columns,
-            primary,
-            checks,
-            foreign_keys,
-            comment,
-            derivation,
-        };
+        let table = Table { derivation, ..Table::new(id, name, columns, primary) };
         self.make(Object::Table(Arc::new(table)));
         self.make(Object::Index(Arc::new(index)));
         Some(id)

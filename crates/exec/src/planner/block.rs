@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
-use weir_plan::{JoinKind, Plan};
+use weir_plan::{Catalog, JoinKind, Plan};
 use weir_types::{Error, HashSet, Result, SqlState};
 
 use super::check_constants;
@@ -65,7 +65,8 @@ pub(super) struct Class {
 
 /// What is above an operator that is being flattened.
 #[derive(Clone, Copy)]
-struct Above {
+struct Above<'c> {
+    catalog: &'c Catalog,
     has_join: bool,
     /// By how much writing projections into it has made an expression grow.
     growth: usize,
@@ -73,8 +74,13 @@ struct Above {
 
 impl<'p> Block<'p> {
     /// The block for the rows of `plan` that pass `tests`, unless it is a projection that must stay as it is.
-    pub fn of(plan: &'p Plan, tests: &[Expr], order: &[SortKey]) -> Result<Option<Block<'p>>> {
-        let (mut block, above) = (Block::default(), Above { has_join: false, growth: 1 });
+    pub fn of(
+        plan: &'p Plan,
+        tests: &[Expr],
+        order: &[SortKey],
+        catalog: &Catalog,
+    ) -> Result<Option<Block<'p>>> {
+        let (mut block, above) = (Block::default(), Above { catalog, has_join: false, growth: 1 });
         let (outputs, scope) = match plan {
             Plan::Project { input, exprs } => {
                 let is_large = |column: usize| nodes(&exprs[column]) > MAX_INLINED_NODES;
@@ -89,9 +95,16 @@ impl<'p> Block<'p> {
             _ => block.flatten(plan, above)?,
         };
         for test in tests {
-            block.add_test(test.substitute(&outputs), scope, None)?;
+            block.add_test(
+                block.with_held(test.substitute(&outputs), None, catalog),
+                scope,
+                None,
+            )?;
         }
-        block.order = order.iter().map(|&key| (outputs[key.column].clone(), key)).collect();
+        block.order = order
+            .iter()
+            .map(|&key| (block.with_held(outputs[key.column].clone(), None, catalog), key))
+            .collect();
         block.outputs = outputs;
         block.settle();
         Ok(Some(block))
@@ -102,7 +115,8 @@ impl<'p> Block<'p> {
         match plan {
             Plan::Filter { input, predicate } if !(above.has_join && predicate.is_volatile()) => {
                 let (columns, scope) = self.flatten(input, above)?;
-                self.add_test(predicate.substitute(&columns), scope, None)?;
+                let predicate = self.with_held(predicate.substitute(&columns), None, above.catalog);
+                self.add_test(predicate, scope, None)?;
                 return Ok((columns, scope));
             }
             Plan::Project { input, exprs } => {
@@ -129,11 +143,13 @@ impl<'p> Block<'p> {
                 let (scope, width) = (of_left | of_right, columns.len());
                 for key in on {
                     let (a, b) = (columns[key.left].clone(), others[key.right].clone());
-                    self.add_test(equality(a, b, key.null_safe), scope, owner)?;
+                    let test = self.with_held(equality(a, b, key.null_safe), owner, above.catalog);
+                    self.add_test(test, scope, owner)?;
                 }
                 columns.append(&mut others);
                 if let Some(residual) = residual {
-                    self.add_test(residual.substitute(&columns), scope, owner)?;
+                    let test = self.with_held(residual.substitute(&columns), owner, above.catalog);
+                    self.add_test(test, scope, owner)?;
                 }
                 columns.truncate(if kind.keeps_right() { columns.len() } else { width });
                 return Ok((columns, scope));

@@ -15,6 +15,7 @@ mod aggregate;
 mod block;
 mod estimate;
 mod facts;
+mod indexed;
 mod join;
 mod narrow;
 mod pages;
@@ -162,7 +163,7 @@ impl<'a> Planner<'a> {
     /// The rows of `plan` that pass `tests`, none of which can fail.
     fn plan(&mut self, plan: &Plan, tests: Vec<Expr>, want: &Want) -> Result<Planned> {
         fuel::foresee(PLANNED_OPERATOR_FUEL)?;
-        match Block::of(plan, &tests, &want.order)? {
+        match Block::of(plan, &tests, &want.order, &self.catalog)? {
             Some(mut block) => {
                 let (gates, width) = (block.take_constant_tests(), block.outputs.len());
                 if gates.iter().any(facts::is_never_true) {

@@ -309,7 +309,9 @@ impl Writer<'_> {
         };
         let mut changed = row.to_vec();
         key.columns.iter().zip(values.iter()).for_each(|(&c, value)| changed[c] = value.clone());
-        Ok(Edit::new(child, Some(row), changed.into()))
+        let mut changed = changed.into();
+        self.generate(child, std::slice::from_mut(&mut changed), 0).await?;
+        Ok(Edit::new(child, Some(row), changed))
     }
 
     /// Fetches every key that `effects` will look for.

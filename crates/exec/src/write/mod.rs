@@ -1,7 +1,9 @@
 //! Write statements. Each reads all of its source, and only then changes rows.
 
 mod amend;
+mod fill;
 mod foreign;
+mod generate;
 mod referrers;
 mod writer;
 
@@ -27,6 +29,7 @@ impl Writer<'_> {
         self.transaction.scope.keep_sequences(&copy.sequences);
         let mut rows = self.compute(&copy.row, lines).await?;
         rows.iter_mut().for_each(|row| fit(row, &copy.bound, table));
+        self.generate(table, &mut rows, 0).await?;
         Ok(rows)
     }
 }
@@ -37,6 +40,7 @@ impl Transaction {
         let mut writer = Writer::new(self, context);
         let table = writer.table(insert.table)?;
         let mut rows = writer.read_source(&insert.source).await?;
+        writer.generate(&table, &mut rows, 0).await?;
         let (width, mut extras) = (table.columns.len(), Vec::new());
         if insert.source.width() > width {
             extras = rows.clone();
@@ -112,7 +116,9 @@ impl Transaction {
         let table = writer.table(update.table)?;
         let scope = &writer.transaction.scope;
         let candidate = Candidate::cheap(|| Candidate::update(scope, &table, update, context));
-        let (rows, width) = (writer.targets(&table, &update.source).await?, table.columns.len());
+        let (mut rows, width) =
+            (writer.targets(&table, &update.source).await?, table.columns.len());
+        writer.generate(&table, &mut rows, width).await?;
         let edit =
             |row: &Row| Edit::new(&table, Some(row[..width].into()), row[width..][..width].into());
         writer.apply(&table, rows.iter().map(edit).collect()).await?;
@@ -259,8 +265,9 @@ impl Writer<'_> {
                         continue;
                     }
                     scope.stock(exprs, 1).await?;
-                    let (new, _) =
+                    let (mut new, _) =
                         shared.compute(|| weir_expr::evaluate(exprs, &both, &context)).await?;
+                    self.generate(table, std::slice::from_mut(&mut new), 0).await?;
                     Edit::new(table, Some(old), new)
                 }
             };

@@ -33,10 +33,10 @@ impl Edit {
     /// A column that SQL cannot see may be one that a migration is adding, so it keeps the value
     /// that every other row has.
     pub fn new(table: &Table, old: Option<Row>, mut new: Row) -> Edit {
-        if table.columns.iter().any(|column| column.dropped && !column.missing.is_null()) {
+        if table.columns.iter().any(|column| column.is_vacant() && !column.missing.is_null()) {
             let values = table.columns.iter().zip(new.iter());
             new = values
-                .map(|(c, value)| if c.dropped { &c.missing } else { value })
+                .map(|(c, value)| if c.is_vacant() { &c.missing } else { value })
                 .cloned()
                 .collect();
         }
@@ -137,7 +137,11 @@ impl<'a> Writer<'a> {
         let unique = || catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
         let id = |row: &Row| (table.id, row.key(&primary.columns));
         let leaves = |edit: &Edit| {
-            unique().try_fold(false, |left, index| if left { Ok(true) } else { edit.leaves(index) })
+            // The index on a row id is not among those that are kept unique.
+            unique().try_fold(
+                edit.new.is_none(),
+                |left, index| if left { Ok(true) } else { edit.leaves(index) },
+            )
         };
         let overlay = &self.transaction.scope.overlay;
         if overlay.touches(table.id) {

@@ -57,7 +57,7 @@ impl Open {
         match statement {
             Statement::Ddl(ddl) => {
                 let before = self.catalog.clone();
-                self.catalog = Arc::new(ddl.apply(&before, 0, advise)?.0);
+                self.catalog = Arc::new(ddl.apply(&before, 0, advise)?.catalog);
                 self.transaction.set_catalog(self.catalog.clone());
                 for constraint in Constraint::added(&before, &self.catalog) {
                     block_on(self.transaction.verify(&constraint, 0))?;
@@ -151,8 +151,8 @@ impl Database {
             Arc::make_mut(&mut catalog).apply(&unused);
         }
         self.snapshot.set_catalog(catalog);
-        for (sequence, count) in transaction.private_draws() {
-            block_on(weir_exec::Snapshot::draw(&self.snapshot, sequence, count as usize)).unwrap();
+        for (sequence, state) in transaction.private_draws() {
+            self.snapshot.restart(sequence, state);
         }
         block_on(self.snapshot.commit(&transaction, &transaction.finish().1)).unwrap();
         if !self.defers_builds {

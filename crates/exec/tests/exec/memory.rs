@@ -84,7 +84,7 @@ impl Snapshot for Watched {
         Ok(())
     }
 
-    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
+    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<Option<i64>>> {
         self.snapshot.draw(sequence, count).await
     }
 

@@ -43,7 +43,7 @@ impl Snapshot for Unfilled {
         Ok(pages)
     }
 
-    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
+    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<Option<i64>>> {
         self.0.draw(sequence, count).await
     }
 

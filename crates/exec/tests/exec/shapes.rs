@@ -56,7 +56,7 @@ impl goldenscript::Runner for Sites {
         let query = match bind(sql, &catalog)? {
             Statement::Query { query, .. } => query,
             Statement::Ddl(ddl) => {
-                for notice in ddl.apply(&catalog, 0, weir_exec::advise)?.1 {
+                for notice in ddl.apply(&catalog, 0, weir_exec::advise)?.notices {
                     writeln!(out, "NOTICE: {}", notice.message)?;
                 }
                 self.0.iter_mut().try_for_each(|site| site.run(sql).map(drop))?;

@@ -145,15 +145,9 @@ fn a_view_is_never_bound_again_to_a_column_that_has_taken_a_name_over() {
 fn what_cannot_be_done_is_refused() {
     let mut database = tallies();
     for (sql, code) in [
-        ("CREATE TABLE t (a int)", "0A000"),
         ("CREATE TEMP TABLE t (a int PRIMARY KEY)", "0A000"),
         ("CREATE TABLE t (a int PRIMARY KEY, b int UNIQUE DEFERRABLE)", "0A000"),
-        ("CREATE TABLE t AS SELECT 1", "0A000"),
-        ("CREATE INDEX ON votes (abs(story))", "0A000"),
         ("CREATE UNIQUE INDEX ON tally (story)", "0A000"),
-        ("ALTER TABLE votes ADD id serial", "0A000"),
-        ("ALTER TABLE votes ALTER weight TYPE smallint", "0A000"),
-        ("ALTER TABLE votes DROP voter", "0A000"),
         ("CREATE MATERIALIZED VIEW v WITH (key = 'nothing') AS SELECT 1", "42703"),
         ("CREATE MATERIALIZED VIEW v WITH (fillfactor = 10) AS SELECT 1", "22023"),
         ("CREATE OR REPLACE MATERIALIZED VIEW tally AS SELECT * FROM best", "42P17"),

@@ -32,7 +32,7 @@ impl Build {
         );
         let mut catalog = Catalog::default();
         for ddl in statements(&script) {
-            catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().0;
+            catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().catalog;
         }
         let votes = catalog.table_named(weir_plan::NamespaceId::PUBLIC, "votes").unwrap().id;
         let counts = catalog.derived_from(votes)[0];

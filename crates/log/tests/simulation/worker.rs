@@ -186,6 +186,8 @@ fn schema() -> Vec<Edit> {
     let table = Table {
         comment: None,
         derivation: None,
+        options: vec![],
+        is_shadow: false,
         id: TABLE,
         name: "counters".into(),
         belongs: Default::default(),

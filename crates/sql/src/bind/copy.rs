@@ -30,7 +30,12 @@ impl Binder<'_> {
             (_, Some(NodeEnum::SelectStmt(select))) => self.query(select)?,
             (Some(relation), _) => {
                 let source = self.named_item(relation)?;
-                let names = ast::names(&copy.attlist)?;
+                let mut names = ast::names(&copy.attlist)?;
+                if let weir_plan::Plan::Table { id, .. } = source.plan
+                    && let Some(table) = self.catalog.table(id)
+                {
+                    names = copied_columns(table, names)?;
+                }
                 let columns = self.within(source.scope, |binder| match names.is_empty() {
                     true => binder.star(&[]),
                     false => names.iter().map(|&n| Ok((n.into(), binder.column(&[n])?))).collect(),
@@ -51,7 +56,8 @@ impl Binder<'_> {
     fn copy_in(&mut self, copy: &CopyStmt) -> Result<CopyIn> {
         let table = self.target(copy.relation.as_ref(), Some(Privilege::Insert))?;
         let (mut row, mut fields) = (self.defaults(table)?, Vec::new());
-        let listed = self.listed_columns(table, &ast::names(&copy.attlist)?)?;
+        let listed =
+            self.listed_columns(table, &copied_columns(table, ast::names(&copy.attlist)?)?)?;
         self.need_first(ObjectId::Table(table.id), Privilege::Insert);
         for number in listed {
             let column = &table.columns[number];
@@ -78,6 +84,21 @@ impl Binder<'_> {
         }
         sequences
     }
+}
+
+/// The columns that are `listed`, or if none is, all of `table` that are not generated.
+fn copied_columns<'a>(table: &'a weir_plan::Table, listed: Vec<&'a str>) -> Result<Vec<&'a str>> {
+    let mut all = Vec::new();
+    for (_, weir_plan::Column { name, generated, .. }) in table.visible_columns() {
+        match generated {
+            None => all.push(name.as_str()),
+            Some(_) if listed.contains(&name.as_str()) => {
+                bail!(INVALID_COLUMN_REFERENCE, "column \"{name}\" is a generated column")
+            }
+            Some(_) => {}
+        }
+    }
+    Ok(if listed.is_empty() { all } else { listed })
 }
 
 fn format(copy: &CopyStmt, fields: &[OutputColumn]) -> Result<CopyFormat> {

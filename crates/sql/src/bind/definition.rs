@@ -76,7 +76,7 @@ pub(crate) fn predicate(
         .define(text, |binder, node| {
             binder.row_condition(node, table, "WHERE", "index predicates")
         })?;
-    if condition.uses_now() || condition.is_volatile() || definition.uses_zone {
+    if !super::computed::is_immutable(&condition, &definition) {
         bail!(INVALID_OBJECT_DEFINITION, "functions in index predicate must be marked IMMUTABLE");
     }
     Ok((condition, definition))
@@ -481,7 +481,7 @@ fn write(node: &Node) -> Result<String> {
 }
 
 /// An expression, whether it is new or has been through [`write`].
-fn expression(node: &Node) -> Result<&Node> {
+pub(super) fn expression(node: &Node) -> Result<&Node> {
     let NodeEnum::SelectStmt(select) = ast::node(node)? else { return Ok(node) };
     let target = select.target_list.first().ok_or_else(ast::malformed)?;
     ast::required(&cast!(target, ResTarget).val)

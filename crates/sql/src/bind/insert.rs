@@ -41,13 +41,20 @@ impl Destination<'_> {
 
     /// Puts a value that the statement gave into `row`, as the column's identity allows.
     fn set(&self, row: &mut [Expr], column: usize, value: Expr) -> Result<()> {
-        let Column { name, identity, .. } = &self.table.columns[column];
+        let Column { name, identity, generated, .. } = &self.table.columns[column];
+        let refusal = || {
+            let message = format!("cannot insert a non-DEFAULT value into column \"{name}\"");
+            Error::new(SqlState::GENERATED_ALWAYS, message)
+        };
         match (identity, self.overriding) {
+            _ if generated.is_some() => {
+                return Err(
+                    refusal().with_detail(format!("Column \"{name}\" is a generated column."))
+                );
+            }
             (Some(_), OverridingKind::OverridingUserValue) => {}
             (Some(Identity::Always), OverridingKind::OverridingNotSet) => {
-                let message = format!("cannot insert a non-DEFAULT value into column \"{name}\"");
-                return Err(Error::new(SqlState::GENERATED_ALWAYS, message)
-                    .with_hint("Use OVERRIDING SYSTEM VALUE to override."));
+                return Err(refusal().with_hint("Use OVERRIDING SYSTEM VALUE to override."));
             }
             _ => row[column] = value,
         }
@@ -232,19 +239,26 @@ impl Binder<'_> {
         for element in &infer.index_elems {
             let element = cast!(element, IndexElem);
             let plain = element.collation.is_empty() && element.opclass.is_empty();
-            refuse(element.expr.is_some() || !plain, "an expression in the target of ON CONFLICT")?;
+            refuse(!plain, "a collation or an operator class in the target of ON CONFLICT")?;
             if element.ordering() != SortByDir::SortbyDefault
                 || element.nulls_ordering() != SortByNulls::SortbyNullsDefault
             {
                 bail!(INVALID_COLUMN_REFERENCE, "ASC/DESC is not allowed in ON CONFLICT clause");
             }
+            if let Some(node) = element.expr.as_deref() {
+                self.resolver.used_zone = true;
+                let text = Text::New(node, &self.resolver.zone, &self.viewpoint.path);
+                let expr = super::computed::indexed(text, table, self.catalog)?.0.expr;
+                wanted.insert(expr.as_column().or(table.column_holding(&expr)));
+                continue;
+            }
             let Some(column) = table.column_named(&element.name) else {
                 bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name);
             };
-            wanted.insert(column);
+            wanted.insert(Some(column));
         }
         let matching = unique.filter(|index| {
-            wanted == index.columns.iter().copied().collect()
+            wanted == index.columns.iter().copied().map(Some).collect()
                 && index.predicate().is_none_or(is_implied)
         });
         let arbiters: Vec<IndexId> = matching.map(|index| index.id).collect();

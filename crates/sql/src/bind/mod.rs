@@ -3,8 +3,10 @@
 
 mod call;
 mod chain;
+pub(crate) mod computed;
 mod control;
 mod copy;
+mod create_as;
 mod deferred;
 mod definition;
 mod enums;
@@ -251,6 +253,7 @@ impl<'a> Binder<'a> {
 
     fn statement(&mut self, node: &NodeEnum, parsed: &Parsed) -> Result<Statement> {
         Ok(match node {
+            _ if let Some(create) = create_as::recognize(node) => self.create_table_as(create)?,
             NodeEnum::SelectStmt(select)
                 if let Some(call) = self.effect(select, parsed.text())? =>
             {

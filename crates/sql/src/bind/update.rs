@@ -90,7 +90,9 @@ impl Binder<'_> {
             };
             let value = match value {
                 None => self.default_of(column)?,
-                Some(_) if column.identity == Some(Identity::Always) => {
+                Some(_)
+                    if column.identity == Some(Identity::Always) || column.generated.is_some() =>
+                {
                     bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
                 }
                 Some(value) => self.assign(value, column)?,
@@ -105,7 +107,7 @@ impl Binder<'_> {
                 bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
             }
         }
-        let kept = |column: usize| match table.columns[column].dropped {
+        let kept = |column: usize| match table.columns[column].is_vacant() {
             true => Expr::NULL,
             false => Expr::Column(column),
         };

@@ -1,11 +1,11 @@
-//! `ALTER TABLE` and renaming. No change rewrites a row: one that would have to is refused.
+//! `ALTER TABLE` and renaming.
 
 use std::sync::Arc;
 
 use pg_query::protobuf::{
     AlterTableCmd, AlterTableStmt, AlterTableType, ColumnDef, DropBehavior, ObjectType, RenameStmt,
 };
-use weir_expr::Context;
+use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, Column, Edit, Index, Object, ObjectId, Sequence, Table, View};
 use weir_types::{Error, HashSet, MAX_MISSING_BYTES, Result, SqlState, TableId, Value, fuel};
 
@@ -26,17 +26,25 @@ enum Pass {
     Drop,
     ChangeType,
     AddColumn,
+    SetNotNull,
     Rest,
+    Validate,
 }
 
 impl Pass {
     fn of(command: &AlterTableCmd) -> Pass {
         use AlterTableType::*;
         match command.subtype() {
-            AtDropColumn | AtDropNotNull | AtDropConstraint => Pass::Drop,
+            AtDropColumn | AtDropNotNull | AtDropConstraint | AtDropIdentity | AtDropExpression => {
+                Pass::Drop
+            }
             AtColumnDefault if command.def.is_none() => Pass::Drop,
             AtAlterColumnType => Pass::ChangeType,
             AtAddColumn => Pass::AddColumn,
+            AtSetNotNull => Pass::SetNotNull,
+            AtValidateConstraint | AtAlterConstraint | AtClusterOn | AtReplicaIdentity => {
+                Pass::Validate
+            }
             _ => Pass::Rest,
         }
     }
@@ -45,10 +53,14 @@ impl Pass {
 impl Editor {
     pub(super) fn alter_table(&mut self, alter: &AlterTableStmt) -> Result<()> {
         let kind = kind_named(alter.objtype())?;
-        refuse(kind != "table", &format!("this form of ALTER {}", kind.to_uppercase()))?;
+        refuse(
+            !matches!(kind, "table" | "index"),
+            &format!("this form of ALTER {}", kind.to_uppercase()),
+        )?;
         let id = match self.subject(alter.relation.as_ref()) {
-            Ok(Object::Table(table)) => table.id,
-            Ok(other) => return Err(wrong_kind(other.name(), "table")),
+            Ok(Object::Table(table)) if kind == "table" => table.id,
+            Ok(Object::Index(index)) => return self.alter_index(&index, &alter.cmds),
+            Ok(other) => return Err(wrong_kind(other.name(), kind)),
             Err(missing) => return self.skip(alter.missing_ok, missing),
         };
         let mut commands = Vec::new();
@@ -57,18 +69,21 @@ impl Editor {
         }
         commands.sort_by_key(|command| Pass::of(command));
         // A constraint may name any of the new columns, and a foreign key any of the new keys.
-        let mut constraints = Vec::new();
+        let (mut constraints, original) = (Vec::new(), self.table(id));
         for command in commands {
             fuel::check_stop()?;
-            self.alter(&self.table(id), command, &mut constraints)?;
+            if Pass::of(command) == Pass::Validate {
+                self.add_constraints(id, std::mem::take(&mut constraints))?;
+            }
+            self.alter((&self.table(id), &original), command, &mut constraints)?;
         }
         self.add_constraints(id, constraints)
     }
 
-    /// Runs `command`, but for the `constraints` that it asks for.
+    /// Runs `command`, but for the `constraints` that it asks for. The statement found the table as `original`.
     fn alter<'a>(
         &mut self,
-        table: &Table,
+        (table, original): (&Table, &Table),
         command: &'a AlterTableCmd,
         constraints: &mut Vec<Declared<'a>>,
     ) -> Result<()> {
@@ -81,13 +96,20 @@ impl Editor {
                 constraints.extend(self.append(table, column, command.missing_ok)?);
             }
             AtDropColumn => match column() {
-                Ok(column) => self.drop_column(table, column, command.behavior())?,
+                Ok(column) => self.drop_column(table.id, column, command.behavior())?,
                 Err(missing) => self.skip(command.missing_ok, missing)?,
             },
             AtColumnDefault => {
                 let number = column()?;
                 let column = &table.columns[number];
                 check_not_identity(table, column)?;
+                if column.generated.is_some() {
+                    return Err(column_error(
+                        SqlState::SYNTAX_ERROR,
+                        (table, column),
+                        "is a generated column",
+                    ));
+                }
                 let bind = |node| {
                     bind::default(Text::New(node, &self.zone, &self.path), column, &self.catalog)
                 };
@@ -104,7 +126,11 @@ impl Editor {
                 }
                 self.edit_table(table.id, |table| table.columns[number].not_null = false);
             }
-            AtAlterColumnType => self.widen(table, column()?, cast!(definition()?, ColumnDef))?,
+            AtAlterColumnType => self.change_column_type(
+                (table, original),
+                column()?,
+                cast!(definition()?, ColumnDef),
+            )?,
             AtAddConstraint => {
                 constraints.push(Declared::on_table(cast!(definition()?, Constraint)));
             }
@@ -112,13 +138,25 @@ impl Editor {
                 self.give(Object::Table(self.table(table.id)), command.newowner.as_ref())?
             }
             AtDropConstraint => self.drop_constraint(table, command)?,
-            other => return Err(Error::unsupported(spelling(other))),
+            AtValidateConstraint => self.validate_constraint(table, &command.name)?,
+            AtAlterConstraint => {
+                self.alter_constraint(table, cast!(definition()?, AtalterConstraint))?
+            }
+            AtAddIdentity => {
+                self.add_identity(table, column()?, cast!(definition()?, Constraint))?
+            }
+            AtSetIdentity => {
+                self.set_identity(table, column()?, &cast!(definition()?, List).items)?
+            }
+            AtDropIdentity => self.drop_identity(table, column()?, command.missing_ok)?,
+            AtDropExpression => self.drop_expression(table, column()?, command.missing_ok)?,
+            _ => self.alter_properties(table, command)?,
         }
         Ok(())
     }
 
-    /// Adds a column to a table that may have rows. They read it as its default's present value.
-    /// Gives the column's constraints, which are yet to be added.
+    /// Adds a column to a table that may have rows. They read it as its default's present value, unless
+    /// that differs for each and they must be rewritten. Gives the column's constraints, which are yet to be added.
     fn append<'a>(
         &mut self,
         table: &Table,
@@ -131,8 +169,10 @@ impl Editor {
         // A failed migration leaves its places behind. Were they not used again, retries would use up all.
         let number = table.published_width();
         let constraints = self.add_column((table.id, number), column)?;
-        if let Some(default) = &self.table(table.id).columns[number].default {
-            refuse(default.is_volatile(), "adding a column whose default differs for each row")?;
+        let default = self.table(table.id).columns[number].default.clone();
+        if let Some(default) = default.clone().filter(Expr::is_volatile) {
+            self.rewrite_column((table.id, number), default);
+        } else if let Some(default) = default {
             let missing = default.eval(&[], &Context { now: self.now, ..Context::default() })?;
             self.edit_table(table.id, |table| table.columns[number].missing = missing);
             check_missing_values(&self.table(table.id))?;
@@ -158,12 +198,15 @@ impl Editor {
 
     pub(super) fn drop_column(
         &mut self,
-        table: &Table,
+        id: TableId,
         number: usize,
         behavior: DropBehavior,
     ) -> Result<()> {
-        let in_key = self.catalog.primary_key(table).names(number);
-        refuse(in_key, "dropping a column of the primary key")?;
+        self.drop_generated_from(&self.table(id), number, behavior)?;
+        if self.catalog.primary_key(&self.table(id)).names(number) {
+            self.unset_primary_key(id)?;
+        }
+        let table = &self.table(id);
         let mut without = Table::clone(table);
         without.columns[number] = table.columns[number].placeholder();
         let mut after = self.catalog.clone();
@@ -211,9 +254,11 @@ impl Editor {
     fn drop_constraint(&mut self, table: &Table, command: &AlterTableCmd) -> Result<()> {
         let name = &command.name;
         if let Some(index) = self.key_constraint(table, name) {
-            refuse(index.id == table.primary, "dropping a primary key")?;
             let what = format!("constraint {name} on table {}", table.name);
             self.cascade(&what, self.foreign_keys_to(&index), command.behavior())?;
+            if index.id == table.primary {
+                self.unset_primary_key(table.id)?;
+            }
             self.disown(&index);
             return Ok(());
         }
@@ -227,7 +272,7 @@ impl Editor {
         Ok(())
     }
 
-    fn check_has_constraint(&self, table: &Table, name: &str) -> Result<()> {
+    pub(super) fn check_has_constraint(&self, table: &Table, name: &str) -> Result<()> {
         if self.has_constraint(table, name) {
             return Ok(());
         }
@@ -313,48 +358,6 @@ fn renamed(object: Object, name: String) -> Edit {
     }
 }
 
-/// How an action that is refused is written in SQL.
-fn spelling(action: AlterTableType) -> String {
-    use AlterTableType::*;
-    let words = match action {
-        AtValidateConstraint => "VALIDATE CONSTRAINT",
-        AtAlterConstraint => "ALTER CONSTRAINT",
-        AtAddIdentity => "ADD GENERATED AS IDENTITY",
-        AtSetIdentity => "SET GENERATED or RESTART",
-        AtDropIdentity => "DROP IDENTITY",
-        AtSetExpression => "SET EXPRESSION",
-        AtDropExpression => "DROP EXPRESSION",
-        AtSetStatistics => "SET STATISTICS",
-        AtSetStorage => "SET STORAGE",
-        AtSetCompression => "SET COMPRESSION",
-        AtSetOptions | AtSetRelOptions => "SET (...)",
-        AtResetOptions | AtResetRelOptions => "RESET (...)",
-        AtGenericOptions | AtAlterColumnGenericOptions => "OPTIONS (...)",
-        AtClusterOn => "CLUSTER ON",
-        AtDropCluster => "SET WITHOUT CLUSTER",
-        AtDropOids => "SET WITHOUT OIDS",
-        AtSetLogged => "SET LOGGED",
-        AtSetUnLogged => "SET UNLOGGED",
-        AtSetAccessMethod => "SET ACCESS METHOD",
-        AtSetTableSpace => "SET TABLESPACE",
-        AtEnableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig | AtEnableTrigAll
-        | AtEnableTrigUser => "ENABLE TRIGGER",
-        AtDisableTrig | AtDisableTrigAll | AtDisableTrigUser => "DISABLE TRIGGER",
-        AtEnableRule | AtEnableAlwaysRule | AtEnableReplicaRule => "ENABLE RULE",
-        AtDisableRule => "DISABLE RULE",
-        AtEnableRowSecurity | AtDisableRowSecurity | AtForceRowSecurity | AtNoForceRowSecurity => {
-            "ROW LEVEL SECURITY"
-        }
-        AtAddInherit | AtDropInherit => "INHERIT",
-        AtAddOf | AtDropOf => "OF",
-        AtReplicaIdentity => "REPLICA IDENTITY",
-        AtAttachPartition => "ATTACH PARTITION",
-        AtDetachPartition | AtDetachPartitionFinalize => "DETACH PARTITION",
-        _ => return "this form of ALTER TABLE".to_owned(),
-    };
-    format!("ALTER TABLE ... {words}")
-}
-
 /// Old rows grow by the values of added columns without being written. They must still fit in a message, and in
 /// the memory of the smallest worker, where an array or a document takes many times what it does in the schema.
 fn check_missing_values(table: &Table) -> Result<()> {
@@ -388,7 +391,14 @@ fn check_not_identity(table: &Table, column: &Column) -> Result<()> {
     if column.identity.is_none() {
         return Ok(());
     }
-    let message =
-        format!("column \"{}\" of relation \"{}\" is an identity column", column.name, table.name);
-    Err(Error::new(SqlState::SYNTAX_ERROR, message))
+    Err(column_error(SqlState::SYNTAX_ERROR, (table, column), "is an identity column"))
+}
+
+/// The error that a column of a table has some `fault`.
+pub(super) fn column_error(
+    code: SqlState,
+    (table, column): (&Table, &Column),
+    fault: &str,
+) -> Error {
+    Error::new(code, format!("column \"{}\" of relation \"{}\" {fault}", column.name, table.name))
 }

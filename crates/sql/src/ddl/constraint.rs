@@ -7,14 +7,15 @@ use pg_query::Node;
 use pg_query::protobuf::{ConstrType, Constraint};
 use weir_expr::CastContext;
 use weir_plan::{
-    Check, ForeignKey, Index, IndexClauses, NamespaceId, Object, ObjectId, Privilege,
+    Check, Column, ForeignKey, Index, IndexClauses, NamespaceId, Object, ObjectId, Privilege,
     ReferentialAction, Table, Timing,
 };
 use weir_types::{Error, HashSet, IndexId, Notice, Result, SqlState, TableId, Type, fuel};
 
 use super::editor::{Editor, choose_name, index_name_parts, name_parts, wrong_kind};
 use super::index::check_key_types;
-use crate::ast::{self, refuse};
+use super::storage;
+use crate::ast::{self, bail, refuse};
 use crate::bind::{self, Text};
 
 /// A constraint as it was written, on a table or on one of its columns.
@@ -24,16 +25,30 @@ pub(super) struct Declared<'a> {
     name: &'a str,
     column: Option<usize>,
     timing: Timing,
+    not_valid: bool,
 }
 
 impl<'a> Declared<'a> {
     pub fn on_table(node: &'a Constraint) -> Self {
-        let timing = match (node.deferrable, node.initdeferred) {
-            (_, true) => Timing::InitiallyDeferred,
-            (true, false) => Timing::InitiallyImmediate,
-            (false, false) => Timing::NotDeferrable,
-        };
-        Declared { node, name: &node.conname, column: None, timing }
+        let timing = timing(node.deferrable, node.initdeferred);
+        Declared {
+            node,
+            name: &node.conname,
+            column: None,
+            timing,
+            not_valid: node.skip_validation,
+        }
+    }
+
+    /// The same, on a table that is being made. It is valid whatever it says.
+    pub fn of_no_rows(self) -> Self {
+        Declared { not_valid: false, ..self }
+    }
+
+    /// Its column and its expression, if it is the `GENERATED ALWAYS AS` of a column.
+    pub fn generation(&self) -> Option<(usize, &'a Node)> {
+        let expr = self.node.raw_expr.as_deref();
+        self.column.zip(expr.filter(|_| self.node.contype() == ConstrType::ConstrGenerated))
     }
 
     pub fn on_column(node: &'a Constraint, column: usize) -> Self {
@@ -50,6 +65,14 @@ impl<'a> Declared<'a> {
     /// The columns that it constrains: its own, or else those `listed`.
     fn columns(&self, table: &Table, listed: &[Node]) -> Result<Vec<usize>> {
         self.column.map_or_else(|| key_columns(table, listed), |column| Ok(vec![column]))
+    }
+}
+
+pub(super) fn timing(is_deferrable: bool, is_deferred: bool) -> Timing {
+    match (is_deferrable, is_deferred) {
+        (_, true) => Timing::InitiallyDeferred,
+        (true, false) => Timing::InitiallyImmediate,
+        (false, false) => Timing::NotDeferrable,
     }
 }
 
@@ -85,6 +108,7 @@ pub(super) fn without_repeated_keys<'a>(
 
 impl Editor {
     pub(super) fn add_constraints(&mut self, id: TableId, mut all: Vec<Declared>) -> Result<()> {
+        self.add_generated(id, &Vec::from_iter(all.iter().filter_map(Declared::generation)))?;
         // A foreign key may refer to a key of its own table that is written after it.
         all.sort_by_key(|declared| match declared.node.contype() {
             ConstrType::ConstrPrimary => 0,
@@ -103,10 +127,12 @@ impl Editor {
             is_deferrable && node.contype() != ConstrForeign,
             "a DEFERRABLE constraint other than a foreign key",
         )?;
-        refuse(node.skip_validation, "a constraint that is NOT VALID or NOT ENFORCED")?;
+        let may_be_invalid = matches!(node.contype(), ConstrCheck | ConstrForeign);
+        refuse(may_be_invalid && !node.is_enforced, "a constraint that is NOT ENFORCED")?;
+        refuse(!may_be_invalid && node.skip_validation, "NOT VALID on this kind of constraint")?;
         match node.contype() {
             ConstrPrimary | ConstrUnique => self.add_key(table, declared),
-            ConstrCheck => self.add_check(table, node),
+            ConstrCheck => self.add_check(table, declared),
             ConstrForeign => self.add_foreign_key(table, declared),
             ConstrNotnull => {
                 self.check_constraint_name(table, &node.conname)?;
@@ -118,7 +144,7 @@ impl Editor {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "misplaced DEFERRABLE clause"))
             }
             ConstrAttrNotEnforced => Err(Error::unsupported("a constraint that is NOT ENFORCED")),
-            ConstrGenerated => Err(Error::unsupported("a generated column")),
+            ConstrGenerated => refuse(node.generated_kind != "s", "a virtual generated column"),
             ConstrExclusion => Err(Error::unsupported("an EXCLUDE constraint")),
             Undefined | ConstrNull | ConstrDefault | ConstrIdentity => Err(ast::malformed()),
         }
@@ -132,21 +158,81 @@ impl Editor {
         let node = declared.node;
         refuse(node.nulls_not_distinct, "NULLS NOT DISTINCT")?;
         refuse(node.without_overlaps, "WITHOUT OVERLAPS")?;
-        refuse(!node.indexname.is_empty(), "USING INDEX")?;
-        refuse(!node.options.is_empty(), "a storage parameter")?;
-        refuse(!node.indexspace.is_empty(), "TABLESPACE")?;
+        storage::check_place(&node.indexspace, "")?;
+        let is_primary = node.contype() == ConstrType::ConstrPrimary;
+        let id = if is_primary { self.primary_key_id(table)? } else { IndexId(self.fresh_id()) };
+        let key = match node.indexname.as_str() {
+            "" => self.new_key(id, table, declared)?,
+            index => self.key_using(index, table, declared.name)?,
+        };
+        self.check_constraint_name(table, &key.name)?;
+        self.put(key.clone());
+        if is_primary {
+            self.set_primary_key(&key);
+        }
+        Ok(())
+    }
+
+    /// An id for the primary key of `table`, unless it has one.
+    pub(super) fn primary_key_id(&mut self, table: &Table) -> Result<IndexId> {
+        match self.catalog.index(table.primary) {
+            None => Ok(table.primary),
+            Some(_) if table.row_id().is_some() => Ok(IndexId(self.fresh_id())),
+            Some(_) => bail!(
+                INVALID_TABLE_DEFINITION,
+                "multiple primary keys for table \"{}\" are not allowed",
+                table.name
+            ),
+        }
+    }
+
+    /// The index of `table` that is called `index`, as a constraint. That takes the `name`, if there is one.
+    fn key_using(&mut self, index: &str, table: &Table, name: &str) -> Result<Index> {
+        let Some(old) = self
+            .catalog
+            .index_named(table.belongs.schema, index)
+            .filter(|it| !it.implicit)
+            .cloned()
+        else {
+            bail!(UNDEFINED_OBJECT, "index \"{index}\" does not exist");
+        };
+        let (unfit, unready) =
+            (SqlState::WRONG_OBJECT_TYPE, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
+        let has_expression = old.columns.iter().any(|&it| self.table(old.table).columns[it].hidden);
+        let is_reordered = !(old.clauses.orders.is_empty() && old.clauses.classes.is_empty());
+        let foreign = format!("does not belong to table \"{}\"", table.name);
+        let faults = [
+            (old.constraint, unready, "is already associated with a constraint"),
+            (old.table != table.id, unready, &foreign),
+            (!old.is_exclusive(), unfit, "is not a unique index"),
+            (has_expression, unfit, "contains expressions"),
+            (old.partial.is_some(), unfit, "is a partial index"),
+            (is_reordered, unfit, "does not have default sorting behavior"),
+        ];
+        if let Some((_, code, fault)) = faults.into_iter().find(|(applies, ..)| *applies) {
+            let kind = if code == unready { "index " } else { "" };
+            return Err(Error::new(code, format!("{kind}\"{index}\" {fault}")));
+        }
+        let name = if name.is_empty() { index } else { name };
+        if name != index {
+            self.claim(table.belongs.schema, name, false)?;
+            self.notices.push(Notice::new(format!(
+                "ALTER TABLE / ADD CONSTRAINT USING INDEX will rename index \"{index}\" to \"{name}\""
+            )));
+        }
+        Ok(Index { name: name.to_owned(), constraint: true, ..Index::clone(&old) })
+    }
+
+    /// The index that enforces a primary key or a unique constraint.
+    fn new_key(&mut self, id: IndexId, table: &Table, declared: &Declared) -> Result<Index> {
+        let node = declared.node;
+        let options = storage::set(&[], &node.options, storage::OF_INDEX)?;
         let included = key_columns(table, &node.including)?;
         let columns = declared.columns(table, &node.keys)?;
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
-        let (id, named_after, label) = if node.contype() == ConstrType::ConstrUnique {
-            (IndexId(self.fresh_id()), [&columns[..], &included].concat(), "key")
-        } else if self.catalog.index(table.primary).is_none() {
-            self.forbid_nulls(table.id, &columns);
-            (table.primary, Vec::new(), "pkey")
-        } else {
-            let message =
-                format!("multiple primary keys for table \"{}\" are not allowed", table.name);
-            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        let (named_after, label) = match node.contype() {
+            ConstrType::ConstrUnique => ([&columns[..], &included].concat(), "key"),
+            _ => (Vec::new(), "pkey"),
         };
         let name = match declared.name {
             "" => {
@@ -158,18 +244,17 @@ impl Editor {
             name => name.to_owned(),
         };
         self.claim(table.belongs.schema, &name, false)?;
-        self.check_constraint_name(table, &name)?;
-        self.put(Index {
+        Ok(Index {
             name,
             unique: true,
             constraint: true,
-            clauses: IndexClauses { included, ..IndexClauses::default() },
+            clauses: IndexClauses { included, options, ..IndexClauses::default() },
             ..Index::new(id, table.id, columns)
-        });
-        Ok(())
+        })
     }
 
-    fn add_check(&mut self, table: &Table, node: &Constraint) -> Result<()> {
+    fn add_check(&mut self, table: &Table, declared: &Declared) -> Result<()> {
+        let Declared { node, not_valid, .. } = *declared;
         let text = Text::New(ast::required(&node.raw_expr)?, &self.zone, &self.path);
         let (expr, definition) = bind::check(text, table, &self.catalog)?;
         let columns: Vec<usize> = expr.columns().into_iter().collect();
@@ -182,7 +267,9 @@ impl Editor {
             self.notices
                 .push(Notice::new(format!("constraint {name} always uses time zone {zone}")));
         }
-        self.edit_table(table.id, |table| table.checks.push(Check { name, expr, definition }));
+        self.edit_table(table.id, |table| {
+            table.checks.push(Check { name, expr, definition, not_valid })
+        });
         Ok(())
     }
 
@@ -209,19 +296,7 @@ impl Editor {
         let mut pairs: Vec<(usize, usize)> = written.into_iter().zip(referenced).collect();
         pairs.sort_by_key(|(_, theirs)| place(theirs));
         for &(ours, theirs) in &pairs {
-            let (ours, theirs) = (&table.columns[ours], &parent.columns[theirs]);
-            weir_expr::Resolver::refuse_unknown_length(&ours.ty)?;
-            if !share_keys(&ours.ty, &theirs.ty) {
-                if postgres_compares(&ours.ty, &theirs.ty) {
-                    let what = format!("a foreign key from {} to {}", ours.ty, theirs.ty);
-                    return Err(Error::unsupported(what).with_hint("Give both columns one type."));
-                }
-                let message = format!("foreign key constraint \"{name}\" cannot be implemented");
-                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_detail(format!(
-                    "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",
-                    ours.name, theirs.name, ours.ty, theirs.ty
-                )));
-            }
+            check_comparable(&name, &table.columns[ours], &parent.columns[theirs])?;
         }
         let columns: Vec<usize> = pairs.into_iter().map(|(ours, _)| ours).collect();
         self.index_references(table.id, &columns)?;
@@ -235,6 +310,7 @@ impl Editor {
             on_update,
             timing: declared.timing,
             ordinal: self.catalog.next_key_ordinal(),
+            not_valid: declared.not_valid,
         };
         self.edit_table(table.id, |table| table.foreign_keys.push(key));
         Ok(())
@@ -242,9 +318,14 @@ impl Editor {
 
     /// The unique index on the `listed` columns of `parent`, and those columns as they were listed.
     fn referenced_key(&self, parent: &Table, listed: &[Node]) -> Result<(Arc<Index>, Vec<usize>)> {
-        let columns = match self.catalog.index(parent.primary) {
-            Some(primary) if listed.is_empty() => primary.columns.clone(),
-            _ => key_columns(parent, listed)?,
+        let columns = match self.catalog.index(parent.primary).filter(|it| it.constraint) {
+            _ if !listed.is_empty() => key_columns(parent, listed)?,
+            Some(primary) => primary.columns.clone(),
+            None => bail!(
+                UNDEFINED_OBJECT,
+                "there is no primary key for referenced table \"{}\"",
+                parent.name
+            ),
         };
         let matches = |index: &&Arc<Index>| {
             index.unique && index.columns.len() == columns.len() && index.leads_with(&columns)
@@ -330,6 +411,23 @@ fn key_columns(table: &Table, listed: &[Node]) -> Result<Vec<usize>> {
         columns.push(column);
     }
     Ok(columns)
+}
+
+/// Fails unless the foreign key called `name` can refer from one column to the other.
+pub(super) fn check_comparable(name: &str, ours: &Column, theirs: &Column) -> Result<()> {
+    weir_expr::Resolver::refuse_unknown_length(&ours.ty)?;
+    if !share_keys(&ours.ty, &theirs.ty) {
+        if postgres_compares(&ours.ty, &theirs.ty) {
+            let what = format!("a foreign key from {} to {}", ours.ty, theirs.ty);
+            return Err(Error::unsupported(what).with_hint("Give both columns one type."));
+        }
+        let message = format!("foreign key constraint \"{name}\" cannot be implemented");
+        return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_detail(format!(
+            "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",
+            ours.name, theirs.name, ours.ty, theirs.ty
+        )));
+    }
+    Ok(())
 }
 
 /// Whether equal values of the two types have equal keys.

@@ -91,10 +91,23 @@ impl Editor {
 
     /// Removes the indexes and sequences of a table, or those that involve one of its columns.
     pub(super) fn remove_parts(&mut self, table: TableId, column: Option<usize>) -> Result<()> {
+        self.remove_stored_above(table, column)?;
+        for part in self.parts(table, column) {
+            fuel::check_stop()?;
+            self.remove(part.id());
+        }
+        Ok(())
+    }
+
+    /// Removes the [stored tables above](Self::stored_above) a table, or one of its columns.
+    pub(super) fn remove_stored_above(
+        &mut self,
+        table: TableId,
+        column: Option<usize>,
+    ) -> Result<()> {
         let stored = self.stored_above(table, column);
-        let of_stored = Vec::from_iter(stored.iter().flat_map(|&id| self.parts(id, None)));
-        let parts = self.parts(table, column).into_iter().chain(of_stored).map(|part| part.id());
-        for id in parts.chain(stored.into_iter().map(ObjectId::Table)) {
+        let parts = Vec::from_iter(stored.iter().flat_map(|&id| self.parts(id, None)));
+        for id in parts.iter().map(Object::id).chain(stored.into_iter().map(ObjectId::Table)) {
             fuel::check_stop()?;
             self.remove(id);
         }

@@ -28,13 +28,23 @@ pub(super) struct Editor {
     pub path: SearchPath,
     pub advise: Advise,
     pub notices: Vec<Notice>,
+    pub rewrite: Option<super::rewrite::Rewrite>,
     ids: Ids,
 }
 
 impl Editor {
     pub fn new(catalog: &Catalog, now: i64, advise: Advise) -> Editor {
-        let (zone, path, notices) = Default::default();
-        Editor { catalog: catalog.clone(), now, zone, path, advise, notices, ids: catalog.ids() }
+        let (zone, path, notices, rewrite) = Default::default();
+        Editor {
+            catalog: catalog.clone(),
+            now,
+            zone,
+            path,
+            advise,
+            notices,
+            rewrite,
+            ids: catalog.ids(),
+        }
     }
 
     pub fn finish(self) -> (Catalog, Vec<Notice>) {
@@ -127,7 +137,6 @@ impl Editor {
     pub fn new_name<'n>(&self, name: Option<&'n RangeVar>) -> Result<(Belonging, &'n str)> {
         let (relation, viewpoint) = (name.ok_or_else(ast::malformed)?, self.viewpoint());
         refuse(relation.relpersistence == "t", "TEMPORARY")?;
-        refuse(relation.relpersistence == "u", "UNLOGGED")?;
         let Some(schema) = viewpoint.qualifier(relation)?.or(viewpoint.listed().first().copied())
         else {
             bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in")
@@ -214,7 +223,8 @@ pub(super) fn index_name_parts(parts: &[&str]) -> Vec<String> {
 
 /// The table's name, then the names of `columns`.
 pub(super) fn name_parts<'a>(table: &'a Table, columns: &[usize]) -> Vec<&'a str> {
-    let columns = columns.iter().map(|&column| table.columns[column].name.as_str());
+    let columns = columns.iter().map(|&column| &table.columns[column]);
+    let columns = columns.map(|column| if column.hidden { "expr" } else { column.name.as_str() });
     std::iter::once(table.name.as_str()).chain(columns).collect()
 }
 

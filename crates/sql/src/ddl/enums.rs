@@ -166,6 +166,13 @@ impl Editor {
             if let Some(kept) = column.default_definition.as_ref().filter(|it| mentions(it, id)) {
                 column.set_default(Some(bind::default(Text::Kept(kept), column, &self.catalog)?));
             }
+            if let Some(kept) = column.generated.as_ref().filter(|it| mentions(&it.definition, id))
+                && let text = Text::Kept(&kept.definition)
+                && bind::computed::generated(text, (old, column), &self.catalog)?.expr != kept.expr
+            {
+                let what = format!("a generated column or an index of table {}", old.name);
+                bail!(DEPENDENT_OBJECTS_STILL_EXIST, "{what} depends on the labels of the enum");
+            }
         }
         for check in table.checks.iter_mut().filter(|check| mentions(&check.definition, id)) {
             (check.expr, check.definition) =
@@ -237,12 +244,16 @@ impl Editor {
                 }
             }
         });
-        for (number, column) in
-            table.visible_columns().filter(|(_, it)| it.ty.enums().contains(&id))
-        {
+        for (number, column) in table.columns.iter().enumerate() {
+            let is_user = column.ty.enums().contains(&id)
+                || column.generated.as_ref().is_some_and(|it| mentions(&it.definition, id));
+            // A generated column may have gone with an earlier one.
+            if !is_user || self.table(table.id).columns[number].is_vacant() {
+                continue;
+            }
             let notice = format!("drop cascades to column {} of table {}", column.name, table.name);
-            self.notices.push(Notice::new(notice));
-            self.drop_column(&self.table(table.id), number, DropBehavior::DropCascade)?;
+            self.notices.extend((!column.hidden).then(|| Notice::new(notice)));
+            self.drop_column(table.id, number, DropBehavior::DropCascade)?;
         }
         Ok(())
     }

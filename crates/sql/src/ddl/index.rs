@@ -11,22 +11,30 @@ use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Definition, Index, IndexClauses, Object, ObjectId, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
-use super::editor::{Editor, column_of, index_name_parts, wrong_kind};
+use super::editor::{Editor, index_name_parts, wrong_kind};
+use super::storage;
+use super::table::check_collation_of;
 use crate::ast::{self, bail, cast, refuse};
-use crate::bind::{self, Text};
+use crate::bind::{self, Text, computed};
 
 impl Editor {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
         let method = &create.access_method;
-        refuse(!matches!(method.as_str(), "btree" | "hash"), &format!("an index USING {method}"))?;
+        refuse(
+            !matches!(method.as_str(), "btree" | "hash" | "brin"),
+            &format!("an index USING {method}"),
+        )?;
         refuse(create.nulls_not_distinct, "NULLS NOT DISTINCT")?;
-        refuse(!create.options.is_empty(), "a storage parameter")?;
-        refuse(!create.table_space.is_empty(), "TABLESPACE")?;
+        storage::check_place(&create.table_space, "")?;
         check_method(create)?;
-        let relation = self.subject(create.relation.as_ref())?;
-        let columns = column_names(&create.index_params)?;
-        check_classes(&create.index_params, &relation)?;
-        let included = column_names(&create.index_including_params)?;
+        let relation = self.relation(subject(create.relation.as_ref())?)?;
+        let elements = create.index_params.iter().map(|it| Ok(&**cast!(it, IndexElem)));
+        let elements: Vec<&IndexElem> = elements.collect::<Result<_>>()?;
+        let name_of =
+            |it: &&IndexElem| it.expr.as_deref().map_or(it.name.clone(), computed::indexed_name);
+        let columns = Vec::from_iter(elements.iter().map(name_of));
+        let columns = Vec::from_iter(columns.iter().map(String::as_str));
+        let included = included_names(&create.index_including_params)?;
         let parts = [&[relation.name()], &columns[..], &included].concat();
         let schema = self.catalog.belonging(&relation).schema;
         let name = match create.idxname.as_str() {
@@ -39,22 +47,39 @@ impl Editor {
         match relation {
             Object::Table(table) => {
                 let included = numbers(&included, |name| table.column_named(name))?;
-                let columns = numbers(&columns, |name| table.column_named(name))?;
+                let keys = elements.iter().map(|it| self.indexed_column(&table, it));
+                let keys: Vec<usize> = keys.collect::<Result<_>>()?;
+                let table = self.table(table.id);
                 let predicate = create.where_clause.as_deref();
                 let predicate = predicate.map(|node| {
                     bind::predicate(Text::New(node, &self.zone, &self.path), &table, &self.catalog)
                 });
                 let predicate = predicate.transpose()?;
-                let clauses = clauses(create, included, |name| column_of(&table, name))?;
+                let typed = keys.iter().map(|&it| (it, &table.columns[it].ty));
+                let clauses = clauses(create, included, typed)?;
+                let mut seen = BTreeSet::new();
+                let columns = keys.into_iter().filter(|&it| seen.insert(it)).collect();
                 self.index_table(&table, name, (columns, clauses), create.unique, predicate)
             }
             Object::View(view) if view.materialized => {
                 refuse(create.unique, "a unique index on a materialized view")?;
                 refuse(create.where_clause.is_some(), "a partial index on a materialized view")?;
+                let has_expression = elements.iter().any(|it| it.expr.is_some());
+                refuse(has_expression, "an index on an expression of a materialized view")?;
                 self.index_view(&view, name, create, (&columns, &included))
             }
             other => Err(wrong_kind(other.name(), "table or materialized view")),
         }
+    }
+
+    /// The column of `table` that an element of an index names, or that holds its expression.
+    fn indexed_column(&mut self, table: &Table, element: &IndexElem) -> Result<usize> {
+        let Some(expr) = element.expr.as_deref() else {
+            return Ok(numbers(&[&element.name], |name| table.column_named(name))?[0]);
+        };
+        let held =
+            computed::indexed(Text::New(expr, &self.zone, &self.path), table, &self.catalog)?;
+        self.column_for(table.id, held)
     }
 
     fn index_table(
@@ -165,53 +190,73 @@ fn check_method(create: &IndexStmt) -> Result<()> {
     if create.index_including_params.iter().any(is_ordered) {
         bail!(INVALID_OBJECT_DEFINITION, "including column does not support ASC/DESC options");
     }
+    let method = &create.access_method;
     let features = [
         (create.unique, "unique indexes"),
         (!create.index_including_params.is_empty(), "included columns"),
-        (create.index_params.len() > 1, "multicolumn indexes"),
+        (create.index_params.len() > 1 && method == "hash", "multicolumn indexes"),
         (create.index_params.iter().any(is_ordered), "ASC/DESC options"),
     ];
-    match features.iter().find(|(is_used, _)| *is_used && create.access_method == "hash") {
+    match features.iter().find(|(is_used, _)| *is_used && method != "btree") {
         Some((_, what)) => {
-            bail!(FEATURE_NOT_SUPPORTED, "access method \"hash\" does not support {what}")
+            bail!(FEATURE_NOT_SUPPORTED, "access method \"{method}\" does not support {what}")
         }
         None => Ok(()),
     }
 }
 
-/// The only operator classes are those for patterns, which take text.
-fn check_classes(elements: &[Node], relation: &Object) -> Result<()> {
-    for element in elements {
-        fuel::check_stop()?;
-        let element: &IndexElem = cast!(element, IndexElem);
-        let ty = match relation {
-            Object::Table(table) => table.column_named(&element.name).map(|c| &table.columns[c].ty),
-            Object::View(view) => {
-                view.query.columns.iter().find(|it| it.name == element.name).map(|it| &it.ty)
-            }
-            Object::Index(_) | Object::Sequence(_) | Object::Enum(_) => None,
-        };
-        if let ([class], Some(ty)) = (&ast::names(&element.opclass)?[..], ty)
-            && !matches!(ty, Type::Text | Type::Varchar(_))
-        {
-            let ty = ty.base();
-            bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {ty}");
-        }
+/// The operator class that an element names, unless that is the default one of its type `ty`.
+fn operator_class(element: &IndexElem, ty: &Type) -> Result<Option<String>> {
+    if element.opclass.is_empty() {
+        return Ok(None);
     }
-    Ok(())
+    let class = ast::builtin_name(&element.opclass)?;
+    // Text is ordered by code point, so the classes for patterns order it as the default ones do.
+    let family = class.strip_suffix("_ops").unwrap_or_default();
+    let accepts = match family {
+        "text" | "varchar" | "text_pattern" | "varchar_pattern" => {
+            matches!(ty, Type::Text | Type::Varchar(_))
+        }
+        "bpchar" | "bpchar_pattern" => matches!(ty, Type::Bpchar(_)),
+        "bool" => *ty == Type::Bool,
+        "date" => *ty == Type::Date,
+        "float4" => *ty == Type::Float4,
+        "float8" => *ty == Type::Float8,
+        "int2" => *ty == Type::Int2,
+        "int4" => *ty == Type::Int4,
+        "int8" => *ty == Type::Int8,
+        "numeric" => matches!(ty, Type::Numeric(_)),
+        "timestamp" => *ty == Type::Timestamp,
+        "timestamptz" => *ty == Type::TimestampTz,
+        "uuid" => *ty == Type::Uuid,
+        _ => return Err(Error::unsupported(format!("the operator class {class}"))),
+    };
+    if !accepts {
+        bail!(
+            DATATYPE_MISMATCH,
+            "operator class \"{class}\" does not accept data type {}",
+            ty.base()
+        );
+    }
+    Ok((family.ends_with("_pattern") || family == "varchar").then(|| class.to_owned()))
 }
 
-pub(super) fn clauses(
+/// The clauses of an index whose elements stand for these `keys`, each a column and its type.
+pub(super) fn clauses<'a>(
     create: &IndexStmt,
     included: Vec<usize>,
-    find: impl Fn(&str) -> Result<usize>,
+    keys: impl Iterator<Item = (usize, &'a Type)>,
 ) -> Result<IndexClauses> {
-    let is_hash = create.access_method == "hash";
-    let mut clauses = IndexClauses { is_hash, included, ..IndexClauses::default() };
-    for element in &create.index_params {
+    let [is_hash, is_brin] = ["hash", "brin"].map(|method| create.access_method == method);
+    let options = storage::set(&[], &create.options, storage::OF_INDEX)?;
+    let mut clauses =
+        IndexClauses { is_hash, is_brin, included, options, ..IndexClauses::default() };
+    for (element, (column, ty)) in create.index_params.iter().zip(keys) {
         fuel::check_stop()?;
         let element: &IndexElem = cast!(element, IndexElem);
-        let column = find(&element.name)?;
+        if !element.collation.is_empty() {
+            check_collation_of(&element.collation, ty)?;
+        }
         let descending = element.ordering() == SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {
             SortByNulls::SortbyNullsDefault => descending,
@@ -219,23 +264,19 @@ pub(super) fn clauses(
         };
         let order = SortKey { column, descending, nulls_first };
         clauses.orders.extend((descending || nulls_first).then_some(order));
-        let classes = ast::names(&element.opclass)?.into_iter();
-        clauses.classes.extend(classes.map(|class| (column, class.to_owned())));
+        clauses.classes.extend(operator_class(element, ty)?.map(|class| (column, class)));
     }
     Ok(clauses)
 }
 
-/// The columns of an index.
-fn column_names(elements: &[Node]) -> Result<Vec<&str>> {
+/// The columns of `INCLUDE`.
+fn included_names(elements: &[Node]) -> Result<Vec<&str>> {
     let mut names = Vec::new();
     for element in elements {
         let element: &IndexElem = cast!(element, IndexElem);
-        refuse(element.expr.is_some(), "an index on an expression")?;
-        // Under collation C, the classes for patterns order text as the default one does.
-        let class = ast::names(&element.opclass)?;
-        let is_default = matches!(class[..], [] | ["text_pattern_ops" | "varchar_pattern_ops"]);
-        refuse(!is_default, "an operator class")?;
-        refuse(!element.collation.is_empty(), "COLLATE in an index")?;
+        let is_plain =
+            element.expr.is_none() && element.opclass.is_empty() && element.collation.is_empty();
+        refuse(!is_plain, "anything but a column in INCLUDE")?;
         names.push(element.name.as_str());
     }
     Ok(names)

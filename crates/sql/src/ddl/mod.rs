@@ -16,13 +16,19 @@ mod drop;
 mod editor;
 mod enums;
 mod grant;
+mod hidden;
+mod identity;
 mod index;
+mod like;
 mod namespace;
+mod properties;
 mod renew;
 mod restore;
+mod rewrite;
 mod role;
 mod sequence;
 mod size;
+mod storage;
 mod table;
 mod view;
 mod widen;
@@ -33,7 +39,7 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterRoleSetStmt, DropStmt, ObjectType, Token};
-use weir_plan::{Advice, Catalog, Reader, SearchPath, View};
+use weir_plan::{Advice, Catalog, Fill, Query, Reader, SearchPath, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result};
 
@@ -67,6 +73,18 @@ pub struct Ddl {
     path: SearchPath,
     /// Whether the role was a superuser then, so that no owner is asked for.
     is_superusers: bool,
+    /// The query of `CREATE TABLE AS`. Like any other query, it was bound to one catalog.
+    query: Option<Arc<Query>>,
+}
+
+/// What a statement comes to.
+pub struct Applied {
+    /// The catalog after it.
+    pub catalog: Catalog,
+    /// What its client is to be told.
+    pub notices: Vec<Notice>,
+    /// The rows that a table of that catalog must first be given.
+    pub fill: Option<Fill>,
 }
 
 impl Ddl {
@@ -99,6 +117,7 @@ impl Ddl {
             NodeEnum::CreateStmt(_) => "CREATE TABLE",
             NodeEnum::CommentStmt(_) => "COMMENT",
             NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
+            NodeEnum::AlterSeqStmt(_) => "ALTER SEQUENCE",
             NodeEnum::CreateRoleStmt(_) => "CREATE ROLE",
             NodeEnum::AlterRoleStmt(_) | NodeEnum::AlterRoleSetStmt(_) => "ALTER ROLE",
             NodeEnum::DropRoleStmt(_) => "DROP ROLE",
@@ -106,6 +125,9 @@ impl Ddl {
             NodeEnum::GrantStmt(_) => "REVOKE",
             NodeEnum::IndexStmt(_) => "CREATE INDEX",
             NodeEnum::ViewStmt(_) => "CREATE VIEW",
+            NodeEnum::CreateTableAsStmt(it) if it.objtype() == ObjectType::ObjectTable => {
+                "CREATE TABLE AS"
+            }
             NodeEnum::CreateTableAsStmt(_) => "CREATE MATERIALIZED VIEW",
             NodeEnum::RefreshMatViewStmt(_) => "REFRESH MATERIALIZED VIEW",
             NodeEnum::AlterTableStmt(alter) => alter_tag(alter.objtype()).unwrap_or("ALTER TABLE"),
@@ -133,15 +155,21 @@ impl Ddl {
             tag,
             replace,
             view_text,
-            origin: Origin::default(),
             zone: zone.clone(),
             path: viewpoint.path.clone(),
             is_superusers: viewpoint.is_superuser(),
+            query: None,
+            origin: Origin::default(),
         })
     }
 
     pub(crate) fn written_at(self, origin: &Origin) -> Ddl {
         Ddl { origin: origin.clone(), ..self }
+    }
+
+    /// `CREATE TABLE AS`, with its `query` bound.
+    pub(crate) fn with_query(self, query: Query) -> Ddl {
+        Ddl { query: Some(Arc::new(query)), ..self }
     }
 
     /// The command tag that reports its success.
@@ -207,17 +235,13 @@ impl Ddl {
     }
 
     /// What the statement makes of `catalog`, at the time `now` in microseconds.
-    pub fn apply(
-        &self,
-        catalog: &Catalog,
-        now: i64,
-        advise: Advise,
-    ) -> Result<(Catalog, Vec<Notice>)> {
+    pub fn apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
         let mut editor = Editor::new(catalog, now, advise);
         editor.zone = self.zone.clone();
         // Nothing may come to depend on another database.
         editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
         editor.viewpoint().database()?;
+        let mut fill = None;
         match &*self.node {
             node if enums::tag(node).is_some() => editor.change_type(node),
             NodeEnum::CreatedbStmt(create) => editor.create_database(create),
@@ -243,6 +267,10 @@ impl Ddl {
             NodeEnum::AlterRoleSetStmt(alter) => editor.alter_role_set(alter),
             NodeEnum::GrantRoleStmt(grant) => editor.grant_roles(grant),
             NodeEnum::CreateStmt(create) => editor.create_table(create),
+            NodeEnum::CreateTableAsStmt(create) if let Some(query) = &self.query => {
+                editor.create_table_as(create, query).map(|rows| fill = rows)
+            }
+            NodeEnum::AlterSeqStmt(alter) => editor.alter_sequence(alter),
             NodeEnum::CommentStmt(comment) => editor.comment(comment),
             NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),
             NodeEnum::IndexStmt(create) => editor.create_index(create),
@@ -265,7 +293,13 @@ impl Ddl {
         if !self.is_superusers {
             editor.check_new_defaults(catalog)?;
         }
-        Ok(editor.finish())
+        // A restore may make an index only after its column.
+        if !self.is_restore() {
+            editor.drop_unindexed_expressions()?;
+        }
+        let fill = editor.finish_rewrite(catalog)?.or(fill);
+        let (catalog, notices) = editor.finish();
+        Ok(Applied { catalog, notices, fill })
     }
 }
 

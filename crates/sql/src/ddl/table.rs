@@ -1,12 +1,15 @@
 //! `CREATE TABLE`, and the column definitions that it shares with `ALTER TABLE`.
 
-use pg_query::NodeEnum;
-use pg_query::protobuf::{ColumnDef, ConstrType, Constraint, CreateStmt, OnCommitAction, TypeName};
-use weir_plan::{Column, Identity, Table, Timing};
+use pg_query::protobuf::{
+    ColumnDef, ConstrType, Constraint, CreateStmt, OnCommitAction, RangeVar, TypeName,
+};
+use pg_query::{Node, NodeEnum};
+use weir_plan::{Column, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
 use super::constraint::{Declared, without_repeated_keys};
 use super::editor::Editor;
+use super::storage;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text};
 use crate::viewpoint::Viewpoint;
@@ -16,30 +19,17 @@ const MAX_COLUMNS: usize = 1600;
 
 impl Editor {
     pub(super) fn create_table(&mut self, create: &CreateStmt) -> Result<()> {
-        let (belongs, name) = self.new_name(create.relation.as_ref())?;
         refuse(create.partspec.is_some() || create.partbound.is_some(), "table partitioning")?;
         refuse(!create.inh_relations.is_empty(), "INHERITS")?;
         refuse(create.of_typename.is_some(), "a typed table")?;
-        refuse(!create.options.is_empty(), "a storage parameter")?;
         refuse(create.oncommit() != OnCommitAction::OncommitNoop, "ON COMMIT")?;
-        refuse(!create.tablespacename.is_empty(), "TABLESPACE")?;
-        refuse(!create.access_method.is_empty(), "a table access method")?;
-        if !self.claim(belongs.schema, name, create.if_not_exists)? {
+        storage::check_place(&create.tablespacename, &create.access_method)?;
+        let Some(id) =
+            self.begin_table(create.relation.as_ref(), &create.options, create.if_not_exists)?
+        else {
             return Ok(());
-        }
-        let (id, primary) = (TableId(self.fresh_id()), IndexId(self.fresh_id()));
-        self.put(Table {
-            derivation: None,
-            id,
-            name: name.to_owned(),
-            belongs,
-            columns: Vec::new(),
-            primary,
-            checks: Vec::new(),
-            foreign_keys: Vec::new(),
-            comment: None,
-        });
-        let mut constraints = Vec::new();
+        };
+        let (mut constraints, mut models) = (Vec::new(), Vec::new());
         for element in &create.table_elts {
             fuel::check_stop()?;
             match ast::node(element)? {
@@ -49,18 +39,44 @@ impl Editor {
                     check_width(&self.table(id))?;
                 }
                 NodeEnum::Constraint(constraint) => {
-                    constraints.push(Declared::on_table(constraint))
+                    constraints.push(Declared::on_table(constraint).of_no_rows())
                 }
-                _ => return Err(Error::unsupported("CREATE TABLE ... LIKE")),
+                NodeEnum::TableLikeClause(like) => models.extend(self.add_like(id, like)?),
+                _ => return Err(ast::malformed()),
             }
         }
+        models.into_iter().try_for_each(|model| self.add_indexes_like(model))?;
         self.add_constraints(id, without_repeated_keys(&self.table(id), constraints)?)?;
+        let primary = self.table(id).primary;
         if self.catalog.index(primary).is_none() {
-            return Err(Error::unsupported("a table without a primary key").with_hint(
-                "Rows are sharded by their primary key. Add a PRIMARY KEY constraint.",
-            ));
+            self.add_row_id(id, primary)?;
         }
         Ok(())
+    }
+
+    /// Makes a table that has no columns yet, and only the id of its primary index, unless it is to be skipped.
+    pub(super) fn begin_table(
+        &mut self,
+        relation: Option<&RangeVar>,
+        options: &[Node],
+        if_not_exists: bool,
+    ) -> Result<Option<TableId>> {
+        let (belongs, name) = self.new_name(relation)?;
+        if !self.claim(belongs.schema, name, if_not_exists)? {
+            return Ok(None);
+        }
+        let options = storage::set(&[], options, storage::OF_TABLE)?;
+        let (id, primary) = (TableId(self.fresh_id()), IndexId(self.fresh_id()));
+        self.put(Table { belongs, options, ..Table::new(id, name, Vec::new(), primary) });
+        Ok(Some(id))
+    }
+
+    /// Puts `column` in the place `number`, which is one that the table has or the next.
+    pub(super) fn place_column(&mut self, (id, number): (TableId, usize), column: Column) {
+        self.edit_table(id, |table| match table.columns.get_mut(number) {
+            Some(place) => *place = column,
+            None => table.columns.push(column),
+        });
     }
 
     /// Puts a column in the place `number`, which is free or the next, and returns those of its constraints that may name other columns.
@@ -78,7 +94,7 @@ impl Editor {
         let mut column = Column::new(&definition.colname, ty);
         column.precision = bind::time_precision(type_name);
         if serial.is_some() {
-            self.generate(&table, &mut column, &[])?;
+            self.generate((id, number), &mut column, &[])?;
         }
         let (mut others, mut nullable) = (Vec::<Declared>::new(), false);
         for constraint in &definition.constraints {
@@ -101,10 +117,7 @@ impl Editor {
                     column.set_default(Some(bind::default(text, &column, &self.catalog)?));
                 }
                 ConstrType::ConstrIdentity => {
-                    self.generate(&table, &mut column, &constraint.options)?;
-                    let always = constraint.generated_when == "a";
-                    column.identity =
-                        Some(if always { Identity::Always } else { Identity::ByDefault });
+                    self.make_identity((id, number), &mut column, constraint)?;
                 }
                 ConstrType::ConstrAttrDeferrable if let Some(last) = others.last_mut() => {
                     last.defer(Timing::InitiallyImmediate);
@@ -118,17 +131,20 @@ impl Editor {
         if nullable && column.not_null {
             return Err(contradiction("conflicting NULL/NOT NULL declarations", &table, &column));
         }
-        self.edit_table(id, |table| match table.columns.get_mut(number) {
-            Some(free) => *free = column,
-            None => table.columns.push(column),
-        });
+        let expressions = others.iter().filter_map(Declared::generation).count();
+        if expressions + usize::from(column.default.is_some()) > 1 {
+            return Err(contradiction(
+                "both default and generation expression specified",
+                &table,
+                &column,
+            ));
+        }
+        self.place_column((id, number), column);
         Ok(others)
     }
 }
 
 fn check_new_column(table: &Table, definition: &ColumnDef) -> Result<()> {
-    refuse(!definition.compression.is_empty(), "COMPRESSION")?;
-    refuse(!definition.storage_name.is_empty(), "STORAGE")?;
     refuse(!definition.fdwoptions.is_empty(), "OPTIONS on a column")?;
     if table.column_named(&definition.colname).is_some() {
         return Err(duplicate_column(&definition.colname));
@@ -146,7 +162,12 @@ pub(super) fn check_width(table: &Table) -> Result<()> {
 
 pub(super) fn check_collation(definition: &ColumnDef, ty: &Type) -> Result<()> {
     let Some(clause) = &definition.coll_clause else { return Ok(()) };
-    let name = ast::builtin_name(&clause.collname)?;
+    check_collation_of(&clause.collname, ty)
+}
+
+/// Fails unless the collation with this `name` orders values of `ty` as they are ordered anyway.
+pub(super) fn check_collation_of(name: &[Node], ty: &Type) -> Result<()> {
+    let name = ast::builtin_name(name)?;
     refuse(!matches!(name, "C" | "POSIX" | "default"), "a collation other than \"C\"")?;
     match ty.element().unwrap_or(ty) {
         Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name => Ok(()),
@@ -159,7 +180,12 @@ pub(super) fn duplicate_column(name: &str) -> Error {
 }
 
 pub(super) fn column_type(name: &TypeName, viewpoint: &Viewpoint) -> Result<Type> {
-    match bind::type_name(name, viewpoint)? {
+    check_column_type(bind::type_name(name, viewpoint)?)
+}
+
+/// `ty`, if a column may have it.
+pub(super) fn check_column_type(ty: Type) -> Result<Type> {
+    match ty {
         ty @ (Type::Unknown | Type::Void) => {
             let message = format!("a column cannot have pseudo-type {ty}");
             Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message))

@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use pg_query::Node;
 use pg_query::protobuf::{
-    CreateTableAsStmt, DefElem, IndexStmt, ObjectType, RefreshMatViewStmt, ViewCheckOption,
-    ViewStmt,
+    CreateTableAsStmt, DefElem, IndexStmt, RefreshMatViewStmt, ViewCheckOption, ViewStmt,
 };
 use weir_plan::{
     Belonging, Catalog, IndexClauses, LearnedRead, Object, ObjectId, Query, Reader, View,
@@ -65,7 +64,6 @@ impl Editor {
         statement: &str,
         replace: bool,
     ) -> Result<()> {
-        refuse(create.objtype() != ObjectType::ObjectMatview, "CREATE TABLE AS")?;
         let into = ast::required(&create.into)?;
         refuse(!into.table_space_name.is_empty(), "TABLESPACE")?;
         refuse(!matches!(&*into.access_method, "" | "heap"), "a table access method")?;
@@ -201,7 +199,7 @@ impl Editor {
             name_columns(&mut new.query, &names)?;
             // A column may have been dropped while a view beneath made it needless.
             let is_dropped =
-                |&(table, column): &(_, usize)| self.table(table).columns[column].dropped;
+                |&(table, column): &(_, usize)| self.table(table).columns[column].is_vacant();
             if columns_read(&new.query.plan).iter().any(is_dropped) {
                 let message = "it would read a column that has been dropped";
                 return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
@@ -226,9 +224,7 @@ impl Editor {
         let names: Vec<_> =
             reader.key.iter().map(|&c| old.query.columns[c].name.as_str()).collect();
         let (key, mut clauses) = (key_of(new, &names)?, reader.clauses.clone());
-        let ordered = clauses.orders.iter_mut().map(|order| &mut order.column);
-        let classed = clauses.classes.iter_mut().map(|(column, _)| column);
-        for column in ordered.chain(classed).chain(&mut clauses.included) {
+        for column in clauses.columns_mut() {
             *column = key_of(new, &[&old.query.columns[*column].name])?[0];
         }
         Ok(Reader { clauses, ..self.reader(new, reader.name.clone(), key, Some(old)) })
@@ -242,7 +238,9 @@ impl Editor {
         (columns, included): (&[&str], &[&str]),
     ) -> Result<()> {
         let (included, key) = (key_of(view, included)?, key_of(view, columns)?);
-        let clauses = clauses(create, included, |name| Ok(key_of(view, &[name])?[0]))?;
+        let all = || view.query.columns.iter().enumerate();
+        let keys = columns.iter().filter_map(|name| all().find(|(_, it)| it.name == *name));
+        let clauses = clauses(create, included, keys.map(|(number, it)| (number, &it.ty)))?;
         let mut view = view.clone();
         view.readers.push(Reader { clauses, ..self.reader(&view, Some(name), key, None) });
         self.put_view(view)

@@ -1,46 +1,103 @@
-//! `ALTER COLUMN ... TYPE`, to a type in which every stored value is the same.
+//! `ALTER COLUMN ... TYPE`. Unless every stored value is the same in the new type, the table is rewritten.
 //!
 //! Operators and casts are chosen by type, so everything that computes with the column is typed
 //! again: its default, checks, index predicates and views. If any of them cannot be, nothing changes.
 
+use std::sync::Arc;
+
 use pg_query::protobuf::{ColumnDef, TypeName};
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{
-    Catalog, Definition, Index, Object, ObjectId, Partial, Plan, Sequence, Table, View,
-};
-use weir_types::{Error, IndexId, Result, TableId, Type, Value, fuel};
+use weir_plan::{Catalog, Column, Definition, Index, Object, ObjectId, Partial, Plan, Table, View};
+use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, Value, fuel};
 
+use super::constraint::check_comparable;
 use super::dependents::views_on_column;
 use super::editor::Editor;
-use super::sequence::greatest_of;
+use super::index::check_key_types;
 use super::table::{check_collation, column_type};
 use crate::ast::{self, refuse};
-use crate::bind::{self, Text};
+use crate::bind::{self, Text, computed};
+
+/// A time has this many digits after the point, unless its column says fewer.
+const MAX_TIME_DIGITS: u8 = 6;
 
 impl Editor {
-    pub(super) fn widen(
+    /// Changes the type of a column. `USING` sees the table as its statement found it, which is `original`.
+    pub(super) fn change_column_type(
         &mut self,
-        table: &Table,
+        (table, original): (&Table, &Table),
         number: usize,
         definition: &ColumnDef,
     ) -> Result<()> {
-        let from = &table.columns[number].ty;
+        let old = &table.columns[number];
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
-        let to = column_type(name, &self.viewpoint())?;
-        if let Some(using) = &definition.raw_default {
-            let is_plain = self.is_plain_conversion(using, &table.columns[number].name, name)?;
-            refuse(!is_plain, "ALTER COLUMN ... TYPE ... USING anything but the column itself")?;
+        let (ty, precision) = (column_type(name, &self.viewpoint())?, bind::time_precision(name));
+        check_collation(definition, &ty)?;
+        refuse(
+            old.ty != original.columns[number].ty,
+            "changing a column's type twice in one statement",
+        )?;
+        let mut using = definition.raw_default.as_deref();
+        if using.map_or(Ok(false), |it| self.is_plain_conversion(it, &old.name, name))?
+            && widens(&old.ty, &ty)
+        {
+            using = None;
         }
-        check_collation(definition, &to)?;
-        let same_precision = bind::time_precision(name) == table.columns[number].precision;
-        refuse(!same_precision, "changing the precision of a column of times")?;
-        if !widens(from, &to) {
-            return Err(Error::unsupported(format!("changing a column from {from} to {to}"))
-                .with_hint(
-                    "Every row would be rewritten. Add a column, fill it, and drop this one.",
-                ));
+        let digits = |precision: Option<u8>| precision.unwrap_or(MAX_TIME_DIGITS);
+        if using.is_none() && widens(&old.ty, &ty) && digits(old.precision) <= digits(precision) {
+            self.widen(table, number, ty)?;
+            self.edit_table(table.id, |table| table.columns[number].precision = precision);
+        } else {
+            self.convert((original, number), Column { ty, precision, ..old.clone() }, using)?;
         }
+        self.retype_default_and_checks(table.id, number)?;
+        self.retype_generated(table.id, number)?;
+        self.retype_predicates(table.id, number)?;
+        self.remake_foreign_keys(table.id, number)?;
+        self.retype_identity(table.id, number)
+    }
+
+    /// Replaces a column of `table` by `new`, whose values are computed. Views are typed again with the rewrite.
+    fn convert(
+        &mut self,
+        (table, number): (&Table, usize),
+        new: Column,
+        using: Option<&Node>,
+    ) -> Result<()> {
+        let value = match using {
+            Some(node) => computed::conversion(
+                Text::New(node, &self.zone, &self.path),
+                (table, &new),
+                &self.catalog,
+            ),
+            None => {
+                let old = (Expr::Column(number), table.columns[number].ty.clone());
+                computed::assigned(old, &new, &self.zone, &self.catalog)
+            }
+        };
+        let Column { name, ty, .. } = &new;
+        let value = value.map_err(|error| match error.code {
+            SqlState::DATATYPE_MISMATCH => Error::new(
+                error.code,
+                format!("column \"{name}\" cannot be cast automatically to type {ty}"),
+            )
+            .with_hint(format!("You might need to specify \"USING {name}::{ty}\".")),
+            _ => error,
+        })?;
+        let is_indexed = |it: &&Arc<Index>| !it.implicit && it.columns.contains(&number);
+        check_key_types(self.catalog.indexes_of(table.id).iter().filter(is_indexed).map(|_| ty))?;
+        self.keep_type_of_default(&self.table(table.id), number)?;
+        self.edit_table(table.id, |table| {
+            (table.columns[number].ty, table.columns[number].precision) = (new.ty, new.precision);
+        });
+        self.rewrite_column((table.id, number), value);
+        Ok(())
+    }
+
+    /// Gives a column a type in which every stored value is the same.
+    fn widen(&mut self, table: &Table, number: usize, to: Type) -> Result<()> {
+        let from = &table.columns[number].ty;
         let (mut wider, mut after) = (table.clone(), self.catalog.clone());
         wider.columns[number].ty = to.clone();
         after.apply(&[wider.into()]);
@@ -53,7 +110,7 @@ impl Editor {
             self.check_conditions_keep_meaning(table, &after)?;
         }
         if changes_answers {
-            self.keep_real_default(table, number)?;
+            self.keep_type_of_default(table, number)?;
         }
         self.change_beneath(&views, true, |editor| {
             editor.edit_table(table.id, |table| table.columns[number].ty = to);
@@ -62,10 +119,7 @@ impl Editor {
         if may_change_padding {
             views.iter().try_for_each(|old| self.check_view_keeps_meaning(old))?;
         }
-        self.retype_default_and_checks(table.id, number)?;
-        self.retype_predicates(table.id, number)?;
-        self.renumber_foreign_keys(table.id, number)?;
-        self.retype_identity(table.id, number)
+        Ok(())
     }
 
     /// Whether `using` only spells out what happens without it, as Django and Knex do: it is `column`, perhaps cast `to` its new type.
@@ -124,12 +178,12 @@ impl Editor {
             .with_hint("Drop that first, or write out its casts."))
     }
 
-    /// Of a default, only a bare string takes the column's type.
-    fn keep_real_default(&mut self, table: &Table, number: usize) -> Result<()> {
+    /// Of a default, only a bare string takes the column's type. As in PostgreSQL, it keeps the present one.
+    fn keep_type_of_default(&mut self, table: &Table, number: usize) -> Result<()> {
         if let Some(default) = &table.columns[number].default_definition
             && bind::is_untyped(default)?
         {
-            let sql = format!("{}::real", default.sql);
+            let sql = format!("{}::{}", default.sql, table.columns[number].ty);
             self.edit_table(table.id, |table| {
                 table.columns[number].default_definition =
                     Some(Definition { sql, ..default.clone() });
@@ -139,7 +193,7 @@ impl Editor {
     }
 
     /// PostgreSQL makes the foreign keys from and to the column anew, so from now on they act last.
-    fn renumber_foreign_keys(&mut self, id: TableId, number: usize) -> Result<()> {
+    fn remake_foreign_keys(&mut self, id: TableId, number: usize) -> Result<()> {
         let catalog = self.catalog.clone();
         let has_column = |table, columns: &[usize]| table == id && columns.contains(&number);
         let mut keys = Vec::from_iter(catalog.foreign_keys().filter(|(child, key)| {
@@ -149,6 +203,14 @@ impl Editor {
         keys.sort_by_key(|(_, key)| key.ordinal);
         for (ordinal, (child, key)) in (catalog.next_key_ordinal()..).zip(keys) {
             fuel::check_stop()?;
+            let index = catalog.index(key.references).expect("a foreign key has a referent");
+            for (&ours, &theirs) in key.columns.iter().zip(&index.columns) {
+                check_comparable(
+                    &key.name,
+                    &child.columns[ours],
+                    &self.table(index.table).columns[theirs],
+                )?;
+            }
             self.edit_table(child.id, |child| {
                 let same = child.foreign_keys.iter_mut().filter(|it| it.name == key.name);
                 same.for_each(|key| key.ordinal = ordinal);
@@ -196,19 +258,6 @@ impl Editor {
                 ..base
             });
         }
-        Ok(())
-    }
-
-    /// An identity column's sequence takes its type, and any bound that was only the old type's. A
-    /// serial column's does not, as in PostgreSQL.
-    fn retype_identity(&mut self, id: TableId, number: usize) -> Result<()> {
-        let column = &self.table(id).columns[number];
-        let owned = self.catalog.sequences().find(|sequence| sequence.owner == Some((id, number)));
-        let Some(old) = owned.filter(|_| column.identity.is_some()) else { return Ok(()) };
-        let (before, after) = (greatest_of(&old.ty)?, greatest_of(&column.ty)?);
-        let max = if old.max == before { after } else { old.max };
-        let min = if old.min == -before - 1 { -after - 1 } else { old.min };
-        self.put(Sequence { ty: column.ty.clone(), min, max, ..Sequence::clone(old) });
         Ok(())
     }
 }

@@ -108,7 +108,7 @@ impl Relation<'_> {
                 table.columns.iter().map(|c| Column::new(c.name, c.ty.clone())).collect()
             }
         };
-        (1..).zip(columns).filter(|(_, column)| !column.dropped)
+        (1..).zip(columns.into_iter().filter(|it| !it.hidden)).filter(|(_, column)| !column.dropped)
     }
 }
 

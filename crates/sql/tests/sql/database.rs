@@ -87,9 +87,9 @@ impl Database {
             Statement::Delete(delete) => transaction.delete(delete, &context).await?,
             Statement::Truncate(tables) => transaction.truncate(tables).await?,
             Statement::Ddl(ddl) => {
-                let catalog;
-                (catalog, self.notices) = ddl.apply(self.catalog(), 0, weir_exec::advise)?;
-                self.snapshot.set_catalog(Arc::new(catalog));
+                let applied = ddl.apply(self.catalog(), 0, weir_exec::advise)?;
+                self.notices = applied.notices;
+                self.snapshot.set_catalog(Arc::new(applied.catalog));
                 Written::default()
             }
             other => panic!("{other:?} needs a session"),

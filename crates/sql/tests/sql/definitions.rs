@@ -92,9 +92,14 @@ fn a_string_column_is_not_widened_if_that_changes_whether_padding_counts() {
 }
 
 #[test]
-fn a_widening_takes_no_using_that_could_change_a_value() {
+fn a_using_that_could_change_a_value_rewrites_the_table() {
     let table = "CREATE TABLE t (id int PRIMARY KEY, n int, name varchar(5), at timestamp)";
     let db = &mut database(&[table]);
+    let mut is_rewritten = |change: &str| {
+        let before = db.catalog().tables().next().unwrap().id;
+        assert_eq!(code(db, &format!("ALTER TABLE t ALTER {change}")), "ok", "{change}");
+        db.catalog().table(before).is_none()
+    };
     for change in [
         "n TYPE bigint USING id",
         "n TYPE bigint USING id::bigint",
@@ -104,8 +109,9 @@ fn a_widening_takes_no_using_that_could_change_a_value() {
         "name TYPE varchar(2) USING name::varchar(2)",
         "at TYPE timestamp USING at::timestamp(0)",
     ] {
-        assert_eq!(code(db, &format!("ALTER TABLE t ALTER {change}")), "0A000", "{change}");
+        assert!(is_rewritten(change), "{change}");
     }
+    assert!(!is_rewritten("name TYPE text USING name::text"));
 }
 
 #[test]

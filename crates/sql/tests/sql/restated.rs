@@ -101,7 +101,7 @@ fn an_instant_in_a_view_is_printed_with_its_offset() {
     let sql = "CREATE VIEW v AS SELECT now() > '2020-01-02' AS a, '2020-01-02'::date AS b";
     let bound = weir_sql::bind(&weir_sql::parse(sql).unwrap()[0], db.catalog(), &[], &Tokyo);
     let Statement::Ddl(ddl) = bound.unwrap().statement else { panic!("it changes the schema") };
-    db.set_catalog(ddl.apply(db.catalog(), 0, weir_exec::advise).unwrap().0);
+    db.set_catalog(ddl.apply(db.catalog(), 0, weir_exec::advise).unwrap().catalog);
     assert_eq!(
         value(db, "SELECT pg_get_viewdef('v')"),
         " SELECT now() > '2020-01-01 15:00:00+00' AS a, '2020-01-02'::date AS b;"

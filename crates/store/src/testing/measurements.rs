@@ -60,6 +60,8 @@ impl Bench {
             foreign_keys: vec![],
             comment: None,
             derivation: None,
+            options: vec![],
+            is_shadow: false,
         };
         let index = |id: IndexId, column| {
             let (name, columns) = (id.to_string(), vec![column]);

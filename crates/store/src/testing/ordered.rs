@@ -46,6 +46,8 @@ fn state() -> ClusterState {
         foreign_keys: vec![],
         comment: None,
         derivation: None,
+        options: vec![],
+        is_shadow: false,
     };
     let edits = indexes().into_iter().map(Into::into).chain([table.into()]).collect();
     let mut state = ClusterState::default();

@@ -217,6 +217,8 @@ impl Writer {
             foreign_keys: vec![],
             comment: None,
             derivation: None,
+            options: vec![],
+            is_shadow: false,
         }
         .into()
     }

@@ -10,7 +10,7 @@ use weir_plan::{
     Catalog, Constraint, Edit, Ids, Index, Object, ObjectId, Reader, Relations, RoleId, Staleness,
     View,
 };
-use weir_sql::ddl::{Ddl, OldRows};
+use weir_sql::ddl::{Applied, Ddl, OldRows};
 use weir_sql::{Bound, Environment, Needs, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, ReaderId, Result, TableId};
@@ -143,7 +143,10 @@ impl Draft {
 
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
-        let (catalog, notices) = ddl.apply(&self.catalog, now, advise)?;
+        let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
+        if fill.is_some() {
+            return Err(Error::unsupported("a change that rewrites a table, or fills a new one,"));
+        }
         if ddl.is_restore() {
             let added = Constraint::added(&self.catalog, &catalog).into_iter();
             self.settled.extend(added.filter(|added| matches!(added, Constraint::Check(..))));
@@ -203,7 +206,8 @@ impl Draft {
         let is_still_skipped = |(ddl, earlier): &(Ddl, Vec<Edit>)| {
             let mut before = Catalog::clone(&latest);
             before.apply(earlier);
-            ddl.apply(&before, 0, advise).is_ok_and(|(after, _)| is_skipped(ddl, &before, &after))
+            ddl.apply(&before, 0, advise)
+                .is_ok_and(|after| is_skipped(ddl, &before, &after.catalog))
         };
         let theirs = Footprint::of(&changes, &self.base);
         let holds =
@@ -316,7 +320,9 @@ impl Draft {
         let cancels = |publish: &[Edit]| {
             let mut future = Catalog::clone(&self.base);
             future.apply(publish);
-            let Ok((after, _)) = drop.apply(&future, 0, advise) else { return false };
+            let Ok(Applied { catalog: after, .. }) = drop.apply(&future, 0, advise) else {
+                return false;
+            };
             let others: BTreeSet<_> = names(&self.base).chain(names(&after)).collect();
             names(&future).any(|name| !others.contains(&name))
         };

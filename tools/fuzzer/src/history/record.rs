@@ -23,11 +23,8 @@ const TIMEOUTS: [&str; 7] = [
     "snapshot too old",
 ];
 /// What histories ask that `docs/sql.md` lists as not supported.
-const UNSUPPORTED: [&str; 3] = [
-    "a statement after a COPY too large for memory",
-    "adding a column whose default differs for each row",
-    "changing a column from",
-];
+const UNSUPPORTED: [&str; 2] =
+    ["a statement after a COPY too large for memory", "a change that rewrites a table"];
 
 #[derive(Default)]
 pub struct Record {

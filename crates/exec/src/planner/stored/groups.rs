@@ -395,7 +395,7 @@ impl Planner<'_> {
     /// The columns of `join` that are `read`, from a stored join, if it joins the rows of one table to
     /// what they refer to.
     pub(super) fn stored_join(&mut self, join: &Plan, read: &[usize]) -> Option<Mapped> {
-        let mut block = Block::of(join, &[], &[]).ok()??;
+        let mut block = Block::of(join, &[], &[], &self.catalog).ok()??;
         for (column, output) in block.outputs.iter_mut().enumerate() {
             *output = if read.contains(&column) { output.clone() } else { Expr::NULL };
         }

@@ -44,10 +44,13 @@ pub fn image(catalog: &Catalog) -> Result<String> {
     if restore_object(catalog, MARKER).is_some() {
         return Err(out_of_turn("the cluster holds an unfinished restore"));
     }
+    let is_on_row_id = |index: &Index| {
+        catalog.table(index.table).is_some_and(|it| it.is_visible() && it.primary == index.id)
+    };
     let stored = catalog.objects().filter_map(|object| match object {
-        Object::Table(table) if table.derivation.is_some() => None,
+        Object::Table(table) if !table.is_visible() => None,
         Object::Table(_) | Object::Sequence(_) | Object::Enum(_) => Some(object.clone()),
-        Object::Index(index) if !index.implicit => {
+        Object::Index(index) if !index.implicit || is_on_row_id(index) => {
             Some(Object::Index(Arc::new(Index { heir_of: None, ..Index::clone(index) })))
         }
         Object::Index(_) | Object::View(_) => None,

@@ -141,18 +141,7 @@ impl Editor {
             lent
         });
         let belongs = Belonging { schema, owner: RoleId::ROOT };
-        self.put(Sequence {
-            id,
-            belongs,
-            name: MARKER.to_owned(),
-            ty: Type::Int8,
-            start: run,
-            increment: 1,
-            min: 1,
-            max: i64::MAX,
-            owner: None,
-            cache: None,
-        });
+        self.put(Sequence { belongs, start: run, ..Sequence::new(id, MARKER) });
         self.put_fence(run, belongs)
     }
 
@@ -167,18 +156,7 @@ impl Editor {
             ..Index::new(primary, id, vec![0])
         };
         let columns = vec![Column { not_null: true, ..Column::new("id", Type::Int8) }];
-        let (checks, foreign_keys, comment, derivation) = Default::default();
-        self.put(Table {
-            id,
-            name,
-            belongs,
-            columns,
-            primary,
-            checks,
-            foreign_keys,
-            comment,
-            derivation,
-        });
+        self.put(Table { belongs, ..Table::new(id, name, columns, primary) });
         self.put(key);
         Ok(())
     }
@@ -215,7 +193,7 @@ impl Editor {
         for object in &image.stored {
             fuel::check_stop()?;
             let Object::Table(table) = object else { continue };
-            if !table.checks.iter().all(|check| is_plain(&check.expr)) {
+            if !table.checks.iter().all(|check| !check.not_valid && is_plain(&check.expr)) {
                 self.edit_table(table.id, |loaded| loaded.checks.clone_from(&table.checks));
             }
             for key in &table.foreign_keys {
@@ -241,7 +219,12 @@ impl Editor {
 
 /// Without foreign keys, tables can be loaded in any order, and side by side.
 fn loadable(table: &Table) -> Table {
-    let checks = table.checks.iter().filter(|check| is_plain(&check.expr)).cloned().collect();
+    let checks = table
+        .checks
+        .iter()
+        .filter(|check| !check.not_valid && is_plain(&check.expr))
+        .cloned()
+        .collect();
     Table { foreign_keys: Vec::new(), checks, ..table.clone() }
 }
 

@@ -1,0 +1,155 @@
+//! The forms of `ALTER TABLE` and `ALTER INDEX` that change a property of something, and no row.
+
+use pg_query::Node;
+use pg_query::protobuf::{AlterTableCmd, AlterTableType, AtAlterConstraint};
+use weir_plan::{Index, Table};
+use weir_types::{Error, Result, SqlState};
+
+use super::alter::column_error;
+use super::constraint::timing;
+use super::editor::{Editor, column_of};
+use super::storage;
+use crate::ast::{self, bail, cast, refuse};
+
+impl Editor {
+    /// To its migration the constraint is then a new one, which the old rows are checked against.
+    pub(super) fn validate_constraint(&mut self, table: &Table, name: &str) -> Result<()> {
+        self.check_has_constraint(table, name)?;
+        if self.key_constraint(table, name).is_some() {
+            return Err(wrong_constraint(table, name, "foreign key or check"));
+        }
+        self.edit_table(table.id, |table| {
+            let checks = table.checks.iter_mut().map(|it| (&it.name, &mut it.not_valid));
+            let keys = table.foreign_keys.iter_mut().map(|it| (&it.name, &mut it.not_valid));
+            checks
+                .chain(keys)
+                .filter(|(own, _)| *own == name)
+                .for_each(|(_, not_valid)| *not_valid = false);
+        });
+        Ok(())
+    }
+
+    pub(super) fn alter_constraint(
+        &mut self,
+        table: &Table,
+        alter: &AtAlterConstraint,
+    ) -> Result<()> {
+        refuse(
+            alter.alter_enforceability || alter.alter_inheritability,
+            "this form of ALTER CONSTRAINT",
+        )?;
+        self.check_has_constraint(table, &alter.conname)?;
+        let nth = table.foreign_keys.iter().position(|key| key.name == alter.conname);
+        let nth = nth.ok_or_else(|| wrong_constraint(table, &alter.conname, "foreign key"))?;
+        let timing = timing(alter.deferrable, alter.initdeferred);
+        self.edit_table(table.id, |table| table.foreign_keys[nth].timing = timing);
+        Ok(())
+    }
+
+    /// Makes an ordinary column of a generated one. It keeps its values.
+    pub(super) fn drop_expression(
+        &mut self,
+        table: &Table,
+        number: usize,
+        if_exists: bool,
+    ) -> Result<()> {
+        let column = &table.columns[number];
+        if column.generated.is_none() {
+            let (code, fault) =
+                (SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "is not a stored generated column");
+            return self.skip(if_exists, column_error(code, (table, column), fault));
+        }
+        self.edit_table(table.id, |table| table.columns[number].generated = None);
+        Ok(())
+    }
+
+    /// The forms that concern [storage](storage), and those that are refused.
+    pub(super) fn alter_properties(
+        &mut self,
+        table: &Table,
+        command: &AlterTableCmd,
+    ) -> Result<()> {
+        use AlterTableType::*;
+        let check_index =
+            |name: &str| match self.catalog.indexes_of(table.id).iter().any(|it| it.name == name) {
+                true => Ok(()),
+                false => bail!(
+                    UNDEFINED_OBJECT,
+                    "index \"{name}\" for table \"{}\" does not exist",
+                    table.name
+                ),
+            };
+        match command.subtype() {
+            AtSetStatistics | AtSetStorage | AtSetCompression | AtSetOptions | AtResetOptions => {
+                column_of(table, &command.name).map(drop)
+            }
+            // Every index holds whole rows in its order, and every change in the log has the whole old row.
+            AtClusterOn => check_index(&command.name),
+            AtReplicaIdentity => {
+                match cast!(ast::required(&command.def)?, ReplicaIdentityStmt).name.as_str() {
+                    "" => Ok(()),
+                    name => check_index(name),
+                }
+            }
+            AtDropCluster | AtDropOids | AtSetLogged | AtSetUnLogged => Ok(()),
+            // No user can have made a trigger or a policy.
+            AtEnableTrigUser | AtDisableTrigUser | AtDisableRowSecurity | AtNoForceRowSecurity => {
+                Ok(())
+            }
+            AtSetAccessMethod => storage::check_place("", &command.name),
+            _ => {
+                let options = altered_options(&table.options, command, storage::OF_TABLE)?;
+                self.edit_table(table.id, |table| table.options = options);
+                Ok(())
+            }
+        }
+    }
+
+    pub(super) fn alter_index(&mut self, index: &Index, commands: &[Node]) -> Result<()> {
+        let mut index = index.clone();
+        for command in commands {
+            let (options, command) = (&index.clauses.options, cast!(command, AlterTableCmd));
+            index.clauses.options = altered_options(options, command, storage::OF_INDEX)?;
+        }
+        self.put(index);
+        Ok(())
+    }
+}
+
+/// The storage parameters that `command` leaves.
+fn altered_options(
+    kept: &[String],
+    command: &AlterTableCmd,
+    known: &[&str],
+) -> Result<Vec<String>> {
+    use AlterTableType::*;
+    let given = || Ok::<_, Error>(&cast!(ast::required(&command.def)?, List).items);
+    let refused = match command.subtype() {
+        AtSetRelOptions => return storage::set(kept, given()?, known),
+        AtResetRelOptions => return storage::reset(kept, given()?),
+        AtSetTableSpace => return storage::check_place(&command.name, "").map(|()| kept.to_vec()),
+        AtSetExpression => "SET EXPRESSION",
+        AtGenericOptions | AtAlterColumnGenericOptions => "OPTIONS (...)",
+        AtEnableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig | AtEnableTrigAll => {
+            "ENABLE TRIGGER"
+        }
+        AtDisableTrig | AtDisableTrigAll => "DISABLE TRIGGER",
+        AtEnableRule | AtEnableAlwaysRule | AtEnableReplicaRule => "ENABLE RULE",
+        AtDisableRule => "DISABLE RULE",
+        AtEnableRowSecurity | AtForceRowSecurity => "ROW LEVEL SECURITY",
+        AtAddInherit | AtDropInherit => "INHERIT",
+        AtAddOf | AtDropOf => "OF",
+        AtAttachPartition => "ATTACH PARTITION",
+        AtDetachPartition | AtDetachPartitionFinalize => "DETACH PARTITION",
+        _ => return Err(Error::unsupported("this form of ALTER")),
+    };
+    Err(Error::unsupported(format!("ALTER TABLE ... {refused}")))
+}
+
+fn wrong_constraint(table: &Table, name: &str, wanted: &str) -> Error {
+    let message = format!(
+        "constraint \"{name}\" of relation \"{}\" is not a {wanted} constraint",
+        table.name
+    );
+    Error::new(SqlState::WRONG_OBJECT_TYPE, message)
+}
