@@ -56,6 +56,9 @@ pub struct Migration {
     /// The table for which the holder is staging rows at the shards. Such a migration has no edits,
     /// and ends in an [`Absorption`].
     pub loads: Option<TableId>,
+    /// The [shadows](weir_plan::Table::is_shadow) that are being filled, and are swept away unless they are named before
+    /// it ends. Such a migration has no edits either.
+    pub fills: Vec<TableId>,
     /// The change that cannot be made yet. Such a migration has no edits either, so that it is in nobody's way.
     pub waits: Option<Waiting>,
     /// The waiting migration whose place and id it takes.
@@ -138,7 +141,7 @@ pub struct RunningMigration {
     pub migration: Migration,
     /// The progress of each index being built.
     pub backfills: BTreeMap<IndexId, Backfill>,
-    /// Its progress, if it is a load.
+    /// Its progress, if it is a load or fills a table.
     pub loaded: Loaded,
 }
 

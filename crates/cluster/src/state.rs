@@ -210,11 +210,9 @@ impl ClusterState {
     /// Whether a migration is waiting for open transactions or for loads.
     pub fn is_waiting(&self, id: MigrationId) -> bool {
         self.migrations.iter().any(|(&own, running)| {
-            running
-                .migration
-                .waits
-                .as_ref()
-                .is_some_and(|it| own == id || it.publication == Some(id))
+            running.migration.waits.as_ref().is_some_and(|it| {
+                own == id && running.migration.fills.is_empty() || it.publication == Some(id)
+            })
         })
     }
 

@@ -73,15 +73,16 @@ impl Rebuilds {
     }
 }
 
+/// Whether a stored table is exact at `step`, or cannot be built for now.
+pub(crate) fn is_settled(step: &Step, table: TableId) -> bool {
+    let catalog = &step.state.catalog;
+    let is_suspended = |id: &TableId| catalog.stale().get(id) == Some(&Staleness::Suspended);
+    catalog.is_exact(table) || catalog.beneath(table).iter().any(is_suspended)
+}
+
 impl Migrations {
     /// Waits until none of `tables` is still to be built, unless that cannot be done. Gives the position.
     pub async fn built(&self, tables: &[TableId]) -> Result<Position> {
-        let is_settled = |step: &Step, table: TableId| {
-            let catalog = &step.state.catalog;
-            let is_suspended =
-                |id: &TableId| catalog.stale().get(id) == Some(&Staleness::Suspended);
-            catalog.is_exact(table) || catalog.beneath(table).iter().any(is_suspended)
-        };
         Ok(self.until(|step| tables.iter().all(|&table| is_settled(step, table))).await?.position)
     }
 

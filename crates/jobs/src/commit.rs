@@ -48,6 +48,8 @@ enum Attempt {
     Unlocked(Relations),
     /// Another change got there first.
     Overtaken,
+    /// It must [fill](crate::fill) a table first.
+    Unfilled,
 }
 
 /// One try in the race for the catalog, by a change that takes precedence if it keeps losing.
@@ -122,6 +124,9 @@ impl Migrations {
                         outcome => outcome?,
                     }
                 }
+                Attempt::Unfilled => {
+                    return Err(Error::unsupported("so long a statement that rewrites a table"));
+                }
                 _ => unreachable!("only a transaction holds its migration"),
             };
             self.announce(&draft, position, guard).await?;
@@ -146,15 +151,22 @@ impl Migrations {
             };
             fuel::until(is_wanted, || draft.stage(&request.ddl, self.0.stream.now()))
         };
-        let declared = self.declare_alone(stage, (None, Some(id)), &Guard::default()).await;
+        let declared = async {
+            let (attempt, draft, _) =
+                self.declare_alone(stage, (None, Some(id)), &Guard::default()).await?;
+            let Attempt::Unfilled = attempt else { return Ok(()) };
+            let statement = statement_at(draft.origin()).ok_or_else(concurrent_change)?;
+            Box::pin(self.run_filling(Request::of(&statement, &draft.origin().state.catalog)?, id))
+                .await
+        };
         let passing = [
             SqlState::CANNOT_CONNECT_NOW,
             SqlState::SERIALIZATION_FAILURE,
             SqlState::STATEMENT_COMPLETION_UNKNOWN,
         ];
-        match declared {
+        match declared.await {
             Err(error) if !passing.contains(&error.code) => self.abort(id, error).await.map(drop),
-            declared => declared.map(drop),
+            declared => declared,
         }
     }
 
@@ -191,8 +203,9 @@ impl Migrations {
             let notices = guard.run_aside(|| stage(&mut draft, &step)).await?;
             let mut attempt = self.attempt(&draft, None, wait, race).await?;
             drop(turn);
-            let mut is_left_to_cluster =
-                matches!(attempt, Attempt::Blocked(_)) && awaits_load(&draft);
+            let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_))
+                && awaits_load(&draft)
+                || draft.fill().is_some();
             if let Attempt::Blocked(_) | Attempt::Unlocked(_) = attempt {
                 // It holds nothing while it waits, so it is in no deadlock.
                 losses.release(&self.0.stream);
@@ -221,6 +234,7 @@ impl Migrations {
                 Attempt::Blocked(id) => wait.for_migration(&draft, id, guard).await?,
                 Attempt::Unlocked(wanted) => wait.for_locks(&draft, &wanted, guard).await?,
                 Attempt::Overtaken => _ = attempts.next(),
+                Attempt::Unfilled if statement.is_some() => _ = attempts.next(),
                 attempt => return Ok((attempt, draft, notices)),
             }
         }
@@ -323,6 +337,9 @@ impl Migrations {
         let running = draft.origin().state.migrations.values();
         let pending = running.flat_map(|running| &running.migration.publish);
         check_size(draft.base(), draft.catalog(), pending, self.0.parsing_bytes)?;
+        if draft.fill().is_some() {
+            return Ok(Attempt::Unfilled);
+        }
         let mut phases = Phases::of(draft)?;
         if let Some(id) = Footprint::blocker(draft, &phases) {
             return Ok(Attempt::Blocked(id));
@@ -511,6 +528,9 @@ async fn submission_of(
     let draws = transaction.transaction().private_draws().into_iter();
     let restart = |(sequence, state)| Command::Restart { sequence, state };
     submission.commands.extend(draws.map(restart));
+    submission
+        .commands
+        .extend(transaction.draft().into_iter().flat_map(Draft::fills).map(Command::Publish));
     Ok(submission)
 }
 

@@ -15,6 +15,7 @@ mod check;
 mod commit;
 mod conclude;
 mod driver;
+mod fill;
 mod lessons;
 mod load;
 mod pace;
@@ -45,6 +46,7 @@ use weir_txn::schema::draft::{Draft, Request};
 use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_views::AsideThreads;
 
+pub use self::fill::{Filled, Filling};
 pub use self::load::Load;
 pub use self::pace::{Relief, pace_backfills};
 pub use self::progress::{MigrationFacts, progress};

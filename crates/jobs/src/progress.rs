@@ -46,7 +46,8 @@ pub fn progress(state: &ClusterState) -> Vec<MigrationFacts> {
 }
 
 fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> MigrationFacts {
-    if let Some(waiting) = &running.migration.waits {
+    let filled = running.migration.fills.first().copied();
+    if let Some(waiting) = running.migration.waits.as_ref().filter(|_| filled.is_none()) {
         return MigrationFacts {
             id: id.0,
             objects: waiting.objects.clone(),
@@ -57,12 +58,21 @@ fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> M
             seconds_left: None,
         };
     }
-    if let Some(table) = running.migration.loads.and_then(|table| state.catalog.table(table)) {
+    if let Some(table) =
+        running.migration.loads.or(filled).and_then(|table| state.catalog.table(table))
+    {
         let Loaded { rows, rows_per_second, closing } = running.loaded;
         return MigrationFacts {
             id: id.0,
             objects: table.name.clone(),
-            phase: if closing { "checking" } else { "loading" }.to_owned(),
+            phase: if closing {
+                "checking"
+            } else if filled.is_some() {
+                "copying"
+            } else {
+                "loading"
+            }
+            .to_owned(),
             rows_done: Some(rows),
             rows_expected: closing.then_some(rows),
             rows_per_second: (!closing).then_some(rows_per_second),

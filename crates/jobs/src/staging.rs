@@ -142,10 +142,10 @@ impl Migrations {
     }
 
     /// Replaces `draft` by `next`, which [extends](Self::extend) it, and has `transaction` see the result. After a
-    /// failure the transaction must be rolled back.
+    /// failure the transaction must be rolled back. The constraints that are `inherited` need no check.
     pub async fn stage(
         &self,
-        next: Draft,
+        (next, inherited): (Draft, &[Constraint]),
         (draft, transaction): (&mut Draft, &mut Transaction),
         provisional: &mut Provisional,
         now: i64,
@@ -154,7 +154,9 @@ impl Migrations {
         transaction.set_catalog(draft.catalog().clone());
         let in_all = Constraint::added(draft.base(), draft.catalog());
         let in_all = Constraint::requirements(&in_all);
-        for constraint in Constraint::added(&before, draft.catalog()) {
+        let mut added = Constraint::added(&before, draft.catalog());
+        added.retain(|constraint| !inherited.contains(constraint));
+        for constraint in added {
             // A check of no rows may have nothing to wait for.
             pace(CHECK_FUEL).await;
             // A column that an earlier statement added is still NULL in every row, unless the transaction has written.
@@ -171,7 +173,7 @@ impl Migrations {
     }
 
     /// Takes `count` ids that nobody else will use, and gives their source.
-    async fn reserve_ids(&self, count: u32) -> Result<Ids> {
+    pub(crate) async fn reserve_ids(&self, count: u32) -> Result<Ids> {
         let (mut losses, guard) = (Losses::default(), Guard::default());
         for _ in 0..MAX_ATTEMPTS {
             let _turn = self.take_turn(&losses, &guard).await?;

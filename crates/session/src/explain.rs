@@ -51,6 +51,9 @@ fn dry_run(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
         section(&mut text, "Note", notice.message);
     }
     let (catalog, (indexes, readers)) = (draft.catalog(), draft.work());
+    if let Some(table) = draft.fill().and_then(|fill| catalog.table(fill.table)) {
+        section(&mut text, &format!("Write every row of {}", table.name), "");
+    }
     for table in draft.unbuilt().into_iter().filter_map(|id| catalog.table(id)) {
         section(&mut text, &format!("Build {}", describe_stored(table, catalog)), "");
     }

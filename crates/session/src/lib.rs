@@ -294,7 +294,7 @@ impl Session {
                 }
             }
             Statement::Lock { .. } => Box::pin(self.lock_explicitly(statement)).await?,
-            Statement::Ddl(_) => Box::pin(self.change_schema(statement)).await?,
+            Statement::Ddl(_) => Box::pin(self.change_schema(statement, input)).await?,
             Statement::Execute { name, arguments } => {
                 Box::pin(self.execute_named(statement, name, arguments, input)).await?
             }
@@ -375,9 +375,16 @@ impl Session {
         guard.run(explain::explain(subject, &binding.catalog, &self.worker, guard, may_read)).await
     }
 
-    async fn change_schema(&mut self, statement: &Prepared) -> Result<Outcome> {
+    async fn change_schema(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
+        let is_alone = self.transaction.is_none();
         // Its literals are read in the zone that the session has now.
-        let binding = self.current_binding(statement).await?;
+        let binding = match &statement.last_binding().statement {
+            Statement::Ddl(ddl) if ddl.has_query() => {
+                self.ensure_snapshot().await?;
+                self.admit(statement, None).await?
+            }
+            _ => self.current_binding(statement).await?,
+        };
         let Statement::Ddl(ddl) = &binding.statement else { unreachable!() };
         self.check_writable(ddl.tag())?;
         if let Some((name, value)) = ddl.setting() {
@@ -390,18 +397,20 @@ impl Session {
             self.refuse_in_block(&format!("{} CONCURRENTLY", ddl.tag()))?;
         }
         let (role, needs) = (self.role(), binding.needs.clone());
-        let mut request = Request { ddl: ddl.clone(), role, needs, statement: None };
-        if self.transaction.is_none() {
-            request = request.alone(statement.source.parsed.text(), self.zone());
+        let request = Request { ddl: ddl.clone(), role, needs, statement: None };
+        if self.transaction.is_some() {
+            let query = (&binding.relations, input.params());
+            let rows =
+                Box::pin(self.stage(request, query, is_alone)).await?.filter(|_| ddl.has_query());
+            return Ok(rows
+                .map_or(Outcome::done(ddl.tag()), |it| Outcome::Done(Tag::counted("SELECT", it))));
         }
+        let request = request.alone(statement.source.parsed.text(), self.zone());
         Box::pin(self.migrate(request)).await?;
         Ok(Outcome::done(ddl.tag()))
     }
 
     async fn migrate(&mut self, request: Request) -> Result<()> {
-        if self.transaction.is_some() {
-            return self.stage(request).await;
-        }
         self.guard.activity.detach();
         let (position, notices) = self.worker.migrations().run(request, self.guard.clone()).await?;
         self.floor = self.floor.max(position);

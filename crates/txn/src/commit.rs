@@ -79,6 +79,11 @@ impl Committing {
         self.draft = Some(Box::new((draft.clone(), guard.clone())));
     }
 
+    /// What it makes of the schema.
+    pub fn draft(&self) -> Option<&Draft> {
+        self.draft.as_deref().map(|(draft, _)| draft)
+    }
+
     /// Whether it has gone by more of the schema than its edits show.
     pub fn has_used_schema(&self) -> bool {
         !self.workspace.relations().is_empty()

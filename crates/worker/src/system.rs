@@ -26,10 +26,7 @@ impl weir_txn::SystemTables for Tables {
         let table = SystemTable::with_id(read.table).expect("the binder found the table");
         // A sequence is outside all transactions, so its value is not that of the snapshot.
         let latest = if table.shows_sequences() { worker.latest().await? } else { step.clone() };
-        let value = |id| {
-            let (sequence, drawn) = (latest.state.catalog.sequence(id)?, latest.state.drawn(id));
-            Some((backup::last_value(sequence, drawn), drawn > 0))
-        };
+        let value = |id| latest.state.sequence_state(id).map(|it| (it.last_value, it.is_called));
         if let Some(rows) = weir_types::aside::if_long(|| table.rows(read, catalog, &value)).await {
             return Ok(rows);
         }

@@ -4,6 +4,8 @@
 //! the commit. But once the transaction has touched the rows of a table that it changes, any other write would
 //! defeat it. So it then takes them at once, as it does for a table that one of its writes scans.
 
+use weir_expr::Context;
+use weir_jobs::{Filled, Filling};
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_txn::commit::Committing;
 use weir_txn::follow::concurrent_change;
@@ -11,7 +13,7 @@ use weir_txn::outcome::Outcome;
 use weir_txn::relation_locks::Patience;
 use weir_txn::schema::draft::{Draft, Request};
 use weir_txn::statement::{Binding, Prepared};
-use weir_types::{Error, Position, Result, SqlState};
+use weir_types::{Error, Notice, Position, Result, SqlState, Value};
 
 use super::expired;
 use crate::{Input, Session};
@@ -34,39 +36,100 @@ fn early_locks(draft: &Draft, used: &Relations) -> Relations {
 }
 
 impl Session {
-    /// Adds a DDL statement to the transaction.
-    pub(crate) async fn stage(&mut self, request: Request) -> Result<()> {
+    /// Adds a DDL statement to the transaction, and says how many rows it has put in a new table. Its query, if it has
+    /// one, `reads` some relations with `params`. It `is_alone` if nothing else will be in the transaction.
+    pub(crate) async fn stage(
+        &mut self,
+        request: Request,
+        (reads, params): (&Relations, &[Value]),
+        is_alone: bool,
+    ) -> Result<Option<u64>> {
         self.ensure_snapshot().await?;
         self.follow_schema().await?;
-        let (guard, now) = (self.guard.clone(), self.now());
+        let (guard, context) = (&self.guard.clone(), &Context::new(params, self.now()));
         let (migrations, _at_work) = (self.worker.migrations().clone(), self.losses.at_work());
-        guard.run(self.data().account_for_view_reads(now)).await.map_err(expired)?;
-        let (next, notices) = loop {
+        guard.run(self.data().account_for_view_reads(context.now)).await.map_err(expired)?;
+        // As for any other write of a migration, what the query reads must not change.
+        let sources = reads.ids().filter(|id| matches!(id, ObjectId::Table(_)) && !is_alone);
+        let mut first = Relations::from_iter(sources.map(|id| (id, LockMode::ShareRowExclusive)));
+        loop {
+            let (next, notices) = self.extend_draft(&request, &first).await?;
+            let data = self
+                .transaction
+                .as_mut()
+                .and_then(|it| it.data.as_mut())
+                .expect("it has a snapshot");
+            let (draft, transaction) =
+                (data.draft.as_mut().expect("it has a draft"), &mut data.workspace.transaction);
+            let staged = if next.fill().is_none() {
+                let staged = migrations.stage(
+                    (next, &[]),
+                    (draft, transaction),
+                    &mut data.provisional,
+                    context.now,
+                );
+                guard.run(staged).await.map(|()| None)
+            } else {
+                let (before, after) = (&draft.clone(), &next);
+                let filling = Filling { before, after, context, guard, statement: None, is_alone };
+                match migrations.fill(&filling, transaction, &mut self.relation_locks).await {
+                    Ok(Some(filled)) => self.adopt(filled, &filling).await.map(Some),
+                    Ok(None) => {
+                        first = next.locks_to_publish();
+                        self.refresh(guard.run(self.worker.latest()).await?).await?;
+                        continue;
+                    }
+                    Err(error) => Err(self.migration_lost(&next.locks_to_publish(), error)),
+                }
+            };
+            let rows = self.confirm(staged).await?;
+            self.notices.extend(notices);
+            return Ok(rows);
+        }
+    }
+
+    /// The transaction's draft with one more statement, once it has the locks for that, and those that come `first`.
+    async fn extend_draft(
+        &mut self,
+        request: &Request,
+        first: &Relations,
+    ) -> Result<(Draft, Vec<Notice>)> {
+        let (guard, now, migrations) =
+            (self.guard.clone(), self.now(), self.worker.migrations().clone());
+        loop {
             let data = self.data();
             let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
-            let extended = guard.run(migrations.extend(draft, &request, now, &guard)).await;
+            let extended = guard.run(migrations.extend(draft, request, now, &guard)).await;
             let (next, notices) = self.confirm(extended).await?;
-            if self.secure_draft(&next).await? {
-                break (next, notices);
+            if self.secure_draft(&next, first).await? {
+                return Ok((next, notices));
             }
             let step = guard.run(self.worker.latest()).await?;
             let refreshed = self.refresh(step).await;
             refreshed.map_err(|error| self.migration_lost(&next.locks_to_publish(), error))?;
-        };
-        let data = self.data();
+        }
+    }
+
+    /// Moves to where the table of a statement has been `filled`, and adds the statement there. Gives the count of rows.
+    async fn adopt(&mut self, filled: Filled, filling: &Filling<'_>) -> Result<u64> {
+        let refreshed = self.refresh(filled.step.clone()).await;
+        refreshed.map_err(|error| self.migration_lost(&filling.after.locks_to_publish(), error))?;
+        let (data, rows) = (self.data(), filled.rows());
         let own = (data.draft.as_mut().expect("it has a draft"), &mut data.workspace.transaction);
-        let staged = guard.run(migrations.stage(next, own, &mut data.provisional, now)).await;
-        self.confirm(staged).await?;
-        self.notices.extend(notices);
-        Ok(())
+        filling.guard.run(filled.adopt(filling, own, &mut data.provisional)).await.map(|()| rows)
     }
 
     /// Takes the locks that `draft` needs. Says whether it is still good, and need not be made again at a newer snapshot.
-    async fn secure_draft(&mut self, draft: &Draft) -> Result<bool> {
+    async fn secure_draft(&mut self, draft: &Draft, first: &Relations) -> Result<bool> {
         let staged = draft.locks_to_stage();
         let mut has_waited = self.retake_lost_locks(&staged).await?;
         let mut strong = early_locks(draft, &self.data().workspace.relations());
-        strong.extend(staged.strong().iter());
+        strong.extend(staged.strong().iter().chain(first.iter()));
+        // No migration will check again what has been checked of a table that is then replaced.
+        let is_replaced = |table| draft.fill().is_some() && draft.catalog().table(table).is_none();
+        if self.data().provisional.tables().any(is_replaced) {
+            strong.extend(draft.locks_to_publish().iter());
+        }
         has_waited |= self.make_way(draft, &strong).await?;
         if !has_waited && !self.relation_locks.try_share(&staged.weak()) {
             self.wait_to_share(&staged.weak()).await?;

@@ -25,7 +25,7 @@ use crate::{Input, Session};
 
 impl Session {
     /// Binds a statement of a transaction that has a snapshot, and locks its relations. A write has its `input`.
-    pub(super) async fn admit(
+    pub(crate) async fn admit(
         &mut self,
         statement: &Prepared,
         input: Option<&Input>,

@@ -47,7 +47,8 @@ impl Binder<'_> {
         refuse(!self.steps.is_empty(), "a volatile subquery that CREATE TABLE AS reads twice")?;
         self.resolver.used_zone = true;
         let node = NodeEnum::CreateTableAsStmt(Box::new(create));
-        let ddl = Ddl::new(&node, "", &self.resolver.zone).ok_or_else(ast::malformed)?;
+        let ddl =
+            Ddl::new(&node, "", &self.resolver.zone, &self.viewpoint).ok_or_else(ast::malformed)?;
         Ok(Statement::Ddl(ddl.with_query(query)))
     }
 }

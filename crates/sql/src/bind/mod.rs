@@ -266,7 +266,9 @@ impl<'a> Binder<'a> {
             | NodeEnum::InsertStmt(_)
             | NodeEnum::UpdateStmt(_)
             | NodeEnum::DeleteStmt(_) => self.chain(node, &parsed.later_rows)?,
-            NodeEnum::TruncateStmt(truncate) => Statement::Truncate(self.truncate(truncate)?),
+            NodeEnum::TruncateStmt(truncate) if !truncate.restart_seqs => {
+                Statement::Truncate(self.truncate(truncate)?)
+            }
             NodeEnum::LockStmt(lock) => self.lock_relations(lock)?,
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
             NodeEnum::ExplainStmt(explain) => self.explain(explain, parsed)?,

@@ -2,15 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use pg_query::protobuf::{
-    DeleteStmt, DropBehavior, RangeVar, ReturningClause, TruncateStmt, UpdateStmt,
-};
+use pg_query::protobuf::{DeleteStmt, RangeVar, ReturningClause, TruncateStmt, UpdateStmt};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Context, Expr, Typed};
 use weir_plan::{
     Catalog, Delete, Identity, ObjectId, OutputColumn, Plan, Privilege, Returning, Table, Update,
 };
-use weir_types::{Error, Result, SqlState, TableId};
+use weir_types::{Result, TableId};
 
 use super::Binder;
 use super::deferred::Stage;
@@ -18,6 +16,7 @@ use super::from::Source;
 use super::insert::is_default;
 use crate::algebra::columns;
 use crate::ast::{self, bail, cast, refuse};
+use crate::ddl::with_referrers;
 
 impl Binder<'_> {
     pub(super) fn update(&mut self, update: &UpdateStmt) -> Result<Update> {
@@ -151,30 +150,7 @@ impl Binder<'_> {
                 tables.push(table);
             }
         }
-        refuse(truncate.restart_seqs, "RESTART IDENTITY")?;
-        while let Some(referrer) = self.referrer(&tables) {
-            if truncate.behavior() != DropBehavior::DropCascade {
-                let message = "cannot truncate a table referenced in a foreign key constraint";
-                let hint = format!(
-                    "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
-                    referrer.name
-                );
-                return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(hint));
-            }
-            tables.push(referrer.id);
-        }
-        Ok(tables)
-    }
-
-    /// A table that is not among `tables` but refers to one that is.
-    fn referrer(&self, tables: &[TableId]) -> Option<&Table> {
-        let mut others = self.catalog.tables().filter(|table| !tables.contains(&table.id));
-        let refers = others.find(|table| {
-            let mut targets =
-                table.foreign_keys.iter().filter_map(|k| self.catalog.index(k.references));
-            targets.any(|index| tables.contains(&index.table))
-        });
-        refers.map(|table| &**table)
+        with_referrers(tables, truncate.behavior(), self.catalog)
     }
 }
 

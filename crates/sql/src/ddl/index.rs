@@ -27,7 +27,7 @@ impl Editor {
         refuse(create.nulls_not_distinct, "NULLS NOT DISTINCT")?;
         storage::check_place(&create.table_space, "")?;
         check_method(create)?;
-        let relation = self.relation(subject(create.relation.as_ref())?)?;
+        let relation = self.subject(create.relation.as_ref())?;
         let elements = create.index_params.iter().map(|it| Ok(&**cast!(it, IndexElem)));
         let elements: Vec<&IndexElem> = elements.collect::<Result<_>>()?;
         let name_of =
@@ -149,7 +149,7 @@ impl Editor {
     }
 }
 
-/// The stored tables and the implicit indexes that no view and no foreign key needs, apart from the
+/// The stored tables, shadows and implicit indexes that no view and no foreign key needs, apart from the
 /// indexes that are `wanted`.
 pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<ObjectId> {
     let readers = catalog.views().flat_map(|view| &view.readers);
@@ -165,7 +165,8 @@ pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<Object
     };
     // Whoever needs any index of a stored table needs its primary key too.
     let tables = catalog
-        .stored_tables()
+        .all_tables()
+        .filter(|table| !table.is_visible())
         .filter(|table| catalog.indexes_of(table.id).iter().all(|index| is_unused(index)));
     let tables = BTreeSet::from_iter(tables.map(|table| table.id));
     let is_kept = |index: &Index| {

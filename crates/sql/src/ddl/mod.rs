@@ -30,6 +30,7 @@ mod sequence;
 mod size;
 mod storage;
 mod table;
+mod truncate;
 mod view;
 mod widen;
 
@@ -49,6 +50,7 @@ pub use self::index::unused;
 pub use self::renew::{OldRows, renew};
 pub use self::restore::{MARKER as RESTORE_MARKER, fence_of, image, restore_object, superseded};
 pub use self::size::check_size;
+pub(crate) use self::truncate::with_referrers;
 pub use self::view::learn;
 pub use self::widen::widens;
 use crate::position::Origin;
@@ -117,6 +119,7 @@ impl Ddl {
             NodeEnum::CreateStmt(_) => "CREATE TABLE",
             NodeEnum::CommentStmt(_) => "COMMENT",
             NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
+            NodeEnum::TruncateStmt(truncate) if truncate.restart_seqs => "TRUNCATE TABLE",
             NodeEnum::AlterSeqStmt(_) => "ALTER SEQUENCE",
             NodeEnum::CreateRoleStmt(_) => "CREATE ROLE",
             NodeEnum::AlterRoleStmt(_) | NodeEnum::AlterRoleSetStmt(_) => "ALTER ROLE",
@@ -170,6 +173,11 @@ impl Ddl {
     /// `CREATE TABLE AS`, with its `query` bound.
     pub(crate) fn with_query(self, query: Query) -> Ddl {
         Ddl { query: Some(Arc::new(query)), ..self }
+    }
+
+    /// Whether it is `CREATE TABLE AS`, whose query only a transaction can run.
+    pub fn has_query(&self) -> bool {
+        self.query.is_some()
     }
 
     /// The command tag that reports its success.
@@ -270,6 +278,7 @@ impl Ddl {
             NodeEnum::CreateTableAsStmt(create) if let Some(query) = &self.query => {
                 editor.create_table_as(create, query).map(|rows| fill = rows)
             }
+            NodeEnum::TruncateStmt(truncate) => editor.truncate_and_restart(truncate),
             NodeEnum::AlterSeqStmt(alter) => editor.alter_sequence(alter),
             NodeEnum::CommentStmt(comment) => editor.comment(comment),
             NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),

@@ -69,7 +69,7 @@ impl Editor {
     }
 
     /// Puts `table` in the catalog under a new id, which it gives, and takes away what has its present id.
-    fn replace_table(&mut self, table: Table) -> Result<TableId> {
+    pub(super) fn replace_table(&mut self, table: Table) -> Result<TableId> {
         let (old, new) = (table.id, TableId(self.fresh_id()));
         self.remove_stored_above(old, None)?;
         // Views and foreign keys will ask again for the indexes that Weir made.

@@ -153,7 +153,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
         };
         let (oid, name) = (object.id().oid(), object.name());
         match object {
-            Object::Table(table) if table.derivation.is_some() => {}
+            Object::Table(table) if !table.is_visible() => {}
             Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),
             Object::Enum(_) => {}
             Object::Sequence(sequence) => add(oid, name, Kind::Sequence(sequence), None),

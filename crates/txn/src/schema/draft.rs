@@ -7,8 +7,8 @@ use weir_cluster::{ClusterState, MigrationId, WaitingStatement};
 use weir_exec::advise;
 use weir_log::Step;
 use weir_plan::{
-    Catalog, Constraint, Edit, Ids, Index, Object, ObjectId, Reader, Relations, RoleId, Staleness,
-    View,
+    Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId,
+    Staleness, View,
 };
 use weir_sql::ddl::{Applied, Ddl, OldRows};
 use weir_sql::{Bound, Environment, Needs, Statement};
@@ -102,6 +102,21 @@ pub struct Draft {
     footprint: Footprint,
     /// Those of them that were skipped, as by `IF EXISTS`, each with the edits that came before it.
     skipped: Vec<Arc<(Ddl, Vec<Edit>)>>,
+    /// The rows that its last statement's table lacks. Until it has them, the draft cannot be used.
+    fill: Option<Arc<Fill>>,
+    /// The tables that have been filled for it.
+    shadows: Vec<ShadowLease>,
+}
+
+/// Keeps a table that has been filled from being swept away, for as long as some draft names it.
+#[derive(Clone)]
+pub struct ShadowLease {
+    /// The running migration that it belongs to.
+    pub migration: MigrationId,
+    /// All that was declared for it.
+    pub objects: Vec<ObjectId>,
+    /// The migration is abandoned once this is dropped.
+    pub hold: Arc<dyn Send + Sync>,
 }
 
 /// Whether `ddl` did nothing when it made `after` of `before`.
@@ -129,8 +144,20 @@ impl Draft {
     pub fn new(origin: &Arc<Step>) -> Draft {
         let base = published(&origin.state);
         let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.outline());
-        let (settled, scanned, requests, footprint, skipped) = Default::default();
-        Draft { origin, base, catalog, reserved, settled, scanned, requests, footprint, skipped }
+        let (settled, scanned, requests, footprint, skipped, fill, shadows) = Default::default();
+        Draft {
+            origin,
+            base,
+            catalog,
+            reserved,
+            settled,
+            scanned,
+            requests,
+            footprint,
+            skipped,
+            fill,
+            shadows,
+        }
     }
 
     /// What is left to do of a running migration at `origin`.
@@ -144,15 +171,56 @@ impl Draft {
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
         let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
-        if fill.is_some() {
-            return Err(Error::unsupported("a change that rewrites a table, or fills a new one,"));
-        }
+        self.fill = fill.map(Arc::new);
         if ddl.is_restore() {
             let added = Constraint::added(&self.catalog, &catalog).into_iter();
             self.settled.extend(added.filter(|added| matches!(added, Constraint::Check(..))));
         }
         self.catalog = Arc::new(catalog);
         Ok(notices)
+    }
+
+    /// The rows that its last statement's table must be given before it can be used.
+    pub fn fill(&self) -> Option<&Fill> {
+        self.fill.as_deref()
+    }
+
+    /// The migrations that have filled its tables, which its commit must end.
+    pub fn fills(&self) -> impl Iterator<Item = MigrationId> {
+        self.shadows.iter().map(|it| it.migration)
+    }
+
+    /// This draft, which is `before` at a later step, with the statement that made `after` of that. Its table has been
+    /// filled meanwhile as `shadow`. Fails if others have made a change that meets the statement.
+    pub fn with_filled(
+        &self,
+        (before, after): (&Draft, &Draft),
+        shadow: ShadowLease,
+        inherited: &[Constraint],
+    ) -> Result<Draft> {
+        let (ours, mut theirs) =
+            (written(&before.catalog, &after.catalog), difference(&before.catalog, &self.catalog));
+        // What Weir has removed by itself may be what the statement removes too.
+        theirs.retain(|edit| match edit {
+            Edit::Put(object) => !shadow.objects.contains(&object.id()),
+            Edit::Remove(id) => {
+                !(ours.contains(edit)
+                    && before
+                        .catalog
+                        .object(*id)
+                        .is_some_and(|it| is_auxiliary(it, &before.catalog)))
+            }
+            _ => true,
+        });
+        if !Footprint::can_follow(&ours, &theirs, &before.catalog) {
+            return Err(concurrent_change());
+        }
+        let mut next = self.clone();
+        Arc::make_mut(&mut next.catalog).apply(&ours);
+        next.remember(after.requests.last().expect("it has the statement").clone(), &self.catalog);
+        next.settled.extend_from_slice(inherited);
+        next.shadows.push(shadow);
+        Ok(next)
     }
 
     /// Whether the log has set aside every id that it uses.

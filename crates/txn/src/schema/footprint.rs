@@ -163,6 +163,8 @@ impl Footprint {
         self.claim_names(edits, base);
         for edit in edits {
             match edit {
+                // It has the name of the table that it will replace, but nobody can find it by that.
+                Edit::Put(Object::Table(table)) if table.is_shadow => {}
                 Edit::Put(object) => self.put(object, base),
                 Edit::PutNamespace(new) => {
                     let name = Claim::NamespaceName(new.database, new.name.clone());
@@ -385,7 +387,7 @@ fn extends(new: &Object, old: &Object) -> bool {
     }
 }
 
-/// The edits that remove the stored tables and implicit indexes which neither `catalog` nor a running
+/// The edits that remove the stored tables, shadows and implicit indexes which neither `catalog` nor a running
 /// migration needs.
 pub fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
     let running = state
@@ -393,11 +395,20 @@ pub fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
         .values()
         .map(|running| Footprint::of(&running.migration.publish, &state.catalog));
     let running = Vec::from_iter(running);
+    let shadows =
+        BTreeSet::from_iter(state.migrations.values().flat_map(|it| it.migration.fills.clone()));
+    let is_on_shadow = |index| {
+        !shadows.is_empty()
+            && catalog
+                .index(index)
+                .is_some_and(|it| !catalog.beneath(it.table).is_disjoint(&shadows))
+    };
     let is_wanted = |index| {
         let id = ObjectId::Index(index);
-        running.iter().any(|Footprint { claims, needs, .. }| {
-            needs.contains(&id) || claims.contains(&Claim::Object(id))
-        })
+        is_on_shadow(index)
+            || running.iter().any(|Footprint { claims, needs, .. }| {
+                needs.contains(&id) || claims.contains(&Claim::Object(id))
+            })
     };
     let unused = unused(catalog, is_wanted);
     let is_loading = |edit: &Edit| {

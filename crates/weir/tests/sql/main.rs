@@ -99,6 +99,7 @@ files!(
     order,
     planner,
     reads,
+    rewrites,
     series,
     sets,
     spellings,
