@@ -23,7 +23,6 @@ mod recheck;
 mod scope;
 mod slices;
 mod snapshot;
-mod sources;
 mod step;
 mod transaction;
 mod upkeep;

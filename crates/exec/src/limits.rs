@@ -18,9 +18,6 @@ pub const CURSOR_BYTES: usize = 1024;
 pub const TYPICAL_ANSWER_BYTES: usize = 2048;
 pub const TYPICAL_COLUMNS: usize = 16;
 
-/// How many keys of stored tables are computed from their sources for a transaction that has read them.
-pub const MAX_TRACED_KEYS: usize = 256;
-
 /// How many rows a scan asks for at first, if nothing says how many are wanted.
 pub const FIRST_ROWS: usize = 64;
 /// If a limit does, it asks for so many more. That leaves a cached head some rows to lose.

@@ -10,9 +10,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Command, MigrationId, SubmissionId};
 use weir_net::Address;
-use weir_plan::Staleness;
+use weir_plan::{Edit, LockMode, ObjectId, Relations, Staleness};
 use weir_txn::follow::{concurrent_change, cut_off};
-use weir_txn::relation_locks::{LEASE, LockTable};
+use weir_txn::relation_locks::{LEASE, LockTable, RelationLocks};
 use weir_txn::schema::footprint;
 use weir_types::{IndexId, Result, TableId};
 
@@ -38,7 +38,8 @@ enum Job {
     Correct(SubmissionId, u64),
     /// Ends the locks of a transaction whose worker is down.
     Expire(SubmissionId),
-    /// Frees the indexes that overlapping changes each left to the other, in this catalog version.
+    /// Frees the indexes that overlapping changes each left to the other, and those that a learned read
+    /// has replaced, in this catalog version.
     Sweep(u64),
     /// Starts the build of a stored table that is new, or one that has been suspended.
     Begin(TableId),
@@ -130,6 +131,18 @@ impl Migrations {
         let (base, edits) = (state.catalog.version(), footprint::sweep(&state.catalog, &state));
         if edits.is_empty() {
             return Ok(());
+        }
+        // A transaction that has read a stored table would conflict with every write beneath it once it is gone.
+        let stored = edits.iter().filter_map(|edit| match edit {
+            Edit::Remove(ObjectId::Table(id)) => Some(*id),
+            _ => None,
+        });
+        let sources = stored.flat_map(|id| state.catalog.beneath(id));
+        let read = Relations::from_iter(
+            sources.map(|id| (ObjectId::Table(id), LockMode::AccessExclusive)),
+        );
+        if !read.is_empty() {
+            RelationLocks::new(&self.0.gateway, 0).outlast_holders(read).await;
         }
         self.submit(Command::Declare { base, edits, migration: None }).await
     }

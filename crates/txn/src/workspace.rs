@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::time::timeout;
 use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
@@ -33,9 +31,6 @@ use crate::schema::footprint::Footprint;
 use crate::schema::phases::{difference, written};
 use crate::statement::Binding;
 use crate::writes::{Job, verb};
-
-/// How long a transaction that has lost a conflict may spend on finding the rows beneath the stored keys that it read.
-const MAX_TRACING_TIME: Duration = Duration::from_secs(2);
 
 /// What a workspace is for, which decides how soon a busy shard gets to it.
 #[derive(Clone, Copy, PartialEq)]
@@ -274,11 +269,6 @@ impl Workspace {
         let (stored, _) = self.transaction.stored_tables_read();
         if Arc::ptr_eq(&latest, &self.step().state.catalog) || stored.is_empty() {
             return false;
-        }
-        if stored.iter().any(|&table| latest.table(table).is_none()) {
-            // What this does not get to counts as a read of whole tables.
-            let _ =
-                timeout(MAX_TRACING_TIME, Box::pin(self.transaction.trace_stored_reads())).await;
         }
         self.transaction.coarsen_stored_reads();
         true

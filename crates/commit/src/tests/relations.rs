@@ -44,7 +44,13 @@ fn a_change_refuses_those_who_could_tell_even_if_they_are_redone_or_it_was_long_
             }
             log.idle(seconds);
             let case = format!("{edits:?}, {mode:?}, {is_redone}, {seconds} s");
-            assert_eq!(log.submit(&submission).is_err(), is_refused, "{case}");
+            let envelope = Envelope::new(&submission, log.history.last());
+            let (_, verdicts) =
+                log.checker.propose(&log.history, [envelope], log.time, Position(0));
+            match &verdicts[0] {
+                Some(Err(Refusal::Conflict { .. })) => assert!(is_refused, "{case}"),
+                verdict => assert!(matches!(verdict, Some(Ok(_))) && !is_refused, "{case}"),
+            }
         }
     }
 }

@@ -1,20 +1,42 @@
 //! Finds cycles of waits that pass through a lock on a relation.
 //!
 //! Weak locks never conflict, so each such cycle has a transaction with a request in the log. Only those look
-//! for one, by asking every worker who is waiting. They all rank the cycle alike, so exactly one gives way.
+//! for one, by asking every worker who is waiting, and the leader who waits for rows and advisory locks. They all rank
+//! the cycle alike, so exactly one gives way. The leader finds the cycles that have no relation in them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_cluster::{StrongLocks, SubmissionId};
-use weir_types::{Error, SqlState};
+use weir_types::{Error, Position, SqlState};
 
-use super::table::{Awaited, Holder, holders};
+use super::table::{Awaited, Holder, ListHolders, holders};
 use crate::Gateway;
 
 /// Whether the transaction `id`, which is waiting, is the one that must give way in a deadlock.
 pub(super) async fn must_yield(gateway: &Gateway, id: SubmissionId) -> bool {
     let locks = || gateway.stream().head().state.locks.clone();
-    locks().of(id).is_some() && victim(id, &holders(gateway, true).await, &locks()) == Some(id)
+    if locks().of(id).is_none() {
+        return false;
+    }
+    let mut blockers = BTreeMap::<i32, Vec<i32>>::new();
+    let edges = crate::locks::waits(gateway.stream()).await.unwrap_or_default();
+    // Weir's own jobs all have one pid.
+    for (waiter, blocker) in edges.into_iter().filter(|&(a, b)| a != 0 && b != 0) {
+        blockers.entry(waiter).or_default().push(blocker);
+    }
+    let mut waiters =
+        holders(gateway, ListHolders::Waiting(blockers.keys().copied().collect())).await;
+    for (pid, blockers) in blockers {
+        let awaited = Some(Awaited::Sessions(blockers));
+        match waiters.iter_mut().find(|it| it.pid == pid && it.awaited.is_none()) {
+            Some(waiter) => waiter.awaited = awaited,
+            None => {
+                let stranger = Holder::new((gateway.stream().next_id(), pid), Position::default());
+                waiters.push(Holder { awaited, ..stranger });
+            }
+        }
+    }
+    victim(id, &waiters, &locks()) == Some(id)
 }
 
 pub(super) fn detected() -> Error {
@@ -54,7 +76,7 @@ fn reachable(
 }
 
 /// A drain ends by itself, so those whom it holds back do not count as waiting for its owner.
-fn waits_for(waiter: &Holder, other: &Holder, locks: &StrongLocks) -> bool {
+pub(super) fn waits_for(waiter: &Holder, other: &Holder, locks: &StrongLocks) -> bool {
     match &waiter.awaited {
         None => false,
         Some(Awaited::Weak(wanted)) => wanted.conflicts_with(&other.strong),

@@ -66,6 +66,22 @@ impl RelationLocks {
         Ok(())
     }
 
+    /// Waits for the end of the transactions that are now in the way of `wanted`. It takes no lock, and holds nobody back.
+    pub async fn outlast_holders(&mut self, wanted: Relations) {
+        let (head, silent_since) = (self.gateway.stream().head(), BTreeMap::new());
+        let mut busy = Vec::from_iter(head.state.placement.workers.keys().copied());
+        let mut drain = Drain {
+            locks: self,
+            wanted,
+            is_explicit: false,
+            patience: Patience::Unlimited,
+            silent_since,
+        };
+        while !busy.is_empty() {
+            busy = drain.find_stragglers(&busy, head.position.next()).await;
+        }
+    }
+
     /// The error of `NOWAIT` for the locks `wanted`.
     pub fn not_available(&self, wanted: &Relations) -> Error {
         let catalog = self.gateway.stream().head().state.catalog.clone();
@@ -132,11 +148,7 @@ impl Drain<'_> {
                     if deadlock::must_yield(&self.locks.gateway, self.locks.id).await {
                         return Err(deadlock::detected());
                     }
-                    let times = (DEADLOCK_TIMEOUT, LONG_REPLY_TIMEOUT);
-                    let busy = self.find_busy(stragglers, (opened, opened), times).await;
-                    if busy.iter().any(|worker| self.silent_since.contains_key(worker)) {
-                        sleep(RETRY_AFTER).await;
-                    }
+                    let busy = self.find_stragglers(stragglers, opened).await;
                     round = round.next(busy);
                 }
                 Ok(Some(round))
@@ -186,20 +198,16 @@ impl Drain<'_> {
         self.locks.check_held()?;
         let RelationLocks { gateway, id, publishes, .. } = &*self.locks;
         let (stream, submission_id) = (gateway.stream(), gateway.stream().next_id());
-        let (held, wanted) = match round {
-            Round::Granted => (self.all(), Relations::default()),
-            _ => (self.locks.strong().clone(), self.wanted.clone()),
-        };
-        let request = LockRequest {
+        let request = round.shape(LockRequest {
             owner: *id,
             turn: submission_id.sequence << 16,
             worker: gateway.endpoint().address().clone(),
-            held,
-            wanted,
-            is_draining: matches!(round, Round::Closed { .. }),
+            held: self.locks.strong().clone(),
+            wanted: self.wanted.clone(),
+            is_draining: false,
             is_explicit: self.is_explicit,
             publishes: *publishes,
-        };
+        });
         let empty = Submission::new(submission_id, stream.head().position);
         match stream.submit(Submission { commands: vec![Command::Lock(request)], ..empty }).await {
             Ok(position) => follow::reach(stream, position).await.map(|_| Some(position)),
@@ -208,6 +216,16 @@ impl Drain<'_> {
             }
             Err(refusal) => Err(refusal.into()),
         }
+    }
+
+    /// Those of `workers` on which a transaction from before `opened` is still in the way a moment later.
+    async fn find_stragglers(&mut self, workers: &[WorkerId], opened: Position) -> Vec<WorkerId> {
+        let busy =
+            self.find_busy(workers, (opened, opened), (DEADLOCK_TIMEOUT, LONG_REPLY_TIMEOUT)).await;
+        if busy.iter().any(|worker| self.silent_since.contains_key(worker)) {
+            sleep(RETRY_AFTER).await;
+        }
+        busy
     }
 
     /// Those of `workers` that still have a transaction in the way after `patience`, or are silent within their lease.

@@ -10,7 +10,10 @@
 mod deadlock;
 mod drain;
 mod rounds;
+mod status;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -21,8 +24,9 @@ use weir_types::{Error, Result, SqlState};
 
 pub use self::drain::Patience;
 pub use self::rounds::FIRST_ROUND;
+pub use self::status::{RelationLock, list, waits};
 pub(crate) use self::table::serve;
-pub use self::table::{Awaited, Holder, LockTable, holders};
+pub use self::table::{Awaited, LockTable};
 use crate::Gateway;
 use crate::follow::{self, harmless};
 
@@ -83,6 +87,11 @@ impl RelationLocks {
         self.id
     }
 
+    /// What clients know its session by.
+    pub fn pid(&self) -> i32 {
+        self.pid
+    }
+
     /// Whether it holds no lock.
     pub fn is_empty(&self) -> bool {
         self.weak.is_empty() && self.strong.relations.is_empty()
@@ -103,7 +112,10 @@ impl RelationLocks {
         if self.weak.covers(wanted) {
             return true;
         }
-        let is_granted = self.table().try_share((self.id, self.pid), wanted, self.gateway.stream());
+        let is_granted = self.table().try_share((self.id, self.pid), wanted, || {
+            let head = self.gateway.stream().head();
+            (head.position, head.state.locks.clone())
+        });
         if is_granted {
             self.is_listed = true;
             self.weak.extend(wanted.iter());

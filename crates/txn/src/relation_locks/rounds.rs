@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use weir_cluster::WorkerId;
+use weir_cluster::{LockRequest, WorkerId};
 
 /// How long the first closed round may last.
 pub const FIRST_ROUND: Duration = Duration::from_millis(250);
@@ -26,6 +26,14 @@ pub(super) enum Round {
 
 impl Round {
     pub const FIRST: Round = Round::Closed { length: FIRST_ROUND };
+
+    /// What the log is told of `request` in this round.
+    pub fn shape(&self, mut request: LockRequest) -> LockRequest {
+        if *self == Round::Granted {
+            request.held.extend(std::mem::take(&mut request.wanted).iter());
+        }
+        LockRequest { is_draining: matches!(self, Round::Closed { .. }), ..request }
+    }
 
     /// The round after this one, in which the workers `busy` had transactions in the way or were silent.
     pub fn next(self, busy: Vec<WorkerId>) -> Round {

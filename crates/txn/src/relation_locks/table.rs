@@ -3,7 +3,8 @@
 //! A weak lock is granted by the stream's head, which is read while the table is locked. So once the head has a
 //! drain and the table has no holder in its way, there can be none until the drain ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -14,7 +15,6 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::{
     Command, LockRequest, MigrationId, Placement, StrongLocks, SubmissionId, WorkerId,
 };
-use weir_log::Stream;
 use weir_net::Request;
 use weir_plan::Relations;
 use weir_types::{HashMap, Position};
@@ -102,14 +102,14 @@ impl LockTable {
         &self,
         (id, pid): (SubmissionId, i32),
         wanted: &Relations,
-        stream: &Stream,
+        head: impl FnOnce() -> (Position, Arc<StrongLocks>),
     ) -> bool {
         let mut holders = self.holders.lock();
-        let (head, none) = (stream.head(), Relations::default());
+        let ((position, locks), none) = (head(), Relations::default());
         let held = holders.get(&id).map_or(&none, |holder| &holder.weak);
-        let is_granted = may_share((id, held), wanted, &head.state.locks);
+        let is_granted = may_share((id, held), wanted, &locks);
         if is_granted {
-            let holder = holders.entry(id).or_insert_with(|| Holder::new((id, pid), head.position));
+            let holder = holders.entry(id).or_insert_with(|| Holder::new((id, pid), position));
             holder.weak.extend(wanted.iter());
         }
         is_granted
@@ -178,15 +178,19 @@ impl LockTable {
         self.down_since.lock().get(&worker).copied()
     }
 
-    async fn until_drained(&self, AwaitDrained { owner, wanted, began_before, .. }: &AwaitDrained) {
-        let is_in_way = |holder: &Holder| {
-            holder.id != *owner
-                && holder.began < *began_before
-                && holder.weak.conflicts_with(wanted)
-        };
+    /// Whether no transaction is in the way of `request`.
+    pub(super) fn is_drained(&self, request: &AwaitDrained) -> bool {
+        !self.holders.lock().values().any(|holder| {
+            holder.id != request.owner
+                && holder.began < request.began_before
+                && holder.weak.conflicts_with(&request.wanted)
+        })
+    }
+
+    async fn until_drained(&self, request: &AwaitDrained) {
         loop {
             let released = self.weak_released.notified();
-            if !self.holders.lock().values().any(is_in_way) {
+            if self.is_drained(request) {
                 return;
             }
             released.await;
@@ -212,9 +216,12 @@ impl Request for AwaitDrained {
     type Reply = Option<bool>;
 }
 
-#[derive(Serialize, Deserialize)]
-struct ListHolders {
-    only_waiting: bool,
+/// Asks a worker for some of its holders.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum ListHolders {
+    All,
+    /// Those that are waiting, with the sessions that the leader knows to wait for other locks.
+    Waiting(BTreeSet<i32>),
 }
 
 impl Request for ListHolders {
@@ -233,18 +240,21 @@ pub(crate) fn serve(gateway: &Gateway) {
         }
     });
     let this = gateway.clone();
-    gateway.endpoint().serve(move |ListHolders { only_waiting }| {
+    gateway.endpoint().serve(move |request: ListHolders| {
         let holders = this.lock_table().holders.lock();
-        let listed = holders.values().filter(|holder| !only_waiting || holder.awaited.is_some());
+        let listed = holders.values().filter(|holder| match &request {
+            ListHolders::All => true,
+            ListHolders::Waiting(pids) => holder.awaited.is_some() || pids.contains(&holder.pid),
+        });
         std::future::ready(Vec::from_iter(listed.cloned()))
     });
 }
 
-/// The holders on every worker that is up and answers, or only those that are waiting.
-pub async fn holders(gateway: &Gateway, only_waiting: bool) -> Vec<Holder> {
+/// The holders on every worker that is up and answers.
+pub(super) async fn holders(gateway: &Gateway, request: ListHolders) -> Vec<Holder> {
     let placement = gateway.stream().head().state.placement.clone();
     let ask = async |worker: WorkerId| {
-        let (address, request) = (placement.address(worker), ListHolders { only_waiting });
+        let (address, request) = (placement.address(worker), request.clone());
         gateway.endpoint().call(address, request, LIST_TIMEOUT).await.unwrap_or_default()
     };
     join_all(placement.up_workers().iter().copied().map(ask)).await.concat()

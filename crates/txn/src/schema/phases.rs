@@ -26,7 +26,10 @@ impl Phases {
     /// Divides `draft`.
     pub fn of(draft: &Draft) -> Result<Phases> {
         let (base, mut target) = (draft.base(), Catalog::clone(draft.catalog()));
-        target.apply(&footprint::sweep(&target, &draft.origin().state));
+        // A learned read takes no lock on its view, so open transactions may be using what it replaces.
+        if !draft.is_learned() {
+            target.apply(&footprint::sweep(&target, &draft.origin().state));
+        }
         let publish = written(base, &target);
         let mut declared = Declared::new(base, &target);
         declared.indexes();
