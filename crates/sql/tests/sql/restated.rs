@@ -155,3 +155,32 @@ fn the_text_of_a_condition_or_a_default_binds_to_the_same_expression() {
         assert_eq!(columns[0].default, columns[1].default, "{text}");
     }
 }
+
+#[test]
+fn the_text_of_a_view_follows_its_enums_and_schemas() {
+    let mut pair = Pair::start();
+    for sql in [
+        "CREATE TYPE mood AS ENUM ('sad', 'glad')",
+        "CREATE TABLE t (id int PRIMARY KEY, m mood DEFAULT 'sad')",
+        "INSERT INTO t VALUES (1, 'sad'), (2, 'glad')",
+        "CREATE VIEW v AS SELECT public.t.id, 'sad' AS s FROM t WHERE m = 'sad' AND m < 'glad'::mood",
+        "CREATE SCHEMA \"Far\"",
+    ] {
+        pair.compare(sql).expect(sql);
+    }
+    for change in [
+        "ALTER TYPE mood RENAME TO temper",
+        "ALTER TYPE temper RENAME VALUE 'sad' TO 'low'",
+        "ALTER TYPE temper RENAME VALUE 'glad' TO 'sad'",
+        "ALTER TYPE temper SET SCHEMA \"Far\"",
+        "ALTER TABLE t SET SCHEMA \"Far\"",
+        "ALTER SCHEMA \"Far\" RENAME TO near",
+    ] {
+        pair.compare(change).expect(change);
+        let text = value(&mut pair.weir, "SELECT pg_get_viewdef('v')");
+        assert_eq!(rows(&mut pair.weir, &text), rows(&mut pair.weir, "TABLE v"), "{text}");
+        pair.compare(&text);
+        pair.compare("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef");
+    }
+    pair.assert_agreement();
+}

@@ -67,7 +67,10 @@ impl Name {
     /// The names that mean something else once `old` has become `new`.
     fn changed(old: &Object, new: &Object) -> BTreeSet<Name> {
         let mut changed = BTreeSet::new();
-        changed.extend((old.name() != new.name()).then_some(Name::Relation(old.id())));
+        changed.extend(
+            ((old.name(), old.belongs()) != (new.name(), new.belongs()))
+                .then_some(Name::Relation(old.id())),
+        );
         if let (Object::Table(old), Object::Table(new)) = (old, new) {
             for (_, column) in old.visible_columns().chain(new.visible_columns()) {
                 if old.column_named(&column.name) != new.column_named(&column.name) {
