@@ -40,7 +40,9 @@ pub use learned::LearnedRead;
 pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
 };
-pub use namespace::{Belonging, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers};
+pub use namespace::{
+    Belonging, DefaultGrant, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers,
+};
 pub use object::{
     Check, Definition, ForeignKey, Index, IndexClauses, Names, Partial, Reader, ReferentialAction,
     Table, Timing, View,

@@ -35,17 +35,43 @@ pub struct Namespace {
     pub owner: RoleId,
     /// What others may do in it.
     pub grants: BTreeSet<(RoleId, Privilege)>,
+    /// What is granted on each relation that is made in it.
+    #[serde(default)]
+    pub default_grants: BTreeSet<DefaultGrant>,
     /// The extensions that were created in it.
     pub extensions: BTreeSet<String>,
     /// What `COMMENT ON` said of it.
     pub comment: Option<String>,
 }
 
+/// One effect of `ALTER DEFAULT PRIVILEGES`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DefaultGrant {
+    /// The role whose new relations it is for.
+    pub maker: RoleId,
+    /// Whether it is for sequences, rather than for tables and views.
+    pub on_sequences: bool,
+    /// Who is given the privilege.
+    pub grantee: RoleId,
+    /// The privilege.
+    pub privilege: Privilege,
+}
+
 impl Namespace {
     /// A schema that only its owner may use.
     pub fn schema(id: NamespaceId, database: NamespaceId, name: &str, owner: RoleId) -> Namespace {
-        let (name, (grants, extensions, comment)) = (name.to_owned(), Default::default());
-        Namespace { id, database: Some(database), name, owner, grants, extensions, comment }
+        let (name, (grants, default_grants, extensions, comment)) =
+            (name.to_owned(), Default::default());
+        Namespace {
+            id,
+            database: Some(database),
+            name,
+            owner,
+            grants,
+            default_grants,
+            extensions,
+            comment,
+        }
     }
 
     /// A new database and its schema `public`, with these `ids`.

@@ -94,7 +94,13 @@ impl Binder<'_> {
             ("to_regtype", 1) => (&[Text], Type::RegType),
             ("pg_table_is_visible" | "pg_relation_is_publishable", 1) => (&[Oid], Bool),
             ("pg_type_is_visible" | "pg_function_is_visible", 1) => (&[Oid], Bool),
-            ("pg_collation_is_visible", 1) => (&[Oid], Bool),
+            ("pg_collation_is_visible" | "pg_opclass_is_visible" | "pg_opfamily_is_visible", 1)
+            | (
+                "pg_operator_is_visible"
+                | "pg_statistics_obj_is_visible"
+                | "pg_ts_config_is_visible",
+                1,
+            ) => (&[Oid], Bool),
             (
                 "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size",
                 1,

@@ -1,12 +1,15 @@
 //! `GRANT` and `REVOKE` of privileges. Only an owner grants, and an owner keeps all of its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::sync::Arc;
 
 use pg_query::Node;
-use pg_query::protobuf::{GrantStmt, GrantTargetType, ObjectType, RoleSpecType};
+use pg_query::protobuf::{
+    AlterDefaultPrivilegesStmt, GrantStmt, GrantTargetType, ObjectType, RoleSpecType,
+};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Edit, Object, ObjectId, Privilege, Role};
+use weir_plan::{Catalog, DefaultGrant, Edit, Namespace, Object, ObjectId, Privilege, Role};
 use weir_types::{Error, Result, fuel};
 
 use super::editor::{Editor, wrong_kind};
@@ -18,10 +21,7 @@ impl Editor {
         refuse(grant.grantor.is_some(), "GRANTED BY")?;
         for grantee in &grant.grantees {
             fuel::check_stop()?;
-            let role = match cast!(grantee, RoleSpec) {
-                all if all.roletype() == RoleSpecType::RolespecPublic => Ok(self.everyone()),
-                one => self.role(one),
-            };
+            let role = self.grantee(grantee);
             match grant.objtype() {
                 ObjectType::ObjectTable | ObjectType::ObjectSequence => {
                     let objects = self.granted_objects(grant)?;
@@ -39,6 +39,85 @@ impl Editor {
             }?;
         }
         Ok(())
+    }
+
+    fn grantee(&self, grantee: &Node) -> Result<Role> {
+        match cast!(grantee, RoleSpec) {
+            all if all.roletype() == RoleSpecType::RolespecPublic => Ok(self.everyone()),
+            one => self.role(one),
+        }
+    }
+
+    pub(super) fn alter_default_privileges(
+        &mut self,
+        alter: &AlterDefaultPrivilegesStmt,
+    ) -> Result<()> {
+        let grant = alter.action.as_ref().ok_or_else(ast::malformed)?;
+        refuse(grant.grant_option, "GRANT OPTION")?;
+        let (on_sequences, privileges) = match grant.objtype() {
+            ObjectType::ObjectTable => {
+                (false, privileges(grant, Privilege::ON_RELATIONS, "relation")?)
+            }
+            ObjectType::ObjectSequence => {
+                (true, privileges(grant, Privilege::ON_SEQUENCES, "sequence")?)
+            }
+            _ => {
+                return Err(Error::unsupported(
+                    "a default privilege on other than tables or sequences",
+                ));
+            }
+        };
+        let (mut makers, mut places) = (BTreeSet::new(), BTreeSet::new());
+        for option in &alter.options {
+            let option = cast!(option, DefElem);
+            for item in &cast!(ast::required(&option.arg)?, List).items {
+                match ast::constant_text(item) {
+                    Some(name) => {
+                        places.insert(self.namespace(ObjectType::ObjectSchema, &name)?.id)
+                    }
+                    None => makers.insert(self.new_owner(&self.role(cast!(item, RoleSpec))?)?),
+                };
+            }
+        }
+        makers.extend(makers.is_empty().then_some(self.path.role));
+        places.extend(places.is_empty().then_some(self.path.database));
+        for id in places {
+            let mut place =
+                Namespace::clone(self.catalog.namespaces().get(id).expect("it was found"));
+            for (&maker, grantee) in makers.iter().flat_map(|it| repeat(it).zip(&grant.grantees)) {
+                fuel::check_stop()?;
+                let grantee = self.grantee(grantee)?.id;
+                for &privilege in &privileges {
+                    let default = DefaultGrant { maker, on_sequences, grantee, privilege };
+                    change(&mut place.default_grants, default, grant.is_grant);
+                }
+            }
+            self.put_namespace(place);
+        }
+        Ok(())
+    }
+
+    /// Grants what the default privileges say on the relations that were not there `before`.
+    pub(super) fn grant_by_default(&mut self, before: &Catalog) {
+        let (namespaces, mut roles) = (self.catalog.namespaces(), BTreeMap::new());
+        let schemas = Vec::from_iter(self.viewpoint().schemas().map(|schema| schema.id));
+        let defaults_of = |schema| {
+            let places =
+                [schema, self.path.database].into_iter().filter_map(|id| namespaces.get(id));
+            places.flat_map(|place| &place.default_grants).filter(|it| it.maker == self.path.role)
+        };
+        let schemas =
+            Vec::from_iter(schemas.into_iter().filter(|&id| defaults_of(id).next().is_some()));
+        for new in self.relations_in(&schemas).iter().filter(|it| before.object(it.id()).is_none())
+        {
+            let defaults = defaults_of(self.catalog.belonging(new).schema);
+            for default in defaults.filter(|it| is_of_kind(new, it.on_sequences)) {
+                let Some(role) = self.catalog.roles().get(default.grantee) else { continue };
+                let role = roles.entry(role.id).or_insert_with(|| role.clone());
+                Arc::make_mut(role).grants.insert((new.id(), default.privilege));
+            }
+        }
+        roles.into_values().for_each(|role| self.put(Edit::PutRole(role)));
     }
 
     fn grant_on_namespaces(
@@ -102,10 +181,7 @@ impl Editor {
 
     fn granted_objects(&self, grant: &GrantStmt) -> Result<Vec<Object>> {
         let of_sequences = grant.objtype() == ObjectType::ObjectSequence;
-        let fits = |object: &Object| match object {
-            Object::Table(_) | Object::View(_) => !of_sequences,
-            _ => of_sequences && matches!(object, Object::Sequence(_)),
-        };
+        let fits = |object: &Object| is_of_kind(object, of_sequences);
         if grant.targtype() == GrantTargetType::AclTargetAllInSchema {
             let id = |name| Ok(self.namespace(ObjectType::ObjectSchema, name)?.id);
             let schemas: Result<Vec<_>> = ast::names(&grant.objects)?.into_iter().map(id).collect();
@@ -119,6 +195,14 @@ impl Editor {
             )),
         };
         grant.objects.iter().map(named).collect()
+    }
+}
+
+/// Whether `object` is a sequence, if `sequences` are meant, or else a table or a view.
+fn is_of_kind(object: &Object, sequences: bool) -> bool {
+    match object {
+        Object::Table(_) | Object::View(_) => !sequences,
+        _ => sequences && matches!(object, Object::Sequence(_)),
     }
 }
 

@@ -99,6 +99,7 @@ impl Ddl {
     ) -> Option<Ddl> {
         let tag = match node {
             _ if let Some(tag) = enums::tag(node) => tag,
+            NodeEnum::AlterDefaultPrivilegesStmt(_) => "ALTER DEFAULT PRIVILEGES",
             NodeEnum::CreatedbStmt(_) => "CREATE DATABASE",
             NodeEnum::DropdbStmt(_) => "DROP DATABASE",
             NodeEnum::AlterDatabaseSetStmt(alter) => {
@@ -273,6 +274,7 @@ impl Ddl {
             }
             NodeEnum::AlterObjectSchemaStmt(alter) => editor.set_schema(alter),
             NodeEnum::AlterRoleSetStmt(alter) => editor.alter_role_set(alter),
+            NodeEnum::AlterDefaultPrivilegesStmt(alter) => editor.alter_default_privileges(alter),
             NodeEnum::GrantRoleStmt(grant) => editor.grant_roles(grant),
             NodeEnum::CreateStmt(create) => editor.create_table(create),
             NodeEnum::CreateTableAsStmt(create) if let Some(query) = &self.query => {
@@ -299,6 +301,9 @@ impl Ddl {
             _ => Err(Error::unsupported(self.tag)),
         }
         .map_err(|error| self.origin.locate(error))?;
+        if !self.is_restore() {
+            editor.grant_by_default(catalog);
+        }
         if !self.is_superusers {
             editor.check_new_defaults(catalog)?;
         }

@@ -10,7 +10,6 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(2603, "pg_amproc", "oid:oid amprocfamily:oid amproc:oid", Empty),
     Declaration(2605, "pg_cast", "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char", Empty),
     Declaration(2607, "pg_conversion", "oid:oid conname:name connamespace:oid conowner:oid", Empty),
-    Declaration(826, "pg_default_acl", "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:text[]", Empty),
     Declaration(3466, "pg_event_trigger", "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char
         evttags:text[]", Empty),
     Declaration(2328, "pg_foreign_data_wrapper", "oid:oid fdwname:name fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:text[]
@@ -30,7 +29,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(2753, "pg_opfamily", "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid", Empty),
     Declaration(6243, "pg_parameter_acl", "oid:oid parname:text paracl:text[]", Empty),
     Declaration(3350, "pg_partitioned_table", "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector
-        partclass:oid[]", Empty),
+        partclass:oid[] partexprs:text", Empty),
     Declaration(3256, "pg_policy", "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:oid[]
         polqual:text polwithcheck:text", Empty),
     Declaration(12010, "pg_policies", "schemaname:name tablename:name policyname:name permissive:text roles:name[] cmd:text
@@ -54,11 +53,19 @@ pub(super) static TABLES: &[Declaration] = &[
         subslotname:name subsynccommit:text subpublications:text[]", Empty),
     Declaration(3576, "pg_transform", "oid:oid trftype:oid trflang:oid trffromsql:oid trftosql:oid", Empty),
     Declaration(2620, "pg_trigger", "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char
-        tgisinternal:bool tgconstraint:oid", Empty),
+        tgisinternal:bool tgconstraint:oid
+        tgconstrrelid:oid tgdeferrable:bool tginitdeferred:bool tgnargs:int2 tgattr:int2vector
+        tgargs:bytea tgqual:text tgoldtable:name tgnewtable:name", Empty),
     Declaration(3602, "pg_ts_config", "oid:oid cfgname:name cfgnamespace:oid cfgowner:oid cfgparser:oid", Empty),
     Declaration(3600, "pg_ts_dict", "oid:oid dictname:name dictnamespace:oid dictowner:oid dicttemplate:oid
         dictinitoption:text", Empty),
     Declaration(3601, "pg_ts_parser", "oid:oid prsname:name prsnamespace:oid prsstart:oid prstoken:oid prsend:oid
         prsheadline:oid prslextype:oid", Empty),
     Declaration(3764, "pg_ts_template", "oid:oid tmplname:name tmplnamespace:oid tmplinit:oid tmpllexize:oid", Empty),
+    Declaration(12013, "pg_rules", "schemaname:name tablename:name rulename:name definition:text", Empty),
+    Declaration(12014, "pg_publication_tables", "pubname:name schemaname:name tablename:name", Empty),
+    Declaration(12015, "pg_replication_slots", "slot_name:name plugin:name slot_type:text database:name active:bool", Empty),
+    Declaration(12016, "pg_stats", "schemaname:name tablename:name attname:name null_frac:float4 avg_width:int4
+        n_distinct:float4", Empty),
+    Declaration(12017, "pg_user_mappings", "umid:oid srvid:oid srvname:name umuser:oid usename:name umoptions:text[]", Empty),
 ];

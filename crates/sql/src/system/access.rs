@@ -1,10 +1,12 @@
 //! The tables of `pg_catalog` for databases, schemas, extensions and roles, and the lists of who may do what.
 
+use std::collections::BTreeSet;
+
 use weir_expr::quote_ident;
-use weir_plan::{Namespace, NamespaceId, ObjectId, Privilege, RoleId};
+use weir_plan::{DefaultGrant, Namespace, NamespaceId, ObjectId, Privilege, RoleId};
 use weir_types::Value;
 
-use super::objects::schema_ids;
+use super::objects::{FIRST_PART_OID, schema_ids};
 use super::{Declaration, PG_CATALOG, Rows, Source, row};
 use crate::extension::{EXTENSIONS, Extension, PLPGSQL};
 use crate::viewpoint::Viewpoint;
@@ -23,9 +25,12 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(12000, "pg_roles", "rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool=f
         rolcreatedb:bool rolcanlogin:bool rolreplication:bool=f rolconnlimit:int4=-1 rolpassword:text=********
         rolvaliduntil:timestamptz=NULL rolbypassrls:bool=f rolconfig:text[] oid:oid", Source::Catalog(roles)),
-    Declaration(12001, "pg_user", "usename:name usesysid:oid usecreatedb:bool usesuper:bool", Source::Catalog(users)),
+    Declaration(12001, "pg_user", "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool=f
+        usebypassrls:bool=f passwd:text=******** valuntil:timestamptz=NULL", Source::Catalog(users)),
     Declaration(1261, "pg_auth_members", "roleid:oid member:oid grantor:oid=10 admin_option:bool=f",
         Source::Catalog(members)),
+    Declaration(826, "pg_default_acl", "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:text[]",
+        Source::Catalog(default_grants)),
     Declaration(2964, "pg_db_role_setting", "setdatabase:oid setrole:oid setconfig:text[]", Source::Catalog(settings)),
 ];
 
@@ -186,4 +191,31 @@ fn settings(at: &Viewpoint) -> Rows {
         row![database.map_or(0, |it| it.0), role.0, assignments(settings)]
     })
     .collect()
+}
+
+fn default_grants(at: &Viewpoint) -> Rows {
+    let mut rows = Vec::new();
+    for place in at.database().into_iter().chain(at.schemas()) {
+        let all = &place.default_grants;
+        let live = all.iter().filter(|it| {
+            [it.maker, it.grantee].iter().all(|&id| at.catalog.roles().get(id).is_some())
+        });
+        for (maker, on_sequences) in BTreeSet::from_iter(live.map(|it| (it.maker, it.on_sequences)))
+        {
+            let (letter, known) = if on_sequences {
+                ("S", Privilege::ON_SEQUENCES)
+            } else {
+                ("r", Privilege::ON_RELATIONS)
+            };
+            let holds = |grantee, privilege| {
+                all.contains(&DefaultGrant { maker, on_sequences, grantee, privilege })
+            };
+            // The list of a schema only adds to that of the database, which has the maker's own.
+            let items = list(at, maker, known, holds).split_off(place.database.map_or(0, |_| 1));
+            let (oid, schema) =
+                (FIRST_PART_OID + rows.len() as u32, place.database.map_or(0, |_| place.id.0));
+            rows.push(row![oid, maker.0, schema, letter, items]);
+        }
+    }
+    rows
 }

@@ -14,7 +14,7 @@ use super::{INFORMATION_SCHEMA, SYSTEM_SCHEMAS, TABLES};
 use crate::viewpoint::Viewpoint;
 
 /// Constraints and defaults have no ids, so they are numbered from here in each version of a catalog.
-const FIRST_PART_OID: u32 = 1 << 30;
+pub(super) const FIRST_PART_OID: u32 = 1 << 30;
 
 /// A row of `pg_class`.
 pub(crate) struct Relation<'a> {
