@@ -53,7 +53,7 @@ versions also makes a counting pass over each value, whose cost has not been mea
 The leader asks each member for its version, and only while its own build is ahead of the cluster, so reports carry nothing more.
 
 One run of the test replaced a node 16 times, forwards, back and forwards again, about half of them by a crash, and then tried the old build on a voter and a worker.
-The checker found nothing wrong in 13,481 reads, 1,434 writes, 379 transactions and 30 migrations. 16 writes had an unknown outcome. A stopping worker does not yet drain its connections.
+The checker found nothing wrong in 13,481 reads, 1,434 writes, 379 transactions and 30 migrations. 16 writes had an unknown outcome. That was before a stopping worker drained its sessions.
 
 **Not checked by any test:** that new code waits for the raise before it makes a new value, or applies an old entry in a new way.
 If it makes one too soon, old nodes refuse it rather than misread it. If it applies an entry differently, nothing notices.
