@@ -36,7 +36,7 @@ static KNOWN: [(&str, &str, &[&str]); 28] = [
     ("WIN1254", "windows-1254", &[]),
     ("WIN1256", "windows-1256", &[]),
     ("WIN1257", "windows-1257", &[]),
-    ("WIN1258", "windows-1258", &[]),
+    ("WIN1258", "windows-1258", &["abc", "tcvn", "tcvn5712", "vscii"]),
     ("SJIS", "shift_jis", &["mskanji", "win932", "windows932"]),
     ("GBK", "gbk", &["win936", "windows936"]),
 ];

@@ -107,8 +107,11 @@ fn fill(a: Args) -> Result<Value> {
         lengths.into_iter().map(usize::try_from).collect::<Result<_, _>>().map_err(|_| {
             Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "array size exceeds the maximum allowed")
         })?;
-    let count = lengths.iter().copied().reduce(usize::saturating_mul).unwrap_or(0);
     let each = 2 * lengths.len() * size_of::<Value>() + a.values[0].heap_size();
-    check_size(count.saturating_mul(each))?;
+    let mut count = lengths.len().min(1);
+    for &length in &lengths {
+        count = count.saturating_mul(length);
+        check_size(count.saturating_mul(each))?;
+    }
     ok(shaped(vec![a.first(); count], &lengths))
 }

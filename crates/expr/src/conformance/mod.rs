@@ -468,10 +468,12 @@ fn aggregates_agree() {
                         Type::Float4 | Type::Float8 if adds => {
                             Operand::new(ty, cases.pick(&[f64::NAN, f64::INFINITY]).into())
                         }
-                        Type::Interval if adds => {
+                        Type::Interval | Type::IntervalOf(_) if adds => {
                             let [months, days, micros] =
                                 [300, 400, 1 << 40].map(|most| cases.between(-most, most));
-                            Operand::new(ty, Interval::new(months, days, micros).unwrap().into())
+                            let interval =
+                                Value::from(Interval::new(months, days, micros).unwrap());
+                            Operand::new(ty, interval.fit(ty, false).unwrap())
                         }
                         _ => cases.operand(ty),
                     };
