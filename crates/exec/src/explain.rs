@@ -242,7 +242,7 @@ fn table_name(id: TableId, catalog: &Catalog) -> &str {
 }
 
 fn column_name(table: TableId, column: usize, catalog: &Catalog) -> &str {
-    catalog.table(table).map_or("?", |table| &table.columns[column].name)
+    catalog.table(table).map_or("?", |table| table.columns[column].label())
 }
 
 /// An index as `table (column, ...)`.

@@ -94,11 +94,7 @@ fn failing_row(error: Error, table: &Table, row: &Row) -> Error {
 }
 
 fn key(table: &Table, columns: &[usize], row: &Row) -> String {
-    let name = |&column: &usize| match &table.columns[column] {
-        weir_plan::Column { hidden: true, generated: Some(it), .. } => it.definition.expression(),
-        column => column.name.as_str(),
-    };
-    let names = columns.iter().map(name).join(", ");
+    let names = columns.iter().map(|&column| table.columns[column].label()).join(", ");
     format!("Key ({names})=({})", values(table, columns.iter().copied(), row))
 }
 

@@ -79,6 +79,15 @@ impl Column {
         self.hidden && self.not_null
     }
 
+    /// What messages and plans call it.
+    pub fn label(&self) -> &str {
+        match &self.generated {
+            _ if !self.hidden => &self.name,
+            Some(held) => held.definition.expression(),
+            None => "row id",
+        }
+    }
+
     /// Whether it only holds its place, so that writes give it no value.
     pub fn is_vacant(&self) -> bool {
         self.dropped && self.generated.is_none() && !self.is_row_id()

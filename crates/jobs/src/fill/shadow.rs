@@ -160,7 +160,8 @@ impl Shadow {
     /// Counts some more rows as copied, keeps to the cluster's greatest rate, and now and then tells the log.
     pub async fn count(&mut self, rows: usize) {
         self.rows += rows as u64;
-        if self.reported.elapsed() >= REPORT_INTERVAL {
+        let rate = || self.migrations.0.stream.head().state.settings.max_backfill_rate;
+        if self.reported.elapsed() >= REPORT_INTERVAL || rate().is_some() {
             let rows_per_second = (self.rows as f64 / self.began.elapsed().as_secs_f64()) as u64;
             let loaded = Loaded { rows: self.rows, rows_per_second, closing: false };
             // It is only for people to watch.
@@ -168,7 +169,7 @@ impl Shadow {
             self.reported = Instant::now();
         }
         // An operator may lift the limit meanwhile.
-        while let Some(rate) = self.migrations.0.stream.head().state.settings.max_backfill_rate
+        while let Some(rate) = rate()
             && let due = self.paced + Duration::from_secs(rows as u64) / rate.get()
             && due > Instant::now()
         {

@@ -231,6 +231,11 @@ impl Binder<'_> {
         let exists = match relation.witness {
             _ if !relation.may_be_absent => Expr::TRUE,
             Some(place) => !self.reference(level, &relation.fields[place]).0.is_null(),
+            // A row id is no field.
+            None if let Some(&column) = relation.key.first() => {
+                let row_id = Field { name: String::new(), ty: Type::Uuid, column };
+                !self.reference(level, &row_id).0.is_null()
+            }
             None => {
                 return Err(Error::unsupported(
                     "a whole row that an outer join may lack, and that has no primary key,",

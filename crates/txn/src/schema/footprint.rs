@@ -166,7 +166,7 @@ impl Footprint {
         self.claim_names(edits, base);
         for edit in edits {
             match edit {
-                // It has the name of the table that it will replace, but nobody can find it by that.
+                // The transaction that will name it answers for all that it needs.
                 Edit::Put(Object::Table(table)) if table.is_shadow => {}
                 Edit::Put(object) => self.put(object, base),
                 Edit::PutNamespace(new) => {
@@ -223,7 +223,10 @@ impl Footprint {
                 continue;
             };
             let schema = holder.belongs().unwrap_or_default().schema;
-            self.claims.insert(Claim::Name(schema, object.name().to_owned()));
+            // A shadow has the name of the table that it will replace, but nobody can find it by that.
+            if !matches!(object, Object::Table(table) if table.is_shadow) {
+                self.claims.insert(Claim::Name(schema, object.name().to_owned()));
+            }
             // A stored table is in no schema that a user could drop it with.
             let is_stored = matches!(holder, Object::Table(table) if table.derivation.is_some());
             self.enters.extend((!is_stored).then_some(schema));

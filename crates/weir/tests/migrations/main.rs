@@ -6,6 +6,7 @@ mod order;
 mod places;
 mod queued_loads;
 mod refresh;
+mod rewrites;
 mod stops;
 mod stored;
 mod traffic;
