@@ -184,11 +184,8 @@ impl Shadow {
         if let Locator::Recorded(_) = self.locator {
             let primary =
                 self.target.primary_key(self.target.table(self.table).expect("it is the target's"));
-            let pair = |(old, row): (&Key, &Row)| {
-                [old, &row.key(&primary.columns)]
-                    .map(|key| Value::Bytes(key.as_bytes().into()))
-                    .into()
-            };
+            let pair =
+                |(old, row): (&Key, &Row)| [old, &row.key(&primary.columns)].map(as_value).into();
             recorded.extend(keys.iter().zip(rows).map(pair));
         }
         self.write(Write::Add(rows, &recorded)).await.map_err(|error| self.reworded(error))
@@ -199,7 +196,7 @@ impl Shadow {
         let mut keys = Vec::new();
         for (key, row) in old {
             keys.push(match &self.locator {
-                Locator::Recorded(_) => key.clone(),
+                Locator::Recorded(_) => Key::of([&as_value(key)]),
                 Locator::Computed(exprs) => Key::of(
                     fuel::for_row(|| weir_expr::evaluate(exprs, row, &Context::at(self.now)))?
                         .iter(),
@@ -379,6 +376,11 @@ fn disguised_index(index: &Index) -> Object {
         constraint: false,
         ..index.clone()
     }))
+}
+
+/// A key, as it is recorded.
+fn as_value(key: &Key) -> Value {
+    Value::Bytes(key.as_bytes().into())
 }
 
 fn index_name(id: IndexId) -> String {

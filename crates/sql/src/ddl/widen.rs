@@ -39,6 +39,10 @@ impl Editor {
             "changing a column's type twice in one statement",
         )?;
         let mut using = definition.raw_default.as_deref();
+        if using.is_some() && old.generated.is_some() {
+            let message = "cannot specify USING when altering type of generated column";
+            return Err(Error::new(SqlState::INVALID_COLUMN_DEFINITION, message));
+        }
         if using.map_or(Ok(false), |it| self.is_plain_conversion(it, &old.name, name))?
             && widens(&old.ty, &ty)
         {

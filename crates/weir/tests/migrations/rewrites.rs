@@ -1,5 +1,7 @@
 //! Rewrites of a table that is in use. Every write also goes to a twin that is never rewritten, and the two must agree.
 
+use anyhow::Context;
+
 use super::*;
 
 const ROWS: u64 = 6_000;
@@ -31,9 +33,9 @@ fn under_load(clients: Vec<Client>, change: impl FnOnce(&AtomicU64) -> Result<()
         for n in (0..).take_while(|_| !stop.load(Ordering::Relaxed)) {
             for table in ["t", "twin"] {
                 match (writer, round(table, writer, n)) {
-                    (0, writes) => {
-                        client.batch_execute(&format!("BEGIN; {}; COMMIT", writes.join(";")))?
-                    }
+                    (0, writes) => client
+                        .batch_execute(&format!("BEGIN; {}; COMMIT", writes.join(";")))
+                        .context(writes.join(";"))?,
                     (_, writes) => writes.iter().try_for_each(|sql| client.batch_execute(sql))?,
                 }
             }
@@ -113,7 +115,8 @@ fn no_write_is_lost_or_failed() -> Result<()> {
         ] {
             let statement = begin_copy(watcher, connect(&cluster, 1)?, sql)?;
             await_rounds(rounds)?;
-            assert_eq!(end_copy(watcher, statement)?, "ok", "{sql}");
+            let outcome = end_copy(watcher, statement)?;
+            ensure!(outcome == "ok", "{outcome} for {sql}");
         }
         await_rounds(rounds)
     })?;
@@ -137,7 +140,7 @@ fn a_rewrite_outlives_any_worker() -> Result<()> {
         under_load(writers(&cluster, [other; 3])?, |rounds| {
             cluster.workers[victim].kill()?;
             await_rounds(rounds)?;
-            assert_ne!(end_copy(watcher, statement)?, "ok");
+            ensure!(end_copy(watcher, statement)? != "ok", "a dead worker has replied");
             await_no_migration(watcher)
         })?;
         assert_eq!(number(watcher, &format!("SELECT count(*) - count(n{victim}) FROM t"))?, 0);
