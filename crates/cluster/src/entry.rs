@@ -108,36 +108,10 @@ pub struct Submission {
     pub derived: Derived,
     /// What it read at earlier snapshots, each with its position. That must not have changed either.
     pub earlier_reads: Vec<(Position, Vec<Read>)>,
+    /// The indexes that must still exist. A bulk load replaces those of its table, and takes no row locks.
+    pub indexes: Vec<IndexId>,
     /// Its locks, if it may have any.
     pub holder: Option<LockHolder>,
-    /// What it asks for if it conflicts.
-    pub precedence: Option<Precedence>,
-    /// Whether it stands for a commit that is yet to come, as one that is waiting for a migration. It then has its
-    /// precedence at once, and is rejected as soon as that has held anyone up.
-    /// If it has `changes`, it stands for a batch that is waiting for its client. That is instead deferred for as long
-    /// as its commit would be, and its changes are not made.
-    pub is_waiting: bool,
-}
-
-/// A request that those who would defeat a transaction wait while it is run again.
-/// On an [interim](Submission::is_interim) submission, it renews an earlier one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Precedence {
-    /// The same for each run of the transaction.
-    pub holder: SubmissionId,
-    /// The longest that they wait, if it is renewed in time.
-    pub duration: std::time::Duration,
-}
-
-impl Precedence {
-    /// The longest that it lasts without being renewed, so that no one waits long for the dead.
-    pub const MAX_TERM: std::time::Duration = std::time::Duration::from_secs(6);
-
-    /// Whether it also keeps the rows that changes to stored tables were derived from. Anyone at all may be writing
-    /// those, so they are kept only for a run that needs no renewal.
-    pub fn covers_facts(&self) -> bool {
-        !self.duration.is_zero() && self.duration <= Self::MAX_TERM
-    }
 }
 
 impl Submission {
@@ -155,9 +129,8 @@ impl Submission {
             amendments: vec![],
             derived: Derived::default(),
             earlier_reads: vec![],
+            indexes: vec![],
             holder: None,
-            precedence: None,
-            is_waiting: false,
         }
     }
 
@@ -174,17 +147,12 @@ impl Submission {
         })
     }
 
-    /// Whether it is only a step towards its transaction's commit: it has no rows, and at the most declares a
-    /// migration that the commit will publish.
+    /// Whether it is only a step towards its transaction's commit: it declares a migration that the commit will publish.
     pub fn is_interim(&self) -> bool {
-        let is_held = |command: &Command| match command {
+        self.commands.iter().any(|command| match command {
             Command::Declare { migration: Some(migration), .. } => migration.holder.is_some(),
             _ => false,
-        };
-        self.reads.is_empty()
-            && self.changes.is_empty()
-            && self.derived.corrections.is_none()
-            && self.commands.iter().all(is_held)
+        })
     }
 
     /// Whether it writes rows, and does not take away more than it adds. Stored tables count only in their
@@ -207,14 +175,13 @@ impl Submission {
             confirmed: _,
             reads_any_schema: _,
             relations: _,
-            precedence: _,
             commands,
             changes,
             amendments,
             derived,
             earlier_reads: _,
+            indexes: _,
             holder: _,
-            is_waiting: _,
         } = self;
         // An update that changed nothing at its snapshot may change the newer row that it is redone on.
         commands.is_empty()

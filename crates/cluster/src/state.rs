@@ -72,6 +72,8 @@ pub struct Settings {
     pub give_up_after: Duration,
     /// The most rows of its table that the backfill of an index may cover in a second.
     pub max_backfill_rate: Option<NonZeroU32>,
+    /// Whether transactions are `READ COMMITTED`, unless they or their sessions say otherwise.
+    pub is_read_committed: bool,
 }
 
 impl Default for Settings {
@@ -80,6 +82,7 @@ impl Default for Settings {
             max_staleness: Duration::from_secs(1),
             give_up_after: Duration::from_secs(60),
             max_backfill_rate: None,
+            is_read_committed: false,
         }
     }
 }
@@ -93,6 +96,8 @@ pub enum Setting {
     GiveUpAfter(Duration),
     /// See [`Settings::max_backfill_rate`].
     MaxBackfillRate(Option<NonZeroU32>),
+    /// See [`Settings::is_read_committed`].
+    ReadCommitted(bool),
 }
 
 impl ClusterState {
@@ -357,6 +362,7 @@ impl ClusterState {
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,
+            Command::Set(Setting::ReadCommitted(is)) => self.settings.is_read_committed = *is,
             Command::Set(Setting::MaxBackfillRate(rate)) => self.settings.max_backfill_rate = *rate,
         }
     }

@@ -15,13 +15,12 @@ use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Command, Entry, Roster, Submission, SubmissionId};
 use weir_plan::{LockMode, ObjectId, Read, Staleness};
 use weir_planted::Bug;
-use weir_types::{Change, Error, IndexId, Key, Position, SqlState, TableId};
+use weir_types::{Change, IndexId, Key, Position, TableId};
 
 use super::History;
 use super::dropped::Dropped;
 use super::latest::LatestRows;
 use super::ranges::{RecentWrites, Search, Steps};
-use super::reservations::Reservations;
 use super::space::{Rooms, Space};
 use super::span::{Span, Token};
 use super::stored::{Builds, Coalesced, Known, with_all_above};
@@ -60,7 +59,6 @@ pub struct Checker {
     position: Position,
     /// One span for each proposal that the history lacks, oldest first.
     proposed: VecDeque<Span>,
-    reservations: Reservations,
     latest: LatestRows,
     writes: RecentWrites,
     builds: Builds,
@@ -74,7 +72,6 @@ pub struct Checker {
 struct Batch<'a> {
     checker: &'a mut Checker,
     history: &'a History,
-    wall_clock_micros: i64,
     entry: Entry,
     changes: Vec<Change>,
     stored: Coalesced,
@@ -91,7 +88,6 @@ impl Checker {
             state,
             position,
             proposed: VecDeque::new(),
-            reservations: Reservations::default(),
             latest: LatestRows::default(),
             writes: RecentWrites::new(position),
             builds: Builds::new(position),
@@ -123,7 +119,6 @@ impl Checker {
     ) -> (Proposal, Vec<Option<Verdict>>) {
         self.proposed.retain(|span| span.last > history.last());
         self.position = self.position.next();
-        self.reservations.expire(wall_clock_micros);
         let voters_before = self.state.voters.clone();
         let (position, mut batch) = (self.position, self.batch(history, wall_clock_micros));
         let revokes_locks =
@@ -153,7 +148,6 @@ impl Checker {
             refused: Vec::new(),
             checker: self,
             history,
-            wall_clock_micros,
         }
     }
 }
@@ -163,26 +157,6 @@ impl Batch<'_> {
     fn after(&self, position: Position) -> impl Iterator<Item = &Span> + Clone {
         let proposed = [&self.span].into_iter().chain(self.checker.proposed.iter().rev());
         proposed.chain(self.history.newest_first()).take_while(move |span| span.last > position)
-    }
-
-    /// The tables that `submission` has read by key, and of which some later write that bears on that is known only
-    /// by the table.
-    fn tables_with_keys_forgotten(&self, submission: &Submission) -> Vec<TableId> {
-        let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
-        let tables = submission.reads.iter().filter_map(|read| match read {
-            Read::Key(index, _) | Read::Range(index, ..) => {
-                Some((catalog.index(*index)?.table, false))
-            }
-            Read::Presence(index, _) => Some((catalog.index(*index)?.table, true)),
-            Read::Schema(_) | Read::Table(_) => None,
-        });
-        let is_forgotten = |&(table, is_presence): &(TableId, bool)| {
-            self.after(snapshot).any(|span| {
-                let writes = if is_presence { &span.losses } else { &span.tables };
-                writes.get(&table) > Some(&snapshot) && !span.tokens.contains_key(&table)
-            })
-        };
-        BTreeSet::from_iter(tables).into_iter().filter(is_forgotten).map(|it| it.0).collect()
     }
 
     fn judge(&mut self, envelope: &Envelope) -> Option<Verdict> {
@@ -217,11 +191,6 @@ impl Batch<'_> {
 
     /// Adds a submission to the entry, or leaves everything as it was.
     fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
-        let Checker { reservations, state, position, .. } = &mut *self.checker;
-        reservations.requeue(&submission, *position, &state.catalog, self.history.max_tokens());
-        if submission.is_waiting {
-            return self.keep_waiting(submission);
-        }
         self.check_own_locks(&mut submission)?;
         let mut conflict =
             self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
@@ -231,29 +200,18 @@ impl Batch<'_> {
                 self.checker.latest.amend(&submission, &self.checker.state.catalog)
             && self.conflict(&amended).is_none()
         {
-            // Should it be deferred, what it reserves is still what it read.
             (submission.changes, conflict, is_amended) = (amended.changes, None, true);
         }
         if conflict.is_none() {
             conflict = self.rederive(&mut submission, is_amended).err();
         }
-        if conflict.is_none() {
-            self.check_others_locks(&submission, born)?;
+        if let Some(at) = conflict {
+            return Err(Refusal::Conflict { at });
         }
-        if conflict.is_some() && submission.precedence.is_some() {
-            // To reserve only its keys would let it lose to the same writes each time.
-            let forgotten = self.tables_with_keys_forgotten(&submission);
-            submission.reads.extend(forgotten.into_iter().map(Read::Table));
-        }
-        let Checker { reservations, state, position, space, .. } = &mut *self.checker;
-        if conflict.is_some()
-            || reservations.obstruct(&submission, born, &state.catalog, self.history.max_tokens())
-        {
-            reservations.reserve(&submission, &state.catalog, *position, self.wall_clock_micros);
-            return Err(conflict.map_or(Refusal::Deferred, |at| Refusal::Conflict { at }));
-        }
-        let (before, mut state) = (&state.catalog, state.clone());
-        // Rows that abort a migration need only that it is never published. Refused, they would lose their precedence.
+        self.check_others_locks(&submission, born)?;
+        let Checker { state, position, space, .. } = &mut *self.checker;
+        let mut state = state.clone();
+        // Rows that abort a migration need only that it is never published.
         if !submission.changes.is_empty() {
             submission.commands.retain(|command| {
                 !matches!(command, Command::Abort(id, _)
@@ -261,22 +219,10 @@ impl Batch<'_> {
             });
         }
         for command in &submission.commands {
-            if let Err(error) = state.check(command) {
-                match submission.base() {
-                    Some(_) => {
-                        reservations.reserve(&submission, before, *position, self.wall_clock_micros)
-                    }
-                    None => reservations.settle(&submission, self.wall_clock_micros),
-                }
-                return Err(Refusal::Rejected(error));
-            }
+            state.check(command).map_err(Refusal::Rejected)?;
             Arc::make_mut(&mut state).apply_command(command);
         }
-        let room = space.admit(&submission, &state, (born, *position));
-        if room != Err(Refusal::Deferred) {
-            reservations.settle(&submission, self.wall_clock_micros);
-        }
-        room?;
+        space.admit(&submission, &state, (born, *position))?;
         self.release_locks(&submission);
         self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
@@ -302,30 +248,6 @@ impl Batch<'_> {
         self.entry.commands.append(&mut submission.commands);
         self.changes.append(&mut submission.changes);
         Ok(())
-    }
-
-    /// The verdict on a transaction that is [waiting](Submission::is_waiting). None of it takes effect.
-    fn keep_waiting(&mut self, mut waiter: Submission) -> Result<(), Refusal> {
-        // Only its reads are judged. What it would write matters to the reservations alone.
-        let changes = std::mem::take(&mut waiter.changes);
-        let conflict = self.conflict(&waiter).map_or(Ok(()), |at| Err(Refusal::Conflict { at }));
-        waiter.changes = changes;
-        let Checker { reservations, state, position, .. } = &mut *self.checker;
-        if !waiter.changes.is_empty() {
-            // A batch takes its place in line even if it has lost, since it is run again at once.
-            reservations.keep(&waiter, &state.catalog, *position, self.wall_clock_micros);
-            conflict?;
-            // Its commit will be younger than every reservation that is ahead of it now.
-            let max_tokens = self.history.max_tokens();
-            let is_behind = reservations.obstruct(&waiter, *position, &state.catalog, max_tokens);
-            return if is_behind { Err(Refusal::Deferred) } else { Ok(()) };
-        }
-        conflict?;
-        if reservations.keep(&waiter, &state.catalog, *position, self.wall_clock_micros) {
-            return Ok(());
-        }
-        let message = "the rows that a waiting commit has read are wanted";
-        Err(Refusal::Rejected(Error::new(SqlState::LOCK_NOT_AVAILABLE, message)))
     }
 
     /// Makes sure that the submission's changes to stored tables follow from their latest rows. If they

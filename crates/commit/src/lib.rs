@@ -14,7 +14,6 @@ mod history;
 mod latest;
 pub mod locks;
 mod ranges;
-mod reservations;
 mod space;
 mod span;
 mod stored;

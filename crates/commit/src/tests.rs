@@ -3,15 +3,16 @@
 mod locks;
 mod presence;
 mod ranges;
+mod read_locks;
 mod relations;
 mod space;
 mod stored;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use weir_cluster::{
-    Adjustment, Backfill, ClusterState, Command, Entry, Migration, MigrationId, Precedence,
-    Submission, SubmissionId,
+    Adjustment, Backfill, ClusterState, Command, Entry, Migration, MigrationId, Submission,
+    SubmissionId,
 };
 use weir_expr::Expr;
 use weir_plan::{
@@ -260,21 +261,6 @@ fn a_keys_presence_meets_only_losses_of_keys_once_those_are_forgotten() {
 }
 
 #[test]
-fn precedence_for_the_presence_of_many_keys_holds_back_only_losses_of_keys() {
-    let mut log = Log::new(PLENTY);
-    let reads = (0..2000).map(|n| presence([n, 0])).chain([key(OTHER_PRIMARY, &[1])]);
-    let mut loser = log.begin(reads.collect(), vec![]);
-    loser.precedence = Some(Precedence { holder: loser.id, duration: Duration::from_secs(1) });
-    log.write(vec![insert(OTHER, [1, 0, 0])]);
-    assert!(matches!(log.submit(&loser), Err(Refusal::Conflict { .. })));
-    let (old, new) = (Some(row([1, 0, 0])), Some(row([1, 0, 7])));
-    log.write(vec![insert(VOTES, [-1, 0, 0])]);
-    log.write(vec![Change { table: VOTES, before: old, after: new.clone() }]);
-    let delete = log.begin(vec![], vec![Change { table: VOTES, before: new, after: None }]);
-    assert_eq!(log.submit(&delete), Err(Refusal::Deferred));
-}
-
-#[test]
 fn writes_conflict_before_they_commit_and_refused_ones_do_not() {
     let mut log = Log::new(PLENTY);
     let mut claim =
@@ -501,82 +487,6 @@ fn a_writer_that_looked_in_an_incomplete_unique_index_cannot_commit_once_it_is_c
     assert_eq!(log.submit(&early), Err(Refusal::Conflict { at }));
 }
 
-/// Loses once, asking that `reads` be kept as they are for a second.
-fn lose(log: &mut Log, reads: Vec<Read>) -> Option<Precedence> {
-    let mut loser = log.begin(reads, vec![]);
-    loser.precedence = Some(Precedence { holder: loser.id, duration: Duration::from_secs(1) });
-    loser.snapshot = Position(0);
-    assert!(matches!(log.submit(&loser), Err(Refusal::Conflict { .. })));
-    loser.precedence
-}
-
-#[test]
-fn only_those_who_would_defeat_a_transaction_with_precedence_wait_for_it() {
-    let mut log = Log::new(1 << 20);
-    let older = log.begin(vec![], vec![insert(VOTES, [1, 7, 0])]);
-    let precedence = lose(&mut log, vec![key(BY_STORY, &[7])]);
-    assert!(log.submit(&older).is_ok());
-
-    let again = Submission { precedence, ..log.begin(vec![key(BY_STORY, &[7])], vec![]) };
-    let rival = log.begin(vec![], vec![insert(VOTES, [2, 7, 0])]);
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-    log.write(vec![insert(VOTES, [2, 8, 0])]);
-    assert!(log.submit(&again).is_ok());
-    assert!(log.submit(&rival).is_ok(), "a deferral is no verdict");
-}
-
-#[test]
-fn a_transaction_that_has_lost_to_forgotten_keys_keeps_their_whole_table() {
-    let mut log = Log::new(64 << 10);
-    let mut loser = log.begin(vec![key(BY_STORY, &[-1])], vec![]);
-    loser.precedence = Some(Precedence { holder: loser.id, duration: Duration::from_secs(1) });
-    log.write((0..2000).map(|n| insert(VOTES, [n, n, 0])).collect());
-    assert!(matches!(log.submit(&loser), Err(Refusal::Conflict { .. })));
-    let rival = log.begin(vec![], (2000..4000).map(|n| insert(VOTES, [n, n, 0])).collect());
-    let small = log.begin(vec![], vec![insert(VOTES, [-2, 8, 0])]);
-    // Many small writes would make the history forget their keys, as one large one does.
-    assert_eq!(log.submit(&small), Err(Refusal::Deferred));
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-    log.write(vec![insert(OTHER, [1, 0, 0])]);
-}
-
-#[test]
-fn a_change_that_has_lost_the_race_for_the_catalog_goes_next() {
-    let mut log = Log::new(1 << 20);
-    let change = |log: &mut Log, precedence| {
-        let base = log.state.catalog.version();
-        let commands = vec![Command::Declare { base, edits: vec![], migration: None }];
-        Submission { commands, precedence, ..log.begin(vec![], vec![]) }
-    };
-    let holder = log.begin(vec![], vec![]).id;
-    let precedence = Some(Precedence { holder, duration: Duration::from_secs(1) });
-    let loser = change(&mut log, precedence);
-    log.declare(vec![index(NEW_INDEX, OTHER, &[1], false)]);
-    assert!(matches!(log.submit(&loser), Err(Refusal::Rejected(_))));
-
-    let [rival, again] = [None, precedence].map(|precedence| change(&mut log, precedence));
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-    log.write(vec![insert(VOTES, [1, 7, 0])]);
-    assert!(log.submit(&again).is_ok());
-    log.declare(vec![]);
-}
-
-#[test]
-fn a_table_that_is_reserved_is_not_redefined_or_written_along_with_a_change() {
-    let mut log = Log::new(1 << 20);
-    lose(&mut log, vec![Read::Table(VOTES)]);
-    let renamed = Table { name: "ballots".into(), ..table(VOTES, PRIMARY) };
-    for (edits, changes) in
-        [(vec![renamed.into()], vec![]), (vec![], vec![insert(VOTES, [1, 7, 0])])]
-    {
-        let base = log.state.catalog.version();
-        let commands = vec![Command::Declare { base, edits, migration: None }];
-        let rival = Submission { commands, ..log.begin(vec![], changes) };
-        assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-    }
-    log.declare(vec![index(NEW_INDEX, OTHER, &[1], false)]);
-}
-
 #[test]
 fn a_withdrawal_is_a_verdict_unless_it_comes_too_late() {
     let mut log = Log::new(1 << 20);
@@ -594,30 +504,6 @@ fn a_withdrawal_is_a_verdict_unless_it_comes_too_late() {
     assert_eq!(log.submit(&first), Err(Refusal::withdrawn()), "a late copy took effect");
     let position = log.submit(&second).unwrap();
     assert_eq!(withdraw(&mut log, &second), Ok(position));
-}
-
-#[test]
-fn of_two_with_precedence_the_first_goes_first() {
-    let mut log = Log::new(1 << 20);
-    let scan = || vec![Read::Table(VOTES)];
-    let [first, second] = [1, 2].map(|_| lose(&mut log, scan())).map(|precedence| Submission {
-        precedence,
-        ..log.begin(scan(), vec![insert(VOTES, [1, 1, 0])])
-    });
-    assert_eq!(log.submit(&second), Err(Refusal::Deferred));
-    assert!(log.submit(&first).is_ok());
-}
-
-#[test]
-fn precedence_that_is_not_used_lapses_whichever_way_the_clock_goes() {
-    for jump in [1_000_000, -1] {
-        let mut log = Log::new(1 << 20);
-        lose(&mut log, vec![Read::Table(VOTES)]);
-        let rival = log.begin(vec![], vec![insert(VOTES, [1, 1, 0])]);
-        assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-        log.time += jump;
-        assert!(log.submit(&rival).is_ok());
-    }
 }
 
 #[test]
@@ -657,114 +543,6 @@ fn an_amendment_is_redone_only_on_a_row_that_is_known_to_be_the_latest() {
     log.write(vec![update(10, Some(11))]);
     log.write(vec![update(11, None)]);
     assert!(is_conflict(log.submit(&late)), "the row is gone");
-}
-
-#[test]
-fn precedence_lasts_while_it_is_renewed_and_no_longer() {
-    let mut log = Log::new(1 << 20);
-    let holder = lose(&mut log, vec![Read::Table(VOTES)]).unwrap().holder;
-    let precedence = Some(Precedence { holder, duration: Duration::from_secs(3600) });
-    let rival = log.begin(vec![], vec![insert(VOTES, [1, 1, 0])]);
-    for _ in 0..20 {
-        let renewal = Submission { precedence, ..log.begin(vec![], vec![]) };
-        assert!(log.submit(&renewal).is_ok());
-        log.time += Precedence::MAX_TERM.as_micros() as i64 - 1;
-        assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-    }
-    log.time += 1;
-    assert!(log.submit(&rival).is_ok());
-}
-
-#[test]
-fn a_waiting_commit_keeps_its_reads_and_is_told_once_they_are_wanted() {
-    let mut log = Log::new(1 << 20);
-    let precedence =
-        Some(Precedence { holder: log.begin(vec![], vec![]).id, duration: Duration::from_secs(1) });
-    let wait = |log: &mut Log, reads| {
-        let waiter = Submission { precedence, is_waiting: true, ..log.begin(reads, vec![]) };
-        log.submit(&waiter)
-    };
-    let commit = Submission { precedence, ..log.begin(vec![key(BY_STORY, &[7])], vec![]) };
-    assert!(wait(&mut log, commit.reads.clone()).is_ok());
-    log.write(vec![insert(VOTES, [2, 8, 0])]);
-    assert!(wait(&mut log, vec![]).is_ok());
-
-    let rival = log.begin(vec![], vec![insert(VOTES, [2, 7, 0])]);
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-    assert!(matches!(wait(&mut log, vec![]), Err(Refusal::Rejected(_))));
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-    assert!(log.submit(&commit).is_ok() && log.submit(&rival).is_ok());
-}
-
-#[test]
-fn a_waiting_commit_also_keeps_its_reads_from_a_worker_that_lags() {
-    let mut log = Log::new(PLENTY);
-    let rival = log.begin(vec![], vec![insert(VOTES, [3, 7, 0])]);
-    let waiter = log.begin(vec![key(BY_STORY, &[7])], vec![]);
-    let precedence = Some(Precedence { holder: waiter.id, duration: Precedence::MAX_TERM });
-    assert!(log.submit(&Submission { precedence, is_waiting: true, ..waiter }).is_ok());
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-
-    // It stops waiting, and its first try is refused for something else.
-    let reads = vec![key(BY_STORY, &[7]), key(BY_STORY, &[8])];
-    let commit = Submission { precedence, ..log.begin(reads, vec![]) };
-    log.write(vec![insert(VOTES, [4, 8, 0])]);
-    assert!(matches!(log.submit(&commit), Err(Refusal::Conflict { .. })));
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-}
-
-#[test]
-fn batches_that_wait_for_their_clients_take_turns_at_a_row() {
-    let mut log = Log::new(PLENTY);
-    let begin = |log: &mut Log, holder| Submission {
-        precedence: Some(Precedence { holder, duration: Duration::from_secs(1) }),
-        ..log.begin(vec![key(BY_STORY, &[7])], vec![insert(VOTES, [2, 7, 0])])
-    };
-    let wait = |log: &mut Log, commit: &Submission| {
-        let id = log.begin(vec![], vec![]).id;
-        log.submit(&Submission { id, is_waiting: true, ..commit.clone() })
-    };
-    let holders = [(); 2].map(|()| log.begin(vec![], vec![]).id);
-    let [first, second] = holders.map(|holder| begin(&mut log, holder));
-    assert!(wait(&mut log, &first).is_ok());
-    assert_eq!(wait(&mut log, &second), Err(Refusal::Deferred));
-    let rival = log.begin(vec![], vec![insert(VOTES, [3, 7, 0])]);
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-
-    // Neither has changed a row so far, or this would conflict.
-    assert!(wait(&mut log, &first).is_ok() && log.submit(&first).is_ok());
-    assert!(matches!(wait(&mut log, &second), Err(Refusal::Conflict { .. })));
-    let again = begin(&mut log, holders[1]);
-    assert!(wait(&mut log, &again).is_ok());
-
-    // Its client does not come back.
-    let rival = log.begin(vec![], vec![insert(VOTES, [4, 7, 0])]);
-    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-    log.time += 1_000_000;
-    assert!(log.submit(&rival).is_ok());
-    assert!(matches!(log.submit(&again), Err(Refusal::Conflict { .. })));
-}
-
-#[test]
-fn a_batch_that_comes_to_the_row_of_a_later_one_waits_unless_that_waits_for_it() {
-    let mut log = Log::new(PLENTY);
-    let votes = |log: &mut Log, holder, user, stories: &[i64], is_waiting| {
-        let reads = stories.iter().map(|&story| key(BY_STORY, &[story])).collect();
-        let changes = stories.iter().map(|&story| insert(VOTES, [user, story, 0])).collect();
-        let precedence = Some(Precedence { holder, duration: Duration::from_secs(1) });
-        let submission = Submission { precedence, is_waiting, ..log.begin(reads, changes) };
-        log.submit(&submission).map(drop)
-    };
-    let [a, b, c, d] = [(); 4].map(|()| log.begin(vec![], vec![]).id);
-    assert_eq!(votes(&mut log, a, 1, &[7], true), Ok(()));
-    assert_eq!(votes(&mut log, b, 2, &[8], true), Ok(()));
-    assert_eq!(votes(&mut log, a, 1, &[7, 8], false), Err(Refusal::Deferred));
-    assert_eq!(votes(&mut log, b, 2, &[8], false), Ok(()));
-    assert_eq!(votes(&mut log, a, 1, &[7, 8], false), Ok(()));
-
-    assert_eq!(votes(&mut log, c, 3, &[7], true), Ok(()));
-    assert_eq!(votes(&mut log, d, 4, &[8, 7], true), Err(Refusal::Deferred));
-    assert_eq!(votes(&mut log, c, 3, &[7, 8], false), Ok(()));
 }
 
 #[test]

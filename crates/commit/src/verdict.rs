@@ -21,11 +21,13 @@ pub enum Refusal {
     Unavailable,
     /// It may have taken effect, or may yet.
     Unknown,
-    /// It has no verdict yet, since another has precedence, or the room on the disks is in doubt. A
+    /// It has no verdict yet, because of a read lock or a new leader's grace, or since the room on the disks is in doubt. A
     /// [`Stream`](crate::Stream) never gives this out, but sends the submission again.
     Deferred,
     /// It would change rows that others have locked. It had no effect, and must wait for these locks.
     Locked(Vec<Lock>),
+    /// Its transaction has lost what no later snapshot would bring back. It had no effect.
+    Doomed(Error),
 }
 
 impl Refusal {
@@ -39,7 +41,7 @@ impl Refusal {
         let error = Error::new(SqlState::SERIALIZATION_FAILURE, "the transaction lost its locks")
             .with_detail("Its worker was out of touch with the log's leader.")
             .with_hint("The transaction might succeed if retried.");
-        Refusal::Rejected(error)
+        Refusal::Doomed(error)
     }
 }
 
@@ -51,7 +53,7 @@ impl From<Refusal> for Error {
                 "could not serialize access due to concurrent update",
             )
             .with_hint("The transaction might succeed if retried."),
-            Refusal::Rejected(error) => error,
+            Refusal::Rejected(error) | Refusal::Doomed(error) => error,
             Refusal::Unavailable => {
                 Error::new(SqlState::CANNOT_CONNECT_NOW, "this worker cannot reach the log")
                     .with_hint("Retry, on another worker if possible.")

@@ -28,8 +28,9 @@ impl Transaction {
     }
 
     /// What a statement takes its rows from.
-    pub(crate) fn source(&self) -> &Scope {
-        self.before_chain.as_ref().map_or(&self.scope, |(scope, _)| scope)
+    pub(crate) fn source(&self) -> Scope {
+        let scope = self.before_chain.as_ref().map_or(&self.scope, |(scope, _)| scope);
+        Scope { records_reads: self.records_queries, ..scope.clone() }
     }
 
     /// Whether an earlier write of the chain has written a row, if only to leave it as it was.

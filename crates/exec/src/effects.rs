@@ -12,9 +12,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use weir_expr::{Context, Effects, Expr};
+use weir_expr::{Context, Effects, Expr, LockFunction};
 use weir_plan::{Restart, Sequence, SequenceState};
-use weir_types::{Error, Result, SequenceId, SqlState, fuel};
+use weir_types::{Error, Result, SequenceId, SqlState, Value, fuel};
 
 use crate::limits::MAX_RECORDED_DRAWS;
 use crate::scope::{Scope, Shared};
@@ -178,7 +178,7 @@ impl Shared {
 
 impl Stock {
     #[cold]
-    fn put_back(&mut self) {
+    pub fn put_back(&mut self) {
         for taken in self.taken.drain(..).rev() {
             match taken {
                 Taken::Random(number) => self.randoms.push(number),
@@ -318,6 +318,10 @@ impl Effects for Scope {
         let (before, session) = ((before, latest.sequence.replace(id)), self.last_values.clone());
         self.shared.note(stock, Taken::Draw { id, value, private, session, before });
         Ok(value)
+    }
+
+    fn call(&self, function: LockFunction, arguments: Vec<i64>) -> Result<Value> {
+        self.lock_calls.as_ref().ok_or_else(crate::needs_locks)?.answer((function, arguments))
     }
 
     fn last_value(&self, sequence: Option<SequenceId>) -> Result<i64> {

@@ -105,6 +105,28 @@ impl Reads {
         self.reads.insert(Read::Presence(index, key.clone()), 1);
     }
 
+    /// Gives all that has been read so far, and starts afresh within the same limits.
+    pub fn set_aside(&mut self, budget: &Budget) -> Reads {
+        let Reads { query_keys, revision_count, .. } = *self;
+        std::mem::replace(self, Reads { query_keys, revision_count, ..Reads::new(budget) })
+    }
+
+    /// Adds what was read after these were [set aside](Self::set_aside).
+    pub fn absorb(&mut self, later: Reads) {
+        for (read, count) in later.reads {
+            let sum = self.reads.entry(read).or_default();
+            *sum = sum.saturating_add(count);
+        }
+        for (row, mut revisions) in later.revisions {
+            self.revisions.entry(row).or_default().append(&mut revisions);
+        }
+        (self.query_keys, self.revision_count) = (later.query_keys, later.revision_count);
+        let bytes = later.lease.used();
+        drop(later.lease);
+        // The reads must be kept, even if another has taken their room in this moment.
+        let _ = self.lease.grow(bytes);
+    }
+
     /// Forgets the reads of some tables.
     pub fn forget(&mut self, tables: &BTreeSet<TableId>, catalog: &Catalog) {
         self.reads.retain(|read, _| !is_of(read, tables, catalog));

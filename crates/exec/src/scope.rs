@@ -11,6 +11,7 @@ use weir_types::{Error, IndexId, Key, PackedRow, Result, Row, SqlState, TableId,
 
 use crate::effects::{LastValues, Stock};
 use crate::limits::{MAX_PAGES, ROW_FUEL};
+use crate::lock_calls::LockCalls;
 use crate::overlay::{Overlay, fit};
 use crate::reads::Reads;
 use crate::step::Access;
@@ -40,6 +41,9 @@ pub(crate) struct Scope {
     pub catalog: Arc<Catalog>,
     pub overlay: Arc<Overlay>,
     pub last_values: LastValues,
+    pub lock_calls: Option<Arc<LockCalls>>,
+    /// Whether this statement's reads count, in a transaction that records any.
+    pub records_reads: bool,
 }
 
 impl Shared {
@@ -116,7 +120,14 @@ impl Scope {
     /// One that has written nothing.
     pub fn new(shared: Shared) -> Scope {
         let (catalog, (overlay, last_values)) = (shared.stored.clone(), Default::default());
-        Scope { shared: Arc::new(shared), catalog, overlay, last_values }
+        Scope {
+            shared: Arc::new(shared),
+            catalog,
+            overlay,
+            last_values,
+            lock_calls: None,
+            records_reads: true,
+        }
     }
 
     /// Takes note that `key` is about to be read, and says whether the snapshot has its table at all.
@@ -125,6 +136,9 @@ impl Scope {
             return true;
         }
         let Some(index) = self.shared.stored.index(access.index) else { return false };
+        if !self.records_reads {
+            return true;
+        }
         match key.is_empty() {
             true => self.shared.reads.lock().table(access.table),
             false => self.shared.reads.lock().keys(index, std::slice::from_ref(key)),
@@ -135,7 +149,9 @@ impl Scope {
     /// Whether a read of only some of a key's rows may be [recorded](Self::record_range) as such. The log
     /// orders rows by the published catalog, which the transaction's own changes may differ from.
     pub fn records_ranges(&self) -> bool {
-        self.shared.records_reads && Arc::ptr_eq(&self.catalog, &self.shared.stored)
+        self.records_reads
+            && self.shared.records_reads
+            && Arc::ptr_eq(&self.catalog, &self.shared.stored)
     }
 
     /// Takes note of a read of the rows with `key` that are in `range`, which has grown from an `earlier` one.

@@ -37,7 +37,7 @@ pub fn arrays_of(rows: &[Row], width: usize) -> impl Iterator<Item = Value> {
 /// A point to roll back to. Releasing one is forgetting it.
 #[derive(Clone, Debug)]
 pub struct Savepoint {
-    writes: usize,
+    pub(crate) writes: usize,
     catalog: Arc<Catalog>,
     modes: Option<Modes>,
 }
@@ -66,6 +66,10 @@ pub struct Transaction {
     pub(crate) queue_of_chain: crate::write::Queue,
     pub(crate) suspects: Suspects,
     pub(crate) lease: Lease,
+    /// See [`record_queries`](Self::record_queries).
+    pub(crate) records_queries: bool,
+    /// What the running statement must lock, besides the rows that it writes.
+    pub(crate) wanted_locks: crate::WantedLocks,
 }
 
 impl Transaction {
@@ -81,6 +85,8 @@ impl Transaction {
             queue_of_chain: Default::default(),
             suspects: Suspects::default(),
             lease,
+            records_queries: true,
+            wanted_locks: Default::default(),
         }
     }
 

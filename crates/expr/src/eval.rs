@@ -27,6 +27,8 @@ pub trait Effects: Send + Sync {
     fn next_value(&self, sequence: SequenceId) -> Result<i64>;
     /// What the session last drew from a sequence, or from any.
     fn last_value(&self, sequence: Option<SequenceId>) -> Result<i64>;
+    /// The result of a function that goes to the lock table.
+    fn call(&self, function: crate::LockFunction, arguments: Vec<i64>) -> Result<Value>;
 }
 
 /// All that an expression may depend on besides its row.

@@ -14,9 +14,10 @@ use weir_cluster::Command;
 use weir_exec::Transaction;
 use weir_log::{Refusal, Step};
 use weir_plan::{Corrections, Staleness, Upkeep};
+use weir_txn::contention::{Contention, NARROW_LOSSES, Retry};
 use weir_txn::follow::cut_off;
 use weir_txn::grant::MemoryGrant;
-use weir_txn::losses::{Losses, NARROW_LOSSES, Retry};
+use weir_txn::interrupt::Guard;
 use weir_txn::size::{check_rows, fits};
 use weir_txn::upkeep::attach;
 use weir_types::{Position, Result, ShardId, SqlState, TableId};
@@ -192,10 +193,10 @@ impl Migrations {
         corrections: &Corrections,
         grant: &MemoryGrant,
     ) -> Result<Option<Position>> {
-        let (stream, mut losses) = (&self.0.stream, Losses::default());
+        let (stream, mut contention) = (&self.0.stream, Contention::default());
         let can_halve = corrections.rows.len() > 1;
         for _ in 0..MAX_TRIES {
-            let (step, started, has_lost) = (stream.head(), Instant::now(), losses.count() > 0);
+            let (step, started, has_lost) = (stream.head(), Instant::now(), contention.count() > 0);
             let mut transaction = self.background(task, &step, grant)?;
             // Writers may come to wait for it, and must not then wait for all that it would give way to.
             if has_lost {
@@ -214,18 +215,21 @@ impl Migrations {
                 Err(error) => error.code == SqlState::OUT_OF_MEMORY,
             };
             if is_too_much && can_halve {
-                losses.release(stream);
+                contention.release();
                 return Ok(None);
             }
             let mut submission = self.empty_submission(step.position);
             let _lease = attach(&mut submission, derived?);
             check_rows(&submission.derived.changes, &step.state.catalog, &step.state.placement)?;
             if submission.derived.changes.is_empty() && submission.commands.is_empty() {
-                losses.release(stream);
+                contention.release();
                 return Ok(Some(step.position));
             }
             let submit = |submission| stream.submit(submission);
-            match losses.contend(submission, (run, Retry::Ours), stream, submit).await {
+            match contention
+                .contend(submission, (run, Retry::Ours), (stream, &Guard::default()), submit)
+                .await
+            {
                 Ok(position) => return Ok(Some(position)),
                 Err(Refusal::Conflict { .. }) => {}
                 Err(Refusal::Rejected(error)) if !passes(&error) => return Err(error),

@@ -17,10 +17,10 @@ use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, LockMode, Relations};
 use weir_sql::ddl::check_size;
 use weir_txn::commit::{Committing, REFRESH_INTERVAL};
+use weir_txn::contention::{Contention, Retry};
 use weir_txn::follow::{MAX_ATTEMPTS, harmless};
 use weir_txn::follow::{concurrent_change, cut_off, in_doubt};
 use weir_txn::interrupt::Guard;
-use weir_txn::losses::{Losses, Retry};
 use weir_txn::relation_locks::{Patience, RelationLocks};
 use weir_txn::schema::draft::published;
 use weir_txn::schema::draft::{Draft, Request};
@@ -52,16 +52,16 @@ enum Attempt {
     Unfilled,
 }
 
-/// One try in the race for the catalog, by a change that takes precedence if it keeps losing.
+/// One try in the race for the catalog, by a change that locks the catalog if it keeps losing.
 pub(crate) struct Race<'a> {
     began: Instant,
-    losses: &'a mut Losses,
+    contention: &'a mut Contention,
     guard: &'a Guard,
 }
 
 impl<'a> Race<'a> {
-    pub fn new(losses: &'a mut Losses, guard: &'a Guard) -> Self {
-        Race { began: Instant::now(), losses, guard }
+    pub fn new(contention: &'a mut Contention, guard: &'a Guard) -> Self {
+        Race { began: Instant::now(), contention, guard }
     }
 
     /// Submits `command` ahead of all else in `submission`. Gives the position where they took effect,
@@ -77,7 +77,7 @@ impl<'a> Race<'a> {
         submission.commands.insert(0, command);
         let (stream, run) = (&migrations.0.stream, (self.began.elapsed(), Retry::Ours));
         let submit = |submission| stream.submit_until(submission, self.guard.stopped());
-        match self.losses.contend(submission, run, stream, submit).await {
+        match self.contention.contend(submission, run, (stream, self.guard), submit).await {
             Ok(position) => Ok(Some(position)),
             Err(Refusal::Conflict { .. }) => Ok(None),
             Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
@@ -89,13 +89,13 @@ impl<'a> Race<'a> {
 }
 
 impl Migrations {
-    /// Waits for this worker's other changes, unless those may be waiting for the one that has had `losses`.
+    /// Waits for this worker's other changes, unless those may be waiting for the one that keeps losing.
     pub(crate) async fn take_turn(
         &self,
-        losses: &Losses,
+        contention: &Contention,
         guard: &Guard,
     ) -> Result<Option<MutexGuard<'_, ()>>> {
-        match losses.has_asked() {
+        match contention.has_read_locks() {
             true => guard.check().map(|()| None),
             false => guard.run(async { Ok(Some(self.0.turn.lock().await)) }).await,
         }
@@ -193,10 +193,10 @@ impl Migrations {
         wait: &mut Wait<'_>,
         guard: &Guard,
     ) -> Result<(Attempt, Draft, Vec<Notice>)> {
-        let (losses, mut attempts) = (&mut Losses::default(), 0..MAX_ATTEMPTS);
+        let (contention, mut attempts) = (&mut Contention::default(), 0..MAX_ATTEMPTS);
         while !attempts.is_empty() {
-            let turn = self.take_turn(losses, guard).await?;
-            let race = Race::new(losses, guard);
+            let turn = self.take_turn(contention, guard).await?;
+            let race = Race::new(contention, guard);
             let step = self.latest().await?;
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
@@ -208,7 +208,7 @@ impl Migrations {
                 || draft.fill().is_some();
             if let Attempt::Blocked(_) | Attempt::Unlocked(_) = attempt {
                 // It holds nothing while it waits, so it is in no deadlock.
-                losses.release(&self.0.stream);
+                contention.release();
                 wait.locks.release();
             }
             if let (Attempt::Unlocked(wanted), Some(_)) = (&attempt, statement) {
@@ -226,7 +226,7 @@ impl Migrations {
                 let waits = Waiting { statement, ..waiting(&draft, awaits_load(&draft)) };
                 let migration = Some(Migration { waits: Some(waits), ..Migration::default() });
                 let notice = Phases { edits: Vec::new(), migration }.declaration(&draft);
-                let mut race = Race::new(losses, guard);
+                let mut race = Race::new(contention, guard);
                 let declared = race.run(self, notice, self.empty_submission(step.position)).await?;
                 attempt = declared.map_or(attempt, Attempt::Declared);
             }
@@ -246,17 +246,18 @@ impl Migrations {
         &self,
         staged: &Draft,
         transaction: &mut Committing,
-        (mut locks, losses): (RelationLocks, &mut Losses),
+        (mut locks, contention): (RelationLocks, &mut Contention),
         guard: &Guard,
     ) -> Result<Position> {
         transaction.will_publish(staged, guard);
         let mut wait = Wait::new(self, &mut locks);
         let ended = async {
-            let (attempt, draft) =
-                self.declare_transaction(staged, transaction, (&mut wait, losses), guard).await?;
+            let (attempt, draft) = self
+                .declare_transaction(staged, transaction, (&mut wait, contention), guard)
+                .await?;
             let Attempt::Held(at, hold) = attempt else { return Ok((attempt, draft)) };
             let published =
-                self.publish(transaction, (&draft, at, hold), (&mut wait, losses), guard);
+                self.publish(transaction, (&draft, at, hold), (&mut wait, contention), guard);
             Ok::<_, Error>((Attempt::Done(published.await?), draft))
         };
         let ended = ended.await;
@@ -277,21 +278,21 @@ impl Migrations {
         &self,
         staged: &Draft,
         transaction: &mut Committing,
-        (wait, losses): (&mut Wait<'_>, &mut Losses),
+        (wait, contention): (&mut Wait<'_>, &mut Contention),
         guard: &Guard,
     ) -> Result<(Attempt, Draft)> {
         let mut attempts = 0..MAX_ATTEMPTS;
         while !attempts.is_empty() {
-            let turn = self.take_turn(losses, guard).await?;
-            let race = Race::new(losses, guard);
+            let turn = self.take_turn(contention, guard).await?;
+            let race = Race::new(contention, guard);
             let step = self.latest().await?;
             let draft = staged.merged_into(&step)?;
             transaction.refresh(&step, draft.catalog().clone()).await?;
             let attempt = self.attempt(&draft, Some(transaction), wait, race).await?;
             drop(turn);
             if let Attempt::Blocked(_) | Attempt::Unlocked(_) = attempt {
-                // The commits that it waits for may be held back by its precedence.
-                losses.release(&self.0.stream);
+                // The commits that it waits for may be held back by its read locks.
+                contention.release();
             }
             let conflict = self
                 .keep_fresh(transaction, |step| Ok(staged.merged_into(step)?.catalog().clone()));
@@ -397,7 +398,7 @@ impl Migrations {
         &self,
         transaction: &mut Committing,
         (draft, declared, hold): (&Draft, Position, Hold),
-        (wait, losses): (&mut Wait<'_>, &mut Losses),
+        (wait, contention): (&mut Wait<'_>, &mut Contention),
         guard: &Guard,
     ) -> Result<Position> {
         self.reach(declared).await.map_err(harmless)?;
@@ -410,7 +411,7 @@ impl Migrations {
             self.prepare(hold.id).await?;
             if !wait.holds(&wanted)? {
                 hold.check(&self.0.stream.head())?;
-                losses.release(&self.0.stream);
+                contention.release();
             }
             wait.for_locks(draft, &wanted, guard).await
         };
@@ -422,7 +423,7 @@ impl Migrations {
         }
         for _ in 0..MAX_ATTEMPTS {
             guard.check()?;
-            let mut race = Race::new(losses, guard);
+            let mut race = Race::new(contention, guard);
             let step = self.latest().await?;
             if !wait.holds(&wanted)? {
                 hold.check(&step)?;
@@ -449,7 +450,9 @@ impl Migrations {
         command: Command,
         submission: Submission,
     ) -> Result<Option<Position>> {
-        Race::new(&mut Losses::default(), &Guard::default()).run(self, command, submission).await
+        Race::new(&mut Contention::default(), &Guard::default())
+            .run(self, command, submission)
+            .await
     }
 
     pub(crate) fn empty_submission(&self, snapshot: Position) -> Submission {

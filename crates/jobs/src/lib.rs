@@ -38,7 +38,6 @@ use weir_txn::commit::Committing;
 use weir_txn::follow::{self, in_doubt};
 use weir_txn::grant::MemoryGrants;
 use weir_txn::interrupt::{Guard, canceled};
-use weir_txn::losses::Losses;
 use weir_txn::outcome::after_effect;
 use weir_txn::pins::Pins;
 use weir_txn::relation_locks::RelationLocks;
@@ -139,10 +138,10 @@ impl Migrations {
     ) -> Result<Position> {
         let this = self.clone();
         self.detached(async move {
-            let losses = &mut Losses::default();
+            let contention = &mut transaction.contention();
             let outcome =
-                this.run_transaction(&draft, &mut transaction, (locks, losses), &guard).await;
-            losses.release(&this.0.stream);
+                this.run_transaction(&draft, &mut transaction, (locks, contention), &guard).await;
+            contention.release();
             outcome
         })
         .await

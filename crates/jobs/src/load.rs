@@ -17,11 +17,11 @@ use weir_plan::{Catalog, CopyIn, LockMode, ObjectId, Read, Relations};
 use weir_sql::ddl::OldRows;
 use weir_store::{Breach, Rule, Shipment};
 use weir_txn::Gateway;
+use weir_txn::contention::{Contention, Retry};
 use weir_txn::follow::{self, MAX_ATTEMPTS, harmless};
 use weir_txn::follow::{concurrent_change, cut_off};
 use weir_txn::grant::{MemoryGrant, Turn};
 use weir_txn::interrupt::Guard;
-use weir_txn::losses::{Losses, Retry};
 use weir_txn::relation_locks::{Awaited, RelationLocks};
 use weir_txn::schema::draft::Draft;
 use weir_txn::schema::footprint::reshapes;
@@ -345,7 +345,8 @@ impl Load {
             guard.wait(Instant::now(), locks.outlast(id)).await?;
         };
         let (mut draft, mut edits) = renew().await?;
-        let mut losses = Losses::default();
+        let mut contention =
+            self.observed.locker.clone().map_or_else(Contention::default, Contention::new);
         for _ in 0..MAX_ATTEMPTS {
             let (started, mut at) = (Instant::now(), self.worker.stream().head());
             if at.state.catalog.version() != draft.origin().state.catalog.version() {
@@ -363,7 +364,8 @@ impl Load {
                 .reads
                 .extend(self.checked_against(draft.base()).into_iter().map(Read::Table));
             let run = started.elapsed();
-            match self.worker.contend(submission, (run, Retry::Ours), &mut losses, guard).await {
+            match self.worker.contend(submission, (run, Retry::Ours), &mut contention, guard).await
+            {
                 Ok(position) => return Ok((draft, position)),
                 Err(Refusal::Conflict { .. }) => {}
                 Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {

@@ -5,8 +5,8 @@ use weir_cluster::MigrationId;
 use weir_log::Step;
 use weir_plan::Edit;
 use weir_sql::ddl::OldRows;
+use weir_txn::contention::Contention;
 use weir_txn::interrupt::Guard;
-use weir_txn::losses::Losses;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::Draft;
 use weir_txn::schema::footprint::Footprint;
@@ -57,7 +57,7 @@ impl Migrations {
         submission.commands.extend(locks.unlock());
         let declaration = Phases { edits, migration: None }.declaration(&draft);
         let emptied =
-            Race::new(&mut Losses::default(), guard).run(self, declaration, submission).await?;
+            Race::new(&mut Contention::default(), guard).run(self, declaration, submission).await?;
         if let Some(at) = emptied {
             self.announce(&draft, at, guard).await?;
         }

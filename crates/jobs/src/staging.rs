@@ -6,10 +6,10 @@
 use weir_cluster::Command;
 use weir_exec::Transaction;
 use weir_plan::{Constraint, Edit, Ids, Relations};
+use weir_txn::contention::Contention;
 use weir_txn::follow::concurrent_change;
 use weir_txn::follow::{MAX_ATTEMPTS, harmless};
 use weir_txn::interrupt::Guard;
-use weir_txn::losses::Losses;
 use weir_txn::pace;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::{Draft, Request};
@@ -174,10 +174,10 @@ impl Migrations {
 
     /// Takes `count` ids that nobody else will use, and gives their source.
     pub(crate) async fn reserve_ids(&self, count: u32) -> Result<Ids> {
-        let (mut losses, guard) = (Losses::default(), Guard::default());
+        let (mut contention, guard) = (Contention::default(), Guard::default());
         for _ in 0..MAX_ATTEMPTS {
-            let _turn = self.take_turn(&losses, &guard).await?;
-            let mut race = Race::new(&mut losses, &guard);
+            let _turn = self.take_turn(&contention, &guard).await?;
+            let mut race = Race::new(&mut contention, &guard);
             let step = self.latest().await?;
             let (base, ids) = (step.state.catalog.version(), step.state.catalog.ids());
             let take = Command::Declare {

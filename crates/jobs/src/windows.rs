@@ -2,7 +2,7 @@
 //!
 //! Each move is one entry: the new time, and the changes to stored tables that follow from the rows which have
 //! left. The leader brings it up to date with the writes that it missed. If it conflicts all the same, as when it has
-//! searched for the rows of a ranking, it takes precedence over its rivals.
+//! searched for the rows of a ranking, it locks what it has read.
 //!
 //! All windows share the time, so none may hold it up. One that fails, or keeps the mover from catching up, is
 //! suspended by the move that leaves it behind.
@@ -19,7 +19,8 @@ use weir_exec::{Consequences, Page, Snapshot, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Derived, Lookup, Prefix, Question, Range};
 use weir_store::Priority;
-use weir_txn::losses::{Losses, Retry};
+use weir_txn::contention::{Contention, Retry};
+use weir_txn::interrupt::Guard;
 use weir_txn::upkeep::attach;
 use weir_txn::writes::is_transient;
 use weir_types::{Budget, Result, TableId};
@@ -32,7 +33,7 @@ const INTERVALS: std::ops::Range<Duration> = Duration::from_millis(25)..Duration
 const MIN_STRIDE_MICROS: i64 = 20_000;
 /// For this long the mover tries to catch up with all the windows. Then it leaves behind those that hold it up.
 const MAX_PURSUIT: Duration = Duration::from_secs(2);
-/// A window holds it up if so many moves in a row are refused, in spite of their precedence.
+/// A window holds it up if so many moves in a row are refused, in spite of their locks.
 const MAX_REFUSALS: u32 = 8;
 /// Or if so many in a row take this long to derive.
 const MAX_SLOW_MOVES: u32 = 3;
@@ -87,7 +88,7 @@ impl Migrations {
     /// Goes on until it fails.
     pub(crate) async fn move_windows(&self) -> Result<()> {
         let (grant, stream) = (self.0.grants.grant(), &self.0.stream);
-        let (mut pursuit, mut losses) = (Pursuit::new(Instant::now()), Losses::default());
+        let (mut pursuit, mut contention) = (Pursuit::new(Instant::now()), Contention::default());
         // The windows that are to be suspended, though they would fit.
         let mut culprits = Vec::new();
         loop {
@@ -121,10 +122,12 @@ impl Migrations {
             submission.commands.push(Command::MoveWindows(to));
             let _lease = attach(&mut submission, consequences);
             let submit = |submission| stream.submit(submission);
-            let verdict = losses.contend(submission, (run, Retry::Urgent), stream, submit).await;
+            let verdict = contention
+                .contend(submission, (run, Retry::Urgent), (stream, &Guard::default()), submit)
+                .await;
             pursuit.note(verdict.is_ok(), run);
             if pursuit.refusals > 1 {
-                // Precedence has not helped. The leader gives up on deriving a long move again.
+                // Locks have not helped. The leader gives up on deriving a long move again.
                 pursuit.shorten(length, started);
             }
             let (Ok(at) | Err(Refusal::Conflict { at })) = verdict else {

@@ -334,7 +334,7 @@ impl Connection {
                 if self.session.in_batch() && self.is_sync_next() {
                     return Ok(());
                 }
-                self.reserve_rows().await?;
+                self.lock_before_reply().await?;
                 self.flush().await
             }
             Message::FunctionCall => Err(Error::unsupported("the function call protocol")),
@@ -509,7 +509,7 @@ impl Connection {
         company: Option<Company>,
     ) -> Result<Ran> {
         // The request for its rows takes all earlier replies along.
-        self.reserve_rows().await?;
+        self.lock_before_reply().await?;
         let mut lease = self.session.lease();
         let copying = self.wire.meanwhile(self.session.begin_copy(request.statement)).await?;
         let was_idle = self.session.status() == TransactionStatus::Idle;

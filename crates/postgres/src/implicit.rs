@@ -3,7 +3,7 @@
 //! A client that never said BEGIN does not expect 40001, so a batch that conflicts is [run again](crate::rerun)
 //! from its start. Replies still in the buffer are replaced by the new ones, so they are held back for as long as
 //! they can be. Those that have been sent must come out the same, or the batch fails after all, with no effect and
-//! 57P03. To spare it that, a batch that has written reserves its rows before it sends what its client asks for.
+//! 40001. To spare it that, a batch locks its rows before it sends what its client asks for.
 //!
 //! A read cannot know that no write will follow, so even hits are recorded, and that must be cheap:
 //! a reply is remembered by its length and a hash.
@@ -53,8 +53,8 @@ pub(crate) struct Transcript {
     copied: Option<(Input, Lease)>,
     /// Where the last reply to a statement starts.
     last_start: Option<usize>,
-    /// Until when the batch may [reserve](Session::reserve_rows) its rows, once it has.
-    reserves_until: Option<Instant>,
+    /// Until when the batch may [lock](Session::lock_before_reply) the rows that it has only read, once it has.
+    locks_until: Option<Instant>,
     repeats: u32,
     /// Whether something has happened that cannot be repeated.
     incomplete: bool,
@@ -299,13 +299,13 @@ impl Connection {
     }
 
     /// To be called before the client is sent the replies so far, because it is waiting for them.
-    pub(crate) async fn reserve_rows(&mut self) -> Result<()> {
+    pub(crate) async fn lock_before_reply(&mut self) -> Result<()> {
         let has_news = self.transcript.last_start.is_some_and(|start| start >= self.wire.sent());
-        while has_news && self.session.in_implicit_transaction() {
-            let reserve = self.session.reserve_rows(&mut self.transcript.reserves_until);
-            let Err(conflict) = Box::pin(self.wire.meanwhile(reserve)).await else { break };
+        while has_news && self.session.in_batch() {
+            let lock = self.session.lock_before_reply(&mut self.transcript.locks_until);
+            let Err(conflict) = Box::pin(self.wire.meanwhile(lock)).await else { break };
             // Then it is for the commit to judge, which may find a way.
-            if !self.can_repeat(false) {
+            if conflict.code == SqlState::SERIALIZATION_FAILURE && !self.can_repeat(false) {
                 break;
             }
             Box::pin(self.start_over(conflict, false)).await?;

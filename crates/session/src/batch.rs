@@ -206,9 +206,17 @@ impl Session {
     /// Where the open batch computes a read from the tables, and at what time.
     pub(super) fn batch_workspace(&mut self) -> (&Workspace, i64) {
         self.fix_batch_snapshot();
+        let locks = self.statement_locks(self.ceiling());
         let batch = self.batch.as_mut().expect("a batch is open");
         let now = batch.now();
-        (batch.workspace.as_ref().expect("it has a snapshot"), now)
+        let workspace = batch.workspace.as_mut().expect("it has a snapshot");
+        workspace.transaction.lock_by(locks);
+        (workspace, now)
+    }
+
+    /// The executor's side of the open batch, if that has a snapshot.
+    pub(super) fn batch_executor(&self) -> Option<&weir_exec::Transaction> {
+        Some(&self.batch.as_ref()?.workspace.as_ref()?.transaction)
     }
 
     /// Narrows the range of the batch, if there is one, to one position, and has the stores keep that.

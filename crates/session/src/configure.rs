@@ -14,8 +14,8 @@ use weir_types::{Error, Notice, Result, Row, Severity, SqlState, Type, Value};
 
 use super::Session;
 use crate::settings::{
-    self, GIVE_UP_AFTER, ISOLATION, MAX_BACKFILL_RATE, MAX_STALENESS, READ_ONLY, RESTORE_RUN,
-    Values, on_off,
+    self, DEFAULT_ISOLATION, GIVE_UP_AFTER, ISOLATION, MAX_BACKFILL_RATE, MAX_STALENESS, READ_ONLY,
+    RESTORE_RUN, Values, on_off,
 };
 
 /// With less, one election would refuse reads or give up on healthy workers.
@@ -25,6 +25,8 @@ const LEAST_FOR_CLUSTER: Duration = Duration::from_secs(1);
 pub(super) struct VisibleSettings {
     values: Values,
     read_only: bool,
+    isolation: Isolation,
+    default_isolation: Isolation,
     max_staleness: Duration,
     give_up_after: Duration,
     max_backfill_rate: u32,
@@ -36,7 +38,8 @@ pub(super) struct VisibleSettings {
 impl Environment for VisibleSettings {
     fn setting(&self, name: &str) -> Option<String> {
         Some(match name.to_ascii_lowercase().as_str() {
-            ISOLATION => Isolation::Serializable.name().to_owned(),
+            ISOLATION => self.isolation.name().to_owned(),
+            DEFAULT_ISOLATION => self.default_isolation.name().to_owned(),
             READ_ONLY => on_off(self.read_only).to_owned(),
             MAX_STALENESS => settings::show_duration(self.max_staleness),
             GIVE_UP_AFTER => settings::show_duration(self.give_up_after),
@@ -126,6 +129,8 @@ impl Session {
         let (transaction, head) = (self.transaction.as_ref(), self.worker.stream().head());
         VisibleSettings {
             read_only: self.is_read_only(),
+            isolation: self.isolation(),
+            default_isolation: self.default_isolation(),
             max_staleness: self.max_staleness(&head),
             give_up_after: head.state.settings.give_up_after,
             max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
@@ -143,6 +148,9 @@ impl Session {
             let mut modes = TransactionModes::default();
             if name == READ_ONLY {
                 modes.read_only = Some(value.map_or(defaults.default_read_only(), |on| on == "on"));
+            } else {
+                let level = value.and_then(|name| Isolation::from_name(&name));
+                modes.isolation = Some(level.unwrap_or(self.default_isolation()));
             }
             return self.set_modes(modes);
         }
@@ -175,6 +183,13 @@ impl Session {
         let setting = match name {
             MAX_STALENESS => Setting::MaxStaleness(duration(defaults.max_staleness)?),
             GIVE_UP_AFTER => Setting::GiveUpAfter(duration(defaults.give_up_after)?),
+            DEFAULT_ISOLATION => {
+                let level = value.map(|value| settings::canonical(name, value)).transpose()?;
+                let level = level.and_then(|name| Isolation::from_name(&name));
+                Setting::ReadCommitted(
+                    level.is_some_and(|it| it.given() == Isolation::ReadCommitted),
+                )
+            }
             MAX_BACKFILL_RATE => {
                 let rate = value.map_or(Ok(0), str::parse).map_err(|_| {
                     let message =
@@ -211,7 +226,7 @@ impl Session {
 
     pub(super) fn set_default_modes(&mut self, modes: TransactionModes) -> Result<()> {
         if let Some(level) = modes.isolation {
-            self.set(settings::DEFAULT_ISOLATION, Some(level.name()), false)?;
+            self.set(DEFAULT_ISOLATION, Some(level.name()), false)?;
         }
         if let Some(read_only) = modes.read_only {
             self.set(settings::DEFAULT_READ_ONLY, Some(on_off(read_only)), false)?;

@@ -63,6 +63,7 @@ impl Session {
             }
             other => unreachable!("{other:?} acts on data"),
         };
+        self.locks.locker.flush().await;
         result.map(|()| Outcome::done(verb))
     }
 
@@ -94,8 +95,10 @@ impl Session {
         }
         let open = self.transaction.as_ref();
         let commit = commit && !open.is_some_and(|open| open.failed);
-        let modes =
-            TransactionModes { isolation: None, read_only: open.map(|open| open.read_only) };
+        let modes = TransactionModes {
+            isolation: open.map(|open| open.isolation),
+            read_only: open.map(|open| open.read_only),
+        };
         let held = if commit { Box::pin(self.set_held_aside()).await } else { Ok(Vec::new()) };
         let held = held.inspect_err(|_| self.roll_back())?;
         // How they were used is not forgotten yet: it says whether a batch that conflicts can be run again.
@@ -110,6 +113,7 @@ impl Session {
         self.portals.take_back(held);
         self.relation_locks.until_released().await;
         self.portals.end_transaction();
+        self.locks.locker.flush().await;
         if chain {
             self.begin(modes)?;
         }
@@ -118,8 +122,10 @@ impl Session {
 
     pub(super) fn set_modes(&mut self, modes: TransactionModes) -> Result<()> {
         match &mut self.transaction {
-            // Whatever level it asks for, it is serializable.
-            Some(open) => open.set_read_only(modes.read_only.unwrap_or(open.read_only))?,
+            Some(open) => {
+                open.set_isolation(modes.isolation.unwrap_or(open.isolation))?;
+                open.set_read_only(modes.read_only.unwrap_or(open.read_only))?;
+            }
             None => self.warn_outside_block("SET TRANSACTION"),
         }
         Ok(())
@@ -140,6 +146,7 @@ impl Session {
         self.portals.close_all();
         self.last_values.clear();
         self.set(crate::settings::USER, None, false)?;
+        self.locks.locker.rewind(&Default::default());
         self.reset_settings();
         Ok(())
     }

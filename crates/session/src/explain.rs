@@ -37,6 +37,13 @@ pub(crate) async fn explain(
     let head = worker.stream().head();
     let text = match statement {
         Statement::Ddl(ddl) => guard.run_aside(|| dry_run(ddl, &head)).await?,
+        Statement::Chain { steps, .. } => {
+            let mut text = String::new();
+            for step in steps {
+                text += &describe(step, catalog, (worker, &head), &may_read).await?;
+            }
+            text
+        }
         _ => describe(statement, catalog, (worker, &head), may_read).await?,
     };
     let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();
@@ -95,6 +102,7 @@ async fn describe(
                 });
             (cached.unwrap_or_else(|| "Compute once, from a snapshot".to_owned()), &query.order[..])
         }
+        Statement::LockRows(locking) => ("Lock the rows of".to_owned(), &locking.query.order[..]),
         Statement::Insert(_) => ("Insert the rows of".to_owned(), &[][..]),
         Statement::Update(_) => ("Update the rows of".to_owned(), &[][..]),
         _ => ("Delete the rows of".to_owned(), &[][..]),

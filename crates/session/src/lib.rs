@@ -16,6 +16,7 @@ mod formats;
 mod identity;
 mod literals;
 mod load;
+mod locks;
 mod prepare;
 mod read;
 mod recall;
@@ -41,7 +42,6 @@ use weir_txn::grant::MemoryGrant;
 pub use weir_txn::input::{Copying, Input};
 use weir_txn::interrupt::Guard;
 pub use weir_txn::interrupt::{Ending, Interrupt};
-use weir_txn::losses::Losses;
 pub use weir_txn::memory::{Admission, AdmissionQueue};
 pub use weir_txn::outcome::{
     CopyOut, Outcome, QUEUED_ROW_BYTES, Rows, Tag, UNCOUNTED_REPLY_BYTES, encoded_bytes,
@@ -116,8 +116,7 @@ pub struct Session {
     uncounted_reads: u64,
     sampler: Sampler,
     batching: write::Batching,
-    /// Those of its latest transactions, which are taken for runs of one.
-    losses: Losses,
+    locks: locks::Locking,
     /// Those of its transaction, or of the autocommit write that it is running.
     relation_locks: RelationLocks,
     /// Those that its last migration lacked, if that lost a conflict.
@@ -145,6 +144,7 @@ impl Session {
         Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
+            locks: locks::Locking::new(worker.stream()),
             relation_locks: RelationLocks::new(&worker, 0),
             worker,
             settings: Settings::default(),
@@ -161,7 +161,6 @@ impl Session {
             uncounted_reads: 0,
             sampler: Sampler::default(),
             batching: write::Batching::default(),
-            losses: Losses::default(),
             lost_locks: Relations::default(),
             first_deadline: None,
             lost_time: None,
@@ -240,6 +239,7 @@ impl Session {
         self.check_not_failed(&statement.source)?;
         // A script or a pipeline of statements that never wait must not keep the thread either.
         pace(STATEMENT_FUEL).await;
+        (self.locks.is_used, self.locks.contention.role) = (true, Some(self.role()));
         self.start_clock();
         // The catalog can change what a statement does, but not what kind it is. So this binding tells
         // the kind, and whatever depends on a catalog or a zone must come from the one that runs.
@@ -286,13 +286,7 @@ impl Session {
             | Statement::Delete(_)
             | Statement::Chain { .. }
             | Statement::Truncate(_)
-            | Statement::CopyIn(_) => {
-                self.check_writable(writes::verb(&binding.statement))?;
-                match self.transaction {
-                    Some(_) => self.write_in_transaction(statement, input).await?,
-                    None => self.write_alone(statement, input).await?,
-                }
-            }
+            | Statement::CopyIn(_) => self.write(statement, input).await?,
             Statement::Lock { .. } => Box::pin(self.lock_explicitly(statement)).await?,
             Statement::Ddl(_) => Box::pin(self.change_schema(statement, input)).await?,
             Statement::Execute { name, arguments } => {
@@ -317,6 +311,7 @@ impl Session {
         self.end_reads();
         if self.transaction.is_none() {
             self.portals.end_transaction();
+            self.locks.end_batch();
             self.relation_locks.release();
         }
     }
@@ -324,6 +319,7 @@ impl Session {
     /// The start of a batch, for [`give_way`](Self::give_way) to go back to.
     pub fn record_batch(&mut self) -> Recording {
         self.lost_time = None;
+        self.locks.before_batch = self.locks.locker.session_locks();
         self.last_values.record()
     }
 
@@ -332,6 +328,7 @@ impl Session {
         let began = Instant::now();
         let result = self.guard.run(rows.fetch()).await;
         self.note_work(began);
+        self.note_locks(rows.is_finished()).await;
         if self.transaction.is_some() { result.map_err(transaction::expired) } else { result }
     }
 
@@ -340,8 +337,11 @@ impl Session {
         let mut error = self.grant.excuse(error);
         self.conceal_values(&mut error);
         let was_in_block = std::mem::take(&mut self.has_lost_block) || self.in_block();
-        // Only a client that said BEGIN expects 40001. All else that can be run again has been.
-        if error.code == SqlState::SERIALIZATION_FAILURE && !was_in_block {
+        // Only a client that has made a transaction expects 40001. All else that can be run again has been.
+        if error.code == SqlState::SERIALIZATION_FAILURE
+            && !was_in_block
+            && !self.locks.is_interactive
+        {
             error.code = SqlState::CANNOT_CONNECT_NOW;
         }
         // A lone statement loses its snapshot when this worker is behind replicas that restarted.
@@ -351,7 +351,10 @@ impl Session {
         self.worker.metrics().count_error(&error);
         self.ahead.after_error();
         match &mut self.transaction {
-            Some(transaction) if transaction.explicit => transaction.failed = true,
+            Some(transaction) if transaction.explicit => {
+                transaction.failed = true;
+                self.locks.locker.roll_back_to(transaction.last_lock_mark());
+            }
             _ => {
                 self.portals.give_up_holding();
                 self.roll_back();
@@ -362,7 +365,7 @@ impl Session {
         }
         // A batch is not run again after this, so its rivals need wait no longer.
         if !was_in_block {
-            self.losses.release(self.worker.stream());
+            self.locks.contention.release();
         }
         error
     }

@@ -167,6 +167,14 @@ impl Session {
         locking: bool,
         company: Company,
     ) -> Result<Rows> {
+        // That of a cursor, or of a function's arguments, can lock rows.
+        if matches!(statement.binding.lock().statement, Statement::Chain { .. }) {
+            let input = crate::Input::Params(params.into());
+            let crate::Outcome::Rows(rows) = Box::pin(self.write(statement, &input)).await? else {
+                unreachable!("a query has rows")
+            };
+            return Ok(rows);
+        }
         let guard = self.guard.clone();
         // A sequence may exist only in the transaction.
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
@@ -398,8 +406,11 @@ impl Session {
     }
 
     pub(super) fn workspace(&self, step: Arc<Step>, purpose: Purpose) -> Workspace {
+        let locks = self.statement_locks(step.position);
         let mut workspace = Workspace::within(self.grant.clone(), &self.worker, step, purpose);
         workspace.transaction.draw_for(&self.last_values);
+        workspace.transaction.lock_by(locks);
+        workspace.locker = Some(self.locks.locker.clone());
         workspace
     }
 }

@@ -37,7 +37,8 @@ pub const GIVE_UP_AFTER: &str = "weir.give_up_after";
 const COPY: &str = "weir.copy";
 /// The run of a restore that the session's `setval` and `ALTER SYSTEM` are steps of, if any.
 pub(crate) const RESTORE_RUN: &str = "weir.restore_run";
-pub(crate) const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
+/// The level of transactions that name none.
+pub const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// These two belong to the transaction, which overrides what is held here.
 pub(crate) const ISOLATION: &str = "transaction_isolation";
@@ -131,6 +132,11 @@ impl Values {
     /// Whether every `COPY` is to be staged at the shards, and not only one too large for memory.
     pub(crate) fn stages_copies(&self) -> bool {
         self.assigned.get(COPY).is_some_and(|value| value == "staged")
+    }
+
+    /// The value of `name`, which is in lower case, unless the session has left it alone.
+    pub(crate) fn assigned(&self, name: &str) -> Option<&str> {
+        self.assigned.get(name).map(String::as_str)
     }
 
     pub(crate) fn default_read_only(&self) -> bool {

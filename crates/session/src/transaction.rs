@@ -1,4 +1,5 @@
-//! Transactions of several statements, explicit or implicit. All are serializable.
+//! Transactions of several statements, explicit or implicit. They are serializable, unless they ask for
+//! less [isolation].
 //!
 //! A transaction reads at one [snapshot]. If it only reads, that is its place in the order. If it writes, the log
 //! [commits](commit) it only if nothing that it read has changed since. It locks the [relations] that it uses, so that
@@ -6,9 +7,10 @@
 
 mod commit;
 mod ddl;
+mod isolation;
 mod refresh;
 mod relations;
-mod reservation;
+mod row_locks;
 mod savepoints;
 mod snapshot;
 mod statements;
@@ -16,6 +18,7 @@ mod statements;
 use std::time::Duration;
 
 use weir_exec::Recording;
+use weir_sql::Isolation;
 use weir_txn::statement::Source;
 use weir_txn::writes::is_transient;
 use weir_types::{Error, Result, SqlState};
@@ -29,12 +32,15 @@ use crate::settings::Settings;
 /// The unit of the pause before a batch is run again, and how many of them it can grow to.
 const PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSES: u32 = 50;
+/// A batch that has lost so often locks the rows that it writes.
+const LOSSES_BEFORE_LOCKS: u32 = 3;
 
 pub(super) struct Transaction {
     /// Whether the client said BEGIN.
     pub explicit: bool,
     pub failed: bool,
     pub read_only: bool,
+    pub isolation: Isolation,
     /// Whether it has run a query that needed no snapshot.
     pub has_queried: bool,
     /// Whether it is a batch that has lost a conflict, and is being run again.
@@ -56,7 +62,9 @@ pub(super) fn expired(mut error: Error) -> Error {
 }
 
 pub(super) fn depends_on_rows(error: &Error) -> bool {
-    !is_transient(error) && error.code != SqlState::QUERY_CANCELED
+    let stops =
+        [SqlState::QUERY_CANCELED, SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED];
+    !is_transient(error) && !stops.contains(&error.code)
 }
 
 impl Session {
@@ -99,15 +107,20 @@ impl Session {
     ) -> Result<()> {
         self.roll_back();
         self.last_values.rewind(recording, has_seen);
-        self.losses.check_hope()?;
+        self.locks.locker.rewind(&self.locks.before_batch);
+        self.locks.locker.check_held().and(self.locks.contention.check_hope())?;
+        // Read locks are enough for one that reads much.
+        let keeps_losing = self.locks.contention.count() >= LOSSES_BEFORE_LOCKS
+            && !self.locks.contention.has_read_locks();
+        self.locks.is_batch_locking |= keeps_losing || self.locks.contention.needs_row_locks();
         // Each run starts the clock anew, so a batch that does not get on is held to the deadline of its first.
         if conflicts == 1 {
             self.first_deadline = self.guard.deadline;
-        } else if self.losses.is_overdue() || conflicts > MAX_PAUSES {
+        } else if self.locks.contention.is_overdue() || conflicts > MAX_PAUSES {
             self.guard.deadline = self.first_deadline;
             self.guard.check()?;
         }
-        if !self.losses.has_asked() {
+        if !self.locks.contention.has_read_locks() && !self.locks.is_batch_locking {
             tokio::time::sleep(self.worker.jitter(PAUSE * conflicts.min(MAX_PAUSES))).await;
         }
         let time = self.lost_time.take().filter(|_| has_seen);
@@ -119,11 +132,13 @@ impl Session {
 
     /// The open transaction, after opening an implicit one if there is none.
     pub(crate) fn open_implicit(&mut self) -> &mut Transaction {
+        let isolation = self.isolation();
         self.transaction.get_or_insert_with(|| {
             Box::new(Transaction {
                 explicit: false,
                 failed: false,
                 read_only: self.settings.current.default_read_only(),
+                isolation,
                 has_queried: false,
                 is_rerun: false,
                 began: self.worker.now(),

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use weir_exec::SavedValues;
 use weir_log::Step;
 use weir_sql::Statement;
-use weir_txn::losses::Losses;
+use weir_txn::contention::Contention;
 use weir_txn::outcome::{Outcome, Secured};
 use weir_txn::statement::{Binding, Prepared};
 use weir_txn::writes::{Job, Recency, Verdict};
@@ -49,13 +49,40 @@ impl Batching {
 }
 
 impl Session {
-    pub(super) async fn write_alone(
+    /// Runs a statement that writes rows or locks them.
+    pub(super) async fn write(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
+        let binding = statement.last_binding();
+        match binding.statement.locking_queries().next().filter(|_| !binding.statement.writes()) {
+            Some(query) => {
+                self.check_writable(&format!("SELECT {}", query.targets[0].strength.clause()))?
+            }
+            None => self.check_writable(weir_txn::writes::verb(&binding.statement))?,
+        }
+        let outcome = match self.transaction {
+            Some(_) => self.write_in_transaction(statement, input).await,
+            None => self.write_alone(statement, input).await,
+        };
+        self.note_locks(false).await;
+        outcome
+    }
+
+    async fn write_alone(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
+        self.batching.apart = self.batching.apart.saturating_sub(1);
+        self.await_news().await?;
+        if statement.binding.lock().statement.locking_queries().next().is_none() {
+            match self.write_without_locks(statement, input).await {
+                Err(error) if error.message == weir_exec::needs_locks().message => {}
+                result => return result,
+            }
+        }
+        Box::pin(self.write_with_locks(statement, input)).await
+    }
+
+    async fn write_without_locks(
         &mut self,
         statement: &Prepared,
         input: &Input,
     ) -> Result<Outcome> {
-        self.batching.apart = self.batching.apart.saturating_sub(1);
-        self.await_news().await?;
         let mut turn = self.grant.turn_to_write();
         let saved = self.last_values.save();
         loop {
@@ -65,6 +92,7 @@ impl Session {
                 }
                 result => {
                     self.relation_locks.release();
+                    self.locks.contention.release();
                     return result;
                 }
             }
@@ -77,7 +105,10 @@ impl Session {
         input: &Input,
         saved: &SavedValues,
     ) -> Result<Outcome> {
-        let (mut losses, mut is_first) = (Losses::default(), true);
+        let mut contention = Contention::new(self.locks.locker.clone());
+        (contention.role, contention.is_read_committed) =
+            (Some(self.role()), self.is_read_committed());
+        let (mut is_first, mut goes_alone) = (true, false);
         loop {
             self.guard.check()?;
             // The catalog may change faster than a large statement can be bound. So after the first time, it
@@ -88,7 +119,7 @@ impl Session {
             let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
             let binding = self.binding_of_write(statement, input).await?;
             if !self.relation_locks.try_share(&binding.relations) {
-                losses.release(self.worker.stream());
+                contention.release();
                 Box::pin(self.wait_to_share(&binding.relations)).await?;
                 continue;
             }
@@ -98,14 +129,28 @@ impl Session {
                 }
                 _ => Recency::Stored(self.floor),
             };
-            let job = self.job(binding, input.clone(), saved);
-            let verdict = self.worker.write(job, recency, &mut losses).await;
+            let job = Job { goes_alone, ..self.job(binding, input.clone(), saved) };
+            let verdict = self.worker.write(job, recency, &mut contention).await;
             if let Verdict::Awaits(id) = verdict {
                 self.relation_locks.release();
-                losses.release(self.worker.stream());
+                contention.release();
                 self.guard.wait(Instant::now(), self.worker.migrations().outlast(id)).await?;
+            } else if let Verdict::Locked(locks, run) = verdict {
+                goes_alone = locks.is_empty();
+                if !goes_alone {
+                    let (stream, guard) = (self.worker.stream().clone(), self.guard.clone());
+                    Box::pin(self.wait_for_lock(contention.wait_for(
+                        locks,
+                        run,
+                        (&stream, &guard),
+                    )))
+                    .await?;
+                }
+                if contention.needs_row_locks() {
+                    self.last_values.restore(saved);
+                    return Err(weir_exec::needs_locks());
+                }
             } else if let Some(result) = self.conclude(verdict) {
-                losses.release(self.worker.stream());
                 return result;
             }
         }
@@ -121,6 +166,7 @@ impl Session {
             && self.batch.is_none()
             && self.batching.apart == 0
             && !self.is_read_only()
+            && !self.locks.locker.has_locks()
     }
 
     /// Runs consecutive lone writes, and returns the results of the first few, perhaps of none. The
@@ -166,7 +212,7 @@ impl Session {
     fn job(&self, binding: Arc<Binding>, input: Input, saved: &SavedValues) -> Job {
         let (guard, grant) = (self.guard.clone(), self.grant.clone());
         let (last_values, values_before) = (self.last_values.clone(), saved.clone());
-        Job { binding, input, role: self.role(), guard, grant, last_values, values_before }
+        Job { binding, input, goes_alone: false, guard, grant, last_values, values_before }
     }
 
     /// The result of a job, unless it is to be run again.

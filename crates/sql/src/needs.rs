@@ -58,6 +58,9 @@ impl Needs {
             // A condition, or a new value, can give away the row that it is computed from.
             Update(update) => on(update.table, &[Privilege::Update, Privilege::Select]),
             Delete(delete) => on(delete.table, &[Privilege::Delete, Privilege::Select]),
+            LockRows(query) => {
+                query.targets.iter().for_each(|target| on(target.table, &[Privilege::Update]));
+            }
             CopyIn(copy) if copy.format.compact => self.superuser = true,
             CopyIn(copy) => on(copy.table, &[Privilege::Insert]),
             Truncate(tables) => tables.iter().for_each(|&id| on(id, &[Privilege::Truncate])),

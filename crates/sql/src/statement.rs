@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use weir_plan::{
-    Catalog, ConflictAction, CopyFormat, CopyIn, Delete, Insert, LockMode, ObjectId, OutputColumn,
-    Plan, Query, Relations, Update,
+    Catalog, ConflictAction, CopyFormat, CopyIn, Delete, Insert, LockMode, LockingQuery, ObjectId,
+    OutputColumn, Plan, Query, Relations, Update,
 };
 use weir_types::datetime::Zone;
 use weir_types::{TableId, Type};
@@ -43,16 +43,19 @@ pub enum Statement {
         query: Query,
         /// The subqueries to compute first, once each. Their columns become parameters, as in a chain.
         shared: Vec<Query>,
-        /// Whether it says `FOR UPDATE` or the like, and so must see every acknowledged write.
+        /// Whether it says `FOR UPDATE` or the like of a materialized view. That has no rows to lock, but the query
+        /// must see every acknowledged write.
         locking: bool,
     },
+    /// A `SELECT` that locks rows. It is only ever a step of a [chain](Statement::Chain).
+    LockRows(LockingQuery),
     /// `INSERT`.
     Insert(Insert),
     /// `UPDATE`.
     Update(Update),
     /// `DELETE`.
     Delete(Delete),
-    /// The writes of a `WITH` clause, and the query or write that it belongs to. Each column
+    /// The writes of a `WITH` clause or the queries that lock rows, and what they belong to. Each column
     /// that one returns becomes a further parameter for those after it: an array of its values.
     Chain {
         /// The writes and the queries, in the order in which they run.
@@ -236,6 +239,11 @@ impl Statement {
                     tables.iter().map(|&id| (ObjectId::Table(id), LockMode::AccessExclusive)),
                 );
             }
+            Statement::LockRows(LockingQuery { targets, .. }) => {
+                all.extend(
+                    targets.iter().map(|it| (ObjectId::Table(it.table), LockMode::RowShare)),
+                );
+            }
             Statement::Lock { relations, mode, .. } => {
                 relations.iter().for_each(|&id| all.add_with_beneath(id, *mode, catalog));
             }
@@ -251,6 +259,7 @@ impl Statement {
         match self {
             Statement::Query { query: Query { plan, .. }, .. }
             | Statement::CopyOut { query: Query { plan, .. }, .. }
+            | Statement::LockRows(LockingQuery { query: Query { plan, .. }, .. })
             | Statement::Insert(Insert { source: plan, .. })
             | Statement::Update(Update { source: plan, .. })
             | Statement::Delete(Delete { source: plan, .. }) => vec![plan],
@@ -259,6 +268,24 @@ impl Statement {
             }
             _ => Vec::new(),
         }
+    }
+
+    /// Whether it is a statement that writes rows.
+    pub fn writes(&self) -> bool {
+        use Statement::{Chain, CopyIn, Delete, Insert, Truncate, Update};
+        match self {
+            Chain { steps, .. } => steps.iter().any(Statement::writes),
+            _ => matches!(self, Insert(_) | Update(_) | Delete(_) | CopyIn(_) | Truncate { .. }),
+        }
+    }
+
+    /// Its queries that lock rows.
+    pub fn locking_queries(&self) -> impl Iterator<Item = &LockingQuery> {
+        let steps = if let Statement::Chain { steps, .. } = self { &steps[..] } else { &[] };
+        steps.iter().filter_map(|step| match step {
+            Statement::LockRows(query) => Some(query),
+            _ => None,
+        })
     }
 
     /// The subqueries that are computed before a query.
@@ -272,7 +299,9 @@ impl Statement {
     /// The columns of a query, or of a write's `RETURNING`.
     pub fn columns(&self) -> Option<&[OutputColumn]> {
         match self {
-            Statement::Query { query, .. } => Some(&query.columns),
+            Statement::Query { query, .. } | Statement::LockRows(LockingQuery { query, .. }) => {
+                Some(&query.columns)
+            }
             Statement::Chain { steps, main } => steps[*main].columns(),
             Statement::Perform { columns, .. } => Some(columns),
             Statement::Insert(Insert { returning, .. })
@@ -286,7 +315,7 @@ impl Statement {
 /// The modes that a statement names for a transaction. Those that it leaves out are `None`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransactionModes {
-    /// The least isolation that will do. Every transaction gets the most.
+    /// The least isolation that will do.
     pub isolation: Option<Isolation>,
     /// Whether writes are refused.
     pub read_only: Option<bool>,
@@ -306,6 +335,14 @@ pub enum Isolation {
 }
 
 impl Isolation {
+    /// The level that a transaction gets if it asks for this one.
+    pub fn given(self) -> Isolation {
+        match self {
+            Isolation::ReadUncommitted | Isolation::ReadCommitted => Isolation::ReadCommitted,
+            Isolation::RepeatableRead | Isolation::Serializable => Isolation::Serializable,
+        }
+    }
+
     /// The level as `SHOW` spells it.
     pub fn name(self) -> &'static str {
         match self {

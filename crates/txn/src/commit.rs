@@ -20,9 +20,9 @@ use weir_plan::{Amendment, Catalog, Constraint, Read};
 use weir_types::{Error, Position, Result, SqlState};
 use weir_views::Keeping;
 
+use crate::contention::{Contention, Retry};
 use crate::follow::{self, MAX_ATTEMPTS};
 use crate::interrupt::Guard;
-use crate::losses::{Losses, Retry};
 use crate::refresh::Validation;
 use crate::relation_locks::RelationLocks;
 use crate::schema::draft::Draft;
@@ -68,6 +68,11 @@ impl Committing {
         Committing { workspace, now, retry, draft: None, consequences: None }
     }
 
+    /// A record of refusals whose submissions come with the transaction's locks.
+    pub fn contention(&self) -> Contention {
+        self.workspace.locker.clone().map_or_else(Contention::default, Contention::new)
+    }
+
     /// What it has read and written.
     pub fn transaction(&self) -> &Transaction {
         &self.workspace.transaction
@@ -93,7 +98,7 @@ impl Committing {
     /// Commits a transaction that has not changed the schema, and took `run` to make.
     pub async fn commit(
         mut self,
-        (run, losses): (Duration, &mut Losses),
+        (run, contention): (Duration, &mut Contention),
         locks: &mut RelationLocks,
         guard: &Guard,
     ) -> Result<Position> {
@@ -111,7 +116,7 @@ impl Committing {
                 true => (run, self.retry),
                 false => (started.elapsed(), Retry::Ours),
             };
-            match worker.contend(submission, (run, retry), losses, guard).await {
+            match worker.contend(submission, (run, retry), contention, guard).await {
                 Err(Refusal::Conflict { .. })
                     if self.may_be_outdated() && attempts.next().is_some() => {}
                 // It has lost its locks, or a migration that it would have failed has ended.

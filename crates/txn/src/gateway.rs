@@ -14,9 +14,9 @@ use weir_store::{Engine, EngineError, Shards, Store};
 use weir_types::{Budget, Error, Memory, Position, Result, Row, SqlState};
 use weir_views::{AsideThreads, Views};
 
+use crate::contention::{Contention, Retry};
 use crate::fan_out::FanOut;
 use crate::interrupt::Guard;
-use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
 use crate::metrics::Metrics;
 use crate::pins::Pins;
@@ -382,17 +382,17 @@ impl Gateway {
         proof.map_err(|_| unavailable("this worker cannot prove that its data is fresh"))
     }
 
-    /// Submits a transaction that took `run` to make and has had `losses`. After a conflict, the head
-    /// is fit for running it again. `guard` can stop it while it waits for a rival that has precedence.
+    /// Submits a transaction that took `run` to make, and adds its verdict to `contention`. After a conflict, the head
+    /// is fit for running it again. `guard` can stop it while it waits for a rival's locks.
     pub async fn contend(
         &self,
         submission: Submission,
         (run, retry): (Duration, Retry),
-        losses: &mut Losses,
+        contention: &mut Contention,
         guard: &Guard,
     ) -> Result<Position, Refusal> {
         let submit = |submission| self.submit_until(submission, guard.stopped());
-        losses.contend(submission, (run, retry), self.stream(), submit).await
+        contention.contend(submission, (run, retry), (self.stream(), guard), submit).await
     }
 
     /// Takes a submission to the log. It is in doubt after a loss of contact, unless it could have no effect.

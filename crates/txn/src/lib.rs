@@ -6,6 +6,7 @@
 
 pub mod activity;
 pub mod commit;
+pub mod contention;
 mod draws;
 mod fan_out;
 pub mod follow;
@@ -15,7 +16,6 @@ pub mod grant;
 pub mod input;
 pub mod interrupt;
 pub mod locks;
-pub mod losses;
 pub mod memory;
 pub mod metrics;
 pub mod outcome;

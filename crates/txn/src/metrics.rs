@@ -23,6 +23,8 @@ pub struct Metrics {
     pub(crate) combined_writes: Counter,
     /// Submissions refused because their reads were stale.
     pub conflicts: Counter,
+    /// Statements that were run again because rows which they locked had changed.
+    pub statements_repeated: Counter,
     refusals: Counter,
     unknown_outcomes: Counter,
 }
@@ -43,6 +45,10 @@ impl Metrics {
                 .metric("relation_lock_waits", "Waits for a lock on a table or a view"),
             combined_writes: host
                 .metric("combined_writes", "Writes that waited for a row and shared a commit"),
+            statements_repeated: host.metric(
+                "statements_repeated",
+                "Statements run again because rows that they locked had changed",
+            ),
             conflicts: host
                 .metric("conflicts", "Submissions refused because their reads were stale"),
             refusals: host.metric("refusals", "Statements refused with 57P03"),

@@ -269,6 +269,7 @@ pub fn query_of(statement: &Statement) -> Option<&Query> {
 pub fn plan_of(statement: &Statement) -> Option<&Plan> {
     match statement {
         Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(&query.plan),
+        Statement::LockRows(locking) => Some(&locking.query.plan),
         Statement::Insert(Insert { source, .. })
         | Statement::Update(Update { source, .. })
         | Statement::Delete(Delete { source, .. }) => Some(source),

@@ -10,7 +10,7 @@ use weir_log::Step;
 use weir_plan::{Catalog, Question, Read, Upkeep};
 
 use crate::Gateway;
-use crate::losses::{LONG_RUN, Losses, NARROW_LOSSES};
+use crate::contention::{LONG_RUN, NARROW_LOSSES};
 
 /// Puts the `consequences` of its changes into `submission`. Gives the lease on their memory.
 pub fn attach(submission: &mut Submission, consequences: Consequences) -> Lease {
@@ -40,10 +40,10 @@ impl Gateway {
 /// is long enough for moves to be why. Its other rivals are being held back by then, but a move never is.
 pub(crate) fn suspend_if_outrun(
     submission: &mut Submission,
-    (losses, run): (&Losses, Duration),
+    (losses, run): (u32, Duration),
     catalog: &Catalog,
 ) {
-    if losses.count() <= NARROW_LOSSES || run < LONG_RUN {
+    if losses <= NARROW_LOSSES || run < LONG_RUN {
         return;
     }
     let Submission { changes, reads, derived, commands, .. } = submission;
@@ -98,14 +98,11 @@ mod tests {
         }
         catalog.assume_built();
         let commands = |table: &str, count: u32, run: Duration| {
-            let (table, losses) = (
-                catalog.table_named(weir_plan::NamespaceId::PUBLIC, table).unwrap().id,
-                Losses::after(count),
-            );
+            let table = catalog.table_named(weir_plan::NamespaceId::PUBLIC, table).unwrap().id;
             let mut submission =
                 Submission::new(SubmissionId { origin: 1, sequence: 1 }, Position(0));
             submission.changes.push(Change { table, before: None, after: None });
-            suspend_if_outrun(&mut submission, (&losses, run), &catalog);
+            suspend_if_outrun(&mut submission, (count, run), &catalog);
             submission.commands
         };
         let (window, many) = (catalog.windows().next().unwrap().0, NARROW_LOSSES + 1);

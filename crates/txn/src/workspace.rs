@@ -12,18 +12,16 @@ use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{
-    Amendment, Catalog, LockMode, Lookup, ObjectId, Plan, Prefix, Privilege, Range, Read,
-    Relations, RoleId, Target,
-};
+use weir_plan::{Amendment, Catalog, Lookup, Plan, Prefix, Range, Read, Relations, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{Error, Position, Result, Row, SequenceId, SqlState};
+use weir_types::{Error, IndexId, Lease, Position, Result, Row, SequenceId, SqlState};
 
 use crate::Gateway;
 use crate::grant::MemoryGrant;
 use crate::input::Input;
+use crate::locks::{LockMark, Locker};
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
 use crate::prefetch::{Prefetched, Prefetcher};
@@ -80,6 +78,18 @@ pub struct Workspace {
     snapshot: Arc<StoreAt>,
     /// What its statements have used. As with reads, no rollback undoes that.
     relations: Mutex<Relations>,
+    /// Whose locks its submissions come with.
+    pub locker: Option<Locker>,
+    locked: Locked,
+}
+
+/// What a transaction at `READ COMMITTED` relies on in place of its reads.
+struct Locked {
+    /// The rows and keys that it has locked, by statement, with where it read them.
+    reads: Vec<(LockMark, (Position, Vec<Read>))>,
+    /// The primary indexes of the tables in which its constraints have looked.
+    indexes: BTreeSet<IndexId>,
+    lease: Lease,
 }
 
 impl Workspace {
@@ -87,8 +97,9 @@ impl Workspace {
     pub fn within(grant: MemoryGrant, worker: &Gateway, step: Arc<Step>, purpose: Purpose) -> Self {
         let (catalog, budget) = (step.state.catalog.clone(), grant.budget().clone());
         let snapshot = StoreAt::new(worker, step, purpose, grant);
+        let locked = Locked { reads: Vec::new(), indexes: BTreeSet::new(), lease: budget.lease() };
         let transaction = Transaction::new(snapshot.clone(), catalog, budget);
-        Workspace { transaction, snapshot, relations: Mutex::default() }
+        Workspace { transaction, snapshot, relations: Mutex::default(), locker: None, locked }
     }
 
     /// Moves on to `catalog`, and to a later `step`, up to which nothing that was read has changed but
@@ -124,6 +135,34 @@ impl Workspace {
         }
     }
 
+    /// Has the system tables show the catalog of its next snapshot, whatever they have shown so far.
+    pub fn show_latest_schema(&self) {
+        self.snapshot.has_shown_schema.store(false, Ordering::Relaxed);
+    }
+
+    /// Has its commit check that `of_locks` have not changed since its present snapshot. What its constraints have
+    /// `looked_up` is kept by those locks from everything but a bulk load.
+    pub fn rely_on_locks(&mut self, of_locks: Vec<Read>, looked_up: &[Read]) -> Result<()> {
+        let Step { position, state, .. } = &*self.snapshot.step;
+        let key_bytes = |read: &Read| match read {
+            Read::Key(_, key) | Read::Presence(_, key) => key.heap_size(),
+            _ => 0,
+        };
+        let bytes = of_locks.iter().map(|read| 2 * size_of::<Read>() + key_bytes(read)).sum();
+        self.locked.lease.grow(bytes)?;
+        let mark = self.locker.as_ref().map(Locker::mark).unwrap_or_default();
+        self.locked.reads.extend((!of_locks.is_empty()).then_some((mark, (*position, of_locks))));
+        let tables =
+            looked_up.iter().filter_map(|it| state.catalog.table(it.table(&state.catalog)?));
+        self.locked.indexes.extend(tables.map(|table| table.primary));
+        Ok(())
+    }
+
+    /// Stops relying on the locks that were taken since `mark`, whose statements have been undone.
+    pub fn forget_locks_since(&mut self, mark: LockMark) {
+        self.locked.reads.retain(|(taken, _)| *taken <= mark);
+    }
+
     /// Notes that it has used `relations`.
     pub fn uses(&self, relations: &Relations) {
         self.relations.lock().extend(relations.iter());
@@ -142,21 +181,6 @@ impl Workspace {
     /// The step of its snapshot.
     pub fn step(&self) -> &Arc<Step> {
         &self.snapshot.step
-    }
-
-    /// Whether its statements have named a table that `role` may not write, or a view of one.
-    pub fn only_reads_some(&self, role: RoleId) -> bool {
-        let catalog = &self.step().state.catalog;
-        let Some(role) = catalog.roles().get(role) else { return true };
-        if role.superuser {
-            return false;
-        }
-        let is_only_read = |object: &ObjectId| {
-            let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete];
-            matches!(object, ObjectId::Table(id) if catalog.table(*id).is_some())
-                && !writes.into_iter().any(|write| catalog.allows(role, *object, write))
-        };
-        self.relations().iter().any(|(id, mode)| mode == LockMode::AccessShare && is_only_read(&id))
     }
 
     /// Computes a query, in its turn if memory is short.
@@ -238,6 +262,7 @@ impl Workspace {
         Observed {
             coarse_reads: self.transaction.coarse_reads(),
             is_coarse: false,
+            locker: self.locker.clone(),
             reads,
             relations: self.relations(),
             catalog: step.state.catalog.clone(),
@@ -248,7 +273,8 @@ impl Workspace {
     /// Asks the log only whether the rows that have been read so far are still current.
     pub fn validation(&self) -> Submission {
         let reads = self.transaction.reads();
-        Submission { reads, reads_any_schema: true, ..self.snapshot.submission() }
+        let holder = self.locker.as_ref().and_then(|locker| locker.ticket(false).holder);
+        Submission { reads, reads_any_schema: true, holder, ..self.snapshot.submission() }
     }
 
     /// The same, but for the rows of `amendments`, which can be redone if they have changed.
@@ -279,7 +305,19 @@ impl Workspace {
         let amendments = self.transaction.amendments();
         let (reads, changes) = self.transaction.finish();
         let relations = self.relations();
-        Submission { reads, changes, amendments, relations, ..self.snapshot.submission() }
+        let (earlier_reads, indexes) = (
+            self.locked.reads.iter().map(|(_, reads)| reads.clone()).collect(),
+            self.locked.indexes.iter().copied().collect(),
+        );
+        Submission {
+            reads,
+            changes,
+            amendments,
+            relations,
+            earlier_reads,
+            indexes,
+            ..self.snapshot.submission()
+        }
     }
 }
 
@@ -291,6 +329,8 @@ pub struct Observed {
     pub coarse_reads: Option<Vec<Read>>,
     /// Whether it has come to that.
     pub is_coarse: bool,
+    /// Whose locks it has.
+    pub locker: Option<Locker>,
     /// The relations that its statements used.
     pub relations: Relations,
     /// The catalog that they were bound to.
@@ -337,6 +377,7 @@ async fn run_chain(
         let context = &Context::new(&params, context.now);
         let written = match step {
             Statement::Query { query, .. } => chain.collect(query, context).await?,
+            Statement::LockRows(query) => chain.lock_rows(query, context).await?,
             write => run_write(&mut chain, write, context).await?,
         };
         params.extend(weir_exec::arrays_of(&written.rows, step.columns().map_or(0, <[_]>::len)));

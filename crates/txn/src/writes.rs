@@ -8,6 +8,8 @@
 //! others take turns. The first claims
 //! the rows that it changes. Those that come while it is at the log join its line, and then run one
 //! after another in a single transaction. A hot row thus takes a whole line's updates per round trip.
+//!
+//! None of this takes a lock. A job whose rows a transaction has locked leaves its line, and its session waits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,17 +21,18 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{MigrationId, Submission};
+use weir_log::locks::Lock;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, RoleId};
+use weir_plan::Catalog;
 use weir_sql::Statement;
 use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
 
 use crate::Gateway;
 use crate::commit::{Committing, Readiness};
+use crate::contention::{Contention, Retry};
 use crate::grant::MemoryGrant;
 use crate::input::Input;
 use crate::interrupt::{Guard, canceled};
-use crate::losses::{Losses, Retry};
 use crate::outcome::Secured;
 use crate::statement::Binding;
 use crate::workspace::{Purpose, Workspace};
@@ -71,8 +74,8 @@ pub struct Job {
     pub binding: Arc<Binding>,
     /// Its parameters or rows.
     pub input: Input,
-    /// Who sent it.
-    pub role: RoleId,
+    /// Whether it must share its commit with no other.
+    pub goes_alone: bool,
     /// What can stop it.
     pub guard: Guard,
     /// What its rows are charged to.
@@ -85,7 +88,6 @@ pub struct Job {
 
 /// How a job ended.
 pub enum Verdict {
-    /// For good. The result reflects the log up to `at`.
     /// It has committed, or failed for good.
     Settled {
         /// The position at which that holds.
@@ -98,6 +100,9 @@ pub enum Verdict {
     /// With no effect, because it breaks a constraint that this migration is adding. It must be run
     /// again once the migration is over.
     Awaits(MigrationId),
+    /// With no effect, because a transaction has locked its rows. It must wait for these locks, and its run took
+    /// so long. If they are none, it may have been refused for another job's rows, and must be run by itself.
+    Locked(Vec<Lock>, Duration),
 }
 
 impl Verdict {
@@ -112,7 +117,7 @@ impl Verdict {
     fn position(&self) -> Position {
         match self {
             Verdict::Settled { at, .. } => *at,
-            Verdict::Outdated | Verdict::Awaits(_) => Position::default(),
+            Verdict::Outdated | Verdict::Awaits(_) | Verdict::Locked(..) => Position::default(),
         }
     }
 }
@@ -213,8 +218,6 @@ struct Attempt {
     submission: Submission,
     /// How long it took.
     run: Duration,
-    /// Whether it named a table that none of the jobs' roles may write.
-    only_reads_some: bool,
     /// For each job, its verdict if the log accepts the submission, less the position.
     verdicts: Vec<Verdict>,
 }
@@ -237,9 +240,14 @@ impl Attempt {
 
 impl Gateway {
     /// Runs a job to its end. The future must not be dropped, since others may wait in its line.
-    pub async fn write(&self, mut job: Job, mut recency: Recency, losses: &mut Losses) -> Verdict {
+    pub async fn write(
+        &self,
+        mut job: Job,
+        mut recency: Recency,
+        contention: &mut Contention,
+    ) -> Verdict {
         loop {
-            if let Err(error) = losses.check_hope() {
+            if let Err(error) = contention.check_hope() {
                 return Verdict::failed(error);
             }
             let started = Instant::now();
@@ -249,11 +257,14 @@ impl Gateway {
                     Ok(attempt) => attempt,
                     Err(error) => return Verdict::failed(error),
                 };
-            let will_be_redone =
-                !attempt.submission.amendments.is_empty() && losses.count() < LOSSES_BEFORE_A_LINE;
-            // A job with precedence stays out of lines. To the log a line is a rival, and would be held back.
-            let rows =
-                if will_be_redone || losses.has_asked() { Vec::new() } else { attempt.rows() };
+            let will_be_redone = !attempt.submission.amendments.is_empty()
+                && contention.count() < LOSSES_BEFORE_A_LINE;
+            // A job with locks stays out of lines. To the log a line is a rival, and would be held back.
+            let rows = if will_be_redone || job.goes_alone || contention.has_locks() {
+                Vec::new()
+            } else {
+                attempt.rows()
+            };
             let (guard, run) = (job.guard.clone(), attempt.run);
             if !rows.is_empty() {
                 job = match self.claims().claim(&rows, job, run) {
@@ -261,10 +272,10 @@ impl Gateway {
                     Err(turn) => return self.claims().wait(turn, &guard).await,
                 };
             }
-            let verdicts = self.settle(attempt, losses, guard.stopped()).await;
+            let verdicts = self.settle(attempt, contention, (&guard, guard.stopped())).await;
             let verdict = verdicts.and_then(|mut verdicts| verdicts.pop());
             if !rows.is_empty() {
-                if verdict.is_none() && !losses.has_asked() {
+                if verdict.is_none() && !contention.has_read_locks() {
                     let (waiter, mut turn) = Waiter::new(job, run);
                     self.pass_on(rows, [waiter].into(), Position::default());
                     return wait(&mut turn).await;
@@ -274,10 +285,13 @@ impl Gateway {
             }
             if let Some(verdict) = verdict {
                 return verdict;
+            } else if contention.needs_row_locks() {
+                return Verdict::failed(weir_exec::needs_locks());
             }
             // With nothing to queue on, rivals are spread out by pauses that grow.
-            if !losses.has_asked() {
-                sleep(self.jitter((started.elapsed() * (losses.count() - 1)).min(MAX_PAUSE))).await;
+            if !contention.has_read_locks() {
+                sleep(self.jitter((started.elapsed() * (contention.count() - 1)).min(MAX_PAUSE)))
+                    .await;
             }
         }
     }
@@ -291,19 +305,21 @@ impl Gateway {
         let must_wait = |verdict: &Verdict| match verdict {
             Verdict::Settled { result: Err(error), .. } => error.code == SqlState::OUT_OF_MEMORY,
             Verdict::Settled { .. } => false,
-            Verdict::Outdated | Verdict::Awaits(_) => true,
+            Verdict::Outdated | Verdict::Awaits(_) | Verdict::Locked(..) => true,
         };
         if attempt.verdicts.iter().any(must_wait) {
             return Some(Vec::new());
         }
-        let stop = jobs[0].guard.stopped();
-        let mut verdicts = self.settle(attempt, &mut Losses::default(), stop).await?;
+        let stop = (&jobs[0].guard, jobs[0].guard.stopped());
+        let mut verdicts = self.settle(attempt, &mut Contention::default(), stop).await?;
         let all_failed_with = |code| {
             verdicts.iter().all(|verdict| {
                 matches!(verdict, Verdict::Settled { result: Err(error), .. } if error.code == code)
             })
         };
-        if all_failed_with(SqlState::PROGRAM_LIMIT_EXCEEDED) {
+        if all_failed_with(SqlState::PROGRAM_LIMIT_EXCEEDED)
+            || matches!(verdicts[..], [Verdict::Locked(..), ..])
+        {
             verdicts.clear();
         } else if all_failed_with(SqlState::QUERY_CANCELED) {
             // They were withdrawn together, but a cancel or a timeout is for one statement.
@@ -324,26 +340,26 @@ impl Gateway {
         mut line: VecDeque<Waiter>,
         mut committed: Position,
     ) {
-        let (mut losses, mut contended) = (Losses::default(), false);
+        let (mut contention, mut contended) = (Contention::default(), false);
         loop {
             // The log's answer can outrun the stream, and an earlier snapshot is sure to lose.
             self.catch_up(committed).await;
             self.claims().gather(&rows, &mut line);
             if line.is_empty() {
-                return losses.release(self.stream());
+                return contention.release();
             }
             let jobs: Vec<&Job> = line.iter().take(MAX_COMBINED).map(|it| &it.job).collect();
             let attempt = self.attempt(&jobs, Recency::Newest).await;
             let submitted = Instant::now();
             let verdicts = match attempt {
-                Ok(attempt) => self.settle_for_line(attempt, &mut losses, &line).await,
+                Ok(attempt) => self.settle_for_line(attempt, &mut contention, &line).await,
                 Err(error) => Some(jobs.iter().map(|_| Verdict::failed(error.clone())).collect()),
             };
             // The first job is in every attempt, and a slow one is alone there.
-            let hopeless = losses.check_hope().inspect_err(|_| losses.release(self.stream())).err();
+            let hopeless = contention.check_hope().inspect_err(|_| contention.release()).err();
             let verdicts = verdicts.or(hopeless.map(|error| vec![Verdict::failed(error)]));
-            let losses = losses.count();
-            contended |= losses > 0 || line.len() > 1;
+            let lost = contention.count();
+            contended |= lost > 0 || line.len() > 1;
             for verdict in verdicts.into_iter().flatten() {
                 let waiter = line.pop_front().expect("each verdict is a job's");
                 committed = committed.max(verdict.position());
@@ -353,8 +369,8 @@ impl Gateway {
             }
             // Lines for the same row on other workers set off from the same entry as this one, and
             // the nearest to the leader would always win. So the winner holds back the longest.
-            if contended && losses < 2 {
-                sleep(self.jitter((submitted.elapsed() * (2 - losses)).min(MAX_PAUSE))).await;
+            if contended && lost < 2 {
+                sleep(self.jitter((submitted.elapsed() * (2 - lost)).min(MAX_PAUSE))).await;
             }
         }
     }
@@ -364,7 +380,7 @@ impl Gateway {
     async fn settle_for_line(
         &self,
         attempt: Attempt,
-        losses: &mut Losses,
+        contention: &mut Contention,
         line: &VecDeque<Waiter>,
     ) -> Option<Vec<Verdict>> {
         let withdrawn = canceled("a withdrawal of its line");
@@ -382,11 +398,11 @@ impl Gateway {
                 .zip(&attempt.verdicts)
                 .filter_map(|(waiter, verdict)| is_stopped(verdict).then_some(&waiter.job.guard)),
         );
-        let mut verdicts = self.settle(attempt, losses, stop).await;
+        let mut verdicts = self.settle(attempt, contention, (&Guard::default(), stop)).await;
         if verdicts.iter().flatten().any(|verdict| verdict.error() == Some(&withdrawn)) {
             verdicts = Some(Vec::new());
         }
-        if verdicts.as_ref().is_none_or(Vec::is_empty) {
+        if verdicts.as_ref().is_none_or(|it| matches!(it[..], [] | [Verdict::Locked(..), ..])) {
             // Those that were stopped as they ran have not been told.
             stopped.into_iter().for_each(Guard::pass_on_stop);
         }
@@ -468,8 +484,6 @@ impl Gateway {
             }
         }
         let position = workspace.step().position;
-        let ran = &jobs[..verdicts.len()];
-        let only_reads_some = ran.iter().all(|job| workspace.only_reads_some(job.role));
         let prepared =
             match Committing::new(workspace, self.now(), Retry::Ours).prepare_alone().await {
                 Ok(Readiness::Ready(submission)) => Ok(submission),
@@ -491,7 +505,7 @@ impl Gateway {
                 Submission::new(self.stream().next_id(), position)
             }
         };
-        Ok(Attempt { catalog, submission, run: started.elapsed(), only_reads_some, verdicts })
+        Ok(Attempt { catalog, submission, run: started.elapsed(), verdicts })
     }
 
     /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
@@ -499,29 +513,32 @@ impl Gateway {
     async fn settle(
         &self,
         attempt: Attempt,
-        losses: &mut Losses,
-        stop: impl Future<Output = Error>,
+        contention: &mut Contention,
+        (guard, stop): (&Guard, impl Future<Output = Error>),
     ) -> Option<Vec<Verdict>> {
-        let Attempt { submission, run, only_reads_some, verdicts, .. } = attempt;
+        let Attempt { submission, run, verdicts, .. } = attempt;
         let is_moot = |verdict: &Verdict| match verdict {
             Verdict::Settled { result: Err(error), .. } => {
                 matches!(error.code, SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY)
             }
             Verdict::Settled { .. } => false,
-            Verdict::Outdated | Verdict::Awaits(_) => true,
+            Verdict::Outdated | Verdict::Awaits(_) | Verdict::Locked(..) => true,
         };
         let moot = verdicts.iter().all(is_moot);
         let outcome = if moot {
             Ok(Position::default())
         } else {
-            losses.only_reads_some = only_reads_some;
             let submit = |submission| self.submit_until(submission, stop);
-            losses.contend(submission, (run, Retry::Ours), self.stream(), submit).await
+            contention.submit(submission, (run, Retry::Ours), (self.stream(), guard), submit).await
         };
         if let Err(Refusal::Conflict { .. }) = outcome {
             return None;
         }
+        let is_alone = verdicts.len() == 1;
         let confirm = |verdict| match (verdict, &outcome) {
+            (Verdict::Settled { .. }, Err(Refusal::Locked(locks))) => {
+                Verdict::Locked(if is_alone { locks.clone() } else { Vec::new() }, run)
+            }
             (Verdict::Settled { result, .. }, &Ok(at)) => {
                 self.metrics().writes.inc_by(u64::from(result.is_ok()));
                 Verdict::Settled { at, result }

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use weir_cluster::Settings;
 use weir_log::Step;
 use weir_plan::{Catalog, Sequence, SequenceState};
-use weir_session::settings::{GIVE_UP_AFTER, MAX_BACKFILL_RATE, MAX_STALENESS, show_duration};
+use weir_session::settings::{
+    DEFAULT_ISOLATION, GIVE_UP_AFTER, MAX_BACKFILL_RATE, MAX_STALENESS, show_duration,
+};
 use weir_sql::name_in_cluster;
 use weir_txn::schema::draft::Draft;
 use weir_types::{Result, Row, Value};
@@ -37,11 +39,15 @@ fn resume(catalog: &Catalog, sequence: &Sequence, state: SequenceState) -> Strin
     format!("SELECT setval('{name}', '{}'::int8, {})", state.last_value, state.is_called)
 }
 
-fn settings(settings: Settings) -> [String; 3] {
-    let Settings { max_staleness, give_up_after, max_backfill_rate } = settings;
+fn settings(settings: Settings) -> [String; 4] {
+    let Settings { max_staleness, give_up_after, max_backfill_rate, is_read_committed } = settings;
     let values = [
         (MAX_STALENESS, show_duration(max_staleness)),
         (GIVE_UP_AFTER, show_duration(give_up_after)),
+        (
+            DEFAULT_ISOLATION,
+            if is_read_committed { "read committed" } else { "serializable" }.to_owned(),
+        ),
         (MAX_BACKFILL_RATE, max_backfill_rate.map_or(0, NonZeroU32::get).to_string()),
     ];
     values.map(|(name, value)| format!("ALTER SYSTEM SET {name} = '{value}'"))

@@ -1,6 +1,7 @@
 //! Puts a worker together: its gateway, its part in migrations, and what it tells of itself.
 
 mod backup;
+mod locks;
 mod survey;
 mod system;
 

@@ -32,6 +32,7 @@ impl weir_txn::SystemTables for Tables {
         }
         Ok(match table.name() {
             "pg_stat_activity" => survey::sessions(worker, table, catalog).await,
+            "pg_locks" => crate::locks::rows(worker).await?,
             "weir_backup" => vec![backup::row(step)?],
             "weir_health" => survey::health(worker, step).await,
             "weir_homes" => homes(worker, step),

@@ -64,6 +64,16 @@ impl LogView for Batch<'_> {
         self.conflict(&validation).map(|at| if is_known { at } else { self.span.last })
     }
 
+    fn resource_of(&self, read: &Read) -> Option<Resource> {
+        match read {
+            Read::Key(index, key) | Read::Presence(index, key) => {
+                Some(Resource::key(self.checker.state.catalog.index(*index)?, key))
+            }
+            Read::Table(table) => Some(Resource::table(*table)),
+            Read::Schema(_) | Read::Range(..) => None,
+        }
+    }
+
     fn capacity(&self) -> usize {
         self.history.max_tokens() / TOKENS_PER_LOCK
     }
@@ -95,8 +105,12 @@ impl Batch<'_> {
         if fence.is_some_and(|it| !locks.table.has_locks_of(it.owner, it.transaction)) {
             return Err(Refusal::lost_locks());
         }
-        let Submission { earlier_reads, reads, snapshot, .. } = submission;
+        let Submission { earlier_reads, reads, snapshot, indexes, .. } = submission;
         let catalog = &self.checker.state.catalog;
+        let doomed = |at| Refusal::Doomed(Refusal::Conflict { at }.into());
+        if indexes.iter().any(|&index| catalog.index(index).is_none()) {
+            return Err(doomed(self.span.last));
+        }
         let is_vouched = |read: &Read, snapshot, is_of_row: bool| {
             let kept = fence.zip(lock_that_keeps(read, is_of_row, catalog));
             kept.is_some_and(|(it, lock)| locks.table.vouches_for(it.owner, lock, snapshot))
@@ -105,8 +119,7 @@ impl Batch<'_> {
             if self.changed(reads, *snapshot).is_some() {
                 reads.retain(|read| !is_vouched(read, *snapshot, false));
                 if let Some(at) = self.changed(reads, *snapshot) {
-                    // No later snapshot would mend that.
-                    return Err(Refusal::Rejected(Refusal::Conflict { at }.into()));
+                    return Err(doomed(at));
                 }
             }
         }

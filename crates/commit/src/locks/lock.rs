@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use weir_plan::{Index, KeyLock, LockStrength};
+use weir_plan::{Index, KeyLock, LockStrength, NamespaceId};
 use weir_types::{Key, TableId};
 
 use crate::span::Token;
@@ -14,7 +14,7 @@ pub enum Resource {
     /// One key of a table, or all of them.
     Rows(TableId, Option<Token>),
     /// Whatever an application means by it.
-    Advisory(AdvisoryKey),
+    Advisory(NamespaceId, AdvisoryKey),
     /// The version of the catalog, for which migrations race.
     Catalog,
 }

@@ -184,6 +184,8 @@ pub struct Grant {
     pub changed: Option<Position>,
     /// A snapshot from here on has the commits of those who held the locks before.
     pub floor: Position,
+    /// One from here on has every write that the locks came too late for, those that took no lock included.
+    pub position: Position,
     /// For [`OnConflict::Skip`], the numbers of the candidates that were taken.
     pub taken: Vec<usize>,
 }

@@ -40,6 +40,9 @@ pub(crate) trait LogView {
     fn changed(&self, reads: &[Read], snapshot: Position) -> Option<Position>;
     /// How many locks there is memory for.
     fn capacity(&self) -> usize;
+
+    /// The key or the table of which `read` covers all.
+    fn resource_of(&self, read: &Read) -> Option<Resource>;
 }
 
 #[derive(Default)]
@@ -257,8 +260,16 @@ impl LockService {
                         floors(&request.locks)
                     }
                 };
+                grant.position = self.table.position;
                 grant.floor = floor.max(grant.changed).unwrap_or_default();
-                self.table.vouch(owner, serial, grant.changed.unwrap_or(request.snapshot));
+                // Of a key that came with no read, nothing has been checked.
+                let checked =
+                    BTreeSet::from_iter(request.reads.iter().filter_map(|it| log.resource_of(it)));
+                self.table.vouch(
+                    (owner, serial),
+                    &checked,
+                    grant.changed.unwrap_or(request.snapshot),
+                );
             }
             self.tell(&worker, (owner, serial, outcome));
         }

@@ -296,11 +296,19 @@ impl LockTable {
         }
     }
 
-    /// Notes that the keys which `owner` has locked by request `serial` have not changed after `position`.
-    pub(super) fn vouch(&mut self, owner: LockOwner, serial: u64, position: Position) {
+    /// Notes that the `checked` keys which `owner` has locked by request `serial` have not changed after `position`.
+    pub(super) fn vouch(
+        &mut self,
+        (owner, serial): (LockOwner, u64),
+        checked: &BTreeSet<Resource>,
+        position: Position,
+    ) {
         let held = self.owners.get(&owner).into_iter().flat_map(|it| it.held.iter().rev());
         for Held { lock, .. } in held.take_while(|held| held.serial == serial) {
-            if lock.purpose == Purpose::Transaction && lock.resource.parent().is_some() {
+            let is_checked = |table| checked.contains(&lock.resource) || checked.contains(&table);
+            if lock.purpose == Purpose::Transaction
+                && lock.resource.parent().is_some_and(is_checked)
+            {
                 self.holders.insert((*lock, owner), position);
             }
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::time::Duration;
 
 use weir_cluster::{LockHolder, LockOwner, Stamp};
 use weir_net::Address;
@@ -86,7 +87,7 @@ impl Script {
         let client = self.clients.get_mut(&who).unwrap();
         client.received += 1;
         match outcome {
-            Outcome::Granted(Grant { changed, floor, taken }) => {
+            Outcome::Granted(Grant { changed, floor, taken, .. }) => {
                 let mut locks = std::mem::take(&mut client.asked);
                 if !taken.is_empty() {
                     locks = taken.into_iter().map(|at| locks[at]).collect();

@@ -589,9 +589,9 @@ fn toggle(log: &Log, table: TableId, values: [i64; 3], width: usize) -> Vec<Chan
 }
 
 #[test]
-fn writers_wait_for_a_reader_of_their_count_that_has_precedence() {
+fn writers_wait_for_a_reader_of_their_count_that_has_locked_it() {
     let mut log = Log::with(&[COUNTS]);
-    lose(&mut log, vec![key(COUNTS_PRIMARY, &[7])]);
+    log.read_lock(log.rows_at(COUNTS_PRIMARY, &[7]), weir_plan::LockStrength::Share);
     let rival = log.transaction(vote(1, 7));
     assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
     log.run(vote(1, 8));
@@ -784,50 +784,6 @@ fn a_window_that_is_called_exact_is_so_in_any_interleaving() {
         }
     }
     assert!(compared > 5000 && built > 50 && moved > 500, "only {compared}, {built} and {moved}");
-}
-
-#[test]
-fn precedence_for_one_term_keeps_the_rows_that_were_derived_from() {
-    for (duration, is_kept) in [(Precedence::MAX_TERM, true), (2 * Precedence::MAX_TERM, false)] {
-        let mut log = Log::with(&[COUNTS]);
-        let mut loser = log.transaction(vote(1, 7));
-        let precedence = Some(Precedence { holder: loser.id, duration });
-        loser.precedence = precedence;
-        log.run(vote(2, 7));
-        // A new leader does not have the count to derive from.
-        log.fail_over();
-        assert!(is_conflict(log.submit(&loser)));
-
-        let rival = log.transaction(vote(3, 7));
-        assert_eq!(log.submit(&rival) == Err(Refusal::Deferred), is_kept);
-        log.run(vote(3, 8));
-        let again = Submission { precedence, ..log.transaction(vote(1, 7)) };
-        assert!(log.submit(&again).is_ok());
-        log.run(vote(4, 7));
-    }
-}
-
-#[test]
-fn the_rows_that_were_derived_from_keep_no_writer_waiting_for_over_a_term() {
-    for is_renewal in [true, false] {
-        let mut log = Log::with(&[COUNTS]);
-        let mut loser = log.transaction(vote(1, 7));
-        loser.precedence = Some(Precedence { holder: loser.id, duration: Precedence::MAX_TERM });
-        log.run(vote(2, 7));
-        log.fail_over();
-        assert!(is_conflict(log.submit(&loser)));
-        let rival = log.transaction(vote(3, 7));
-        assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
-
-        for _ in 0..2 {
-            log.time += Precedence::MAX_TERM.as_micros() as i64 * 2 / 3;
-            let empty = Submission { precedence: loser.precedence, ..log.begin(vec![], vec![]) };
-            let again =
-                if is_renewal { empty } else { Submission { id: empty.id, ..loser.clone() } };
-            assert_eq!(log.submit(&again).is_ok(), is_renewal);
-        }
-        assert!(log.submit(&rival).is_ok());
-    }
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub(crate) struct Run<'a> {
     /// Whether this slice is being run aside, and whether the next must be.
     is_aside: bool,
     is_stuck: Cell<bool>,
+    /// Whether a row is waiting for a [call](crate::lock_calls).
+    is_calling: Cell<bool>,
     /// Equal ranges are asked for once.
     ranges: HashMap<Range, Ticket<Prefix>>,
     rounds: Vec<(Round, Ticket<Vec<Page>>)>,
@@ -59,7 +61,9 @@ impl Run<'_> {
 
     /// Whether the slice is spent. Otherwise a cursor that is pending waits for a request.
     pub fn is_spent(&self) -> bool {
-        self.spent + self.meter.spent() >= fuel::SLICE || self.is_stuck.get()
+        self.spent + self.meter.spent() >= fuel::SLICE
+            || self.is_stuck.get()
+            || self.is_calling.get()
     }
 
     pub fn context<'c>(&'c self, params: &'c [Value]) -> Context<'c> {
@@ -80,12 +84,17 @@ impl Run<'_> {
     /// then spent. The cursor must say that it is pending, and do the same again when it is next asked.
     #[inline]
     pub fn compute<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
-        if self.is_aside {
-            return fuel::for_row(work).map(Some);
-        }
-        let outcome = self.scope.shared.attempt(|| fuel::attempt(fuel::SLICE, work));
+        let outcome = match self.is_aside {
+            true => Some(fuel::for_row(work)),
+            false => self.scope.shared.attempt(|| fuel::attempt(fuel::SLICE, work)),
+        };
         if outcome.is_none() {
             self.is_stuck.set(true);
+        }
+        if self.scope.lock_calls.as_ref().is_some_and(|calls| calls.must_wait(outcome.is_some())) {
+            self.scope.shared.stock.lock().put_back();
+            self.is_calling.set(true);
+            return Ok(None);
         }
         outcome.transpose()
     }
@@ -226,6 +235,7 @@ impl<'a> Evaluation<'a> {
             meter,
             is_aside: false,
             is_stuck: Cell::new(false),
+            is_calling: Cell::new(false),
             ranges,
             rounds,
             system_tables,
@@ -256,6 +266,11 @@ impl<'a> Evaluation<'a> {
             return Ok(false);
         }
         self.batch.iter_mut().for_each(|lease| lease.resize(0).expect("a lease can shrink"));
+        if let Some(calls) =
+            self.run.scope.lock_calls.as_ref().filter(|_| self.run.is_calling.take())
+        {
+            Box::pin(calls.make()).await?;
+        }
         // What comes is counted while this waits for its turn. In the slice, the cursors take it over.
         let mut arrived = None;
         if self.run.has_requests() {

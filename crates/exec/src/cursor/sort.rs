@@ -16,13 +16,13 @@ use crate::limits::{ROW_FUEL, SAMPLED_RUN_ROWS, SORTED_RUN_ROWS};
 use crate::step::{Limit, Sort};
 
 impl Limit {
-    fn offset(&self, context: &Context) -> Result<usize> {
+    pub(crate) fn offset(&self, context: &Context) -> Result<usize> {
         let code = SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE;
         Ok(count(&self.offset, ("OFFSET", code), context)?.unwrap_or(0))
     }
 
     /// How many rows of a partition are skipped or kept, apart from ties, if not all.
-    pub(super) fn end(&self, context: &Context) -> Result<Option<usize>> {
+    pub(crate) fn end(&self, context: &Context) -> Result<Option<usize>> {
         let (offset, code) = (self.offset(context)?, SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
         let count = count(&self.count, ("LIMIT", code), context)?;
         Ok(count.map(|count| if count == 0 { 0 } else { count.saturating_add(offset) }))

@@ -171,7 +171,7 @@ impl Writer<'_> {
 
     /// The rows that the statement starts from.
     async fn read_source(&mut self, plan: &Plan) -> Result<Vec<Row>> {
-        self.read_in(&self.transaction.source().clone(), plan).await
+        self.read_in(&self.transaction.source(), plan).await
     }
 
     async fn read_in(&mut self, scope: &Scope, plan: &Plan) -> Result<Vec<Row>> {

@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use weir_expr::Context;
-use weir_plan::{Index, Plan, Range, RowOrder, Table};
+use weir_plan::{Index, KeyLock, LockStrength, Plan, Range, RowOrder, Table};
 use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value, fuel};
 
 use crate::limits::{BATCH_ROWS, FIRST_ROWS};
@@ -178,6 +178,9 @@ impl<'a> Writer<'a> {
                     None => false,
                 };
                 if is_taken {
+                    // Another transaction may be about to give the key up.
+                    let lock = KeyLock::new(index, new.key(&index.columns), LockStrength::KeyShare);
+                    self.transaction.wanted_locks.waiting.push(lock);
                     return Err(violation::duplicate(table, index, new));
                 }
             }

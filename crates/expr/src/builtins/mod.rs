@@ -18,6 +18,7 @@ mod json;
 mod json_rows;
 mod json_text;
 mod lacking;
+mod locks;
 mod matcher;
 mod math;
 mod pattern;
@@ -33,10 +34,11 @@ mod zoned;
 use weir_types::{Error, Inet, Interval, Json, Numeric, Result, SequenceId, SqlState, Value};
 
 use crate::Context;
-use crate::function::{Builtin, lenient, strict, volatile};
+use crate::function::{Builtin, lenient, volatile};
 pub(crate) use ctype::Ctype;
 pub(crate) use datetime::wraps_around;
 pub(crate) use dimensions::{accumulate_arrays, as_lists};
+pub use locks::LockFunction;
 pub(crate) use math::checked_float;
 pub use string::quote_ident;
 
@@ -51,8 +53,6 @@ static GENERAL: &[Builtin] = &[
     volatile("random() -> float8", |a| ok((a.context.effects()?.random() >> 11) as f64 / (1_u64 << 53) as f64)),
     volatile("current value(regclass) -> int8", |a| a.maybe_int(0).map_or(Ok(Value::Null), |oid| ok(a.context.effects()?.last_value(Some(SequenceId(oid as u32)))?))),
     volatile("lastval() -> int8", |a| ok(a.context.effects()?.last_value(None)?)),
-    // No advisory lock can be taken, but pools release them all before they lend a connection again.
-    strict("pg_advisory_unlock_all() -> void", |_| ok("")),
     volatile("clock_timestamp() -> timestamptz", |a| Ok(Value::Timestamp(a.context.effects()?.clock()))),
 ];
 
@@ -69,6 +69,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         json_rows::TABLE,
         json_text::TABLE,
         lacking::TABLE,
+        locks::TABLE,
         math::TABLE,
         pattern::TABLE,
         percentile::TABLE,

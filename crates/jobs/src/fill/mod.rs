@@ -26,9 +26,9 @@ use weir_expr::Context;
 use weir_log::Step;
 use weir_plan::{Constraint, FillSource, LockMode, ObjectId, Relations, Timing};
 use weir_txn::commit::Committing;
+use weir_txn::contention::{Contention, Retry};
 use weir_txn::follow::{concurrent_change, harmless};
 use weir_txn::interrupt::Guard;
-use weir_txn::losses::{Losses, Retry};
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::{Draft, Request};
 use weir_txn::workspace::{Purpose, Workspace};
@@ -193,9 +193,9 @@ impl Migrations {
                 .adopt(&filling, (&mut draft, &mut workspace.transaction), &mut provisional)
                 .await?;
             let mut committing = Committing::new(workspace, context.now, Retry::Ours);
-            let losses = &mut Losses::default();
+            let contention = &mut Contention::default();
             return self
-                .run_transaction(&draft, &mut committing, (locks, losses), guard)
+                .run_transaction(&draft, &mut committing, (locks, contention), guard)
                 .await
                 .map(drop);
         }

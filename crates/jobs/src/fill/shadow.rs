@@ -15,9 +15,9 @@ use weir_plan::{
     Catalog, Column, Constraint, Edit, Fill, FillSource, Index, Object, ObjectId, Table,
 };
 use weir_txn::commit::Committing;
+use weir_txn::contention::{Contention, Retry};
 use weir_txn::follow::{MAX_ATTEMPTS, concurrent_change};
 use weir_txn::interrupt::Guard;
-use weir_txn::losses::{Losses, Retry};
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::ShadowLease;
 use weir_txn::workspace::{Purpose, Workspace};
@@ -235,10 +235,11 @@ impl Shadow {
         let mut workspace =
             Workspace::within(parts.grants.grant(), &parts.gateway, step, Purpose::Writing);
         self.run(write, &mut workspace.transaction).await?;
-        let (losses, locks) = (&mut Losses::default(), &mut RelationLocks::new(&parts.gateway, 0));
+        let (contention, locks) =
+            (&mut Contention::default(), &mut RelationLocks::new(&parts.gateway, 0));
         let committing = Committing::new(workspace, self.now, Retry::Ours);
         let position =
-            committing.commit((began.elapsed(), losses), locks, &Guard::default()).await?;
+            committing.commit((began.elapsed(), contention), locks, &Guard::default()).await?;
         // From here on nothing may fail, or the write would be made again.
         parts.stream.wait_for(position).await;
         Ok(())
@@ -334,10 +335,10 @@ async fn declare(
     guard: &Guard,
     mut each_try: impl FnMut(&Step) -> Result<(Vec<Object>, Option<Migration>)>,
 ) -> Result<Option<Hold>> {
-    let mut losses = Losses::default();
+    let mut contention = Contention::default();
     for _ in 0..MAX_ATTEMPTS {
-        let _turn = migrations.take_turn(&losses, guard).await?;
-        let mut race = Race::new(&mut losses, guard);
+        let _turn = migrations.take_turn(&contention, guard).await?;
+        let mut race = Race::new(&mut contention, guard);
         let step = migrations.latest().await?;
         let (base, (objects, migration)) = (step.state.catalog.version(), each_try(&step)?);
         let id: Option<MigrationId> = migration.as_ref().map(|it| it.id(base));

@@ -427,7 +427,7 @@ impl Stream {
         self.submit_until(submission, std::future::pending()).await
     }
 
-    /// Like [`submit`](Self::submit), but if `stop` ends while the submission waits to be sent, or another's precedence holds it
+    /// Like [`submit`](Self::submit), but if `stop` ends while the submission waits to be sent, or another's read lock holds it
     /// back, it is withdrawn. It is then rejected with that error, unless it has taken effect after all.
     pub async fn submit_until(
         &self,

@@ -1,10 +1,13 @@
 //! The end of a transaction.
 
+use std::time::Duration;
+
+use weir_cluster::Submission;
 use weir_exec::Due;
 use weir_log::Refusal;
 use weir_txn::commit::Committing;
+use weir_txn::contention::Retry;
 use weir_txn::follow::concurrent_change;
-use weir_txn::losses::Retry;
 use weir_txn::pace;
 use weir_types::{Error, Position, Result};
 
@@ -37,7 +40,6 @@ impl Session {
     }
 
     async fn try_commit(&mut self) -> Result<()> {
-        let _at_work = self.losses.at_work();
         pace(self.fuel_to_end()).await;
         if self.executor().is_some() && self.data().is_torn {
             return Err(concurrent_change());
@@ -60,14 +62,31 @@ impl Session {
         if let Some(data) = data.filter(Data::has_written) {
             let position = self.commit_data(data).await?;
             self.floor = self.floor.max(position);
+        } else if self.locks.locker.is_in_transaction() {
+            Box::pin(self.commit_locks()).await?;
         }
         self.transaction = None;
+        self.floor = self.floor.max(self.locks.locker.floor());
+        self.locks.locker.end_transaction();
+        self.locks.is_batch_locking = false;
         self.relation_locks.release();
         self.lost_locks = Default::default();
         self.note_present();
         self.settings.end_transaction();
         self.horizon = None;
         Ok(())
+    }
+
+    /// Ends a transaction that has only taken locks. Its client may have acted on them, and must learn if they were lost.
+    async fn commit_locks(&mut self) -> Result<()> {
+        let stream = self.worker.stream();
+        let empty = Submission::new(stream.next_id(), stream.head().position);
+        let run = (Duration::ZERO, Retry::Clients);
+        Ok(self
+            .worker
+            .contend(empty, run, &mut self.locks.contention, &self.guard)
+            .await
+            .map(drop)?)
     }
 
     async fn commit_data(&mut self, data: Data) -> Result<Position> {
@@ -80,12 +99,13 @@ impl Session {
             let transaction = Committing::new(data.workspace, self.now(), retry);
             Box::pin(self.commit_migration(draft, transaction)).await.map_err(expired)?
         } else {
-            let run = data.run(retry);
-            self.losses.only_reads_some = data.workspace.only_reads_some(self.role());
-            self.losses.worked = data.worked;
+            let run = data.run();
             let transaction = Committing::new(data.workspace, self.now(), retry);
             let locks = &mut self.relation_locks;
-            transaction.commit((run, &mut self.losses), locks, &guard).await.map_err(expired)?
+            transaction
+                .commit((run, &mut self.locks.contention), locks, &guard)
+                .await
+                .map_err(expired)?
         };
         self.worker.metrics().writes.inc_by(data.writes);
         Ok(position)
@@ -101,7 +121,12 @@ impl Session {
 
     pub(crate) fn roll_back(&mut self) {
         self.end_reads();
+        self.locks.locker.end_transaction();
         if let Some(open) = self.transaction.take() {
+            // Only after a commit that has lost may its client run it again.
+            if open.explicit && open.data.is_some() {
+                self.locks.locker.release_brief();
+            }
             // A batch may be run again, and keeps its weak locks so that its statements then mean the same.
             if open.explicit || self.relation_locks.unlock().is_some() {
                 self.relation_locks.release();

@@ -4,6 +4,8 @@
 //! the commit. But once the transaction has touched the rows of a table that it changes, any other write would
 //! defeat it. So it then takes them at once, as it does for a table that one of its writes scans.
 
+use std::sync::Arc;
+
 use weir_expr::Context;
 use weir_jobs::{Filled, Filling};
 use weir_plan::{LockMode, ObjectId, Relations};
@@ -47,7 +49,7 @@ impl Session {
         self.ensure_snapshot().await?;
         self.follow_schema().await?;
         let (guard, context) = (&self.guard.clone(), &Context::new(params, self.now()));
-        let (migrations, _at_work) = (self.worker.migrations().clone(), self.losses.at_work());
+        let migrations = self.worker.migrations().clone();
         guard.run(self.data().account_for_view_reads(context.now)).await.map_err(expired)?;
         // As for any other write of a migration, what the query reads must not change.
         let sources = reads.ids().filter(|id| matches!(id, ObjectId::Table(_)) && !is_alone);
@@ -153,10 +155,10 @@ impl Session {
     }
 
     async fn make_way(&mut self, draft: &Draft, wanted: &Relations) -> Result<bool> {
-        // The commits that it waits for may be held back by its precedence.
+        // The commits that it waits for may be held back by its read locks.
         let drains = wanted.iter().any(|(_, mode)| mode > LockMode::ShareUpdateExclusive);
         if drains && !self.relation_locks.strong().covers(wanted) {
-            self.losses.release(self.worker.stream());
+            self.locks.contention.release();
         }
         let locks = &mut self.relation_locks;
         let outcome = self.worker.migrations().make_way((draft, wanted), locks, &self.guard).await;
@@ -168,7 +170,7 @@ impl Session {
     pub(super) async fn write_in_migration(
         &mut self,
         statement: &Prepared,
-        binding: &Binding,
+        binding: Arc<Binding>,
         input: &Input,
     ) -> Result<Outcome> {
         let (saved, role) = (self.last_values.save(), self.role());
@@ -176,7 +178,7 @@ impl Session {
         let may_lock = self.catalog().roles().get(role).is_some_and(|role| role.superuser);
         let transaction = &self.data().workspace.transaction;
         let (start, used_before) = (transaction.savepoint(), transaction.tables());
-        let outcome = self.run_bound_write(binding, input).await?;
+        let outcome = self.run_bound_write((statement, binding), input, false).await?;
         let scanned = self.data().workspace.transaction.tables_scanned();
         let held = self.relation_locks.strong();
         let is_exposed = |&id: &ObjectId| {
@@ -208,7 +210,7 @@ impl Session {
         let refreshed = self.refresh(step).await;
         refreshed.map_err(|error| self.migration_lost(&wanted, error))?;
         let binding = self.admit(statement, Some(input)).await?;
-        self.run_bound_write(&binding, input).await
+        self.run_bound_write((statement, binding), input, true).await
     }
 
     pub(super) async fn commit_migration(

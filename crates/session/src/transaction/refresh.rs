@@ -76,7 +76,8 @@ impl Session {
 
     /// The tables that its open cursors may yet read. Those stay at the old snapshot, so the two must not differ there.
     fn tables_of_cursors(&mut self) -> BTreeSet<TableId> {
-        let is_open = self.data().workspace.transaction.has_open_query();
+        let is_open =
+            !self.is_read_committed() && self.data().workspace.transaction.has_open_query();
         let relations =
             self.portals.started().filter(|_| is_open).flat_map(|it| it.relations.ids());
         let table = |id| if let ObjectId::Table(table) = id { Some(table) } else { None };

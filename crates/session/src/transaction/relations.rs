@@ -116,9 +116,9 @@ impl Session {
 
     /// Takes the weak locks `wanted`, which are not free.
     pub(crate) async fn wait_to_share(&mut self, wanted: &Relations) -> Result<()> {
-        // Their holder may need the room, or the rows that this session's precedence keeps.
+        // Their holder may need the room, or the rows that this session's read locks keep.
         let was_running = self.running.take().is_some();
-        self.losses.release(self.worker.stream());
+        self.locks.contention.release();
         let waiting = self.guard.activity.waiting(LockWait::Relation);
         self.guard.wait(Instant::now(), self.relation_locks.share(wanted)).await?;
         drop(waiting);

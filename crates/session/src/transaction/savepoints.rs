@@ -1,5 +1,6 @@
-//! Savepoints. A rollback to one undoes writes, DDL, settings and strong locks, but no read and no weak lock.
+//! Savepoints. A rollback to one undoes writes, DDL, settings, row locks and strong locks, but no read and no weak lock.
 
+use weir_txn::locks::LockMark;
 use weir_txn::relation_locks::StrongHoldings;
 use weir_txn::schema::draft::Draft;
 use weir_types::{Error, Result, SqlState};
@@ -20,12 +21,14 @@ pub(super) struct Savepoint {
     pub draft: Option<Draft>,
     loaded: bool,
     locks: StrongHoldings,
+    row_locks: LockMark,
     _lease: Option<weir_types::Lease>,
 }
 
 impl Session {
     pub(crate) fn savepoint(&mut self, name: &str) -> Result<()> {
         let (settings, locks) = (self.settings.clone(), self.relation_locks.savepoint());
+        let row_locks = self.locks.locker.mark();
         // The first few are free, so that they cannot fail while others have all the memory.
         let is_free = self.block("SAVEPOINT")?.depth() < 8;
         let _lease = (!is_free).then(|| self.budget().charge(SAVEPOINT_BYTES)).transpose()?;
@@ -37,6 +40,7 @@ impl Session {
         open.savepoints.push(Savepoint {
             name: name.to_owned(),
             _lease,
+            row_locks,
             settings,
             read_only: open.read_only,
             rows: open.data.as_ref().map(|data| data.workspace.transaction.savepoint()),
@@ -65,12 +69,15 @@ impl Session {
         let savepoint = &open.savepoints[index];
         if let Some(data) = &mut open.data {
             data.draft = savepoint.draft.as_ref().map(Draft::without_spare_ids);
+            data.workspace.forget_locks_since(savepoint.row_locks);
             data.load.take_if(|_| !savepoint.loaded);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
         }
         (open.failed, open.read_only) = (false, savepoint.read_only);
         let locks = savepoint.locks.clone();
+        let row_locks = savepoint.row_locks;
         self.settings = savepoint.settings.clone();
+        self.locks.locker.roll_back_to(row_locks);
         self.relation_locks.roll_back(&locks);
         self.portals.close_from(index + 1);
         Ok(())
@@ -78,6 +85,11 @@ impl Session {
 }
 
 impl Transaction {
+    /// The row locks that it keeps when a statement fails.
+    pub(crate) fn last_lock_mark(&self) -> LockMark {
+        self.savepoints.last().map(|savepoint| savepoint.row_locks).unwrap_or_default()
+    }
+
     /// How many savepoints there are.
     pub(crate) fn depth(&self) -> usize {
         self.savepoints.len()

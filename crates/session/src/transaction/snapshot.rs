@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use weir_jobs::{Load, Provisional};
 use weir_log::Step;
 use weir_plan::{Catalog, Read, Relations};
+use weir_txn::contention::MAX_IDLE;
 use weir_txn::follow::concurrent_change;
-use weir_txn::losses::{MAX_IDLE, Retry};
 use weir_txn::schema::draft::Draft;
 use weir_txn::workspace::{Observed, Purpose, Workspace};
 use weir_types::{Error, Position, Result, TableId};
@@ -37,6 +37,10 @@ pub(super) struct Data {
     pub view_reads: ViewReads,
     /// How many write statements have run, even to no effect.
     pub writes: u64,
+    /// Whether it is a batch that has written rows without [locking](super::row_locks) them.
+    pub has_unlocked_writes: bool,
+    /// How far it has tried to move for the sake of a lock that it has taken.
+    pub floor_tried: Position,
     /// A large `COPY`, after which the transaction can only end.
     pub load: Option<Box<Load>>,
     /// The tables that such a `COPY` was checked against, as they were later than the snapshot.
@@ -60,6 +64,8 @@ impl Data {
             provisional: Provisional::default(),
             view_reads: ViewReads::default(),
             writes: 0,
+            has_unlocked_writes: false,
+            floor_tried: Position::default(),
             load: None,
             seen_later: Vec::new(),
             may_be_stale: false,
@@ -84,12 +90,8 @@ impl Data {
     }
 
     /// How long rivals should expect it to take if it is run again.
-    pub fn run(&self, retry: Retry) -> Duration {
-        match retry {
-            Retry::Ours | Retry::Urgent => self.pinned.elapsed().min(self.worked + MAX_IDLE),
-            // Their wait for a client has a bound of its own.
-            Retry::Clients => self.pinned.elapsed(),
-        }
+    pub fn run(&self) -> Duration {
+        self.pinned.elapsed().min(self.worked + MAX_IDLE)
     }
 
     pub fn has_written(&self) -> bool {
@@ -143,7 +145,11 @@ impl Session {
     }
 
     /// Opens an implicit transaction that began at `now`, and has made some reads already.
-    pub(crate) fn resume(&mut self, workspace: Workspace, view_reads: ViewReads, now: i64) {
+    pub(crate) fn resume(&mut self, workspace: Workspace, mut view_reads: ViewReads, now: i64) {
+        if self.is_read_committed() {
+            workspace.transaction.forget_all_reads();
+            view_reads = ViewReads::default();
+        }
         let data = Data { view_reads, may_be_stale: true, ..Data::new(workspace) };
         let open = self.open_implicit();
         (open.data, open.began) = (Some(data), now);
@@ -152,6 +158,11 @@ impl Session {
     /// Fails if the transaction has read rows that were out of date when it began. Its commit would find
     /// that out too, which is too late for a write that takes effect at once.
     pub(crate) async fn confirm_freshness(&mut self) -> Result<()> {
+        // After that write a batch can no longer be run again.
+        if self.in_implicit_transaction() {
+            Box::pin(self.lock_before_reply(&mut None)).await?;
+            self.locks.is_batch_locking = true;
+        }
         let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
         if !data.is_some_and(|data| data.may_be_stale) {
             return Ok(());
@@ -165,12 +176,13 @@ impl Session {
         }
     }
 
-    /// Takes the transaction's snapshot, if it has none yet.
+    /// Gives the transaction the snapshot for its next statement.
     pub(crate) async fn ensure_snapshot(&mut self) -> Result<()> {
         self.promote_batch();
         if self.pinned_catalog().is_none() {
             let step = self.guard.run(self.worker.latest()).await?;
             self.pin(step);
+            return Ok(());
         }
         if self.data().is_torn {
             return Err(concurrent_change());
@@ -179,7 +191,9 @@ impl Session {
             return Err(Error::unsupported("a statement after a COPY too large for memory")
                 .with_hint("Commit the COPY first."));
         }
-        self.confirm_undone_load().await
+        self.confirm_undone_load().await?;
+        self.locks.locker.check_held()?;
+        Box::pin(self.renew_snapshot()).await
     }
 
     /// Likewise for a read that locks nothing, which a raised staleness bound allows while the log is lost.
@@ -199,6 +213,7 @@ impl Session {
             let (step, may_be_stale) = self.guard.run(find).await?;
             self.pin(step);
             self.data().may_be_stale = may_be_stale;
+            return Ok(());
         }
         self.ensure_snapshot().await
     }
@@ -228,6 +243,10 @@ impl Session {
         else {
             return Ok(());
         };
+        if self.is_read_committed() {
+            self.data().seen_later.clear();
+            return Ok(());
+        }
         data.seen_later.iter().for_each(|&table| data.workspace.transaction.assume_read(table));
         let mut validation = data.workspace.validation();
         validation.reads = data.seen_later.iter().copied().map(Read::Table).collect();

@@ -7,9 +7,9 @@
 use tokio::time::Instant;
 use weir_exec::Due;
 use weir_expr::Context;
-use weir_txn::losses::Retry;
+use weir_txn::contention::Retry;
 use weir_txn::outcome::{Outcome, Rows};
-use weir_txn::statement::{Binding, Prepared};
+use weir_txn::statement::Prepared;
 use weir_types::{Result, Value};
 
 use super::{depends_on_rows, expired};
@@ -39,11 +39,13 @@ impl Session {
             && let Some((answer, room)) = self.read_view(read, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {
-            self.data().view_reads.push(&binding, params);
+            if !self.is_read_committed() {
+                self.data().view_reads.push(&binding, params);
+            }
             return answer.rows.map(|rows| Rows::cached(rows, room));
         }
         self.worker.metrics().one_off_reads.inc();
-        self.data().workspace.query(&binding, &context).await.map(Rows::streamed)
+        self.begin_statement().query(&binding, &context).await.map(Rows::streamed)
     }
 
     pub(crate) async fn write_in_transaction(
@@ -51,38 +53,13 @@ impl Session {
         statement: &Prepared,
         input: &Input,
     ) -> Result<Outcome> {
+        let is_fresh = self.pinned_catalog().is_none() || self.is_read_committed();
         self.ensure_snapshot().await?;
         let binding = self.admit(statement, Some(input)).await?;
         match self.has_changed_catalog() {
-            true => Box::pin(self.write_in_migration(statement, &binding, input)).await,
-            false => self.run_bound_write(&binding, input).await,
+            true => Box::pin(self.write_in_migration(statement, binding, input)).await,
+            false => self.run_bound_write((statement, binding), input, is_fresh).await,
         }
-    }
-
-    pub(super) async fn run_bound_write(
-        &mut self,
-        binding: &Binding,
-        input: &Input,
-    ) -> Result<Outcome> {
-        let (guard, now) = (self.guard.clone(), self.now());
-        let _at_work = self.losses.at_work();
-        let (mut turn, began) = (self.grant.turn_to_write(), Instant::now());
-        let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
-        let data = self.data();
-        guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
-        data.writes += 1;
-        let write = async {
-            loop {
-                last_values.restore(&saved);
-                match data.workspace.write(binding, input, now).await {
-                    Err(error) => Box::pin(turn.wait_after(error)).await?,
-                    done => return done,
-                }
-            }
-        };
-        let result = guard.run(write).await;
-        self.note_work(began);
-        self.confirm(result).await
     }
 
     pub(crate) async fn set_constraints(
@@ -103,6 +80,15 @@ impl Session {
     /// Checks the deferred foreign keys that are `due`.
     pub(super) async fn check_references(&mut self, due: Due) -> Result<()> {
         let (guard, began) = (self.guard.clone(), Instant::now());
+        if self.is_read_committed() {
+            // Its locks keep true whatever the check finds.
+            self.renew_snapshot().await?;
+            let transaction = &mut self.data().workspace.transaction;
+            let trial = transaction.begin_trial();
+            let result = guard.run(transaction.check_references(due)).await;
+            transaction.keep(trial, false);
+            return result.map_err(expired);
+        }
         let result = guard.run(self.data().workspace.transaction.check_references(due)).await;
         self.note_work(began);
         self.confirm(result).await
@@ -114,15 +100,13 @@ impl Session {
             // A constraint may have been broken only by rows that are gone by now.
             Err(error) if depends_on_rows(&error) => {
                 let data = self.data();
-                let (validation, run) = (data.workspace.validation(), data.run(Retry::Ours));
-                let role = self.role();
-                self.losses.only_reads_some = self.data().workspace.only_reads_some(role);
-                // A batch is run again until this holds, which on a busy table takes precedence.
+                let (validation, run) = (data.workspace.validation(), data.run());
+                // A batch is run again until this holds, which on a busy table takes read locks.
                 let refusal = match self.in_block() {
                     true => self.worker.submit(validation).await,
                     false => {
-                        let (losses, guard) = (&mut self.losses, &self.guard);
-                        self.worker.contend(validation, (run, Retry::Ours), losses, guard).await
+                        let (contention, guard) = (&mut self.locks.contention, &self.guard);
+                        self.worker.contend(validation, (run, Retry::Ours), contention, guard).await
                     }
                 }
                 .err();

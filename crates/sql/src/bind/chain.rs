@@ -54,7 +54,7 @@ impl Binder<'_> {
         self.steps.push(Step { statement: main, reads: std::mem::take(&mut self.steps_read) });
         let (mut steps, main) =
             schedule(std::mem::take(&mut self.steps), self.resolver.params.len());
-        if steps.iter().any(is_write) {
+        if steps.iter().any(|step| step.writes() || matches!(step, Statement::LockRows(_))) {
             return Statement::Chain { steps, main };
         }
         let mut main = steps.remove(main);
@@ -125,10 +125,6 @@ impl Binder<'_> {
     }
 }
 
-fn is_write(step: &Statement) -> bool {
-    !matches!(step, Statement::Query { .. } | Statement::CopyOut { .. })
-}
-
 /// Puts `steps`, of which the main statement is the last, in the order in which PostgreSQL runs
 /// them: those that it reads, then itself, then the other writes from last to first. The parameters for
 /// what they return are numbered to match, from `first_param`. Also gives the main statement's place.
@@ -141,7 +137,7 @@ fn schedule(steps: Vec<Step>, first_param: usize) -> (Vec<Statement>, usize) {
         }
     }
     let (mut rank, mut next, main) = (vec![None; steps.len()], 0, steps.len() - 1);
-    for step in (0..=main).rev().filter(|&step| step == main || is_write(&steps[step].statement)) {
+    for step in (0..=main).rev().filter(|&step| step == main || steps[step].statement.writes()) {
         visit(step, &steps, &mut rank, &mut next);
     }
     // The rank of the step that returns each parameter.

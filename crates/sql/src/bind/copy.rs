@@ -50,7 +50,12 @@ impl Binder<'_> {
         let rows = self.with_names_for_oids(rows)?;
         let query = self.finish(rows)?;
         let format = format(copy, &query.columns)?;
-        Ok(self.with_steps(Statement::CopyOut { query, shared: Vec::new(), format }))
+        match self.with_steps(Statement::CopyOut { query, shared: Vec::new(), format }) {
+            Statement::Chain { .. } => {
+                Err(Error::unsupported("COPY of a query that writes or locks rows"))
+            }
+            statement => Ok(statement),
+        }
     }
 
     fn copy_in(&mut self, copy: &CopyStmt) -> Result<CopyIn> {

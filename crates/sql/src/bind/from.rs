@@ -40,23 +40,6 @@ impl Source {
     }
 }
 
-/// Fails unless `FOR UPDATE OF` names only relations of the `FROM` clause. Nothing is locked.
-pub(super) fn check_locked(clauses: &[Node], scope: &Scope) -> Result<()> {
-    for clause in clauses {
-        for relation in &cast!(clause, LockingClause).locked_rels {
-            let RangeVar { schemaname, relname: name, .. } = cast!(relation, RangeVar);
-            if !schemaname.is_empty() {
-                bail!(SYNTAX_ERROR, "FOR UPDATE must specify unqualified relation names");
-            }
-            if scope.relation(name).is_none() {
-                let problem = "in FOR UPDATE clause not found in FROM clause";
-                bail!(UNDEFINED_TABLE, "relation \"{name}\" {problem}");
-            }
-        }
-    }
-    Ok(())
-}
-
 impl<'a> Binder<'a> {
     /// The product of `items`, after `first` if there is one.
     pub(super) fn product_of(&mut self, first: Option<Source>, items: &[Node]) -> Result<Source> {

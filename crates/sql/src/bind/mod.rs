@@ -21,6 +21,7 @@ mod introspect;
 mod join;
 mod json_record;
 mod lock;
+mod locking;
 mod name;
 mod operator;
 mod order;

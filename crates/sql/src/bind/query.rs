@@ -1,7 +1,7 @@
 //! Whole queries: set operations, `VALUES`, and the `ORDER BY` and `LIMIT` that end them.
 
 use pg_query::Node;
-use pg_query::protobuf::{LimitOption, LockWaitPolicy, SelectStmt, SetOperation};
+use pg_query::protobuf::{LimitOption, SelectStmt, SetOperation};
 use weir_expr::{CastContext, Expr, Resolver, SortKey, Typed};
 use weir_plan::{JoinKind, Numbering, OutputColumn, Plan, Query, Top};
 use weir_types::{Result, Type};
@@ -81,6 +81,7 @@ impl Binder<'_> {
     fn query_body(&mut self, select: &SelectStmt, ties: Ties) -> Result<Rows> {
         refuse(select.into_clause.is_some(), "SELECT INTO")?;
         self.with(&select.with_clause, |binder| {
+            let mut locked = Vec::new();
             let rows = if select.op() != SetOperation::SetopNone {
                 refuse(
                     !select.locking_clause.is_empty(),
@@ -96,15 +97,15 @@ impl Binder<'_> {
                 let rows = binder.values(&select.values_lists)?;
                 binder.sort_result(rows, &select.sort_clause)?.0
             } else {
-                binder.select(select)?
+                let rows;
+                (rows, locked) = binder.select(select)?;
+                rows
             };
-            for clause in &select.locking_clause {
-                let skips =
-                    cast!(clause, LockingClause).wait_policy() == LockWaitPolicy::LockWaitSkip;
-                refuse(skips, "SKIP LOCKED")?;
-                binder.locking = true;
-            }
-            let rows = binder.limit(rows, select, ties)?;
+            binder.locking |= !select.locking_clause.is_empty();
+            let rows = match locked.is_empty() {
+                true => binder.limit(rows, select, ties)?,
+                false => binder.lock((rows, locked), select)?,
+            };
             limits::check(&rows.plan)?;
             Ok(rows)
         })
@@ -297,7 +298,7 @@ impl Binder<'_> {
         Ok((Rows { plan: rows.plan.project(exprs), order, columns: rows.columns }, is_computed))
     }
 
-    fn limit(&mut self, rows: Rows, select: &SelectStmt, ties: Ties) -> Result<Rows> {
+    pub(super) fn limit(&mut self, rows: Rows, select: &SelectStmt, ties: Ties) -> Result<Rows> {
         let offset = self.row_count(select.limit_offset.as_deref(), "OFFSET")?;
         let limit = self.row_count(select.limit_count.as_deref(), "LIMIT")?;
         if offset.is_none() && limit.is_none() {
@@ -332,7 +333,7 @@ impl Binder<'_> {
         !self.locking && !self.breaks_ties && self.reads_materialized_view(plan)
     }
 
-    fn row_count(&mut self, node: Option<&Node>, clause: &str) -> Result<Option<Expr>> {
+    pub(super) fn row_count(&mut self, node: Option<&Node>, clause: &str) -> Result<Option<Expr>> {
         let Some(node) = node else { return Ok(None) };
         let value = self.within(Scope::default(), |binder| binder.expr(node))?;
         self.require_simple(&value.0, clause)?;

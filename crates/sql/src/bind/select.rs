@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use pg_query::protobuf::{SelectStmt, a_const};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Resolver, SortKey, Typed};
-use weir_plan::{Plan, Top};
+use weir_plan::{LockTarget, Plan, Top};
 use weir_types::{HashMap, Result, Type};
 
 use super::call::sort_key;
@@ -79,18 +79,24 @@ enum Distinct {
 }
 
 impl Binder<'_> {
-    pub(super) fn select(&mut self, select: &SelectStmt) -> Result<Rows> {
+    /// Also gives what it locks, by the hidden columns of its rows.
+    pub(super) fn select(&mut self, select: &SelectStmt) -> Result<(Rows, Vec<LockTarget>)> {
         let source = self.product_of(None, &select.from_clause)?;
-        super::from::check_locked(&select.locking_clause, &source.scope)?;
+        let mut locked = self.lock_targets(select, &source)?;
         let windows = named_windows(&select.window_clause, &self.budget)?;
         let outer = std::mem::replace(&mut self.windows, windows);
         let stage = Stage::ordered(source.plan, source.order);
-        let rows = self.within(source.scope, |binder| binder.clauses(select, stage));
+        let rows = self.within(source.scope, |binder| binder.clauses(select, stage, &mut locked));
         self.windows = outer;
-        rows
+        Ok((rows?, locked))
     }
 
-    fn clauses(&mut self, select: &SelectStmt, mut stage: Stage) -> Result<Rows> {
+    fn clauses(
+        &mut self,
+        select: &SelectStmt,
+        mut stage: Stage,
+        locked: &mut [LockTarget],
+    ) -> Result<Rows> {
         let (targets, read) = self.reading(|binder| binder.target_list(&select.target_list))?;
         let mut targets = Targets::new(targets);
         self.where_clause(&mut stage, select.where_clause.as_deref())?;
@@ -121,6 +127,10 @@ impl Binder<'_> {
         };
         let columns = targets.names.into_iter().zip(&targets.values).map(output).collect();
         let mut exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
+        for column in locked.iter_mut().flat_map(|target| &mut target.key) {
+            let place = exprs.len();
+            exprs.push(Expr::Column(std::mem::replace(column, place)));
+        }
         if grouped {
             let having = having.unwrap_or(Expr::TRUE);
             self.require_per_group(&having, "HAVING")?;

@@ -18,7 +18,7 @@ const MAX_UNFINISHED: usize = 16;
 
 /// A query of a `WITH` clause.
 pub(super) struct Cte {
-    name: String,
+    pub name: String,
     pub state: State,
 }
 

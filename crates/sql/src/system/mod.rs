@@ -101,6 +101,12 @@ static WEIR: &[Declaration] = &[
         Source::Worker,
     ),
     Declaration(
+        12073,
+        "pg_locks",
+        "locktype:text database:oid relation:oid page:int4 tuple:int2 virtualxid:text transactionid:int8 classid:oid objid:oid objsubid:int2 virtualtransaction:text pid:int4 mode:text granted:bool fastpath:bool waitstart:timestamptz",
+        Source::Worker,
+    ),
+    Declaration(
         12520,
         "weir_backup",
         "position:int8 image:text tables:text[] statements:text[]",

@@ -3,12 +3,14 @@
 //! A [`Locker`] is one session's side of it. It remembers what it holds, so a lock costs one round trip to the
 //! leader the first time, and nothing after that. A commit releases its locks by itself.
 
+mod advisory;
 mod rows;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+pub use advisory::{SessionLocks, StatementLocks};
 use parking_lot::Mutex;
 pub use rows::{RowRequest, RowsLocked};
 use tokio::time::{Instant, timeout};
@@ -17,10 +19,11 @@ use weir_log::locks::{
     Acquire, Grant, Lock, LockStatus, OnConflict, Outcome, Purpose, Release, Request, Resource,
 };
 use weir_log::{OnLoss, Refusal, Stream};
-use weir_types::{Error, HashMap, Position, Result, SqlState};
+use weir_plan::{LockStrength, Read};
+use weir_types::{Error, HashMap, Notice, Position, Result, SqlState};
 
 use crate::activity::LockWait;
-use crate::interrupt::Guard;
+use crate::interrupt::{Ending, Guard};
 
 /// A request that takes longer than this is taken to be waiting for a lock.
 const ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -47,20 +50,33 @@ struct State {
     held: HashMap<Lock, u64>,
     /// The session's, each with how often it has been taken.
     of_session: HashMap<Lock, u64>,
+    /// How often each of the session's was given up by a run that is being repeated.
+    unlocked_earlier: HashMap<Lock, u64>,
+    notices: Vec<Notice>,
+    /// Whether it has released any since it last [flushed](Locker::flush).
+    has_released: bool,
     /// Whether it may have any that are [brief](Purpose::is_brief).
     has_brief: bool,
     /// Covers the commits of all who held its locks before.
     floor: Position,
+    /// Also covers the writes, with no lock, of rows that refer to those which it has locked `FOR UPDATE`.
+    full_floor: Position,
 }
 
 struct Identity {
     owner: LockOwner,
-    is_lost: Arc<AtomicBool>,
+    flags: Arc<Flags>,
     on_loss: OnLoss,
 }
 
+#[derive(Default)]
+struct Flags {
+    is_lost: AtomicBool,
+    has_session_locks: AtomicBool,
+}
+
 /// The locks that a transaction had at some point.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub struct LockMark(u64);
 
 /// What a commit that is under way must remember.
@@ -77,7 +93,7 @@ impl Drop for Withdrawal<'_> {
     fn drop(&mut self) {
         let (Withdrawal(locker, serial), mut state) = (&*self, self.0.0.state.lock());
         state.held.retain(|_, taken| taken != serial);
-        locker.send_release(&state, Release::Request(*serial));
+        locker.send_release(&mut state, Release::Request(*serial));
     }
 }
 
@@ -96,7 +112,7 @@ impl State {
     }
 
     fn is_lost(&self) -> bool {
-        self.identity.as_ref().is_some_and(|it| it.is_lost.load(Relaxed))
+        self.identity.as_ref().is_some_and(|it| it.flags.is_lost.load(Relaxed))
     }
 }
 
@@ -114,6 +130,17 @@ impl Locker {
     /// A snapshot from here on has the commits of all who held its locks before.
     pub fn floor(&self) -> Position {
         self.0.state.lock().floor
+    }
+
+    /// A snapshot from here on also has all the rows that refer to those which it has locked `FOR UPDATE`.
+    pub fn full_floor(&self) -> Position {
+        let state = self.0.state.lock();
+        state.floor.max(state.full_floor)
+    }
+
+    /// Whether its transaction has any locks.
+    pub fn is_in_transaction(&self) -> bool {
+        !self.0.state.lock().held.is_empty()
     }
 
     /// Fails if it is known to have lost its locks.
@@ -150,7 +177,7 @@ impl Locker {
     pub fn roll_back_to(&self, LockMark(serial): LockMark) {
         let mut state = self.0.state.lock();
         if state.held.extract_if(|_, taken| *taken > serial).count() > 0 {
-            self.send_release(&state, Release::After(serial));
+            self.send_release(&mut state, Release::After(serial));
         }
     }
 
@@ -159,36 +186,44 @@ impl Locker {
         let mut state = self.0.state.lock();
         state.transaction += 1;
         if !std::mem::take(&mut state.held).is_empty() {
-            self.send_release(&state, Release::After(0));
+            self.send_release(&mut state, Release::After(0));
         }
         if state.is_lost() && state.of_session.is_empty() {
             (state.identity, state.has_brief) = (None, false);
         }
     }
 
-    /// Takes [brief](Purpose::is_brief) `locks`, for this `term`. They only help, so it does without if there is no room.
-    pub async fn take_brief(&self, locks: Vec<Lock>, term: Duration, guard: &Guard) -> Result<()> {
+    /// Takes [brief](Purpose::is_brief) `locks`, for this `term`. They only help, so it does without if there is no
+    /// room. If any of `reads` is known to have changed since `snapshot`, gives a position that has the change.
+    pub async fn take_brief(
+        &self,
+        (locks, term): (Vec<Lock>, Duration),
+        (reads, snapshot): (Vec<Read>, Position),
+        guard: &Guard,
+    ) -> Result<Option<Position>> {
         self.0.state.lock().has_brief = true;
-        self.acquire(Acquire { locks, term, ..Acquire::default() }, guard).await.map(drop)
+        let request = Acquire { locks, term, reads, snapshot, ..Acquire::default() };
+        Ok(self.acquire(request, guard).await?.ok().and_then(|grant| grant.changed))
     }
 
     /// Releases those.
     pub fn release_brief(&self) {
         let mut state = self.0.state.lock();
         if std::mem::take(&mut state.has_brief) {
-            self.send_release(&state, Release::Brief);
+            self.send_release(&mut state, Release::Brief);
         }
     }
 
     /// Waits until the leader knows of its releases. Otherwise a client that has been told of one could still find
     /// the lock taken, by way of another worker.
     pub async fn flush(&self) {
-        if self.0.state.lock().identity.is_some() {
+        if std::mem::take(&mut self.0.state.lock().has_released) {
             let _ = timeout(FLUSH_PATIENCE, self.0.stream.locks().flush()).await;
         }
     }
 
-    fn send_release(&self, state: &State, which: Release) {
+    fn send_release(&self, state: &mut State, which: Release) {
+        state.has_released = true;
         if let Some(identity) = &state.identity {
             self.0.stream.locks().release((identity.owner, state.transaction), which);
         }
@@ -198,7 +233,7 @@ impl Locker {
     async fn acquire(&self, request: Acquire, guard: &Guard) -> Result<Result<Grant, Outcome>> {
         let (mut locks, on_conflict) = (request.locks.clone(), request.on_conflict);
         let is_advisory =
-            locks.first().is_some_and(|it| matches!(it.resource, Resource::Advisory(_)));
+            locks.first().is_some_and(|it| matches!(it.resource, Resource::Advisory(..)));
         let kind = if is_advisory { LockWait::Advisory } else { LockWait::TransactionId };
         let (waits, mut outcome) = (on_conflict == OnConflict::Wait, None);
         // The way to the leader and back is no wait for a lock, however short the limit on those.
@@ -219,6 +254,9 @@ impl Locker {
         let state = &mut *self.0.state.lock();
         for lock in locks.into_iter().filter(|lock| lock.purpose == Purpose::Transaction) {
             state.held.entry(lock).or_insert(state.serial);
+            if lock.strength == LockStrength::Update {
+                state.full_floor = grant.position;
+            }
         }
         state.floor = state.floor.max(grant.floor);
         Ok(Ok(grant))
@@ -264,10 +302,16 @@ impl Locker {
     }
 
     fn identify(&self, guard: &Guard) -> Identity {
-        let is_lost = Arc::<AtomicBool>::default();
-        let (owner, flag) =
-            (LockOwner { pid: guard.activity.pid(), id: self.0.stream.next_id() }, is_lost.clone());
-        Identity { owner, is_lost, on_loss: Arc::new(move || flag.store(true, Relaxed)) }
+        let owner = LockOwner { pid: guard.activity.pid(), id: self.0.stream.next_id() };
+        let (flags, guard) = (Arc::<Flags>::default(), guard.clone());
+        let own = flags.clone();
+        let on_loss = Arc::new(move || {
+            own.is_lost.store(true, Relaxed);
+            if own.has_session_locks.load(Relaxed) {
+                guard.interrupt.end(Ending::Now);
+            }
+        });
+        Identity { owner, flags, on_loss }
     }
 }
 

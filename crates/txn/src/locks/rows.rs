@@ -26,7 +26,7 @@ pub struct RowRequest<'a> {
     /// Where it ran, and the catalog there.
     pub snapshot: (Position, &'a Catalog),
     /// What else it read, and must be run again for.
-    pub reads: Vec<Read>,
+    pub reads: &'a [Read],
     /// Whether to ask about those even if no lock is missing.
     pub insists: bool,
 }
@@ -78,6 +78,11 @@ impl State {
 }
 
 impl Locker {
+    /// Whether its transaction's locks already keep what the read `lock` would.
+    pub fn keeps(&self, lock: &Lock) -> bool {
+        self.0.state.lock().covers(&Lock { purpose: Purpose::Transaction, ..*lock })
+    }
+
     /// Takes the locks of `request`, and learns whether its statement still stands.
     pub async fn lock_rows(&self, request: RowRequest<'_>, guard: &Guard) -> Result<RowsLocked> {
         let RowRequest { wanted, nowait, snapshot: (snapshot, catalog), insists, .. } = request;
@@ -88,7 +93,7 @@ impl Locker {
             if locks.is_empty() && (!insists || request.reads.is_empty()) {
                 return Ok(RowsLocked { changed: None, reads });
             }
-            let asked = abridged(reads.iter().chain(&request.reads), catalog);
+            let asked = abridged(reads.iter().chain(request.reads), catalog);
             let acquire =
                 Acquire { locks, on_conflict, snapshot, reads: asked, ..Acquire::default() };
             match self.acquire(acquire, guard).await? {
@@ -102,7 +107,7 @@ impl Locker {
 
     /// Locks the first `count` of some candidates that nobody has locked, or changed since `snapshot`. Each has
     /// `width` of `candidates`. Gives their numbers.
-    pub async fn pick(
+    pub(super) async fn pick(
         &self,
         (candidates, width): (&[KeyLock], usize),
         (count, snapshot): (usize, Position),

@@ -24,13 +24,19 @@ fn an_update_is_not_redone_on_a_row_that_the_upkeep_of_a_ranking_has_read() -> R
          LEFT JOIN (SELECT ticket, person, sum(hours) AS hours FROM work GROUP BY ticket, person) w
          ON w.ticket = t.id AND w.person = t.assignee ORDER BY hours DESC, t.id LIMIT 10",
     )?;
-    one.batch_execute(
-        "BEGIN; INSERT INTO work VALUES (2, 1, 20, 100);
-         UPDATE tickets SET edits = edits + 1 WHERE id = 1",
-    )?;
+    // A batch locks no rows. This one stops just before its commit.
+    other.batch_execute("SELECT pg_advisory_lock(1)")?;
+    let batch = "INSERT INTO work VALUES (2, 1, 20, 100);
+                 UPDATE tickets SET edits = edits + 1 WHERE id = 1; SELECT pg_advisory_xact_lock(1)";
+    let batch = thread::spawn(move || codes(&mut one, batch));
+    wait_for("the batch to wait", || {
+        ensure!(rows(&mut other, "SELECT count(*) FROM pg_locks WHERE NOT granted")? == "1");
+        Ok(())
+    })?;
     other.batch_execute("UPDATE tickets SET assignee = 20 WHERE id = 1")?;
-    let expected = if codes(&mut one, "COMMIT") == "ok" { "1,101" } else { "1,1" };
-    assert_eq!(rows(&mut other, "SELECT * FROM busiest")?, expected);
+    other.batch_execute("SELECT pg_advisory_unlock(1); SET weir.consistency = strict")?;
+    assert_eq!(batch.join().unwrap(), "ok");
+    assert_eq!(rows(&mut other, "SELECT * FROM busiest")?, "1,101");
     Ok(())
 }
 
@@ -63,7 +69,7 @@ fn nor_on_a_parent_that_has_lost_the_key_which_that_check_found_in_it() -> Resul
         client.batch_execute("SET weir.consistency = strict")?;
     }
     load(&mut one, 20_000)?;
-    for (rival, code, expected) in [("n = 5", "57014", "1,6,1"), ("u = 2", "23503", "2,1,1")] {
+    for (rival, code, expected) in [("n = 5", "57014", "1,5,1"), ("u = 2", "23503", "2,1,1")] {
         other.batch_execute(
             "DROP TABLE IF EXISTS parent, child, notes;
              CREATE TABLE parent (id int PRIMARY KEY, u int UNIQUE, n int);
@@ -80,8 +86,10 @@ fn nor_on_a_parent_that_has_lost_the_key_which_that_check_found_in_it() -> Resul
         // The new default makes the block move on, so that its commit meets only the rival.
         other.batch_execute("ALTER TABLE notes ALTER id SET DEFAULT 2")?;
         assert_eq!(rows(&mut one, "INSERT INTO notes DEFAULT VALUES RETURNING id")?, "2");
+        let hurried = format!("SET LOCAL lock_timeout = 10; UPDATE parent SET {rival}");
+        assert_eq!(codes(&mut other, &hurried), "55P03");
+        assert_eq!(codes(&mut one, "COMMIT"), "ok", "before {rival}");
         other.batch_execute(&format!("UPDATE parent SET {rival}"))?;
-        assert_eq!(codes(&mut one, "COMMIT"), "ok", "after {rival}");
         let state = "SELECT u, n, (SELECT count(*) FROM child) FROM parent";
         assert_eq!(rows(&mut one, state)?, expected);
         token.cancel_query(NoTls)?;

@@ -246,7 +246,7 @@ fn a_transaction_whose_worker_has_lost_its_lease_is_refused() -> Result<()> {
     let mut writers = Vec::new();
     for (work, ..) in cases {
         let writer = writers.push_mut(connect(&cluster, 0)?);
-        writer.batch_execute(&format!("BEGIN; {work}; INSERT INTO log DEFAULT VALUES"))?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
     }
     let mut loader = connect(&cluster, 0)?;
     loader.batch_execute("SET weir.copy = 'staged'; BEGIN; TABLE v")?;
@@ -257,7 +257,7 @@ fn a_transaction_whose_worker_has_lost_its_lease_is_refused() -> Result<()> {
     migrated?;
     cluster.wait_healthy()?;
     for (writer, (work, _, outcome)) in writers.iter_mut().zip(cases) {
-        assert_eq!(codes(writer, "COMMIT"), outcome, "{work}");
+        assert_eq!(codes(writer, "INSERT INTO log DEFAULT VALUES; COMMIT"), outcome, "{work}");
     }
     let mut copy = loader.copy_in("COPY counter FROM STDIN")?;
     writeln!(copy, "10\t0")?;

@@ -71,15 +71,18 @@ fn what_a_transaction_takes_along_still_meets_the_writes_of_others() -> Result<(
     let add = "UPDATE archive SET total = total + 1 WHERE id = 1";
     let undone = "ALTER TABLE archive ADD CONSTRAINT k CHECK (total < 2)";
     for (before, after, outcome, total) in [
-        (&*format!("{add}; SAVEPOINT s"), &*format!("ROLLBACK TO s; {INSERT}"), "ok", "3"),
-        (&format!("SAVEPOINT s; {add}"), &format!("ROLLBACK TO s; {INSERT}"), "ok", "2"),
-        (&format!("{add}; SAVEPOINT s; {add}"), &format!("ROLLBACK TO s; {INSERT}"), "40001", "2"),
+        (&*format!("{add}; SAVEPOINT s"), &*format!("ROLLBACK TO s; {INSERT}"), "ok", "2"),
+        (&format!("SAVEPOINT s; {add}"), &format!("ROLLBACK TO s; {INSERT}"), "ok", "1"),
+        (&format!("{add}; SAVEPOINT s; {add}"), &format!("ROLLBACK TO s; {INSERT}"), "ok", "2"),
         ("DECLARE c CURSOR FOR TABLE archive", "FETCH c", "40001", "2"),
         (undone, "ALTER TABLE archive DROP CONSTRAINT k", "40001", "2"),
     ] {
         admin.batch_execute(&format!("{ORDERS}; INSERT INTO archive VALUES (1, 1)"))?;
         writer.batch_execute(&format!("BEGIN; {before}"))?;
-        NEW_TABLE.iter().chain([&add]).try_for_each(|step| admin.batch_execute(step))?;
+        NEW_TABLE.iter().try_for_each(|step| admin.batch_execute(step))?;
+        // A row that it has written is locked, and one that it has only read is not.
+        let rival = admin.batch_execute(&format!("SET LOCAL lock_timeout = 10; {add}"));
+        assert_eq!(code(rival), if before.contains(add) { "55P03" } else { "ok" }, "{before}");
         let rest = format!("{INSERT}; {after}; COMMIT");
         assert_eq!(code(writer.batch_execute(&rest)), outcome, "{before}");
         writer.batch_execute("ROLLBACK")?;

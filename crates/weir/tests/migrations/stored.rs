@@ -526,8 +526,9 @@ fn a_dropped_join_makes_rivals_only_of_the_writers_beneath_the_key_that_was_read
         client.batch_execute(&format!("BEGIN; SELECT * FROM {name} WHERE {read}"))?;
         let dropping = Migrating::start(&cluster, &[&format!("DROP MATERIALIZED VIEW {name}")])?;
         admin.batch_execute(rival)?;
-        client.batch_execute(write)?;
-        assert_eq!(code(client.batch_execute("COMMIT")), outcome, "{name}, then {rival}");
+        let end = client.batch_execute(&format!("{write}; COMMIT"));
+        assert_eq!(code(end), outcome, "{name}, then {rival}");
+        client.batch_execute("ROLLBACK")?;
         assert_eq!(dropping.end(), "ok");
     }
     Ok(())

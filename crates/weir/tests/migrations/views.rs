@@ -169,7 +169,7 @@ fn replacements_that_follow_each_other_do_not_starve_a_batch() -> Result<()> {
         admin.batch_execute(&format!("{REPLACE} WHERE n < {n}"))?;
     }
     assert_eq!(written.join().unwrap(), "ok");
-    // Precedence comes after eight losses, and is of no use to one that is stopped at a gate.
+    // Read locks come after eight losses, and are of no use to one that is stopped at a gate.
     let runs = number(&mut admin, "SELECT id::int8 FROM t")?;
     assert!(runs <= 8, "it ran {runs} times");
     Ok(())

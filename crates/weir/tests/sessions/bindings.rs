@@ -252,13 +252,13 @@ fn a_replay_repeats_no_portal_before_a_commit_and_keeps_to_a_limit_of_rows() {
     let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();
     let limited = [parse("", "UPDATE t SET n = 0 RETURNING id"), bind("", "", &[], 0)].concat();
     let mut conflict = |change: &str, rest: Frame| {
-        client.step(run("UPDATE t SET n = n * 2 WHERE id = 1 RETURNING id"));
+        client.step(run("UPDATE t SET n = 0 WHERE n < 0"));
         rival.must(&format!("UPDATE t SET n = n + 1; {change}"));
         client.exchange(&[rest, sync()], 1)
     };
     let reply = conflict("", [open, execute("p", 0), execute("p", 0), run("COMMIT")].concat());
     let is_whole = reply.contains("(1); (2); SELECT 2; SELECT 0") || !reply.contains('(');
-    assert!(is_whole && reply.ends_with("ERROR 57P03; ready I"), "{reply}");
+    assert!(is_whole && reply.ends_with("ERROR 40001; ready I"), "{reply}");
 
     let reply = conflict("INSERT INTO t VALUES (3), (4)", [limited, execute("", 3)].concat());
     assert!(reply.matches('(').count() == 3 && reply.ends_with("); s; ready I"), "{reply}");
@@ -422,16 +422,17 @@ fn the_time_between_two_messages_is_no_part_of_a_statements_timeout() {
 }
 
 #[test]
-fn a_transaction_says_that_it_is_serializable_whatever_it_asked_for() {
+fn a_transaction_says_which_level_it_has_been_given() {
     let (_cluster, _, mut client) = start();
-    for begin in [
-        "BEGIN ISOLATION LEVEL READ COMMITTED",
-        "BEGIN; SET transaction_isolation = 'repeatable read'",
-        "SET default_transaction_isolation = 'read uncommitted'",
+    for (begin, given) in [
+        ("BEGIN", "(serializable)"),
+        ("BEGIN ISOLATION LEVEL READ COMMITTED", "(read committed)"),
+        ("BEGIN; SET transaction_isolation = 'repeatable read'", "(serializable)"),
+        ("SET default_transaction_isolation = 'read uncommitted'", "(read committed)"),
     ] {
         client.must(begin);
         let level = client.ask("SHOW transaction_isolation");
-        assert!(level.starts_with("(serializable)"), "{begin}: {level}");
+        assert!(level.starts_with(given), "{begin}: {level}");
         client.must("ROLLBACK");
     }
 }

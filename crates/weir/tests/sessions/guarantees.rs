@@ -66,18 +66,21 @@ fn a_batch_that_conflicts_is_run_again_unseen() {
 }
 
 #[test]
-fn a_batch_with_a_copy_is_run_again_and_none_is_ever_told_40001() {
+fn a_batch_with_a_copy_is_run_again_or_keeps_its_rivals_waiting() {
     let (_cluster, mut a, mut b) = counters();
     let increment = "UPDATE counters SET n = n + 1 WHERE id = 1";
-    a.begin_copy(&format!("PREPARE one AS SELECT 1; {increment}; COPY counters FROM STDIN"));
+    let read = "SELECT id FROM counters WHERE id = 1";
+    a.begin_copy(&format!("PREPARE one AS SELECT 1; {read}; COPY counters FROM STDIN"));
     b.must(increment);
     assert_eq!(a.end_copy("4\t10\n"), "COPY 1; ready I");
 
     // The client has seen a value that a second run would not give.
     a.begin_copy(&format!("{increment} RETURNING n; COPY counters FROM STDIN"));
-    b.must(increment);
-    assert_eq!(a.end_copy("5\t100\n"), "COPY 1; ERROR 57P03; ready I");
-    assert_eq!(b.ask("SELECT n FROM total"), "(13); SELECT 1; ready I");
+    assert_eq!(b.ask("TABLE counters FOR SHARE NOWAIT"), "ERROR 55P03; ready I");
+    b.send(&[query(increment)]);
+    assert_eq!(a.end_copy("5\t100\n"), "COPY 1; ready I");
+    assert_eq!(b.receive(1), "UPDATE 1; ready I");
+    assert_eq!(b.ask("SELECT n FROM total"), "(113); SELECT 1; ready I");
 }
 
 #[test]

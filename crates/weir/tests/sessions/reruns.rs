@@ -1,14 +1,11 @@
 //! A batch that conflicts succeeds, unless its client has been sent a reply that is no longer true.
 
 use std::thread;
-use std::time::{Duration, Instant};
 
 use crate::client::*;
 use crate::guarantees::counters;
 
 const INCREMENT: &str = "UPDATE counters SET n = n + 1 WHERE id = 1";
-/// How long a batch may keep its rows.
-const RESERVED: Duration = Duration::from_secs(1);
 
 /// Opens a batch and takes its snapshot, with a reply that no rival changes.
 fn open_batch(client: &mut Client) {
@@ -95,27 +92,15 @@ fn a_batch_keeps_the_keys_and_the_time_that_its_client_has_been_told() {
 }
 
 #[test]
-fn a_batch_that_has_written_keeps_its_rows_for_a_moment_after_a_flush() {
+fn a_batch_that_has_written_keeps_its_rows_after_a_flush() {
     let (_cluster, mut a, mut b) = counters();
     open_batch(&mut a);
     b.must(INCREMENT);
-    let began = Instant::now();
-    let reply = a.step(run(&format!("{INCREMENT} RETURNING n")));
-    let end = thread::scope(|scope| {
-        scope.spawn(|| b.must(INCREMENT));
-        thread::sleep(RESERVED / 10);
-        a.exchange(&[sync()], 1)
-    });
-    // On a slow machine the moment may pass.
-    let total = if end == "ready I" {
-        assert!(reply.contains("(2)") || began.elapsed() >= RESERVED, "{reply}");
-        3
-    } else {
-        assert!(end == "ERROR 57P03; ready I" && began.elapsed() >= RESERVED, "{end}");
-        2
-    };
-    let read = "SELECT n FROM counters WHERE id = 1 FOR UPDATE";
-    assert_eq!(b.ask(read), format!("({total}); SELECT 1; ready I"));
+    assert_eq!(a.step(run(&format!("{INCREMENT} RETURNING n"))), "1; 2; (2); UPDATE 1");
+    assert_eq!(b.ask("TABLE counters FOR SHARE NOWAIT"), "ERROR 55P03; ready I");
+    b.send(&[query(&format!("{INCREMENT} RETURNING n"))]);
+    assert_eq!(a.exchange(&[sync()], 1), "ready I");
+    assert!(b.receive(1).ends_with("(3); UPDATE 1; ready I"));
 }
 
 #[test]
@@ -173,7 +158,7 @@ fn a_portal_that_was_fetched_in_parts_is_not_run_once_for_each() {
     b.must(INCREMENT);
     let write = [parse("", "UPDATE counters SET n = n + 10 RETURNING id"), bind("p", "", &[], 0)];
     let reply = a.exchange(&[write.concat(), execute("p", 1), execute("p", 0), sync()], 1);
-    assert!(reply.ends_with("ERROR 57P03; ready I"), "{reply}");
+    assert!(reply.ends_with("ERROR 40001; ready I"), "{reply}");
     assert_eq!(b.ask("SELECT sum(n) FROM counters"), "(1); SELECT 1; ready I");
 }
 
@@ -181,13 +166,10 @@ fn a_portal_that_was_fetched_in_parts_is_not_run_once_for_each() {
 fn what_rival_batches_are_told_at_a_flush_is_what_commits() {
     let (cluster, mut a, _) = counters();
     let count = |mut client: Client| {
-        let told = (0..25).filter_map(|_| {
-            let began = Instant::now();
+        let told = (0..25).map(|_| {
             let reply = client.step(run(&format!("{INCREMENT} RETURNING n")));
-            let end = client.exchange(&[sync()], 1);
-            assert!(end == "ready I" || began.elapsed() >= RESERVED, "{reply}; {end}");
-            let number = reply.split(['(', ')']).nth(1).filter(|_| end == "ready I")?;
-            Some(number.parse::<usize>().unwrap())
+            assert_eq!(client.exchange(&[sync()], 1), "ready I", "{reply}");
+            reply.split(['(', ')']).nth(1).unwrap().parse::<usize>().unwrap()
         });
         Vec::from_iter(told)
     };
@@ -230,7 +212,7 @@ fn a_client_is_told_of_a_prepare_that_has_taken_effect_though_another_run_fails_
     let divide =
         run("UPDATE counters SET n = (SELECT 1 / (1 - n) FROM counters WHERE id = 1) WHERE id = 2");
     let reply = a.exchange(&[divide, run("PREPARE kept AS SELECT 1"), sync()], 1);
-    assert_eq!(reply, "1; 2; UPDATE 1; 1; 2; PREPARE; ERROR 57P03; ready I");
+    assert_eq!(reply, "1; 2; UPDATE 1; 1; 2; PREPARE; ERROR 40001; ready I");
     a.must("EXECUTE kept");
 }
 

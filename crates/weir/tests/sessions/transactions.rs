@@ -29,7 +29,7 @@ fn the_reads_before_a_batchs_first_write_are_checked_with_it() {
         a.step(run(read));
         b.must(INCREMENT);
         let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
-        assert!(end.ends_with("ERROR 57P03; ready I"), "{read}: {end}");
+        assert!(end.ends_with("ERROR 40001; ready I"), "{read}: {end}");
         // The client may try again, and a write that changes no reply costs it nothing.
         a.step(run(read));
         b.must("UPDATE counters SET n = n WHERE id = 1");
@@ -44,7 +44,7 @@ fn the_reads_before_a_batchs_first_write_are_checked_with_it() {
     }
     b.must(INCREMENT);
     let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
-    assert!(end.ends_with("ERROR 57P03; ready I"), "{end}");
+    assert!(end.ends_with("ERROR 40001; ready I"), "{end}");
 }
 
 /// Drivers send each statement of a pipeline as it is made, and no Flush.
@@ -71,9 +71,23 @@ fn a_batch_that_comes_in_pieces_is_run_again_unless_it_asked_for_its_replies() {
     // One that was sent whole never gets 40001, whatever the batch before it did.
     a.step(run(READS[0]));
     a.exchange(&[sync()], 1);
-    a.begin_copy(&format!("{INCREMENT} RETURNING n; COPY counters FROM STDIN"));
-    b.must(INCREMENT);
-    assert_eq!(a.end_copy("5\t100\n"), "COPY 1; ERROR 57P03; ready I");
+    let in_parts = [parse("", "UPDATE counters SET n = 9 RETURNING id"), bind("p", "", &[], 0)];
+    let end = lose(&mut a, &mut b, &[in_parts.concat(), execute("p", 1), execute("p", 0)]);
+    assert!(end.ends_with("ERROR 57P03; ready I"), "{end}");
+}
+
+/// Sends a whole batch of these `statements`, and has `rival` increment counter 1 just before it commits.
+fn lose(client: &mut Client, rival: &mut Client, statements: &[Frame]) -> String {
+    rival.must("SELECT pg_advisory_lock(1)");
+    client.send(&[statements.concat(), run("SELECT pg_advisory_xact_lock(1)"), sync()]);
+    wait_for("the batch to wait", || {
+        anyhow::ensure!(rows(&rival.ask("SELECT 1 FROM pg_locks WHERE NOT granted")) == ["(1)"]);
+        Ok(())
+    })
+    .unwrap();
+    rival.must(INCREMENT);
+    rival.must("SELECT pg_advisory_unlock(1)");
+    client.receive(1)
 }
 
 #[test]
@@ -295,12 +309,14 @@ fn a_statement_that_is_run_again_sees_no_value_that_it_drew_itself() {
     let (cluster, mut a, mut b) = counters();
     a.must("CREATE SEQUENCE s");
     a.must("SELECT nextval('s')");
-    a.begin_copy(&format!(
-        "INSERT INTO counters VALUES (4, currval('s')); INSERT INTO counters VALUES (5, nextval('s'));
-         {INCREMENT}; SELECT 1 FROM counters WHERE id = 1; COPY counters FROM STDIN"
-    ));
-    b.must(INCREMENT);
-    assert_eq!(a.end_copy(""), "COPY 0; ready I");
+    let batch = [
+        "INSERT INTO counters VALUES (4, currval('s'))",
+        "INSERT INTO counters VALUES (5, nextval('s'))",
+        INCREMENT,
+        "SELECT 1 FROM counters WHERE id = 1",
+    ];
+    let end = lose(&mut a, &mut b, &batch.map(run));
+    assert!(end.ends_with("SELECT 1; ready I"), "{end}");
     assert_eq!(rows(&a.ask("SELECT n FROM counters WHERE id = 4")), ["(1)"]);
 
     // Lone writes, which keep losing to each other.
@@ -322,18 +338,21 @@ fn an_execute_is_run_again_only_if_it_would_do_the_same() {
     a.must("CREATE SEQUENCE s");
     let close = frame(b'C', &[b"Sp\0"]);
     let replace = [close.clone(), parse("p", "DELETE FROM counters WHERE id = 3")].concat();
-    for (text, afterwards) in [
-        ("SELECT setval('s', 5)", Vec::new()),
-        ("DEALLOCATE p", Vec::new()),
-        ("DELETE FROM counters WHERE id = 2", replace),
-    ] {
+    for (text, afterwards) in
+        [("DEALLOCATE p", Vec::new()), ("DELETE FROM counters WHERE id = 2", replace)]
+    {
         a.exchange(&[close.clone(), parse("p", text), sync()], 1);
-        a.step(run("EXECUTE p"));
-        a.step([afterwards, run("UPDATE counters SET n = 0 WHERE id = 1 RETURNING id")].concat());
-        b.must(INCREMENT);
-        assert_eq!(a.exchange(&[sync()], 1), "ERROR 57P03; ready I", "{text}");
+        let write = run("UPDATE counters SET n = -1 WHERE id = 1 RETURNING id");
+        let end = lose(&mut a, &mut b, &[run("EXECUTE p"), afterwards, write]);
+        assert!(end.ends_with("ERROR 57P03; ready I"), "{text}: {end}");
     }
     assert_eq!(rows(&a.ask("SELECT count(*) FROM counters")), ["(3)"]);
+
+    // After `setval` it locks what it writes, so only a read can lose.
+    a.exchange(&[close, parse("p", "SELECT setval('s', 5)"), sync()], 1);
+    let write = run("UPDATE counters SET n = (SELECT n FROM counters WHERE id = 1) WHERE id = 2");
+    let end = lose(&mut a, &mut b, &[run("EXECUTE p"), write]);
+    assert!(end.ends_with("ERROR 40001; ready I"), "{end}");
 }
 
 #[test]

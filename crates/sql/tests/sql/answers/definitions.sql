@@ -50,7 +50,6 @@ CREATE SEQUENCE twice START 1 START 2;
 SELECT id FROM members FOR UPDATE OF nonesuch;
 SELECT id FROM members m FOR UPDATE OF members;
 SELECT id FROM members FOR UPDATE OF public.members;
-SELECT m.id FROM members m JOIN rates USING (id) FOR UPDATE OF m, rates;
 INSERT INTO members (id) VALUES (5) ON CONFLICT (id DESC) DO NOTHING;
 VACUUM (NONSENSE) members;
 ANALYZE (FULL) members;

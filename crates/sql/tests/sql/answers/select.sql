@@ -36,7 +36,6 @@ SELECT id FROM users ORDER BY id OFFSET 3;
 SELECT karma FROM users ORDER BY karma DESC NULLS LAST FETCH FIRST 1 ROW WITH TIES;
 SELECT name FROM (SELECT * FROM users ORDER BY id DESC LIMIT 3) latest WHERE id <> 3;
 SELECT name FROM (SELECT name FROM users ORDER BY id DESC) latest LIMIT 1;
-SELECT id FROM users WHERE id = 1 FOR UPDATE;
 SELECT DISTINCT karma FROM users;
 SELECT DISTINCT karma, 'x' FROM users ORDER BY karma DESC LIMIT 2;
 SELECT DISTINCT ON (author) author, id FROM stories ORDER BY author, score DESC, id;

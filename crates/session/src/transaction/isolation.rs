@@ -1,0 +1,87 @@
+//! The two levels of isolation.
+//!
+//! `READ COMMITTED` is the same machinery as `SERIALIZABLE`, with fewer reads. Its queries record none, and a write
+//! keeps only those that its [locks](super::row_locks) stand for, each with its position. So nothing stops it from
+//! being [refreshed](super::refresh) before each statement.
+
+use weir_sql::Isolation;
+use weir_txn::workspace::Workspace;
+use weir_types::{Error, Position, Result, SqlState};
+
+use super::Transaction;
+use crate::Session;
+use crate::settings::DEFAULT_ISOLATION;
+
+impl Session {
+    /// The level of a transaction that names none.
+    pub(crate) fn default_isolation(&self) -> Isolation {
+        let own = self.settings.current.assigned(DEFAULT_ISOLATION).and_then(Isolation::from_name);
+        own.unwrap_or_else(|| match self.worker.stream().head().state.settings.is_read_committed {
+            true => Isolation::ReadCommitted,
+            false => Isolation::Serializable,
+        })
+    }
+
+    /// The level that the open transaction has, or that the next statement would.
+    pub(crate) fn isolation(&self) -> Isolation {
+        let open = self.transaction.as_ref();
+        open.map_or_else(|| self.default_isolation().given(), |open| open.isolation)
+    }
+
+    pub(crate) fn is_read_committed(&self) -> bool {
+        self.isolation() == Isolation::ReadCommitted
+    }
+
+    /// The workspace, ready for a statement to be run on it.
+    pub(super) fn begin_statement(&mut self) -> &mut Workspace {
+        let snapshot = self.data().workspace.step().position;
+        let (locks, records_queries) = (self.statement_locks(snapshot), !self.is_read_committed());
+        let workspace = &mut self.data().workspace;
+        workspace.transaction.lock_by(locks);
+        workspace.transaction.record_queries(records_queries);
+        workspace
+    }
+
+    /// The earliest snapshot that has all which its locks have waited for.
+    pub(super) fn floor_of_locks(&self) -> Position {
+        // No commit will check the rows that refer to those which it has locked, so it must miss none.
+        if self.is_read_committed() {
+            self.locks.locker.full_floor()
+        } else {
+            self.locks.locker.floor()
+        }
+    }
+
+    /// Moves the snapshot on for the next statement, as far as its level asks and its reads allow.
+    pub(super) async fn renew_snapshot(&mut self) -> Result<()> {
+        let (floor, guard) = (self.floor_of_locks(), self.guard.clone());
+        if self.is_read_committed() {
+            let latest = guard.run(self.worker.stream().latest()).await?;
+            let step = guard.run(self.worker.reach(latest.max(floor))).await?;
+            self.data().workspace.show_latest_schema();
+            self.refresh(step).await?;
+            self.data().may_be_stale = false;
+        } else if floor > self.data().workspace.step().position.max(self.data().floor_tried) {
+            self.data().floor_tried = floor;
+            self.try_refresh(guard.run(self.worker.reach(floor)).await?).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Transaction {
+    pub(crate) fn set_isolation(&mut self, level: Isolation) -> Result<()> {
+        let refuse = |message| Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        if level.given() == self.isolation {
+            return Ok(());
+        } else if self.data.is_some() || self.has_queried {
+            return refuse("SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        } else if !self.savepoints.is_empty() {
+            return refuse(
+                "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction",
+            );
+        }
+        self.isolation = level.given();
+        Ok(())
+    }
+}

@@ -1,0 +1,273 @@
+//! A statement that writes or says `FOR UPDATE` runs first, and then locks its rows and keys.
+//!
+//! The grant says whether they have changed since its snapshot. If so, the statement is undone, the transaction is
+//! [refreshed](super::refresh), and the statement is run again, with its locks still held. So only the reads of earlier
+//! statements can fail it.
+//!
+//! A batch whose client has seen nothing can be run again as a whole. So it takes no lock for its writes, until its
+//! client asks for their replies or it has lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+use weir_exec::{Savepoint, WantedLocks};
+use weir_plan::{Read, WaitPolicy};
+use weir_txn::contention::{MAX_IDLE, are_wide};
+use weir_txn::locks::{RowRequest, RowsLocked};
+use weir_txn::outcome::{Outcome, Secured};
+use weir_txn::statement::{Binding, Prepared};
+use weir_types::{Position, Result, SqlState};
+
+use super::{depends_on_rows, expired};
+use crate::{Input, Session};
+
+/// After so many runs, a serializable statement that reads much locks that too. After so many more it stops asking
+/// whether that has changed, and leaves it to the commit.
+const RUNS_BEFORE_READ_LOCKS: u32 = 2;
+const RUNS_WITH_READ_LOCKS: u32 = 2;
+/// A statement that waits for longer than this gives up its place among those that are running, which the
+/// lock's holder may need.
+const SHORT_WAIT: Duration = Duration::from_millis(100);
+
+impl Session {
+    /// Runs a write in the open transaction. It `is_fresh` if that has only just taken its snapshot.
+    pub(super) async fn run_bound_write(
+        &mut self,
+        (statement, mut binding): (&Prepared, Arc<Binding>),
+        input: &Input,
+        is_fresh: bool,
+    ) -> Result<Outcome> {
+        let (guard, now) = (self.guard.clone(), self.now());
+        let is_fresh = is_fresh && !self.data().may_be_stale;
+        if binding.statement.writes() {
+            guard.run(self.data().account_for_view_reads(now)).await.map_err(expired)?;
+            self.data().writes += 1;
+        }
+        if !self.locks_its_writes() && binding.statement.locking_queries().next().is_none() {
+            self.data().has_unlocked_writes = true;
+            let result = self.run_once(&binding, input).await;
+            return self.confirm(result).await;
+        }
+        Box::pin(self.lock_earlier_writes()).await?;
+        let mut targets = binding.statement.locking_queries().flat_map(|query| &query.targets);
+        let skips = targets.any(|target| target.wait == WaitPolicy::Skip);
+        drop(targets);
+        // It would pass over the rows that have changed since its snapshot, though they are free.
+        if skips && !is_fresh && self.try_refresh(guard.run(self.worker.latest()).await?).await? {
+            binding = self.admit(statement, Some(input)).await?;
+        }
+        Box::pin(self.run_and_lock((statement, binding), input, is_fresh)).await
+    }
+
+    fn locks_its_writes(&self) -> bool {
+        self.in_block() || self.is_read_committed() || self.locks.is_batch_locking
+    }
+
+    async fn run_once(&mut self, binding: &Binding, input: &Input) -> Result<Outcome> {
+        let (guard, now) = (self.guard.clone(), self.now());
+        let (mut turn, began) = (self.grant.turn_to_write(), Instant::now());
+        let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
+        let workspace = self.begin_statement();
+        let write = async {
+            loop {
+                last_values.restore(&saved);
+                match workspace.write(binding, input, now).await {
+                    Err(error) => Box::pin(turn.wait_after(error)).await?,
+                    done => return done,
+                }
+            }
+        };
+        let result = guard.run(write).await;
+        self.note_work(began);
+        result
+    }
+
+    async fn run_and_lock(
+        &mut self,
+        (statement, mut binding): (&Prepared, Arc<Binding>),
+        input: &Input,
+        is_fresh: bool,
+    ) -> Result<Outcome> {
+        let (values, advisory) = (self.last_values.save(), self.locks.locker.session_locks());
+        let is_serializable = !self.is_read_committed();
+        // A batch is run again if its commit loses, but the client of any other transaction may not do that.
+        let most_checked =
+            if self.in_block() { RUNS_BEFORE_READ_LOCKS + RUNS_WITH_READ_LOCKS } else { 1 };
+        for runs in 1.. {
+            let transaction = &mut self.data().workspace.transaction;
+            let (start, trial, began) =
+                (transaction.savepoint(), transaction.begin_trial(), Instant::now());
+            let result = self.run_once(&binding, input).await;
+            let (run, transaction) = (began.elapsed(), &mut self.data().workspace.transaction);
+            if result.as_ref().is_err_and(|error| !depends_on_rows(error)) {
+                transaction.undo(trial);
+                return result.map_err(expired);
+            }
+            let (wanted, reads) =
+                (transaction.take_wanted_locks(&start).await, transaction.reads());
+            let is_checked = !is_serializable || runs <= most_checked;
+            let insists = is_serializable
+                && match runs {
+                    1 => !is_fresh && wanted.waiting.is_empty(),
+                    _ => are_wide(&reads),
+                };
+            let checked = if is_checked { &reads[..] } else { &[] };
+            let changed = match self.lock_wanted(&wanted, checked, insists).await {
+                Ok(RowsLocked { changed: None, reads: of_locks }) => {
+                    let workspace = &mut self.data().workspace;
+                    workspace.transaction.keep(trial, is_serializable);
+                    if is_serializable && is_fresh {
+                        // Any error was true at a moment during the statement.
+                        return result;
+                    } else if is_serializable {
+                        return self.confirm(result).await;
+                    }
+                    let outcome = result?;
+                    return workspace.rely_on_locks(of_locks, &reads).map(|()| outcome);
+                }
+                Ok(RowsLocked { changed: Some(at), .. }) => Ok(at),
+                Err(error) => Err(error),
+            };
+            drop((result, wanted));
+            self.data().workspace.transaction.undo(trial);
+            let changed = changed?;
+            self.last_values.restore(&values);
+            self.locks.locker.rewind(&advisory);
+            self.worker.metrics().statements_repeated.inc();
+            if is_serializable && is_checked && runs >= RUNS_BEFORE_READ_LOCKS && are_wide(&reads) {
+                let to_log = (self.worker.stream(), &self.guard);
+                self.locks.contention.lock_reads((&reads, false), run, to_log).await?;
+            }
+            self.refresh_to(changed).await?;
+            binding = self.admit(statement, Some(input)).await?;
+        }
+        unreachable!("the runs have no end")
+    }
+
+    /// Takes the `wanted` locks, and learns whether their rows or those of `reads` have changed.
+    async fn lock_wanted(
+        &mut self,
+        wanted: &WantedLocks,
+        reads: &[Read],
+        insists: bool,
+    ) -> Result<RowsLocked> {
+        let (locker, guard) = (self.locks.locker.clone(), self.guard.clone());
+        let step = self.data().workspace.step().clone();
+        let snapshot = (step.position, &*step.state.catalog);
+        let lock = async {
+            let first = RowRequest {
+                wanted: &wanted.nowait,
+                nowait: true,
+                snapshot,
+                reads,
+                insists: false,
+            };
+            let first = locker.lock_rows(first, &guard).await?;
+            if first.changed.is_some() {
+                return Ok(first);
+            }
+            let rest =
+                RowRequest { wanted: &wanted.waiting, nowait: false, snapshot, reads, insists };
+            let mut all = locker.lock_rows(rest, &guard).await?;
+            all.reads.extend(first.reads);
+            Ok(all)
+        };
+        self.wait_for_lock(lock).await
+    }
+
+    /// Awaits a request that may wait for another transaction.
+    pub(crate) async fn wait_for_lock<T>(&mut self, request: impl Future<Output = T>) -> T {
+        let mut request = std::pin::pin!(request);
+        if let Ok(outcome) = timeout(SHORT_WAIT, &mut request).await {
+            return outcome;
+        }
+        self.running = None;
+        request.await
+    }
+
+    /// Locks what a batch has written so far without locks. Fails with `40001` if it must be run again for that.
+    pub(super) async fn lock_earlier_writes(&mut self) -> Result<()> {
+        let data = self.data();
+        if !data.has_unlocked_writes {
+            return Ok(());
+        }
+        let origin: Savepoint = data.origin.clone();
+        let wanted = data.workspace.transaction.take_wanted_locks(&origin).await;
+        if let Some(changed) = self.lock_wanted(&wanted, &[], false).await?.changed {
+            self.refresh_to(changed).await?;
+        }
+        self.data().has_unlocked_writes = false;
+        Ok(())
+    }
+
+    /// To be called before the client of a batch is sent its replies so far, which no later run could replace. The
+    /// batch locks what it has written, and for a moment the rows that it has looked up and may yet write. That
+    /// moment lasts `until` a time that the first call sets. Fails, and stays open, if they have changed already.
+    pub async fn lock_before_reply(&mut self, until: &mut Option<Instant>) -> Result<()> {
+        if self.is_read_committed() {
+            self.promote_batch();
+            return Ok(());
+        }
+        self.locks.is_interactive = true;
+        let Some(transaction) = self.executor().or(self.batch_executor()) else { return Ok(()) };
+        let (reads, until) = (transaction.reads(), *until.get_or_insert(Instant::now() + MAX_IDLE));
+        let [mut locks, _] = self.locks.contention.read_locks(&reads, true, transaction.catalog());
+        if until <= Instant::now()
+            || (are_wide(&reads) && !transaction.has_writes())
+            || self.is_read_only()
+        {
+            locks.clear();
+        }
+        if self.executor().is_some() {
+            self.lock_earlier_writes().await?;
+        }
+        // Another run of all of it would have to let go of those.
+        self.locks.is_batch_locking |= self.locks.locker.is_in_transaction();
+        let (locker, guard) = (self.locks.locker.clone(), self.guard.clone());
+        locks.retain(|lock| !locker.keeps(lock));
+        if locks.is_empty() {
+            return Ok(());
+        }
+        self.promote_batch();
+        let snapshot = self.data().workspace.step().position;
+        let (locks, term) = (locks.into_iter().collect(), until - Instant::now());
+        match locker.take_brief((locks, term), (reads, snapshot), &guard).await? {
+            Some(changed) => self.refresh_to(changed).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Runs an autocommit statement as a transaction that locks its rows, until it commits.
+    pub(crate) async fn write_with_locks(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+    ) -> Result<Outcome> {
+        let (values, advisory) = (self.last_values.save(), self.locks.locker.session_locks());
+        loop {
+            self.open_implicit();
+            self.locks.is_batch_locking = true;
+            let run = async {
+                let outcome = self.write_in_transaction(statement, input).await?;
+                let outcome =
+                    Secured::new(outcome, statement.columns().unwrap_or_default(), self.budget())?;
+                self.commit().await.map(|()| outcome.into_outcome())
+            };
+            match run.await {
+                Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => self.roll_back(),
+                result => return result,
+            }
+            self.last_values.restore(&values);
+            self.locks.locker.rewind(&advisory);
+            self.guard.check().and(self.locks.contention.check_hope())?;
+            self.locks.locker.check_held()?;
+        }
+    }
+
+    /// Refreshes the transaction to a snapshot that has the write at `changed`.
+    async fn refresh_to(&mut self, changed: Position) -> Result<()> {
+        let step = self.guard.run(self.worker.reach(changed.max(self.floor_of_locks()))).await?;
+        self.refresh(step).await
+    }
+}

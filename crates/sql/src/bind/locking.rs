@@ -1,0 +1,223 @@
+//! `FOR UPDATE` and the like.
+//!
+//! A `SELECT` that locks rows becomes a [step](super::chain) of its statement, so it runs once however often it is
+//! named. The primary keys of its tables go along as further columns.
+
+use pg_query::protobuf::{
+    LimitOption, LockClauseStrength, LockWaitPolicy, LockingClause, RangeVar, SelectStmt,
+};
+use pg_query::{Node, NodeEnum};
+use weir_expr::Expr;
+use weir_plan::{
+    JoinKind, LockStrength, LockTarget, LockingQuery, Plan, WaitPolicy, is_system_table,
+};
+use weir_types::{Error, Result, TableId, Type};
+
+use super::Binder;
+use super::from::Source;
+use super::query::{Output, Rows, Ties};
+use crate::Statement;
+use crate::ast::{bail, cast, refuse};
+use crate::symbol::innermost_level;
+
+/// A table whose rows are behind those of a plan.
+struct Origin {
+    /// Some column of the plan that comes from the same item of the `FROM` clause.
+    anchor: usize,
+    /// The table and the columns that have its primary key, or else why it cannot be locked.
+    rows: Result<(TableId, Vec<usize>), &'static str>,
+}
+
+const MERGED: &str = "a subquery or view with groups, DISTINCT, windows or set operations";
+
+fn strength_and_policy(clause: &LockingClause) -> (LockStrength, WaitPolicy) {
+    let strength = match clause.strength() {
+        LockClauseStrength::LcsForkeyshare => LockStrength::KeyShare,
+        LockClauseStrength::LcsForshare => LockStrength::Share,
+        LockClauseStrength::LcsFornokeyupdate => LockStrength::NoKeyUpdate,
+        _ => LockStrength::Update,
+    };
+    let policy = match clause.wait_policy() {
+        LockWaitPolicy::LockWaitSkip => WaitPolicy::Skip,
+        LockWaitPolicy::LockWaitError => WaitPolicy::NoWait,
+        _ => WaitPolicy::Wait,
+    };
+    (strength, policy)
+}
+
+impl Binder<'_> {
+    /// What `select` locks of the rows of its `source`.
+    pub(super) fn lock_targets(
+        &self,
+        select: &SelectStmt,
+        source: &Source,
+    ) -> Result<Vec<LockTarget>> {
+        let mut clauses = Vec::new();
+        for clause in &select.locking_clause {
+            let clause = cast!(clause, LockingClause);
+            let ((strength, policy), mut names) = (strength_and_policy(clause), Vec::new());
+            for relation in &clause.locked_rels {
+                let RangeVar { schemaname, relname: name, .. } = cast!(relation, RangeVar);
+                let words = strength.clause();
+                if !schemaname.is_empty() {
+                    bail!(SYNTAX_ERROR, "{words} must specify unqualified relation names");
+                } else if source.scope.relation(name).is_none() {
+                    bail!(
+                        UNDEFINED_TABLE,
+                        "relation \"{name}\" in {words} clause not found in FROM clause"
+                    );
+                } else if self.is_with_query(name, &select.from_clause) {
+                    bail!(FEATURE_NOT_SUPPORTED, "{words} cannot be applied to a WITH query");
+                }
+                names.push(name);
+            }
+            clauses.push((strength, policy, names));
+        }
+        let origins = if clauses.is_empty() { Vec::new() } else { self.origins(&source.plan) };
+        let mut targets = Vec::new();
+        for Origin { anchor, rows } in origins {
+            let relations = source.scope.relations.iter().filter_map(|relation| {
+                let columns = relation.fields.iter().map(|field| field.column);
+                Some((columns.chain(relation.key.iter().copied()).min()?, &relation.name))
+            });
+            let name = relations.filter(|(first, _)| *first <= anchor).max().map(|(_, name)| name);
+            if name.is_some_and(|name| self.is_with_query(name, &select.from_clause)) {
+                continue;
+            }
+            let applying = clauses.iter().filter(|(.., names)| {
+                names.is_empty() || name.is_some_and(|name| names.contains(&name))
+            });
+            let strongest =
+                applying.map(|it| (it.0, it.1)).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
+            let Some((strength, wait)) = strongest else { continue };
+            let refusal = |what| Error::unsupported(format!("{} of {what}", strength.clause()));
+            let (table, key) = rows.map_err(refusal)?;
+            targets.push(LockTarget { table, key, strength, wait });
+        }
+        Ok(targets)
+    }
+
+    /// Whether the item of `from` that is called `name` is a reference to a `WITH` query.
+    fn is_with_query<'n>(&self, name: &str, from: impl IntoIterator<Item = &'n Node>) -> bool {
+        let mut items = Vec::from_iter(from);
+        while let Some(item) = items.pop() {
+            match &item.node {
+                Some(NodeEnum::JoinExpr(join)) => {
+                    items.extend([&join.larg, &join.rarg].into_iter().flatten().map(|it| &**it));
+                }
+                Some(NodeEnum::RangeVar(RangeVar { schemaname, relname, alias, .. }))
+                    if alias.as_ref().map_or(relname, |alias| &alias.aliasname) == name =>
+                {
+                    return schemaname.is_empty() && self.ctes.iter().any(|it| it.name == *relname);
+                }
+                _ => {}
+            }
+        }
+        false
+    }
+
+    /// The tables behind the rows of `plan`. A subquery keeps their keys, since its rows' order rests on those.
+    fn origins(&self, plan: &Plan) -> Vec<Origin> {
+        let anchor = plan.width().saturating_sub(1);
+        let merged = || {
+            let is_relation = |it: &Plan| matches!(it, Plan::Table { .. } | Plan::View { .. });
+            let has_rows = plan.operators().any(is_relation);
+            Vec::from_iter(has_rows.then_some(Origin { anchor, rows: Err(MERGED) }))
+        };
+        let through = |input: &Plan, place: &dyn Fn(usize) -> Option<usize>| {
+            let moved = |(table, key): (TableId, Vec<usize>)| {
+                Ok((table, key.into_iter().map(place).collect::<Option<_>>().ok_or(MERGED)?))
+            };
+            let origins = self.origins(input).into_iter();
+            origins.map(|origin| Origin { anchor, rows: origin.rows.and_then(moved) }).collect()
+        };
+        match plan {
+            Plan::Table { id, .. } => {
+                let table = self.catalog.table(*id).filter(|_| !is_system_table(*id));
+                let key = table.map(|table| self.catalog.primary_key(table).columns.clone());
+                Vec::from_iter(key.map(|key| Origin { anchor, rows: Ok((*id, key)) }))
+            }
+            // A materialized view is derived state, which is never locked.
+            Plan::View { id, width } => {
+                self.plain_views.get(id).map_or_else(Vec::new, |(query, _)| {
+                    through(&query.plan, &|column| (column < *width).then_some(column))
+                })
+            }
+            Plan::Constant { .. } | Plan::WorkingTable { .. } => Vec::new(),
+            Plan::Filter { input, .. } | Plan::FlatMap { input, .. } => self.origins(input),
+            Plan::Project { input, exprs } => {
+                through(input, &|column| exprs.iter().position(|it| it.as_column() == Some(column)))
+            }
+            Plan::Join { kind, left, right, .. } => {
+                let shift = left.width();
+                let shifted = |Origin { anchor, rows }| Origin {
+                    anchor: anchor + shift,
+                    rows: rows.and_then(|(table, key)| match kind {
+                        JoinKind::Left => Err("the nullable side of an outer join"),
+                        _ => Ok((table, key.into_iter().map(|column| column + shift).collect())),
+                    }),
+                };
+                let right = if kind.keeps_right() { self.origins(right) } else { Vec::new() };
+                self.origins(left).into_iter().chain(right.into_iter().map(shifted)).collect()
+            }
+            Plan::TopK { input, top } if top.partition.is_empty() && top.numbering.is_none() => {
+                self.origins(input)
+            }
+            Plan::Union(inputs) if inputs.len() == 1 => self.origins(&inputs[0]),
+            Plan::TopK { .. }
+            | Plan::Aggregate { .. }
+            | Plan::Union(_)
+            | Plan::Window { .. }
+            | Plan::Recursive { .. } => merged(),
+        }
+    }
+
+    /// The rows of `select`, once it has locked the `targets` of those that its limit takes from `rows`.
+    pub(super) fn lock(
+        &mut self,
+        (mut rows, mut targets): (Rows, Vec<LockTarget>),
+        select: &SelectStmt,
+    ) -> Result<Rows> {
+        let words = targets[0].strength.clause();
+        refuse(
+            innermost_level(&rows.plan).is_some(),
+            &format!("{words} in a correlated subquery"),
+        )?;
+        let count = |test: fn(&&Plan) -> bool| rows.plan.operators().filter(test).count();
+        let is_in_recursion = count(|it| matches!(it, Plan::WorkingTable { .. }))
+            > count(|it| matches!(it, Plan::Recursive { .. }));
+        refuse(is_in_recursion, &format!("{words} in a recursive query"))?;
+        let (mut offset, mut limit) = (None, None);
+        if select.limit_option() != LimitOption::WithTies {
+            offset = self.row_count(select.limit_offset.as_deref(), "OFFSET")?;
+            limit = self.row_count(select.limit_count.as_deref(), "LIMIT")?;
+        } else if targets.iter().any(|target| target.wait == WaitPolicy::Skip) {
+            bail!(SYNTAX_ERROR, "SKIP LOCKED and WITH TIES options cannot be used together");
+        } else {
+            rows = self.limit(rows, select, Ties::Broken)?;
+        }
+        // A literal whose type is still open stays outside the step, for whatever uses the rows to settle.
+        let columns = rows.columns.clone();
+        let mut exprs = Vec::new();
+        for (at, column) in rows.columns.iter_mut().enumerate() {
+            exprs.push(column.open.take().map_or(Expr::Column(at), |_| Expr::NULL));
+        }
+        for column in targets.iter_mut().flat_map(|target| &mut target.key) {
+            exprs.push(Expr::Column(std::mem::replace(column, rows.columns.len())));
+            rows.columns.push(Output { name: String::new(), ty: Type::Unknown, open: None });
+        }
+        rows.order = rows.order.through(&mut exprs);
+        rows.plan = rows.plan.project(exprs);
+        let has_limit = offset.is_some() || limit.is_some();
+        let order = if has_limit { rows.order.decisive() } else { rows.order.expected() };
+        let query = self.sorted_query(rows, order)?;
+        let (step, read) =
+            (LockingQuery { query, targets, offset, limit }, std::mem::take(&mut self.steps_read));
+        let Rows { plan, order, .. } =
+            self.add_step(Statement::LockRows(step), read).expect("it has columns");
+        let outer = Rows { plan: Plan::unit(), order, columns };
+        let mut exprs = Vec::from_iter(outer.values().into_iter().map(|(expr, _)| expr));
+        let order = outer.order.through(&mut exprs);
+        Ok(Rows { plan: plan.project(exprs), order, columns: outer.columns })
+    }
+}

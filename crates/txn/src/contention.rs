@@ -1,0 +1,409 @@
+//! What a writer does when the log refuses it: it waits for the locks in its way, or takes some for its next run.
+//!
+//! Running again is enough among equals. But a statement that reads a whole table loses to any write of it, and
+//! under steady traffic would never commit. So one that keeps losing takes [read locks](Purpose::Read). The same
+//! goes for a migration, a load and a build, whether they lose to a row, to a stored table or to a change of the
+//! catalog. If stored tables defeat a write all the same, it suspends them.
+//!
+//! No client may use that to stop others. The locks have a term, and it is short unless the role could write those
+//! tables itself. A statement that is too slow for the term that it may have fails in the end.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+use weir_cluster::{Command, Submission};
+use weir_log::locks::{Lock, Purpose, Resource};
+use weir_log::{Refusal, Stream};
+use weir_plan::{
+    Catalog, Derived, LockStrength, ObjectId, Privilege, Question, Read, RoleId, Upkeep,
+};
+use weir_types::{Error, HashSet, Position, Result, SqlState, TableId};
+
+use crate::gateway::PROOF_PATIENCE;
+use crate::interrupt::Guard;
+use crate::locks::Locker;
+use crate::upkeep::suspend_if_outrun;
+
+/// How often a writer loses before it takes read locks, if it reads much and if it reads little.
+const WIDE_LOSSES: u32 = 2;
+/// See [`WIDE_LOSSES`].
+pub const NARROW_LOSSES: u32 = 8;
+const NARROW_READS: usize = 64;
+/// It takes them sooner if its runs add up to this. That is also the longest term for which it locks the rows
+/// that its changes to stored tables were derived from, since anyone at all may be writing those.
+const MAX_WASTED: Duration = Duration::from_secs(6);
+/// They last for twice its last run and this much more. That is also the longest term on a table that its role may not write.
+pub const SHORT_TERM: Duration = Duration::from_secs(2);
+/// The most that a batch's sleeps, and its waits for its client, add to the length of its run.
+pub const MAX_IDLE: Duration = Duration::from_secs(1);
+/// With more keys than this it locks their tables. So it does after so many losses in spite of its locks, since
+/// the leader may know a large or an old write only by its table.
+const MAX_READ_LOCKS: usize = 16 << 10;
+const LOSSES_BY_KEY: u32 = 2;
+/// An autocommit write that has found so many rows locked, one after another, takes row locks like a transaction.
+const MAX_WAITS: u32 = 3;
+/// A write that takes this long can be outrun each time that it is tried.
+pub const LONG_RUN: Duration = Duration::from_millis(50);
+/// How often such a write loses to stored tables alone, in spite of its locks, before it suspends them.
+/// Older locks explain a few such losses, unless its own do not even cover those tables.
+const MAX_OUTRUN: u32 = 8;
+const OUTRUN_UNCOVERED: u32 = MAX_OUTRUN / 2;
+/// How many runs may be too slow for their locks, and lose.
+const MAX_FUTILE: u32 = 8;
+
+/// Who runs a transaction again.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Retry {
+    /// This worker does, at once.
+    Ours,
+    /// Likewise, but it is of use only if it is prompt. So it takes locks after its first loss.
+    Urgent,
+    /// The client may, when it likes. Rivals wait for that only if nothing else would do.
+    Clients,
+}
+
+/// The refusals that a writer has had in a row.
+#[derive(Default)]
+pub struct Contention {
+    /// A job gets one when it first needs it.
+    locker: Option<Locker>,
+    /// Whose rights bound its read locks. Weir's own jobs have none.
+    pub role: Option<RoleId>,
+    /// Whether it is at `READ COMMITTED`, where row locks are all that it takes to get through.
+    pub is_read_committed: bool,
+    record: Record,
+}
+
+#[derive(Default)]
+struct Record {
+    losses: u32,
+    waits: u32,
+    needs_row_locks: bool,
+    /// How often it has taken read locks, and when the last ones end.
+    read_locks: Option<(u32, Instant)>,
+    /// When those on tables that its role may not write end. Further losses do not put that off, since a client
+    /// can lose on purpose.
+    short_until: Option<Instant>,
+    /// See [`MAX_OUTRUN`] and [`MAX_FUTILE`].
+    outrun: u32,
+    futile: u32,
+}
+
+/// What a submission that may lose has gone by.
+struct Basis {
+    snapshot: Position,
+    reads: Vec<Read>,
+    /// The rows that its changes to stored tables were derived from.
+    facts: Vec<Read>,
+    writes: bool,
+}
+
+impl Contention {
+    /// That of a writer whose submissions come with the locks of `locker`.
+    pub fn new(locker: Locker) -> Contention {
+        Contention { locker: Some(locker), ..Contention::default() }
+    }
+
+    /// How many conflicts it has had.
+    pub fn count(&self) -> u32 {
+        self.record.losses
+    }
+
+    /// Whether it has taken read locks.
+    pub fn has_read_locks(&self) -> bool {
+        self.record.read_locks.is_some()
+    }
+
+    /// Whether its submissions must come from itself, and not along with those of others.
+    pub fn has_locks(&self) -> bool {
+        self.has_read_locks() || self.locker.as_ref().is_some_and(Locker::has_locks)
+    }
+
+    /// Whether an autocommit write should be run as a transaction, which locks its rows.
+    pub fn needs_row_locks(&self) -> bool {
+        self.record.needs_row_locks
+    }
+
+    /// Whether it goes on losing though its locks should have ended that.
+    pub fn is_overdue(&self) -> bool {
+        self.record.futile > 0 || self.record.losses > 2 * NARROW_LOSSES
+    }
+
+    /// Fails if it is of no use to run the transaction again.
+    pub fn check_hope(&self) -> Result<()> {
+        if self.record.futile < MAX_FUTILE {
+            return Ok(());
+        }
+        let message = "the rows that this write reads keep changing before it can commit";
+        let hint = "Write in smaller parts, at READ COMMITTED, or as a role that may write the tables that it reads.";
+        Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+            .with_detail(
+                "It takes longer than their writers may be kept waiting, and has had no effect.",
+            )
+            .with_hint(hint))
+    }
+
+    /// Lets its rivals go on at once, since the transaction will not be run again, or not yet.
+    pub fn release(&mut self) {
+        self.record = Record::default();
+        self.locker.iter().for_each(Locker::release_brief);
+    }
+
+    fn locker(&mut self, stream: &Stream) -> &Locker {
+        self.locker.get_or_insert_with(|| Locker::new(stream))
+    }
+
+    /// Like [`submit`](Self::submit), but if it finds rows locked, it waits for them and calls that a conflict.
+    pub async fn contend<F: Future<Output = Result<Position, Refusal>>>(
+        &mut self,
+        submission: Submission,
+        run: (Duration, Retry),
+        (stream, guard): (&Stream, &Guard),
+        submit: impl FnOnce(Submission) -> F,
+    ) -> Result<Position, Refusal> {
+        match self.submit(submission, run, (stream, guard), submit).await {
+            Err(Refusal::Locked(locks)) => {
+                let at = Box::pin(self.wait_for(locks, run.0, (stream, guard))).await;
+                Err(at.map_or_else(Refusal::Rejected, |at| Refusal::Conflict { at }))
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// Has `submit` take a transaction to the log, which took `run` to make. After a conflict, the head of
+    /// `stream` is fit for running it again.
+    pub async fn submit<F: Future<Output = Result<Position, Refusal>>>(
+        &mut self,
+        mut submission: Submission,
+        (run, retry): (Duration, Retry),
+        (stream, guard): (&Stream, &Guard),
+        submit: impl FnOnce(Submission) -> F,
+    ) -> Result<Position, Refusal> {
+        suspend_if_outrun(&mut submission, (self.count(), run), &stream.head().state.catalog);
+        if self.record.outrun >= MAX_OUTRUN && !submission.changes.is_empty() {
+            suspend_all(&mut submission, &stream.head().state.catalog);
+        }
+        let ticket = self.locker.as_ref().map(|locker| locker.ticket(!submission.is_interim()));
+        submission.holder = ticket.as_ref().and_then(|ticket| ticket.holder).or(submission.holder);
+        let declares = submission.base().is_some();
+        let basis = self.is_due(&submission, (run, retry)).then(|| Basis::of(&submission, stream));
+        let verdict = submit(submission).await;
+        let at = match &verdict {
+            Err(Refusal::Locked(_)) => return verdict,
+            Err(Refusal::Conflict { at }) => *at,
+            Err(Refusal::Rejected(lost))
+                if declares && lost.code == SqlState::SERIALIZATION_FAILURE =>
+            {
+                Position::default()
+            }
+            _ => {
+                if let (Ok(_), Some(locker), Some(ticket)) = (&verdict, &self.locker, ticket) {
+                    locker.committed(ticket);
+                }
+                self.release();
+                return verdict;
+            }
+        };
+        self.record.losses += 1;
+        if let Some(basis) = basis {
+            let locked = self.lock_basis((basis, declares), run, (stream, guard));
+            Box::pin(locked).await.map_err(Refusal::Rejected)?;
+        }
+        if retry == Retry::Clients {
+            self.record.futile = 0;
+        }
+        let _ = timeout(PROOF_PATIENCE, stream.wait_for(at)).await;
+        verdict
+    }
+
+    /// Waits its turn for the `locks` that have stopped a write, which took `run` to make. Gives a position that
+    /// has their holders' commits.
+    pub async fn wait_for(
+        &mut self,
+        locks: Vec<Lock>,
+        run: Duration,
+        (stream, guard): (&Stream, &Guard),
+    ) -> Result<Position> {
+        self.record.waits += 1;
+        self.record.needs_row_locks |= self.record.waits >= MAX_WAITS;
+        let locker = self.locker(stream);
+        locker.take_brief((locks, 2 * run + SHORT_TERM), Default::default(), guard).await?;
+        let _ = timeout(PROOF_PATIENCE, stream.wait_for(locker.floor())).await;
+        Ok(locker.floor())
+    }
+
+    /// Whether it is to take read locks if `submission` loses.
+    fn is_due(&mut self, submission: &Submission, (run, retry): (Duration, Retry)) -> bool {
+        let is_wide = || submission.base().is_some() || are_wide(&submission.reads);
+        let losses = self.record.losses;
+        let is_due = match retry {
+            Retry::Urgent => true,
+            Retry::Ours if losses >= NARROW_LOSSES || run * (losses + 1) > MAX_WASTED => true,
+            _ if losses < WIDE_LOSSES => self.has_read_locks(),
+            Retry::Ours => is_wide() || submission.derived.facts.len() > NARROW_READS,
+            Retry::Clients => is_wide(),
+        };
+        if is_due && self.is_read_committed && !self.record.needs_row_locks {
+            self.record.needs_row_locks = true;
+            return false;
+        }
+        is_due
+    }
+
+    async fn lock_basis(
+        &mut self,
+        (Basis { snapshot, mut reads, mut facts, writes }, declares): (Basis, bool),
+        run: Duration,
+        (stream, guard): (&Stream, &Guard),
+    ) -> Result<()> {
+        let covers_facts = 2 * run + SHORT_TERM <= MAX_WASTED;
+        // The verdict does not say what it lost to. If its reads still hold, it was not to those.
+        if run >= LONG_RUN && writes && !facts.is_empty() {
+            let mut validation = Submission::new(stream.next_id(), snapshot);
+            (validation.reads, validation.reads_any_schema) = (reads.clone(), true);
+            if stream.submit(validation).await.is_ok() {
+                self.record.outrun += if covers_facts { 1 } else { OUTRUN_UNCOVERED };
+            }
+        }
+        reads.extend(facts.drain(..).filter(|_| covers_facts));
+        self.lock_reads((&reads, declares), run, (stream, guard)).await
+    }
+
+    /// Locks `reads`, and the catalog if it `declares`, for another run like one that took `run`. Returns when the
+    /// head of `stream` has all the writes that those locks came too late for.
+    pub async fn lock_reads(
+        &mut self,
+        (reads, declares): (&[Read], bool),
+        run: Duration,
+        (stream, guard): (&Stream, &Guard),
+    ) -> Result<()> {
+        let (now, mut term) = (Instant::now(), 2 * run + SHORT_TERM);
+        let (times, until) = self.record.read_locks.unwrap_or((0, now));
+        let is_by_key = reads.len() <= MAX_READ_LOCKS && (times < LOSSES_BY_KEY || run < LONG_RUN);
+        let [mut locks, mut short] =
+            self.read_locks(reads, is_by_key, &stream.head().state.catalog);
+        locks.extend(declares.then(|| read_lock(Resource::Catalog, LockStrength::Share)));
+        self.record.futile += u32::from(until < now || (!short.is_empty() && run >= SHORT_TERM));
+        if !short.is_empty() {
+            let left = *self.record.short_until.get_or_insert(now + SHORT_TERM) - now;
+            if run < left {
+                term = left;
+                locks.append(&mut short);
+            } else {
+                // It loses its place, and all who have waited go first.
+                self.record.short_until = None;
+                self.locker(stream).release_brief();
+            }
+        }
+        self.record.read_locks = Some((times + 1, now + term.max(SHORT_TERM)));
+        let locker = self.locker(stream);
+        locker.take_brief((locks.into_iter().collect(), term), Default::default(), guard).await?;
+        let at = stream.latest().await.unwrap_or_default().max(locker.floor());
+        let _ = timeout(PROOF_PATIENCE, stream.wait_for(at)).await;
+        Ok(())
+    }
+
+    /// The read locks for `reads`: those that its role may have for any term, and the others.
+    pub fn read_locks(
+        &self,
+        reads: &[Read],
+        is_by_key: bool,
+        catalog: &Catalog,
+    ) -> [BTreeSet<Lock>; 2] {
+        let mut locks = [BTreeSet::new(), BTreeSet::new()];
+        for reads in reads.chunk_by(|a, b| a.table(catalog) == b.table(catalog)) {
+            let Some(table) = reads[0].table(catalog) else { continue };
+            let may_write = self.may_write(table, catalog);
+            for read in reads.iter().filter(|read| !matches!(read, Read::Schema(_))) {
+                let is_presence = matches!(read, Read::Presence(..));
+                let strength =
+                    if is_presence { LockStrength::KeyShare } else { LockStrength::Share };
+                let (resource, is_for_constraint) = match read {
+                    Read::Key(index, key)
+                    | Read::Presence(index, key)
+                    | Read::Range(index, key, _)
+                        if is_by_key && !key.is_empty() =>
+                    {
+                        let index = catalog.index(*index).expect("it has a table");
+                        let columns = &index.columns[..key.columns().count()];
+                        (
+                            Resource::key(index, key),
+                            is_presence || self.refers_by(table, columns, catalog),
+                        )
+                    }
+                    _ => (Resource::table(table), false),
+                };
+                locks[usize::from(!may_write && !is_for_constraint)]
+                    .insert(read_lock(resource, strength));
+            }
+        }
+        locks
+    }
+
+    /// Whether these `columns` of `table` refer to a table that its role may write. Its row locks there would
+    /// hold up the same writers.
+    fn refers_by(&self, table: TableId, columns: &[usize], catalog: &Catalog) -> bool {
+        let keys = catalog.table(table).into_iter().flat_map(|table| &table.foreign_keys);
+        let mut parents = keys
+            .filter(|key| key.columns == columns)
+            .filter_map(|key| catalog.index(key.references));
+        parents.any(|parent| self.may_write(parent.table, catalog))
+    }
+
+    /// Whether its role may write `table`, or all the tables beneath it if that is a stored one.
+    fn may_write(&self, table: TableId, catalog: &Catalog) -> bool {
+        let (Some(role), roles) = (self.role, catalog.roles()) else { return true };
+        let is_of_sql = |id: &TableId| catalog.table(*id).is_some_and(|it| it.derivation.is_none());
+        catalog.beneath(table).into_iter().filter(is_of_sql).all(|table| {
+            let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete];
+            let allows = |role| {
+                writes.into_iter().any(|it| catalog.allows(role, ObjectId::Table(table), it))
+            };
+            roles.get(role).is_some_and(|role| allows(role))
+        })
+    }
+}
+
+impl Basis {
+    fn of(submission: &Submission, stream: &Stream) -> Basis {
+        let catalog = &stream.head().state.catalog;
+        // What the other kinds of fact rest on is among the reads.
+        let facts = submission.derived.facts.iter().filter_map(|(question, _)| match question {
+            Question::Row(table, key) => {
+                Some(Read::Key(catalog.table(*table)?.primary, key.clone()))
+            }
+            _ => None,
+        });
+        Basis {
+            snapshot: submission.snapshot,
+            reads: submission.reads.clone(),
+            facts: facts.collect(),
+            writes: !submission.changes.is_empty(),
+        }
+    }
+}
+
+fn read_lock(resource: Resource, strength: LockStrength) -> Lock {
+    Lock { resource, strength, purpose: Purpose::Read }
+}
+
+/// Whether nearly any write of some table would conflict with `reads`.
+pub fn are_wide(reads: &[Read]) -> bool {
+    reads.len() > NARROW_READS
+        || reads.iter().any(|read| match read {
+            Read::Table(_) => true,
+            Read::Key(_, key) | Read::Range(_, key, _) => key.is_empty(),
+            _ => false,
+        })
+}
+
+/// Has `submission` suspend the stored tables above its writes, rather than keep them.
+fn suspend_all(submission: &mut Submission, catalog: &Catalog) {
+    let mut written = HashSet::default();
+    let tables = submission.changes.iter().map(|change| change.table);
+    let above = tables.filter(|&id| written.insert(id)).flat_map(|id| catalog.derived_from(id));
+    let suspensions = Vec::from_iter(above.map(|&id| Command::KeepUp(id, Upkeep::Suspend)));
+    submission.commands.extend(suspensions);
+    submission.derived = Derived::default();
+}

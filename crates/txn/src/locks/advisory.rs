@@ -1,0 +1,184 @@
+//! Advisory locks, and whatever else a running statement asks of the lock table.
+//!
+//! A session's locks are kept like a transaction's, and all its commits rely on them. If they are lost, the session
+//! is ended, since that is the only way in which an application expects to lose one.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_trait::async_trait;
+use weir_exec::Locks;
+use weir_expr::LockFunction;
+use weir_log::locks::{
+    Acquire, AdvisoryKey, Lock, OnConflict, Outcome, Purpose, Release, Resource,
+};
+use weir_plan::{KeyLock, LockStrength, NamespaceId};
+use weir_types::{HashMap, Notice, Position, Result, SqlState, Value};
+
+use super::rows::too_many_locks;
+use super::{Locker, State, Withdrawal};
+use crate::Gateway;
+use crate::interrupt::Guard;
+
+/// How often a session held each of its locks at some point.
+#[derive(Clone, Default)]
+pub struct SessionLocks(HashMap<Lock, u64>);
+
+/// A [`Locker`], as one statement uses it.
+pub struct StatementLocks {
+    /// Its session's.
+    pub locker: Locker,
+    /// The worker that it runs on.
+    pub gateway: Gateway,
+    /// What can stop it.
+    pub guard: Guard,
+    /// Each database has advisory locks of its own.
+    pub database: NamespaceId,
+    /// Where it reads.
+    pub snapshot: Position,
+}
+
+fn advisory(
+    (database, arguments): (NamespaceId, &[i64]),
+    is_shared: bool,
+    purpose: Purpose,
+) -> Lock {
+    let key = match *arguments {
+        [key] => AdvisoryKey::Single(key),
+        [first, second] => AdvisoryKey::Pair(first as i32, second as i32),
+        _ => unreachable!("{arguments:?} is no key of an advisory lock"),
+    };
+    let strength = if is_shared { LockStrength::Share } else { LockStrength::Update };
+    Lock { resource: Resource::Advisory(database, key), strength, purpose }
+}
+
+#[async_trait]
+impl Locks for StatementLocks {
+    async fn call(&self, function: LockFunction, arguments: &[i64]) -> Result<Value> {
+        let (key, void) = ((self.database, arguments), || Value::text(""));
+        Ok(match function {
+            LockFunction::Lock { is_shared, is_of_transaction, only_tries } => {
+                let purpose =
+                    if is_of_transaction { Purpose::Transaction } else { Purpose::Session };
+                let is_taken = self.take(advisory(key, is_shared, purpose), only_tries).await?;
+                if only_tries { is_taken.into() } else { void() }
+            }
+            LockFunction::Unlock { is_shared } => {
+                let was_held = self.locker.unlock(advisory(key, is_shared, Purpose::Session));
+                self.locker.flush().await;
+                was_held.into()
+            }
+            LockFunction::UnlockAll => {
+                self.locker.rewind(&SessionLocks::default());
+                self.locker.flush().await;
+                void()
+            }
+            LockFunction::BlockingPids => {
+                let waits = super::waits(self.gateway.stream()).await?.into_iter();
+                let own = waits.filter(|&(waiter, _)| [i64::from(waiter)] == arguments);
+                let pids = BTreeSet::from_iter(own.map(|(_, blocker)| i64::from(blocker)));
+                Vec::from_iter(pids.into_iter().map(Value::Int)).into()
+            }
+        })
+    }
+
+    async fn pick(&self, candidates: &[KeyLock], width: usize, count: usize) -> Result<Vec<usize>> {
+        self.locker.pick((candidates, width), (count, self.snapshot), &self.guard).await
+    }
+}
+
+impl StatementLocks {
+    /// Says whether it has got `lock`.
+    async fn take(&self, lock: Lock, only_tries: bool) -> Result<bool> {
+        let StatementLocks { locker, gateway, guard, .. } = self;
+        locker.check_held()?;
+        let has =
+            |state: &State| state.held.contains_key(&lock) || state.of_session.contains_key(&lock);
+        if !has(&locker.0.state.lock()) {
+            let on_conflict = if only_tries { OnConflict::Fail } else { OnConflict::Wait };
+            let request = Acquire { locks: vec![lock], on_conflict, ..Acquire::default() };
+            let grant = match locker.acquire(request, guard).await? {
+                Ok(grant) => grant,
+                Err(Outcome::Busy(_)) => return Ok(false),
+                Err(_) => return Err(too_many_locks()),
+            };
+            let withdrawal = Withdrawal(locker, locker.mark().0);
+            // The session must see all that the last holder wrote. And it may act on the lock without ever
+            // committing, so the leader that granted it must not have been replaced.
+            let latest = guard.run(gateway.stream().latest()).await?;
+            let step = guard.run(gateway.reach(latest.max(grant.floor))).await?;
+            while gateway.stream().locks().stamp().term < step.stamp().term {
+                let _ = locker.acquire(Acquire::default(), guard).await?;
+            }
+            locker.check_held()?;
+            std::mem::forget(withdrawal);
+            locker.0.state.lock().floor = step.position;
+        }
+        if lock.purpose == Purpose::Session {
+            let state = &mut *locker.0.state.lock();
+            locker.set_count(state, lock, state.of_session.get(&lock).map_or(1, |count| count + 1));
+        }
+        Ok(true)
+    }
+}
+
+impl Locker {
+    fn set_count(&self, state: &mut State, lock: Lock, count: u64) {
+        if count > 0 {
+            state.of_session.insert(lock, count);
+        } else if state.of_session.remove(&lock).is_some() {
+            self.send_release(state, Release::Lock(lock));
+        }
+        let has_any = !state.of_session.is_empty();
+        state.identity.iter().for_each(|it| it.flags.has_session_locks.store(has_any, Relaxed));
+    }
+
+    /// Says whether the session had `lock`.
+    fn unlock(&self, lock: Lock) -> bool {
+        let state = &mut *self.0.state.lock();
+        if let Some(&count) = state.of_session.get(&lock) {
+            self.set_count(state, lock, count - 1);
+        } else if let Some(count @ 1..) = state.unlocked_earlier.get_mut(&lock) {
+            *count -= 1;
+        } else {
+            let mode =
+                if lock.strength == LockStrength::Share { "ShareLock" } else { "ExclusiveLock" };
+            let message = format!("you don't own a lock of type {mode}");
+            if state.notices.len() < MAX_NOTICES {
+                state.notices.push(Notice::warning(SqlState::WARNING, message));
+            }
+            return false;
+        }
+        true
+    }
+
+    /// The session's locks, for a statement that may have to be run again.
+    pub fn session_locks(&self) -> SessionLocks {
+        SessionLocks(self.0.state.lock().of_session.clone())
+    }
+
+    /// Undoes the calls that were made since `saved`. A lock that they gave up is not taken back, but the same
+    /// calls will again say that the session had it.
+    pub fn rewind(&self, SessionLocks(saved): &SessionLocks) {
+        let state = &mut *self.0.state.lock();
+        state.unlocked_earlier.clone_from(saved);
+        for lock in Vec::from_iter(state.of_session.keys().copied()) {
+            let count = state.unlocked_earlier.remove(&lock).unwrap_or(0);
+            self.set_count(state, lock, count);
+        }
+    }
+
+    /// The warnings of its calls so far.
+    pub fn take_notices(&self) -> Vec<Notice> {
+        std::mem::take(&mut self.0.state.lock().notices)
+    }
+
+    /// Releases all but the session's locks, when nothing is left that could be run again.
+    pub fn end_batch(&self) {
+        self.0.state.lock().unlocked_earlier.clear();
+        self.end_transaction();
+    }
+}
+
+/// One statement can fail to unlock for any number of rows.
+const MAX_NOTICES: usize = 100;

@@ -1,0 +1,83 @@
+//! Advisory locks, as migration tools and job queues use them.
+
+use super::at_both_levels;
+
+#[test]
+fn a_sessions_lock_is_counted_and_outlives_its_transaction() {
+    at_both_levels(
+        "a: BEGIN; SELECT pg_advisory_lock(1), pg_try_advisory_lock(1)  => (, t)
+         a: ROLLBACK
+         b: SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(0, 1)  => (f, t)
+         b: SELECT pg_advisory_unlock(1)  => WARNING 01000 (f)
+         b: SELECT pg_advisory_lock(1)    => waits
+         a: SELECT pg_advisory_unlock(1)  => (t)
+         b: => waits
+         a: SELECT pg_advisory_unlock(1)  => (t)
+         b: => ()
+         a: SELECT pg_advisory_unlock(1)  => WARNING 01000 (f)
+         b: DISCARD ALL
+         a: SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(0, 1), pg_try_advisory_lock(NULL)  => (t, t, NULL)
+
+         a: SELECT pg_advisory_lock_shared(1, 2)
+         b: SELECT pg_try_advisory_lock_shared(1, 2), pg_try_advisory_lock(1, 2)  => (t, f)
+         c: SELECT pg_advisory_lock(1, 2)             => waits
+         d: SELECT pg_try_advisory_lock_shared(1, 2)  => (f)
+         a: SELECT pg_advisory_unlock(1, 2)           => WARNING 01000 (f)
+         a: SELECT pg_advisory_unlock_shared(1, 2)    => (t)
+         b: SELECT pg_advisory_unlock_all()
+         c: => ()",
+    );
+}
+
+#[test]
+fn a_transactions_lock_ends_with_it() {
+    at_both_levels(
+        "a: SELECT pg_advisory_xact_lock(1)
+         b: BEGIN; SELECT pg_try_advisory_xact_lock(1)  => (t)
+         b: SELECT pg_advisory_unlock(1)                => WARNING 01000 (f)
+         b: SAVEPOINT s; SELECT pg_advisory_xact_lock_shared(2)
+         a: SELECT pg_try_advisory_xact_lock_shared(2), pg_try_advisory_xact_lock(2)  => (t, f)
+         b: ROLLBACK TO s
+         a: SELECT id FROM t WHERE pg_try_advisory_xact_lock(id) ORDER BY id  => (2) (3)
+         a: SELECT pg_advisory_xact_lock_shared(1)  => waits
+         b: COMMIT
+         a: => ()",
+    );
+}
+
+#[test]
+fn the_next_holder_sees_what_the_last_one_wrote() {
+    at_both_levels(
+        "b: RESET weir.consistency
+         a: BEGIN; SELECT pg_advisory_xact_lock(1)
+         b: BEGIN; SELECT pg_advisory_xact_lock(1)  => waits
+         a: INSERT INTO t SELECT max(id) + 1 FROM t; COMMIT
+         b: => ()
+         b: SELECT max(id) FROM t                   => (4)
+         b: INSERT INTO t VALUES (5); COMMIT        => COMMIT
+
+         b: RESET weir.consistency
+         a: SELECT pg_advisory_lock(1)
+         b: SELECT pg_advisory_lock(1)  => waits
+         a: ALTER TABLE t ADD version int DEFAULT 2
+         a: SELECT pg_advisory_unlock(1)
+         b: => ()
+         b: SELECT * FROM t WHERE id = 1  => (1, 0, one, 2)",
+    );
+}
+
+#[test]
+fn a_statement_that_is_run_again_takes_its_lock_once() {
+    super::on_weir(
+        &[super::READ_COMMITTED, super::SERIALIZABLE],
+        "a: BEGIN; UPDATE t SET n = 1
+         b: UPDATE t SET n = n + 1 WHERE id = 1 AND pg_try_advisory_lock(1) RETURNING n         => waits
+         c: BEGIN; UPDATE t SET n = n + 1 WHERE id = 2 AND pg_try_advisory_lock(2) RETURNING n  => waits
+         a: COMMIT
+         b: => (2)
+         c: => (2)
+         b: SELECT pg_advisory_unlock(1)  => (t)
+         c: SELECT pg_advisory_unlock(2)  => (t)
+         d: SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)  => (t, t)",
+    );
+}

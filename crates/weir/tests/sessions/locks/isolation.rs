@@ -1,0 +1,91 @@
+//! Where the two levels differ, and how one is chosen.
+
+use super::*;
+
+#[test]
+fn at_read_committed_each_statement_sees_the_latest_commits_and_no_read_fails_it() {
+    like_postgresql(
+        &[READ_COMMITTED],
+        "a: RESET weir.consistency
+         a: BEGIN; SELECT sum(n) FROM t  => (0)
+         a: UPDATE t SET n = 10 WHERE id = 1
+         b: UPDATE t SET n = 1 WHERE id = 2; INSERT INTO t VALUES (4, 1)
+         a: SELECT sum(n) FROM t         => (12)
+         b: SELECT sum(n) FROM t         => (2)
+         a: UPDATE t SET n = n + 1 WHERE n = 1  => UPDATE 2
+         b: INSERT INTO t VALUES (5, 1)
+         a: COMMIT; SELECT n FROM t ORDER BY id  => (10) (2) (0) (2) (1)
+
+         -- Write skew.
+         a: BEGIN; UPDATE t SET n = 1 + (SELECT sum(n) FROM t) WHERE id = 1
+         b: BEGIN; UPDATE t SET n = 1 + (SELECT sum(n) FROM t) WHERE id = 2
+         a: COMMIT => COMMIT
+         b: COMMIT; SELECT n FROM t ORDER BY id  => (1) (1) (0)
+
+         a: BEGIN; UPDATE t SET n = 1 WHERE id = 1; SAVEPOINT s
+         b: UPDATE t SET n = 2 WHERE id = 2
+         a: DELETE FROM t WHERE n = 2  => DELETE 1
+         b: UPDATE t SET n = 3 WHERE id = 3
+         a: ROLLBACK TO s; SELECT n FROM t ORDER BY id  => (1) (2) (3)
+         b: UPDATE t SET n = 4 WHERE id = 2
+         a: COMMIT; SELECT n FROM t ORDER BY id         => (1) (4) (3)",
+    );
+}
+
+#[test]
+fn at_serializable_a_lock_does_not_excuse_an_earlier_read() {
+    on_weir(
+        &[SERIALIZABLE],
+        "a: BEGIN; SELECT n FROM t WHERE id = 1  => (0)
+         b: UPDATE t SET n = 5 WHERE id = 1
+         a: SELECT n FROM t WHERE id = 1         => (0)
+         a: UPDATE t SET n = 1 WHERE id = 1      => 40001
+
+         a: BEGIN; UPDATE t SET n = 1 + (SELECT sum(n) FROM t) WHERE id = 1
+         b: BEGIN; UPDATE t SET n = 1 + (SELECT sum(n) FROM t) WHERE id = 2
+         a: COMMIT => COMMIT
+         b: COMMIT => 40001
+
+         -- A read that still holds lets the snapshot move on.
+         a: BEGIN; SELECT n FROM t WHERE id = 2  => (0)
+         b: UPDATE t SET n = 5 WHERE id = 1
+         a: UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n  => (6)
+         a: COMMIT => COMMIT",
+    );
+}
+
+#[test]
+fn a_materialized_view_follows_a_transaction_at_read_committed() {
+    on_weir(
+        &[READ_COMMITTED],
+        "a: CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t
+         a: BEGIN; UPDATE t SET n = 1 WHERE id = 1; SELECT * FROM total  => (1)
+         b: UPDATE t SET n = 10 WHERE id = 2
+         a: SELECT * FROM total  => (11)
+         b: BEGIN; UPDATE t SET n = 100 WHERE id = 3; COMMIT
+         a: COMMIT => COMMIT
+         b: SELECT * FROM total  => (111)",
+    );
+}
+
+#[test]
+fn a_level_is_chosen_by_the_transaction_the_session_or_the_cluster() {
+    on_weir(
+        &[SERIALIZABLE],
+        "a: BEGIN ISOLATION LEVEL READ UNCOMMITTED; SHOW transaction_isolation          => (read committed)
+         a: SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SHOW transaction_isolation  => (serializable)
+         a: SELECT FROM t; SET TRANSACTION ISOLATION LEVEL READ COMMITTED                => 25001
+         a: ROLLBACK; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED
+         a: BEGIN; SELECT current_setting('transaction_isolation')  => (read committed)
+         b: ALTER SYSTEM SET default_transaction_isolation = 'read committed'
+         b: SHOW transaction_isolation          => (serializable)
+         b: RESET default_transaction_isolation
+         b: SHOW default_transaction_isolation  => (read committed)
+         b: BEGIN; SELECT n FROM t WHERE id = 1  => (0)
+         c: UPDATE t SET n = 1
+         b: SELECT n FROM t WHERE id = 1         => (1)
+         b: COMMIT
+         b: ALTER SYSTEM RESET default_transaction_isolation
+         b: SHOW transaction_isolation          => (serializable)",
+    );
+}
