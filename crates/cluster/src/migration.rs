@@ -63,6 +63,8 @@ pub struct Migration {
     pub waits: Option<Waiting>,
     /// The waiting migration whose place and id it takes.
     pub succeeds: Option<MigrationId>,
+    /// The session that asked for it, in whose name the cluster takes its locks.
+    pub pid: i32,
 }
 
 impl Migration {

@@ -57,6 +57,12 @@ pub struct LastValues(Arc<Mutex<Latest>>);
 #[derive(Clone, Default)]
 pub struct SavedValues(Latest);
 
+impl PartialEq for SavedValues {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.values == other.0.values
+    }
+}
+
 #[derive(Clone, Default)]
 struct Latest {
     values: BTreeMap<SequenceId, i64>,

@@ -235,6 +235,11 @@ impl Transaction {
         }
     }
 
+    /// Undoes all its writes, and nothing else.
+    pub fn undo_writes(&mut self) {
+        self.roll_back(&Savepoint { writes: 0, ..self.savepoint() });
+    }
+
     /// Whether the row with this primary key has been written since `savepoint`.
     pub(crate) fn has_written_since(&self, savepoint: &Savepoint, id: &RowId) -> bool {
         self.scope.overlay.get(id).is_some_and(|version| version.nth >= savepoint.writes)

@@ -177,7 +177,10 @@ impl Migrations {
         (statement, predecessor): (Option<&WaitingStatement>, Option<MigrationId>),
         guard: &Guard,
     ) -> Result<(Attempt, Draft, Vec<Notice>)> {
-        let mut locks = RelationLocks::new(&self.0.gateway, guard.activity.pid());
+        let mut locks = match predecessor {
+            Some(id) => self.locks_for(id),
+            None => RelationLocks::new(&self.0.gateway, guard.activity.pid()),
+        };
         let mut wait = Wait::new(self, &mut locks).in_place_of(predecessor);
         let declared = self.attempt_alone(stage, statement, &mut wait, guard).await;
         wait.locks.release();
@@ -224,7 +227,11 @@ impl Migrations {
             if let Some(statement) = statement.filter(|_| is_left_to_cluster) {
                 let statement = Some(Box::new(statement.clone()));
                 let waits = Waiting { statement, ..waiting(&draft, awaits_load(&draft)) };
-                let migration = Some(Migration { waits: Some(waits), ..Migration::default() });
+                let migration = Some(Migration {
+                    waits: Some(waits),
+                    pid: wait.locks.pid(),
+                    ..Migration::default()
+                });
                 let notice = Phases { edits: Vec::new(), migration }.declaration(&draft);
                 let mut race = Race::new(contention, guard);
                 let declared = race.run(self, notice, self.empty_submission(step.position)).await?;
@@ -369,7 +376,7 @@ impl Migrations {
         };
         match (wait.predecessor(), &mut phases.migration) {
             (Some(id), None) => submission.commands.push(Command::Publish(id)),
-            (id, Some(migration)) => migration.succeeds = id,
+            (id, Some(migration)) => (migration.succeeds, migration.pid) = (id, wait.locks.pid()),
             (None, None) => {}
         }
         let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty();

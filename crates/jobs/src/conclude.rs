@@ -19,8 +19,7 @@ impl Migrations {
             return self.submit(Command::Abort(id, abridged(&error))).await;
         }
         let draft = Draft::publication(&self.0.stream.head(), id).ok_or_else(concurrent_change)?;
-        let (wanted, mut locks) =
-            (draft.locks_to_publish(), RelationLocks::new(&self.0.gateway, 0));
+        let (wanted, mut locks) = (draft.locks_to_publish(), self.locks_for(id));
         let mut wait = Wait::new(self, &mut locks);
         wait.before_publishing(id);
         let end = loop {
@@ -36,6 +35,12 @@ impl Migrations {
         self.0.stream.submit(Submission { commands, ..empty }).await?;
         wait.end().await;
         Ok(())
+    }
+
+    /// No locks yet, in the name of the session that asked for a running migration.
+    pub(crate) fn locks_for(&self, id: MigrationId) -> RelationLocks {
+        let pid = self.0.stream.head().state.migrations.get(&id).map(|it| it.migration.pid);
+        RelationLocks::new(&self.0.gateway, pid.unwrap_or_default())
     }
 
     /// Does what remains between a migration's backfill and its publication. Fails with the error of a

@@ -148,7 +148,12 @@ impl Notice {
         let shown = step.state.migrations.get(&id).and_then(|it| it.migration.waits.as_ref());
         if let Some(shown) = shown.filter(|shown| stops_loads && shown.tables.is_empty()) {
             let waits = Some(Waiting { statement: shown.statement.clone(), ..waiting() });
-            let migration = Some(Migration { waits, succeeds: Some(id), ..Migration::default() });
+            let migration = Some(Migration {
+                waits,
+                pid: step.state.migrations[&id].migration.pid,
+                succeeds: Some(id),
+                ..Migration::default()
+            });
             let base = step.state.catalog.version();
             let declaration = Command::Declare { base, edits: Vec::new(), migration };
             migrations.race(declaration, migrations.empty_submission(step.position)).await?;

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
-use weir_types::{HashSet, TableId};
+use weir_types::{HashMap, HashSet, TableId};
 
 use crate::{
     Catalog, Column, ForeignKey, Object, ObjectId, ReferentialAction, Table, Timing, View,
@@ -214,6 +214,17 @@ impl Relations {
             changed.extend(existing.map(|id| (id, ShareRowExclusive)));
         }
         changed
+    }
+
+    /// The relations of `old` whose names `new` has given to others too. A search path may find those first.
+    pub fn namesakes(old: &Catalog, new: &Catalog) -> Relations {
+        let named = new
+            .objects()
+            .filter(|it| old.object(it.id()).is_none_or(|was| !was.is_shared_with(it)));
+        let names = HashMap::from_iter(named.map(|it| (it.name(), it.id())));
+        let hidden =
+            old.objects().filter(|it| names.get(it.name()).is_some_and(|id| *id != it.id()));
+        hidden.map(|it| (it.id(), AccessExclusive)).collect()
     }
 }
 

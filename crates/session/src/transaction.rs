@@ -10,6 +10,7 @@ mod ddl;
 mod isolation;
 mod refresh;
 mod relations;
+mod replay;
 mod row_locks;
 mod savepoints;
 mod snapshot;

@@ -407,8 +407,29 @@ impl Gateway {
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
         if self.should_reread(&submission) {
-            Box::pin(self.reread(&mut submission)).await;
+            Box::pin(self.reread(&mut submission, &self.stream().head().outline())).await;
         }
+        self.send(submission, stop).await
+    }
+
+    /// Asks the log whether the reads of `validation` hold at the committed `step`, and have held ever since.
+    pub(crate) async fn validate_at(
+        &self,
+        mut validation: Submission,
+        step: &Step,
+    ) -> Result<Position, Refusal> {
+        // That a row is as it was at the head does not show that it was so at `step`.
+        if self.should_reread(&validation) {
+            Box::pin(self.reread(&mut validation, step)).await;
+        }
+        self.send(validation, std::future::pending()).await
+    }
+
+    async fn send(
+        &self,
+        submission: Submission,
+        stop: impl Future<Output = Error>,
+    ) -> Result<Position, Refusal> {
         let changes_nothing = submission.only_validates();
         let sent = Instant::now();
         let verdict = self.stream().submit_until(submission, stop).await;

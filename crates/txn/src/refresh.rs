@@ -39,8 +39,7 @@ impl Workspace {
             if validation.reads.is_empty() {
                 return Ok(amendments);
             }
-            // The verdict is from after `step`, so the reads hold there too.
-            let Err(refusal) = self.worker().submit(validation).await else {
+            let Err(refusal) = self.worker().validate_at(validation, step).await else {
                 return Ok(amendments);
             };
             let Refusal::Conflict { at } = refusal else { return Err(refusal.into()) };

@@ -37,9 +37,9 @@ impl Gateway {
             && snapshot < stream.committed_before(REMEMBERED)
     }
 
-    /// Marks the tables as [confirmed](Submission::confirmed) in which all that was read is as it was.
-    pub(crate) async fn reread(&self, submission: &mut Submission) {
-        let (head, deadline) = (self.stream().head().outline(), Instant::now() + MAX_TIME);
+    /// Marks the tables as [confirmed](Submission::confirmed) in which all that was read is at `head` as it was.
+    pub(crate) async fn reread(&self, submission: &mut Submission, head: &Step) {
+        let deadline = Instant::now() + MAX_TIME;
         let mut tables = BTreeMap::<TableId, Vec<&Read>>::new();
         for read in &submission.reads {
             let table = match read {
@@ -54,7 +54,7 @@ impl Gateway {
             tables.entry(table).or_default().push(read);
         }
         for (table, reads) in tables {
-            let comparison = self.compare(&reads, submission.snapshot, &head);
+            let comparison = self.compare(&reads, submission.snapshot, head);
             if let Ok(Some(())) = timeout_at(deadline, comparison).await {
                 submission.confirmed.insert(table, head.position);
             }

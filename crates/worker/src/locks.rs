@@ -3,6 +3,7 @@
 use weir_log::locks::{AdvisoryKey, Lock, LockStatus, Purpose, Resource};
 use weir_plan::{Catalog, LockStrength, NamespaceId};
 use weir_txn::Gateway;
+use weir_txn::relation_locks::{self, RelationLock};
 use weir_types::{Result, Row, Value};
 
 /// What a lock is on, as `pg_locks` tells it.
@@ -21,6 +22,9 @@ pub(crate) async fn rows(worker: &Gateway) -> Result<Vec<Row>> {
     let mut rows = Vec::from_iter(locks.into_iter().map(|it| row_of_lock(it, catalog)));
     // An advisory lock may be held both for the session and for its transaction.
     rows.dedup();
+    for RelationLock { pid, relation, mode, is_granted } in relation_locks::list(worker).await {
+        rows.push(row(Target::Relation(relation.oid()), pid, &format!("{mode:?}Lock"), is_granted));
+    }
     Ok(rows)
 }
 

@@ -56,6 +56,7 @@ impl Session {
         let mut first = Relations::from_iter(sources.map(|id| (id, LockMode::ShareRowExclusive)));
         loop {
             let (next, notices) = self.extend_draft(&request, &first).await?;
+            self.data().replay.give_up();
             let data = self
                 .transaction
                 .as_mut()
@@ -107,7 +108,7 @@ impl Session {
                 return Ok((next, notices));
             }
             let step = guard.run(self.worker.latest()).await?;
-            let refreshed = self.refresh(step).await;
+            let refreshed = self.refresh_or_replay(step).await;
             refreshed.map_err(|error| self.migration_lost(&next.locks_to_publish(), error))?;
         }
     }

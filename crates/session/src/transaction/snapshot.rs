@@ -17,6 +17,7 @@ use weir_txn::workspace::{Observed, Purpose, Workspace};
 use weir_types::{Error, Position, Result, TableId};
 
 use super::expired;
+use super::replay::Replay;
 use crate::Session;
 use crate::view_reads::ViewReads;
 
@@ -33,6 +34,7 @@ pub(super) struct Data {
     /// Changes to the catalog, which take effect at the commit.
     pub draft: Option<Draft>,
     pub provisional: Provisional,
+    pub replay: Replay,
     /// The queries that views answered, which are missing from the workspace's reads.
     pub view_reads: ViewReads,
     /// How many write statements have run, even to no effect.
@@ -62,6 +64,7 @@ impl Data {
             is_torn: false,
             draft: None,
             provisional: Provisional::default(),
+            replay: Replay::default(),
             view_reads: ViewReads::default(),
             writes: 0,
             has_unlocked_writes: false,
@@ -73,13 +76,18 @@ impl Data {
         }
     }
 
-    /// The relations that migrations have changed since its snapshot.
+    /// The relations that migrations have changed since its snapshot, or may have hidden.
     pub fn changed_relations(&mut self) -> &Relations {
         let head = self.workspace.worker().stream().head();
         let (known, latest) = (&self.workspace.step().state.catalog, &head.state.catalog);
         let versions = (known.version(), latest.version());
         if self.changed.0 != versions {
-            let changed = (versions.0 != versions.1).then(|| Relations::changed(known, latest));
+            let changed = (versions.0 != versions.1).then(|| {
+                Relations::changed(known, latest)
+                    .iter()
+                    .chain(Relations::namesakes(known, latest).iter())
+                    .collect()
+            });
             self.changed = (versions, changed.unwrap_or_default());
         }
         &self.changed.1

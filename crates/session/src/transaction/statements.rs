@@ -31,6 +31,7 @@ impl Session {
         let binding = binding.form(false).clone();
         let context = Context::new(params, self.now());
         let data = self.data();
+        data.replay.note_query(&binding);
         let snapshot = data.workspace.step().position;
         if !data.has_written()
             && !data.view_reads.is_full()
@@ -58,7 +59,7 @@ impl Session {
         let binding = self.admit(statement, Some(input)).await?;
         match self.has_changed_catalog() {
             true => Box::pin(self.write_in_migration(statement, binding, input)).await,
-            false => self.run_bound_write((statement, binding), input, is_fresh).await,
+            false => self.write_for_replay((statement, binding), input, is_fresh).await,
         }
     }
 

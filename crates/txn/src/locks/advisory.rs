@@ -75,6 +75,7 @@ impl Locks for StatementLocks {
             }
             LockFunction::BlockingPids => {
                 let waits = super::waits(self.gateway.stream()).await?.into_iter();
+                let waits = waits.chain(crate::relation_locks::waits(&self.gateway).await);
                 let own = waits.filter(|&(waiter, _)| [i64::from(waiter)] == arguments);
                 let pids = BTreeSet::from_iter(own.map(|(_, blocker)| i64::from(blocker)));
                 Vec::from_iter(pids.into_iter().map(Value::Int)).into()

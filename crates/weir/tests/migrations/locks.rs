@@ -154,6 +154,11 @@ fn one_transaction_of_a_deadlock_fails() -> Result<()> {
     for (held, wanted) in [
         (["LOCK a", "LOCK b"], ["LOCK b", "LOCK a"]),
         (["LOCK a", "LOCK b"], ["TABLE b", "DELETE FROM a"]),
+        (["LOCK a", "UPDATE b SET n = 2"], ["UPDATE b SET n = 3", "TABLE a"]),
+        (
+            ["LOCK a", "SELECT pg_advisory_xact_lock(1)"],
+            ["SELECT pg_advisory_xact_lock(1)", "TABLE a"],
+        ),
         (["TABLE a", "TABLE a"], ["LOCK a", "LOCK a"]),
         (["LOCK a IN SHARE MODE"; 2], ["INSERT INTO a VALUES (2)", "INSERT INTO a VALUES (3)"]),
     ] {
@@ -227,5 +232,35 @@ fn a_build_that_weir_began_gives_way_to_a_drop_of_its_view() -> Result<()> {
     admin.batch_execute("SET lock_timeout = '60s'")?;
     admin.batch_execute("DROP MATERIALIZED VIEW v")?;
     assert_eq!(number(&mut admin, "SELECT count(*) FROM weir_migrations")?, 0);
+    Ok(())
+}
+
+#[test]
+fn an_operator_can_find_and_end_what_holds_up_a_migration() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 0)?;
+    for change in
+        ["ALTER TABLE b ADD m int", "ALTER TABLE b ADD m int UNIQUE", "BEGIN; DROP TABLE b; COMMIT"]
+    {
+        admin.batch_execute(SCHEMA)?;
+        let mut idle = connect(&cluster, 2)?;
+        let pid = rows(&mut idle, "SELECT pg_backend_pid()")?;
+        idle.batch_execute("BEGIN; TABLE b")?;
+        let migration = Migrating::start(&cluster, &[change])?;
+        let locks = format!(
+            "SELECT mode, granted, pid = {pid}, pid > 0, pg_blocking_pids(pid) FROM pg_locks
+             WHERE relation = 'b'::regclass AND mode LIKE 'Access%' ORDER BY mode"
+        );
+        wait_for("its request", || {
+            let shown = rows(&mut admin, &locks)?;
+            ensure!(
+                shown == format!("AccessExclusiveLock,f,f,t,{{{pid}}} AccessShareLock,t,t,t,{{}}"),
+                shown
+            );
+            Ok(())
+        })?;
+        assert_eq!(rows(&mut admin, &format!("SELECT pg_terminate_backend({pid})"))?, "t");
+        assert_eq!(migration.end(), "ok");
+    }
     Ok(())
 }

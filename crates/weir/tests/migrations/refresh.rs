@@ -1,10 +1,12 @@
 //! A transaction that comes to a relation after a migration moves its snapshot past that, with all that it has.
 
+use std::thread;
+
 use anyhow::Result;
 
 use crate::transactions::{codes, rows};
 use crate::waits::{INSERT, Migrating, NEW_COLUMN, NEW_TABLE, ORDERS, TOTALS};
-use crate::{cluster, code, connect};
+use crate::{cluster, code, connect, load};
 
 const FAMILY: &str =
     "DROP TABLE IF EXISTS c, p, o, old, notes CASCADE; CREATE TABLE o (id int PRIMARY KEY);
@@ -221,5 +223,70 @@ fn a_prepared_write_never_goes_by_a_schema_that_has_been_replaced() -> Result<()
             assert_eq!(rows(&mut admin, "SELECT count(*) FROM c")?, "2", "{case}");
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_long_transaction_keeps_one_state_though_its_rows_change_and_change_back() -> Result<()> {
+    let cluster = cluster()?;
+    let mut admin = connect(&cluster, 1)?;
+    load(&mut admin, 20_000)?;
+    admin.batch_execute(&format!("{FAMILY}; UPDATE c SET p = 0"))?;
+    // A refresh computes this again after it has chosen its snapshot, so that the log has moved on by its validation.
+    admin.batch_execute("CREATE MATERIALIZED VIEW slow AS SELECT id FROM t WHERE a + b < 0")?;
+    let read = |mut client: postgres::Client| {
+        client.batch_execute("TABLE slow")?;
+        client.batch_execute("BEGIN; TABLE slow")?;
+        let first = rows(&mut client, "SELECT x FROM p WHERE id = 1")?;
+        // Only an old transaction is validated by comparing its rows.
+        client.batch_execute("SELECT pg_sleep(6)")?;
+        assert_eq!(rows(&mut client, "SELECT p FROM c WHERE id = 1")?, first);
+        anyhow::Ok(())
+    };
+    let clients = (0..24).map(|nth| connect(&cluster, nth % 3)).collect::<Result<Vec<_>>>()?;
+    let readers = Vec::from_iter(clients.into_iter().map(|it| thread::spawn(move || read(it))));
+    for round in (0..).take_while(|_| !readers.iter().all(thread::JoinHandle::is_finished)) {
+        admin.batch_execute("UPDATE p SET x = 1 - x; UPDATE c SET p = 1 - p")?;
+        if round % 50 == 0 {
+            admin.batch_execute(&format!("ALTER TABLE c ALTER p SET DEFAULT {round}"))?;
+        }
+    }
+    readers.into_iter().try_for_each(|reader| reader.join().unwrap())
+}
+
+#[test]
+fn the_writes_before_a_migrations_first_ddl_are_repeated_only_if_its_client_cannot_tell()
+-> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (more, rival, outcome, expected) in [
+        ("TABLE o", "(3, 7)", "ok", "5 5 7"),
+        ("TABLE o", "(3, 0)", "40001", "0 0 0"),
+        ("SELECT count(*) FROM p", "(3, 7)", "40001", "0 0 7"),
+        ("UPDATE c SET p = (SELECT count(*) FROM p); TABLE c", "(3, 7)", "40001", "0 0 7"),
+        ("UPDATE c SET p = (SELECT count(*) FROM p) RETURNING p", "(3, 7)", "40001", "0 0 7"),
+    ] {
+        admin.batch_execute(FAMILY)?;
+        admin.batch_execute(&format!("BEGIN; UPDATE p SET x = 5 WHERE x = 0; {more}"))?;
+        other.batch_execute(&format!("INSERT INTO p VALUES {rival}"))?;
+        let rest = codes(&mut admin, "ALTER TABLE p ADD CHECK (x > 0); COMMIT");
+        assert_eq!(rest, format!("{outcome} ok"), "{more}, {rival}");
+        assert_eq!(rows(&mut other, "SELECT x FROM p ORDER BY id")?, expected, "{more}, {rival}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_finds_a_new_table_that_is_earlier_on_its_search_path() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!("{FAMILY}; CREATE SCHEMA first"))?;
+    writer.batch_execute("SET search_path = first, public; BEGIN; TABLE p")?;
+    admin.batch_execute("CREATE TABLE first.o (id int PRIMARY KEY)")?;
+    writer.batch_execute("INSERT INTO o VALUES (1); COMMIT")?;
+    assert_eq!(
+        [rows(&mut admin, "TABLE first.o")?, rows(&mut admin, "TABLE public.o")?],
+        ["1", ""]
+    );
     Ok(())
 }

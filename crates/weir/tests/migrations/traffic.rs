@@ -26,7 +26,8 @@ const MIGRATIONS: &[&str] = &[
     "CREATE TABLE bodies (id bigint PRIMARY KEY, n int); INSERT INTO bodies SELECT id, a FROM posts;
      ALTER TABLE posts DROP a",
     "ALTER TABLE posts ADD d int; ALTER TABLE users ADD d int; UPDATE posts SET d = n; UPDATE users SET d = id",
-    "LOCK posts; UPDATE posts SET flag = 0 WHERE flag IS NULL; ALTER TABLE posts ALTER flag SET NOT NULL",
+    "UPDATE posts SET flag = 0 WHERE flag IS NULL; ALTER TABLE posts ALTER flag SET NOT NULL",
+    "LOCK posts; UPDATE posts SET flag = flag + 1; ALTER TABLE posts ADD CHECK (flag >= 0)",
     "CREATE OR REPLACE MATERIALIZED VIEW tally WITH (key = 'author') AS
      SELECT author, count(*), sum(n) FROM posts GROUP BY author",
 ];

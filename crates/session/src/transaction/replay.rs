@@ -1,0 +1,114 @@
+//! Saves a migration that mends some rows before its first DDL, as in `UPDATE ... WHERE x IS NULL; ALTER ... SET NOT NULL`.
+//!
+//! Nothing tells that update from an application's, so its table is not locked until the DDL, and by then any write of
+//! the table has defeated it. But its client has learned only a count. So it is run again under the lock, and if the
+//! count is the same, the transaction cannot be told from one that began there.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_log::Step;
+use weir_plan::{LockMode, ObjectId, Relations};
+use weir_sql::Statement;
+use weir_txn::outcome::{Outcome, Tag};
+use weir_txn::statement::{Binding, Prepared, Source};
+use weir_types::{Result, SqlState, Value};
+
+use crate::{Input, Session};
+
+/// The most statements that are kept, and the most bytes of text and parameters for each.
+const MAX_STATEMENTS: usize = 16;
+const MAX_BYTES: usize = 4 << 10;
+
+/// What a transaction has done before its first DDL.
+#[derive(Default)]
+pub(super) struct Replay {
+    writes: Vec<(Arc<Source>, Arc<Binding>, Input, Tag)>,
+    /// The relations whose rows its client has seen.
+    shown: Relations,
+    /// Whether it has done something that cannot be repeated unnoticed.
+    is_impossible: bool,
+}
+
+impl Replay {
+    pub fn note_query(&mut self, binding: &Binding) {
+        let mut used = self.writes.iter().flat_map(|(_, write, ..)| write.relations.iter());
+        if used.any(|(id, mode)| mode == LockMode::RowExclusive && binding.relations.names(id)) {
+            self.is_impossible = true;
+        }
+        self.shown.extend(binding.relations.iter());
+    }
+
+    pub fn give_up(&mut self) {
+        *self = Replay { is_impossible: true, ..Replay::default() };
+    }
+}
+
+impl Session {
+    /// Runs a write of a transaction that has no DDL yet, and keeps it if it could be repeated.
+    pub(super) async fn write_for_replay(
+        &mut self,
+        (statement, binding): (&Prepared, Arc<Binding>),
+        input: &Input,
+        is_fresh: bool,
+    ) -> Result<Outcome> {
+        let values = self.last_values.save();
+        let result = self.run_bound_write((statement, binding.clone()), input, is_fresh).await;
+        let bytes =
+            statement.text().len() + input.params().iter().map(Value::heap_size).sum::<usize>();
+        let is_repeatable =
+            matches!(binding.statement, Statement::Update(_) | Statement::Delete(_))
+                && bytes <= MAX_BYTES
+                && self.is_plain_block()
+                && self.last_values.save() == values;
+        let replay = &mut self.data().replay;
+        match &result {
+            Ok(Outcome::Done(tag))
+                if is_repeatable
+                    && !replay.is_impossible
+                    && replay.writes.len() < MAX_STATEMENTS =>
+            {
+                replay.writes.push((statement.source.clone(), binding, input.clone(), *tag));
+            }
+            _ => replay.give_up(),
+        }
+        result
+    }
+
+    fn is_plain_block(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|open| open.explicit && open.depth() == 0)
+    }
+
+    /// Like [`refresh`](Self::refresh), but repeats the transaction's writes at `step` if that can get it there.
+    pub(super) async fn refresh_or_replay(&mut self, step: Arc<Step>) -> Result<()> {
+        let conflict = match self.refresh(step.clone()).await {
+            Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => error,
+            outcome => return outcome,
+        };
+        let (is_plain, data) = (self.is_plain_block(), self.data());
+        let Replay { writes, shown, is_impossible } = std::mem::take(&mut data.replay);
+        data.replay.give_up();
+        // The reads of a batch that became this transaction were not noted.
+        if !is_plain || is_impossible || writes.is_empty() || data.is_torn || data.may_be_stale {
+            return Err(conflict);
+        }
+        let transaction = &mut data.workspace.transaction;
+        let unseen =
+            transaction.tables().into_iter().filter(|&it| !shown.names(ObjectId::Table(it)));
+        let unseen = BTreeSet::from_iter(unseen);
+        transaction.undo_writes();
+        transaction.forget_reads(&unseen);
+        data.draft = None;
+        self.refresh(step).await?;
+        for (source, binding, input, told) in writes {
+            let statement = Prepared::new(source, binding, None);
+            let binding = self.admit(&statement, Some(&input)).await?;
+            match Box::pin(self.run_bound_write((&statement, binding), &input, true)).await {
+                Ok(Outcome::Done(tag)) if tag == told => {}
+                Err(error) if !super::depends_on_rows(&error) => return Err(error),
+                _ => return Err(conflict),
+            }
+        }
+        Ok(())
+    }
+}
