@@ -61,11 +61,11 @@ less, so the throttle may be too shy. The goal of twice the normal p99 has yet t
 
 A delay now counts as late from 1.6 times the usual p99, not 1.25. That was not compared with the old setting. At a load that the
 cluster could sustain, a backfill then ran at 15% of its idle rate, and at one that it could not, at 4%:
-see [the figures](../docs/migrations.md#measured).
+see [the figures](#measured).
 
 ## At 100M rows
 
-One run on a quiet machine, with [these figures](../docs/migrations.md#over-100m-rows). Every 6 s the workers' counters were read, and
+One run on a quiet machine, with [these figures](#over-100m-rows). Every 6 s the workers' counters were read, and
 one worker was profiled now and then. It corrected three beliefs.
 
 - **"Builds are paced."** Only summaries were. A partition that the store boils down asked for all its shards at once, so the counters
@@ -117,3 +117,76 @@ The simulator found backfills of a few hundred rows that did not end in 90 s. A 
 another shard, and so spent its patience again at each shard. Stragglers are now remembered for the index (`d0f84fb`). That was taken for the whole
 cure, and was not: a convoy too short to fill never looked for stragglers, and its pages took the room of all the others. Every convoy now looks at
 intervals (`161146f`). The price is that a worker which is slow once is not waited for again, and may need scans of its own. That was not measured.
+
+## Measured
+
+These figures are of the [earlier design](../docs/performance.md#the-earlier-design) of views. Backfills of indexes and loads work as they did. The rows for views do not carry
+over: a whole view was then built in memory, and a replaced one was warmed first.
+
+### Over 100M rows
+
+`make bench-migrations ARGS="--rows 100000000 --views 300 --easy --watch-s 40 --calm-ms 100"` on a quiet 32-core machine, at `b79b9b5`:
+eight workers of two threads and three voters on 20 cores, three replicas, one run. The peak was 135,067 reads/s. The cluster
+sustained 70% of it, 94,547 reads and 2,360 writes a second, with p99s of 9 and 24 ms. **Most goals for latency were missed.**
+No request failed. The run was stopped after 700 s, during its last comparison, so the archive's views were checked only in smaller runs.
+
+| | Took | Read p99, ms | Write p99, ms | Longest pause in writes, ms |
+|---|---|---|---|---|
+| Goal | | twice normal | twice normal | 250 |
+| An index, watched for 40 s | 81,000 rows/s in all | 69 to **401** | 65 to 87 | 30 |
+| A whole view of sums | 13.5 s | 33 to **7,537** | 57 to **151** | 16 |
+| A keyed view whose index exists | 0.03 s, of 1 allowed | 21 to 12 | 41 to 21 | 11 |
+| A hot view replaced | 5.5 s | 5.8 to **90** | 17 to **43** | 41 |
+
+| Idle | Took | Rows/s for each of 16 worker threads | Goal |
+|---|---|---|---|
+| One `COPY` through each worker | 226 s | 28,000 | |
+| An index | 128 s | **49,000** | 100,000 |
+| A whole view of sums | 8.7 s | 721,000 | 100,000 |
+
+| Miss | Bottleneck |
+|---|---|
+| The whole view | Its scans were not paced at all: 16M rows/s while the share stood at 3%. They now go in waves. That has not been run at this size. |
+| The index, under load | Compaction, which the throttle does not govern. That of the index dropped just before took 42% of a worker's time and left no core idle, so even "normal" was 69 ms and not 9. |
+| The index, idle | RocksDB: 47 to 61% of the time went to compaction and about a quarter to its memtable. Each page is spread over the whole index, so everything is rewritten several times. |
+| The hot view | Not traced. In a small run the delays came at the takeover and 0.3 s after it, and hardly while it was warmed. |
+
+`lanternpost storm` with 300 views at scale 20 and 60,000 reads/s, on the same machine, was stopped before its summary. With 50,000 and
+100,000 misses a second on top, the p99 of all reads, the cold view's included, was 108 and 324 ms, and of writes 63 and 92 ms; one
+step further, 631 and 118 ms. None was wrong. Its first step met a cold cluster, and a p99 of 3.5 s. Smaller runs show that
+[a storm holds other views up](cheap-misses.md#storms-a-failure).
+
+### Before and after the waves
+
+`lanternpost migrations --views 300 --easy --scale 1 --rows 6000000 --watch-s 8 --cores 6 --workers 3 --node-threads 2 --rate 10000`, once
+each on a busy machine. The load is light, and the noise is as large as most differences. Nothing failed, and every answer was right.
+
+| p99 of reads; of writes, ms | Before | After |
+|---|---|---|
+| An index | 7.3 to 6.1; 17 to 24 | 13 to 9.0; 33 to 22 |
+| A whole view | 5.8 to 8.2; 11 to **22**, in 1.4 s | 6.7 to 8.4; 18 to 24, in 7.3 s |
+| A keyed view | 6.1 to 6.6; 13 to 12 | 8.4 to 8.4; 39 to 31 |
+| A hot view replaced | 6.4 to **15**; 17 to **35** | 9.8 to 14; 19 to 29 |
+| Idle: an index; a whole view, rows/s a core | **81,000**; 800,000 | **58,000**; 633,000 |
+
+### Earlier, and smaller
+
+`lanternpost migrations` on a 32-core machine that others were also using, with workers of one thread on cores of their own, and
+three replicas of every row. One run each, so these are hints. No request failed, and no checked answer was wrong or stale.
+
+| | 6 workers, 6M rows | 12 workers, 24M rows | Goal |
+|---|---|---|---|
+| Idle: one `COPY` through each worker, rows/s per worker core | 49,000 | 40,000 | 2,800, for 500M rows in 15 minutes on 200 |
+| Idle: an index | 118,000 | **84,000** | 100,000 |
+| Idle: a whole view of sums | 764,000 | 825,000 | 100,000 |
+| Load, with 300 views, in reads/s | 20,305 (70% of the peak) | 15,000 | 70% of the peak |
+| Index: rows/s, in all | 29,000 | 154,000 | |
+| Index: read p99, ms | 309 to **623** | (began cold) | twice normal |
+| Whole view: read p99, ms | 1,589 to 1,663 | 15 to **251** | twice normal |
+| Whole view: write p99, ms | 582 to 169 | 29 to **71** | twice normal |
+| Longest pause in writes, ms | 30 | 31 | 250 |
+| A keyed view whose index exists, s | 0.35 | 0.04 | 1 |
+| A hot view replaced: read p99, ms | 4,588 to **9,372** | 12 to 18 | twice normal |
+
+The first cluster could not sustain 70% of the peak that it reached in closed loop: its p99 grew from trial to trial with no
+migration running, so its ratios say little. Both runs came before misses were made cheap, and before any build was paced.

@@ -1,6 +1,6 @@
 # Migrations meet transactions
 
-**Partly superseded:** a migration now [waits for the open writers](bugs/4.6-migration-fails-a-valid-write.md) that it would fail, and so does [a rename](bugs/1.5-write-lost-across-a-rename.md).
+**Mostly superseded** by [locks on relations](locks-on-relations.md). No transaction is carried over a migration now. Pending constraints still stay out of the catalog.
 
 **The problem.** A reading of the code found ten ways in which a schema change and a transaction harmed each other, with no fault
 at all. Rows were lost to `ON CONFLICT` through a unique index that never came to exist, `TRUNCATE ... CASCADE` followed a foreign key

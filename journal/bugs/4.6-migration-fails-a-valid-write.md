@@ -1,6 +1,6 @@
 # 4.6 A completed migration failed writes that it had not made invalid
 
-**Status:** partly fixed
+**Status:** fixed by [locks on relations](../locks-on-relations.md), but for [a silent worker](new-change-passes-a-worker-that-is-down.md). The tests are `order.rs` and `refresh.rs` in `crates/weir/tests/migrations`. The text below is of the design before them.
 
 **How it showed.** An open insert got `40001` from a backfill that set a default, from 260 migrations of another table, or from any `ADD COLUMN` if its block had
 DDL too. A delete got `42P01` when a table that referred to its own was dropped, and a large insert `54000` from a long default.
@@ -24,37 +24,33 @@ waits for the open writers of the role. That stays: it is their rival, so either
 A transaction that had read a stored join which was then dropped conflicted with any write beneath it. Now, after such a conflict, it computes each key that it read from the tables of SQL, at its own snapshot,
 and is judged by what that reads (`exec/sources.rs`). An independent audit compared that with the view's answers, for 25 shapes of view and 12 types of key: none of 553 writes that changed an answer let its reader commit.
 
-Still open: that falls back to whole tables beyond 256 keys or 2 s, for a view that goes by a window of time, for a large load, and a minute after the drop, when the log has forgotten the keys of the view's indexes.
+Left open then: that falls back to whole tables beyond 256 keys or 2 s, for a view that goes by a window of time, for a large load, and a minute after the drop, when the log has forgotten the keys of the view's indexes.
 The transaction then gets a `40001` that it need not, and loses nothing. These bound the work of a commit and the memory of the log. They could be raised, and would go only if a `DROP` waited for every reader.
-Expected to fail: `tests/known-bugs/dropped_join_read_by_many_keys.py`.
 
 A block that has read `pg_catalog` keeps to the schema that it was shown until it writes. So it could read a table that had been renamed meanwhile, and was then refused for writing it. A rename or a rival now waits up to 2 s for such a block,
 and for as long as it is open once it has come to the table.
 
-Still open: one that is silent for longer gets `40001`, and loses nothing. To let its read move on would show it the old catalog with the new table, which is a wrong answer. To wait without bound would hang every tool
-that inspects the schema on one connection while it migrates on another, as it may in PostgreSQL. Expected to fail: `tests/known-bugs/catalog_reader_outlasts_a_rename.py`.
+Left open then: one that is silent for longer gets `40001`, and loses nothing. To let its read move on would show it the old catalog with the new table, which is a wrong answer. To wait without bound would hang every tool
+that inspects the schema on one connection while it migrates on another, as it may in PostgreSQL.
 A `COMMIT` that is waiting for a migration, which would have to wait for it in turn, gets `40001` too. PostgreSQL also fails one side of a deadlock. A copy or a change in a block used to pass every writer that was waiting, for whatever.
 It now does so only once somebody has waited for its own block (`Writers::is_awaited`), or its migration has been declared. That holds of every member of a cycle, so each deadlock is still broken.
 But Weir does not follow the cycle, so such a block still passes a writer that is waiting for something else. To tell would take a graph of the waits on all workers.
-Expected to fail: `tests/known-bugs/writer_fails_to_break_a_deadlock.py`.
 
-Still open: a cursor stays on its snapshot when its block moves on, and what it goes on to read is not recorded. So the block counts as having read its tables whole, and any write of them gives it `40001`.
-No fix has been tried. Expected to fail: `tests/known-bugs/move_fails_a_cursors_block.py`.
+Left open then: a cursor stays on its snapshot when its block moves on, and what it goes on to read is not recorded. So the block counts as having read its tables whole, and any write of them gives it `40001`.
+No fix has been tried.
 
-Still open: a staged `COPY` queues behind a running migration of its table, which then cannot wait for it. If its block has read a view that the migration replaces, it cannot move on either. It gets `40001` if the migration has read
+Left open then: a staged `COPY` queues behind a running migration of its table, which then cannot wait for it. If its block has read a view that the migration replaces, it cannot move on either. It gets `40001` if the migration has read
 the table (seed 931510 of the histories), and loses nothing. Seed 941846 also needs a replaced view and a staged `COPY`, but no such read; its cause was not isolated. To let the load go first, it would have to fill the indexes of a migration
-that is under way. That has not been tried. Expected to fail: `tests/known-bugs/queued_load_loses_to_a_rival.py`.
+that is under way. That has not been tried.
 
-Still open: a block that reads a table, adds a column and fills it may lose a conflict. If its client tries again at once, it has precedence and cannot wait for the table's open writers, so they get `40001`, and lose nothing.
+Left open then: a block that reads a table, adds a column and fills it may lose a conflict. If its client tries again at once, it has precedence and cannot wait for the table's open writers, so they get `40001`, and lose nothing.
 They [used to commit without the copy](new-retried-copy-passed-older-writers.md), which was worse. If it waited for them, it would lose to them again. A block that adds the column and fills it before it reads the table waits, and fails nobody.
 The second try could wait before its first read, and stop new writers meanwhile. But nothing tells then that it is a second try, and not the client's next transaction. That has not been tried.
-Expected to fail: `tests/known-bugs/retried_copy_fails_a_writer.py`.
 
 A block that a rename had passed, and that a later migration then stranded, got `40001` for writing the table. It now moves on to [a step between the two](new-old-query-after-its-replacement.md).
 
-Still open: a writer that comes to a replaced query or default and cannot move on gets `40001`, and loses nothing. It used to commit by the old one, which was worse. That is so if its rows break a new foreign key that is deferrable or has actions,
+Left open then: a writer that comes to a replaced query or default and cannot move on gets `40001`, and loses nothing. It used to commit by the old one, which was worse. That is so if its rows break a new foreign key that is deferrable or has actions,
 if it has since used something by the old schema that the new one lacks, if it has a savepoint and has twice updated a row that another writer then changed, or if it was stranded and the change missed its worker. To spare it, the change would have to wait for every open writer.
-Expected to fail: `tests/known-bugs/writer_held_back_from_a_new_query.py`.
 
 **Test.** `crates/weir/tests/migrations/moves.rs`, all but its last test. `crates/weir/tests/migrations/transactions.rs`: `a_migration_waits_only_if_neither_it_nor_a_transaction_could_come_second` and
 `a_writer_relies_on_the_names_that_it_used`. `waits.rs`: `migrations_end_among_transactions_that_always_overlap_and_fail_none`, `a_write_outlives_the_other_table_of_a_foreign_key` and

@@ -97,7 +97,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [4.3](4.3-starved-beneath-a-stored-table.md): Beneath a stored table, a write or a build could lose at the leader for ever
 - [4.4](4.4-moves-starve-a-write.md): Moves of the window time starved a write, with no other client
 - [4.5](4.5-failed-migration-fails-writers.md): A migration that failed, was pending or was Weir's own gave innocent writers 40001
-- [4.6](4.6-migration-fails-a-valid-write.md) (**partly fixed**): A completed migration failed writes that it had not made invalid
+- [4.6](4.6-migration-fails-a-valid-write.md): A completed migration failed writes that it had not made invalid
 - [4.7](4.7-build-fails-open-transactions.md): A large build failed open transactions on other tables
 - [4.8](4.8-build-stalls-writes.md): A build stopped all writes of its table for over ten seconds
 - [4.9](4.9-rebuild-starved-by-readers.md): A view's readers starved the rebuild that would relieve them
@@ -237,7 +237,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [newer-settings-unknown](new-newer-settings-unknown.md): `SET transaction_timeout = 0` got `42704`
 - [old-default-after-set-default](new-old-default-after-set-default.md): After `SET DEFAULT` had returned, a row could still appear with the old default
 - [old-log-replayed-differently](new-old-log-replayed-differently.md): Nodes took the folders of `1892965`, and then disagreed about the placement
-- [old-query-after-its-replacement](new-old-query-after-its-replacement.md) (**partly fixed**): A transaction could commit what it made of a view's old query after the replacement had returned
+- [old-query-after-its-replacement](new-old-query-after-its-replacement.md): A transaction could commit what it made of a view's old query after the replacement had returned
 - [open-portal-lost-its-column](new-open-portal-lost-its-column.md): A portal that was said to be open failed at its first `FETCH`, for a column that had been renamed
 - [order-through-outer-joins](new-order-through-outer-joins.md): Several outer joins lost the order of an array, a series or `VALUES`
 - [outage-fails-an-uncontended-writer](new-outage-fails-an-uncontended-writer.md) (**open**): A block with no rival got `40001` just after an outage of its shards
@@ -259,7 +259,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [prepared-by-a-stale-schema](new-prepared-by-a-stale-schema.md): A worker that had missed a migration prepared statements by the old types, and stored a rounded value
 - [provisional-store-fails-again](new-provisional-store-fails-again.md): Two stores of three that failed again while they were being replaced waited for each other
 - [queued-load-kept-old-names](new-queued-load-kept-old-names.md): A staged `COPY` that had queued behind a rename got `40001`
-- [queued-load-meets-a-narrower-column](new-queued-load-meets-a-narrower-column.md) (**open**): A queued load failed when its column was made anew with a narrower type
+- [queued-load-meets-a-narrower-column](new-queued-load-meets-a-narrower-column.md): A queued load failed when its column was made anew with a narrower type
 - [read-only-block-made-writable](new-read-only-block-made-writable.md): A read-only transaction could be made writable after it had begun its work
 - [read-only-made-writable](new-read-only-made-writable.md): A transaction that had read as `READ ONLY` could be made to write
 - [read-write-after-a-constant](new-read-write-after-a-constant.md): A read-only block could be made writable after `SELECT 1`
@@ -318,7 +318,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [update-evades-a-unique-index](new-update-evades-a-unique-index.md): An `UPDATE` could give two rows one key of a unique index, or lose one of them
 - [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md) (**open**): A replica that has used up its reserve can stay full after a `DELETE`
 - [using-compares-in-the-common-type](new-using-compares-in-the-common-type.md): A join with `USING` matched other rows than the same join with `ON`
-- [waiting-commit-loses-with-the-leader](new-waiting-commit-loses-with-the-leader.md) (**partly fixed**): A commit that was waiting for a migration lost its rows when the leader changed
+- [waiting-commit-loses-with-the-leader](new-waiting-commit-loses-with-the-leader.md): A commit that was waiting for a migration lost its rows when the leader changed
 - [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md): A migration that is waiting for open writers was undone if its worker dies
 - [widening-with-using-refused](new-widening-with-using-refused.md): The widening that Django and Knex send was refused
 - [windows-shuffle-apart](new-windows-shuffle-apart.md): Two functions over one `ORDER BY random()` saw different orders

@@ -1,6 +1,6 @@
 # A change failed the writers of a worker that was marked down, though it still served them
 
-**Status:** partly fixed. For a worker that is silent no fix exists.
+**Status:** partly fixed. With [locks on relations](../locks-on-relations.md) a silent worker is waited for 10 s. For one that is silent longer no fix exists.
 
 **How it showed.** In 3 of some 200 simulated seeds, a block with no rival got `40001` across `SET DEFAULT`. Its worker was stopping, had just come back from a partition, or could send nothing.
 

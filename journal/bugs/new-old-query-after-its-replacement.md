@@ -1,6 +1,6 @@
 # A transaction could commit what it made of a view's old query after the replacement had returned
 
-**Status:** partly fixed. What remains has no fix within promise 4.
+**Status:** fixed by [locks on relations](../locks-on-relations.md). The tests are `views.rs` in `crates/weir/tests/migrations`. The text below is of the design before them.
 
 **How it showed.** A block read a view and inserted what it found. `CREATE OR REPLACE` returned, a `strict` read found no row, and a later one found the row that the old query gave.
 The rows are serializable among themselves, but no order has a place for the replacement. So it was with a lone statement or a batch that a replacement overtook, with a block that came to the view later,
@@ -55,7 +55,6 @@ The other premises were settled so:
 
 **Test.** `crates/weir/tests/migrations/order.rs`: the tests of a replacement, `a_writer_that_a_new_query_or_default_has_missed_is_refused`, `a_change_waits_for_as_long_as_a_writer_is_open_that_could_not_move_past_it`
 and the seven after it. For a block that is held back: the first nine tests there. `crates/worker/src/migration/writers.rs`: `a_reader_of_a_replaced_view_is_waited_for_and_stopped_only_for_a_while`.
-Expected to fail, for what remains: `tests/known-bugs/old_query_after_its_replacement.py`.
 
 **Cost.** The replacement, drop or rename of a view, also by `DROP TABLE ... CASCADE`, waits for as long as a writer stays open that has read the view. A replacement, a new default, or a new relation with a view's former name, also waits for one that could not move on.
 If a view is dropped and made again in two migrations, everyone finds it missing for that long. In one migration it goes on serving. So a client that holds such a block open,
