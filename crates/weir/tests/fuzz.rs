@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 
-use weir_fuzzer::history::{self, Tester};
+use weir_fuzzer::history::{self, Level, Tester};
 use weir_fuzzer::{Pair, Tally, choices, play};
 
 fn agrees(view_memory: &str, seeds: Range<u64>) {
@@ -38,7 +38,7 @@ fn whichever_rows_a_limit_keeps_are_the_same_wherever_they_are_read() {
 fn keeps_its_promises(view_memory: &str, seeds: Range<u64>) {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), view_memory).unwrap();
     let mut tally = history::Tally::default();
-    seeds.for_each(|seed| tally.add(tester.play(seed).unwrap()));
+    seeds.for_each(|seed| tally.add(tester.play(seed, Level::Serializable).unwrap()));
     println!("{tally}");
     assert!(
         tally.failures.is_empty(),
@@ -60,10 +60,18 @@ fn random_histories_agree_with_postgres_while_keys_are_evicted() {
     keeps_its_promises("4KiB", 6..12);
 }
 
-fn accepts(script: &str) {
+fn replay(script: &str) -> history::Tally {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
     let tally = tester.replay(&script.parse().unwrap()).unwrap();
+    tally.failures.iter().for_each(|failure| println!("{failure}"));
+    tally
+}
+
+/// The history must be judged to its end, and have each of these `errors` once and no other.
+fn accepts(errors: &[&str], script: &str) {
+    let tally = replay(script);
     assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
+    assert_eq!(tally.errors, errors.iter().map(|&code| (code.to_owned(), 1)).collect(), "{script}");
 }
 
 #[test]
@@ -83,14 +91,11 @@ fn the_manner_of_a_statement_shows_only_if_its_columns_have_changed() {
                   b: [prepared] SELECT * FROM t0 WHERE i1 = 2\n\
                   b: [prepared] SELECT * FROM t0 WHERE i1 = 2\n\
                   b: [portal] SELECT * FROM t0";
-    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
-    let tally = tester.replay(&script.parse().unwrap()).unwrap();
-    assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
-    assert_eq!(tally.errors, [("0A000".to_owned(), 1)].into(), "{tally}");
+    accepts(&["0A000"], script);
 }
 
 #[test]
-fn a_staged_copy_may_fail_at_once_for_a_column_that_was_dropped() {
+fn a_column_is_not_dropped_under_a_transaction_that_goes_on_to_stage_a_copy() {
     let script = "a: CREATE TABLE t1 (id int PRIMARY KEY, i1 int, i2 int)\n\
                   a: CREATE VIEW v0 AS SELECT i2 FROM t1\n\
                   a: SET weir.copy = 'staged'\n\
@@ -99,29 +104,30 @@ fn a_staged_copy_may_fail_at_once_for_a_column_that_was_dropped() {
                   c: ALTER TABLE t1 DROP i2 CASCADE\n\
                   a: COPY t1 (id, i1, i2) FROM STDIN CSV -- 9,5,2\n\
                   a: COMMIT";
-    accepts(script);
+    accepts(&[], script);
 }
 
 #[test]
-fn a_block_that_cannot_move_on_may_fail_for_a_view_that_has_gone() {
+fn a_writer_misses_a_view_that_was_dropped_before_it_came_to_it() {
     accepts(
+        &["42P01"],
         "a: CREATE TABLE t0 (id int PRIMARY KEY, i1 int, i2 int)\n\
          a: CREATE VIEW v0 AS SELECT id FROM t0\n\
          b: BEGIN\n\
          b: UPDATE t0 SET i1 = 2 WHERE i2 = 1\n\
          c: BEGIN\n\
          c: SELECT i2 FROM t0\n\
-         a: ALTER TABLE t0 DROP i2\n\
          a: DROP VIEW v0\n\
+         a: ALTER TABLE t0 DROP i2\n\
          b: SELECT * FROM v0\n\
-         c: SELECT * FROM v0\n\
          c: INSERT INTO t0 (id) VALUES (1)",
     );
 }
 
 #[test]
-fn a_lone_copy_may_break_a_constraint_that_was_added_while_it_waited() {
+fn a_copy_is_bound_to_the_schema_that_it_waited_for() {
     accepts(
+        &["42703"],
         "a: CREATE TABLE t3 (id int PRIMARY KEY, i1 int)\n\
          a: SET weir.copy = 'staged'\n\
          a: INSERT INTO t3 (id, i1) VALUES (26, 2)\n\
@@ -137,19 +143,19 @@ fn a_lone_copy_may_break_a_constraint_that_was_added_while_it_waited() {
 #[test]
 fn a_key_that_names_no_column_fails_in_postgres_too() {
     accepts(
+        &["42703"],
         "a: CREATE TABLE t2 (id int PRIMARY KEY)\n\
          a: CREATE MATERIALIZED VIEW m4 WITH (key = 'id, i2') AS SELECT * FROM t2",
     );
 }
 
 #[test]
-fn a_transaction_gives_way_to_a_migration_that_read_its_table_and_changed_what_it_used() {
-    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+fn a_migration_that_read_a_writers_table_and_changes_what_it_used_gives_way() {
     for (change, refusals) in [
-        ("CREATE OR REPLACE VIEW v1 AS SELECT id + 1 AS id FROM v0", Some(&1)),
-        ("CREATE OR REPLACE VIEW v0 AS SELECT id + 1 AS id FROM t0", Some(&1)),
+        ("CREATE OR REPLACE VIEW v1 AS SELECT id + 1 AS id FROM v0", &["40001"][..]),
+        ("CREATE OR REPLACE VIEW v0 AS SELECT id + 1 AS id FROM t0", &["40001"]),
         // It had not used the default yet, and so can come second.
-        ("ALTER TABLE t1 ALTER i1 SET DEFAULT 2", None),
+        ("ALTER TABLE t1 ALTER i1 SET DEFAULT 2", &[]),
     ] {
         let script = format!(
             "a: CREATE TABLE t0 (id int PRIMARY KEY)\n\
@@ -166,22 +172,19 @@ fn a_transaction_gives_way_to_a_migration_that_read_its_table_and_changed_what_i
              a: INSERT INTO t1 (id) VALUES (1)\n\
              a: COMMIT"
         );
-        let tally = tester.replay(&script.parse().unwrap()).unwrap();
-        assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
-        assert_eq!(tally.errors.get("40001"), refusals, "{change}");
+        accepts(refusals, &script);
     }
 }
 
 #[test]
 fn a_rename_and_a_copy_refuse_no_writer_and_leave_no_history_undecided() {
-    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
     let copy = "b: INSERT INTO t1 (id, i1) SELECT 1, count(i2) FROM t0";
-    // The rename waits at its commit. If it has copied by then, it is the one that is refused.
+    // The rename waits for the writer at its copy, or else at its commit.
     let commits = "b: COMMIT\na: COMMIT";
-    for (rest, refusals) in [
-        (format!("{copy}\n{commits}"), 1),
-        (format!("{commits}\n{copy}"), 0),
-        (format!("{commits}\n{copy} WHERE id = 1"), 0),
+    for rest in [
+        format!("{copy}\na: COMMIT\nb: COMMIT"),
+        format!("{commits}\n{copy}"),
+        format!("{commits}\n{copy} WHERE id = 1"),
     ] {
         let script = format!(
             "a: CREATE TABLE t0 (id int PRIMARY KEY, i1 int)\n\
@@ -192,17 +195,14 @@ fn a_rename_and_a_copy_refuse_no_writer_and_leave_no_history_undecided() {
              b: ALTER TABLE t0 RENAME i1 TO i2\n\
              {rest}"
         );
-        let tally = tester.replay(&script.parse().unwrap()).unwrap();
-        assert!(tally.failures.is_empty(), "{tally}");
-        assert_eq!(tally.errors.get("40001").copied().unwrap_or(0), refusals, "{tally}");
-        assert_eq!(tally.migrations, 3 - refusals, "only the rename may be refused: {tally}");
-        assert_eq!(tally.undecided.values().sum::<usize>(), 0, "{tally}");
+        accepts(&[], &script);
     }
 }
 
 #[test]
 fn a_replacement_leaves_no_history_undecided_for_an_open_writer() {
     accepts(
+        &[],
         "a: CREATE TABLE t0 (id int PRIMARY KEY)\n\
          a: CREATE VIEW v0 AS SELECT 1 AS id\n\
          a: BEGIN\n\

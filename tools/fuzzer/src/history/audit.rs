@@ -27,7 +27,7 @@ pub struct Auditor {
 impl Auditor {
     /// The catalog and the tables are read in one block, and the views outside it, as clients read them.
     pub fn audit(&mut self, session: &mut Session) -> Result<()> {
-        self.ask(session, "BEGIN")?;
+        self.ask(session, "BEGIN READ ONLY")?;
         for sql in &catalog::COMPARED[1..] {
             self.ask(session, sql)?;
         }

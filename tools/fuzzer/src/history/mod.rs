@@ -11,34 +11,26 @@
 //! pipeline or through a portal. PostgreSQL is always given the text, so the manner must not show in the reply.
 //!
 //! A transaction that changes something takes its place in the order while its `COMMIT` runs. Any
-//! other may take one at any moment of its life. These are allowed, and the [`Tally`] counts each error:
+//! other may take one at any moment of its life. At [`Level::ReadCommitted`] each statement takes a place of its
+//! own while it runs, at which PostgreSQL must give its reply without a wait. That judges the locks as well, with
+//! `NOWAIT` and `SKIP LOCKED`. These are allowed (`refusals`), and the [`Tally`] counts each error:
 //!
 //! - `0A000` for a few things that Weir lacks, or `2BP01` for a change beneath a view that PostgreSQL could not make.
 //! - `0A000` for a statement that was prepared earlier, if its columns may have changed since.
 //! - `57P03` for a wait that ran out, or `40003`, if the machine did not keep up with the cluster.
-//! - `40001` in a block, if another transaction wrote rows near its own, or both changed the schema.
+//! - `40001` in a serializable block, if another transaction wrote rows near its own, or both changed the schema.
 //!   That one must have committed. A migration alone fails no block that has no DDL.
 //! - `57014`, if something was cancelled or dropped while the statement ran.
-//! - A transaction that wrote rows and was open during a migration may come before it in the order, though
-//!   it committed later. Any transaction may also fail with the error that the two together give in PostgreSQL.
-//!   So may a lone `COPY`, if the error is a constraint's.
-//! - `42P01` in a block that writes, and first names a view or a table after its drop or rename, there or at a later write.
-//!   PostgreSQL must lack it at that place in the order.
+//! - `40P01`, if another statement was waiting too. A writer gets it only for rows, and never for a migration.
+//! - As in PostgreSQL, no lock keeps a privilege, or a name that a statement missed, as it was until the commit.
+//!   So those are compared at a place of their own.
 //! - A new constraint may fail at `COMMIT`, and not at its statement. A staged `COPY` may fail a
 //!   deferred foreign key at its statement, and at `COMMIT` it may fail on rows written meanwhile.
-//!   It may also fail at its statement for a column that has been dropped since its snapshot.
 //! - If a statement can fail for several rows or constraints, any error of classes 21 to 23 will do.
 //!   So will either error of a few statements with two faults: see `oracle::same_error`.
 //!
 //! A history is *undecided*, and judged only up to that point, if PostgreSQL cannot run one of its
-//! statements. That includes two cases in which a writer is carried over a migration, and only its
-//! statements as they were bound have a place in the order:
-//!
-//! - It relied on what the migration changed, and *another* transaction then read rows that it writes.
-//! - The migration read those rows, and added a constraint that only earlier versions of them break.
-//!
-//! It is a failure if one migration changed what a writer relied on and read its rows, and both committed. It is one
-//! too if the writer had written, and had used a query or a default, before the migration that replaced that was sent.
+//! statements, as when it will not alter a table whose rows await a deferred check.
 //!
 //! The same seed gives the same steps as long as it gets the same replies, which races can change.
 //! So a failure is reported as a script, made as short as possible, that can be played again.
@@ -50,6 +42,7 @@ mod generate;
 mod oracle;
 mod player;
 mod record;
+mod refusals;
 mod reply;
 mod script;
 mod search;
@@ -68,6 +61,15 @@ use self::oracle::Oracle;
 use self::player::Player;
 pub use self::script::Script;
 pub use self::tally::{Failure, Tally};
+
+/// The level of isolation of a history's explicit transactions.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Level {
+    /// With every kind of migration, in transactions too.
+    Serializable,
+    /// With more locks, and with migrations only as autocommit statements.
+    ReadCommitted,
+}
 
 /// A Weir cluster to play histories on, and a PostgreSQL to judge them.
 pub struct Tester {
@@ -97,9 +99,9 @@ impl Tester {
     }
 
     /// Plays and judges the history of `seed`. An error means that the test itself could not run.
-    pub fn play(&mut self, seed: u64) -> Result<Tally> {
+    pub fn play(&mut self, seed: u64, level: Level) -> Result<Tally> {
         let audit_odds = self.audit_odds;
-        let mut tally = self.judge(|player| generate::history(player, seed, audit_odds))?;
+        let mut tally = self.judge(|player| generate::history(player, seed, level, audit_odds))?;
         tally.failures.iter_mut().for_each(|failure| failure.seed = Some(seed));
         Ok(tally)
     }

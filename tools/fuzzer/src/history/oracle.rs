@@ -7,9 +7,9 @@ use weir_harness::Postgres;
 
 use super::audit::IN_POSTGRES;
 use super::connection::Connection;
-use super::record::Transaction;
+use super::record::{Transaction, is_refused};
 use super::reply::{Reply, show};
-use super::script::{BATCH, Kind, is_load};
+use super::script::{BATCH, Kind, SESSIONS, is_load};
 use super::session::{Exchange, Status};
 use crate::pair::Row;
 
@@ -17,9 +17,15 @@ use crate::pair::Row;
 const AS_IF_COMMIT: &str = "SET CONSTRAINTS ALL IMMEDIATE";
 /// Stands in for a statement that failed for a reason which PostgreSQL cannot repeat.
 const FAIL: &str = "SELECT 1 / 0";
+/// Every history makes and drops tables, which would otherwise bloat the catalog.
+const VACUUM_EVERY_RESETS: usize = 20;
 
 pub struct Oracle {
+    /// For whole transactions.
     client: Connection,
+    /// For the statements of each session's transactions at `READ COMMITTED`.
+    sessions: Vec<Connection>,
+    resets: usize,
     _server: Postgres,
 }
 
@@ -32,15 +38,23 @@ pub struct Mismatch {
 
 impl Oracle {
     pub fn start() -> Result<Oracle> {
-        // Every history makes and drops tables, which would otherwise bloat the catalog.
-        let settings = ["fsync=off", "jit=off", "autovacuum_naptime=2", "log_min_messages=fatal"];
+        // One statement runs at a time, so a wait would never end. Autovacuum would take locks of its own.
+        let settings =
+            ["fsync=off", "jit=off", "autovacuum=off", "lock_timeout=5", "log_min_messages=fatal"];
         let server = Postgres::start_with(&[&settings[..], &["max_wal_size=64MB"]].concat(), None)?;
         let mut client = Connection::open(server.sql(), "weir")?;
         client.must(include_str!("oracle.sql"))?;
-        Ok(Oracle { client, _server: server })
+        let sessions =
+            SESSIONS.iter().map(|_| Connection::open(server.sql(), "weir")).try_collect()?;
+        Ok(Oracle { client, sessions, resets: 0, _server: server })
     }
 
     pub fn reset(&mut self) -> Result<()> {
+        self.sessions.iter_mut().try_for_each(|session| session.must("ROLLBACK").map(drop))?;
+        self.resets += 1;
+        if self.resets.is_multiple_of(VACUUM_EVERY_RESETS) {
+            self.client.must("VACUUM")?;
+        }
         self.client.must(
             "DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC; \
              DROP ROLE IF EXISTS other",
@@ -60,11 +74,47 @@ impl Oracle {
         Ok(show(&self.client.must("SELECT oracle.digest()")?.rows()[0]))
     }
 
-    /// Whether anything in `pg_class` has this name.
-    pub fn has_relation(&mut self, name: &str) -> Result<bool> {
-        let found =
-            self.client.must(&format!("SELECT 1 WHERE to_regclass('{name}') IS NOT NULL"))?;
-        Ok(!found.rows().is_empty())
+    /// Takes the role `guest` for the rest of the transaction.
+    pub fn become_guest(&mut self) -> Result<()> {
+        self.client.must("SET LOCAL SESSION AUTHORIZATION guest").map(drop)
+    }
+
+    pub fn ask(&mut self, sql: &str) -> Result<Reply> {
+        translated(&mut self.client, sql)
+    }
+
+    /// Runs the statement `at` of a transaction at `READ COMMITTED`, and undoes it if its reply differs.
+    pub fn step(&mut self, transaction: &Transaction, at: usize) -> Result<Option<Mismatch>> {
+        let (session, ours) =
+            (&mut self.sessions[transaction.session], &transaction.statements[at]);
+        let has_failed = ours.reply.code().is_some();
+        let trial = match ours.kind() {
+            _ if is_refused(ours) || ours.reply.code() == Some("25P02") => None,
+            Kind::Commit => (transaction.is_committed || has_failed).then_some(AS_IF_COMMIT),
+            Kind::Begin | Kind::Rollback | Kind::Savepoint | Kind::RollbackTo | Kind::Release => {
+                let theirs = session.simple(&ours.sql)?;
+                return Ok((!agree(ours, &theirs)).then_some(Mismatch { at, theirs }));
+            }
+            _ => Some(ours.sql.as_str()),
+        };
+        if let Some(sql) = trial {
+            session.must("SAVEPOINT trial")?;
+            let theirs = translated(session, sql)?;
+            if has_failed || !agree(ours, &theirs) {
+                session.must("ROLLBACK TO trial")?;
+            }
+            session.must("RELEASE trial")?;
+            if !agree(ours, &theirs) {
+                return Ok(Some(Mismatch { at, theirs }));
+            }
+        }
+        if has_failed {
+            session.simple(FAIL)?;
+        }
+        if ours.kind() == Kind::Commit {
+            session.must("COMMIT")?;
+        }
+        Ok(None)
     }
 
     /// Runs the first `length` statements of `transaction`, until `accepts` rejects a reply. Those
@@ -76,9 +126,6 @@ impl Oracle {
         is_skipped: impl Fn(usize) -> bool,
         accepts: impl Fn(&Exchange, &Reply) -> bool,
     ) -> Result<Option<Mismatch>> {
-        if transaction.is_guest() {
-            self.client.must("SET LOCAL SESSION AUTHORIZATION guest")?;
-        }
         let (mut status, mut resume_at) = (Status::Idle, 0);
         for (at, ours) in transaction.statements[..length].iter().enumerate() {
             let was = status;
@@ -94,13 +141,16 @@ impl Oracle {
                 (_, Kind::Begin | Kind::Rollback) | (Status::Failed, Kind::Commit) => continue,
                 (_, Kind::Commit) => self.client.simple(AS_IF_COMMIT)?,
                 // Outside a block these can only fail, and a shortened script may have them there.
-                (Status::Idle, Kind::Savepoint | Kind::RollbackTo | Kind::Other) => continue,
+                (
+                    Status::Idle,
+                    Kind::Savepoint | Kind::RollbackTo | Kind::Release | Kind::Other,
+                ) => continue,
                 (_, Kind::Write | Kind::Ddl) if was == Status::Idle || is_failed_copy => {
-                    let reply = self.translated(&ours.sql)?;
+                    let reply = self.ask(&ours.sql)?;
                     let commit = self.client.simple(AS_IF_COMMIT)?;
                     if reply.code().is_none() && commit.code().is_some() { commit } else { reply }
                 }
-                _ => self.translated(&ours.sql)?,
+                _ => self.ask(&ours.sql)?,
             };
             if is_left_to_commit(ours, &theirs)
                 && let Some(undone) = transaction.undoing(at).filter(|&undone| undone < length)
@@ -111,27 +161,20 @@ impl Oracle {
                 return Ok(Some(Mismatch { at, theirs }));
             }
         }
-        // Another transaction may be run after it. These fail, harmlessly, if the block has failed.
-        if transaction.statements.iter().any(|it| it.sql.starts_with("DECLARE")) {
-            self.client.simple("CLOSE ALL")?;
-        }
-        if transaction.is_guest() {
-            self.client.simple("RESET SESSION AUTHORIZATION")?;
-        }
         Ok(None)
     }
+}
 
-    fn translated(&mut self, sql: &str) -> Result<Reply> {
-        let mut replies = Vec::new();
-        for statement in sql.split(BATCH) {
-            let reply = self.client.simple(&translate(statement))?;
-            if reply.code().is_some() || !sql.contains(BATCH) {
-                return Ok(reply);
-            }
-            replies.push(reply);
+fn translated(client: &mut Connection, sql: &str) -> Result<Reply> {
+    let mut replies = Vec::new();
+    for statement in sql.split(BATCH) {
+        let reply = client.simple(&translate(statement))?;
+        if reply.code().is_some() || !sql.contains(BATCH) {
+            return Ok(reply);
         }
-        Ok(Reply::of_batch(sql, replies))
+        replies.push(reply);
     }
+    Ok(Reply::of_batch(sql, replies))
 }
 
 /// Whether `sql` makes a change that PostgreSQL would refuse if a view were above it.

@@ -1,11 +1,11 @@
 //! Plays steps on a cluster, and records every reply. It judges nothing.
 //!
-//! Whether a statement is held up can only be guessed, by the time that it takes. A wrong guess
-//! makes another history, with more statements running at once, and never a wrong verdict.
+//! Whether a statement is held up is told by `pg_stat_activity`, or guessed by the time that it takes. A wrong
+//! guess makes another history, with more statements running at once, and never a wrong verdict.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use itertools::Itertools;
 use weir_harness::{Cluster, PATIENCE};
 
@@ -18,7 +18,7 @@ use super::tally::Tally;
 
 /// How long a statement may take before the next step is taken, while migrations are held.
 const WAIT_WHILE_HELD: Duration = Duration::from_millis(60);
-/// The same at other times, when it could only be waiting for another session's transaction.
+/// The same at other times, unless it is seen to wait for a lock.
 const WAIT: Duration = Duration::from_secs(3);
 
 pub struct Player {
@@ -93,14 +93,20 @@ impl Player {
         self.receive(session, WAIT_WHILE_HELD)?;
         if self.sessions[session].running.is_some() {
             self.hold(false)?;
-            self.wait_for(session)?;
+            self.receive(session, WAIT)?;
+            if !self.settle(session, PATIENCE / 2)? {
+                // The holder of its lock goes on only at a later step, so this one is left out.
+                return Ok(());
+            }
         }
         self.tally.statements += 1;
         self.tally.extended += usize::from(manner != Manner::Simple);
         self.tally.while_pending += usize::from(self.is_held && self.is_anything_running());
         self.sessions[session].send(sql, manner)?;
         if !races {
-            self.receive(session, if self.is_held { WAIT_WHILE_HELD } else { WAIT })?;
+            let has_ended =
+                self.settle(session, if self.is_held { WAIT_WHILE_HELD } else { WAIT })?;
+            self.tally.waits += usize::from(!has_ended && !self.is_held);
         }
         Ok(())
     }
@@ -116,7 +122,7 @@ impl Player {
 
     fn release(&mut self) -> Result<()> {
         self.hold(false)?;
-        self.receive_all(WAIT)
+        (0..SESSIONS.len()).try_for_each(|session| self.settle(session, WAIT).map(drop))
     }
 
     fn receive(&mut self, session: usize, wait: Duration) -> Result<()> {
@@ -128,11 +134,47 @@ impl Player {
         (0..SESSIONS.len()).try_for_each(|session| self.receive(session, wait))
     }
 
-    fn wait_for(&mut self, session: usize) -> Result<()> {
-        self.receive(session, PATIENCE / 2)?;
-        match &self.sessions[session].running {
-            Some(sql) => bail!("session {} is stuck in {sql}", SESSIONS[session]),
-            None => Ok(()),
+    /// Waits until the statement of `session` has ended, waits for a lock, or has had its `time`. Says whether it has ended.
+    fn settle(&mut self, session: usize, time: Duration) -> Result<bool> {
+        let (began, pid) = (Instant::now(), &self.sessions[session].pid);
+        let waits = format!(
+            "SELECT 1 FROM pg_stat_activity WHERE pid = {pid} AND wait_event_type = 'Lock'"
+        );
+        loop {
+            self.receive(session, WAIT_WHILE_HELD)?;
+            if self.sessions[session].running.is_none() {
+                return Ok(true);
+            } else if began.elapsed() >= time
+                || (self.has_rival(session) && !self.admins[0].must(&waits)?.is_empty())
+            {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Whether any session but this one has a transaction open.
+    pub fn has_rival(&self, session: usize) -> bool {
+        let mut open =
+            self.sessions.iter().positions(|it| it.running.is_some() || it.status != Status::Idle);
+        open.any(|other| other != session)
+    }
+
+    /// Waits until one of `sessions` is free, and gives its index there. If they have deadlocked, Weir must notice.
+    pub fn wait_for_any(&mut self, sessions: &[usize]) -> Result<usize> {
+        let began = Instant::now();
+        loop {
+            if let Some(at) = sessions.iter().position(|&at| self.sessions[at].running.is_none()) {
+                return Ok(at);
+            }
+            let running = |&at: &usize| {
+                format!("{}: {}", SESSIONS[at], self.sessions[at].running.iter().format(""))
+            };
+            ensure!(
+                began.elapsed() < PATIENCE / 2,
+                "stuck in\n{}",
+                sessions.iter().map(running).join("\n")
+            );
+            self.receive_all(WAIT_WHILE_HELD)?;
         }
     }
 
@@ -155,19 +197,12 @@ impl Player {
     pub fn finish(&mut self) -> Result<()> {
         self.hold(false)?;
         // A block is rolled back as soon as its statement has ended, since the others may be waiting for it.
-        let (mut left, mut since) = (Vec::from_iter(0..SESSIONS.len()), Instant::now());
-        while let Some(&first) = left.first() {
-            let Some(at) = left.iter().position(|&at| self.sessions[at].running.is_none()) else {
-                let (name, sql) = (SESSIONS[first], self.sessions[first].running.iter().format(""));
-                ensure!(since.elapsed() < PATIENCE / 2, "session {name} is stuck in {sql}");
-                self.receive_all(WAIT_WHILE_HELD)?;
-                continue;
-            };
-            let session = left.remove(at);
+        let mut left = Vec::from_iter(0..SESSIONS.len());
+        while !left.is_empty() {
+            let session = left.remove(self.wait_for_any(&left)?);
             if self.sessions[session].status != Status::Idle {
                 self.record.sessions[session].push(self.sessions[session].ask("ROLLBACK")?);
             }
-            since = Instant::now();
         }
         self.admins.iter_mut().try_for_each(|admin| self.auditor.audit(admin))?;
         let catalog = self.catalog(None)?;

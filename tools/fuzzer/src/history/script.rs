@@ -22,6 +22,10 @@ pub const GUEST: usize = 4;
 /// What stands between the statements of a batch.
 pub const BATCH: &str = "; ";
 
+/// The two ways to ask for `READ COMMITTED`.
+pub const BEGIN_READ_COMMITTED: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
+pub const SET_READ_COMMITTED: &str = "SET default_transaction_isolation = 'read committed'";
+
 /// How a statement is sent. That must not change its reply.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Manner {
@@ -53,13 +57,22 @@ pub fn is_load(sql: &str) -> bool {
     sql.starts_with("COPY") && !sql.contains(" TO STDOUT")
 }
 
+/// The clauses by which a query locks its rows.
+pub const STRENGTHS: [&str; 4] = ["FOR UPDATE", "FOR NO KEY UPDATE", "FOR SHARE", "FOR KEY SHARE"];
+
+/// Whether `sql` may lock rows.
+pub fn locks_rows(sql: &str) -> bool {
+    sql.split(BATCH).any(|one| Kind::of(one) == Kind::Write)
+        || STRENGTHS.iter().any(|it| sql.contains(it))
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
     /// A statement. The rows of a `COPY` follow it in a comment, as CSV with `;` between lines.
     Send { session: usize, sql: String, manner: Manner, races: bool },
     /// Slows backfills to a row a second, which keeps any migration with a new index pending.
     Hold,
-    /// Lifts that limit, and waits for the statements that are running.
+    /// Lifts that limit, and waits until each running statement has ended or waits for a lock.
     Release,
     /// Cancels the oldest pending migration.
     Cancel,
@@ -83,6 +96,7 @@ pub enum Kind {
     Rollback,
     Savepoint,
     RollbackTo,
+    Release,
     Read,
     Write,
     Ddl,
@@ -103,6 +117,7 @@ impl Kind {
             "ROLLBACK" if sql == "ROLLBACK" => Kind::Rollback,
             "ROLLBACK" => Kind::RollbackTo,
             "SAVEPOINT" => Kind::Savepoint,
+            "RELEASE" => Kind::Release,
             "SELECT" | "DECLARE" | "FETCH" => Kind::Read,
             "COPY" if !is_load(sql) => Kind::Read,
             "INSERT" | "UPDATE" | "DELETE" | "WITH" | "COPY" | "TRUNCATE" => Kind::Write,

@@ -5,6 +5,9 @@
 //! Items that change nothing are placed as soon as they fit, which can do no harm. Writers are tried
 //! in the order of their replies, and that is nearly always right. Going back means emptying
 //! PostgreSQL and running the earlier writers again, so it is rationed.
+//!
+//! An item is mostly a whole transaction. At `READ COMMITTED` each statement is one, and runs on a connection
+//! that stands for its session. So PostgreSQL keeps the locks too: a statement does not fit where it would wait.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,15 +18,16 @@ use itertools::Itertools;
 
 use super::catalog;
 use super::oracle::{Mismatch, Oracle, agree, extra_rows, is_left_to_commit, same_error};
-use super::record::{Transaction, are_linked, is_refused};
+use super::record::{Transaction, is_refused};
 use super::reply::Reply;
-use super::script::{Kind, SESSIONS, is_load};
+use super::script::{Kind, is_load};
 use super::session::Exchange;
 use super::tally::{Failure, Tally, is_ignored};
 
 /// How often PostgreSQL may be emptied for one history. Most need it once or not at all, but a
 /// commit that takes effect long before its reply can take hundreds.
 const MAX_RESTARTS: usize = 400;
+const DENIED: &str = "42501";
 
 struct Item {
     transaction: usize,
@@ -37,9 +41,14 @@ enum Role {
     Writer,
     /// It must give its replies, and is rolled back.
     Observer,
-    /// The statement at this index failed, maybe for a change later than the transaction's snapshot.
-    /// The error needs a place of its own.
+    /// The statement at this index failed, for a reason that no lock kept true. The error needs a place of its own.
     LateError(usize),
+    /// The statement at this index must be allowed or denied as it was. A change of privileges waits for nobody.
+    Privilege(usize),
+    /// The statement at this index, at `READ COMMITTED`. Its changes and its locks stay.
+    Statement(usize),
+    /// The same, for a plain query.
+    Query(usize),
 }
 
 struct Search<'a> {
@@ -48,24 +57,13 @@ struct Search<'a> {
     ignored: &'a [String],
     /// In the order of their windows' ends.
     items: Vec<Item>,
-    /// The writers that PostgreSQL has committed, in order.
+    /// The lasting items that PostgreSQL has run, in order.
     applied: Vec<usize>,
     restarts: usize,
     /// For each item that has had a mismatch, the one that came latest in its transaction.
     mismatches: BTreeMap<usize, Mismatch>,
     /// The latest item that was ever the first without a place.
     furthest: usize,
-    /// The items that PostgreSQL may be unable to run in their place, each with the reason. Mostly that
-    /// is because it cannot bind a statement to one schema and run it under another.
-    excused: BTreeMap<usize, &'static str>,
-}
-
-/// What came of running some writers in order.
-enum Outcome {
-    Fits,
-    /// This transaction got another reply.
-    Differs(usize, Mismatch),
-    OutOfRestarts,
 }
 
 /// Adds a failure to `tally` if there is no such order. It goes on past a read whose failure is `ignored`.
@@ -92,10 +90,9 @@ pub fn explain(
         restarts: 0,
         mismatches,
         furthest: 0,
-        excused: BTreeMap::new(),
     };
     if search.extend(&[], placed)? {
-        let ends = search.applied.iter().map(|&writer| transactions[writer].life().end);
+        let ends = search.applied.iter().map(|&item| search.items[item].window.end);
         tally.reordered += ends.tuple_windows().filter(|(first, second)| first > second).count();
     } else {
         search.report(tally);
@@ -108,7 +105,13 @@ fn items(transactions: &[Transaction]) -> Vec<Item> {
     for (index, transaction) in transactions.iter().enumerate() {
         let mut add = |role, window| items.push(Item { transaction: index, role, window });
         let (life, last) = (transaction.life(), transaction.last());
-        if transaction.is_writer() {
+        if transaction.is_block() && transaction.is_read_committed {
+            for (at, it) in transaction.statements.iter().enumerate() {
+                let role = if it.is_plain_query() { Role::Query(at) } else { Role::Statement(at) };
+                add(role, it.sent..it.answered);
+            }
+            continue;
+        } else if transaction.is_writer() {
             add(Role::Writer, last.sent..last.answered);
         } else {
             add(Role::Observer, life.clone());
@@ -116,6 +119,10 @@ fn items(transactions: &[Transaction]) -> Vec<Item> {
         for (at, statement) in transaction.statements.iter().enumerate() {
             if is_late_error(transactions, transaction, at) {
                 add(Role::LateError(at), life.start..statement.answered);
+            } else if transaction.outlives_its_privileges(transactions)
+                && statement.needs_privileges()
+            {
+                add(Role::Privilege(at), life.start..statement.answered);
             }
         }
     }
@@ -126,25 +133,18 @@ fn items(transactions: &[Transaction]) -> Vec<Item> {
 fn is_late_error(all: &[Transaction], transaction: &Transaction, at: usize) -> bool {
     let statement = &transaction.statements[at];
     let Some(code) = statement.reply.code() else { return false };
-    let is_commit = statement.kind() == Kind::Commit;
-    let is_copy = |other: &Exchange| is_load(&other.sql);
-    // A lone `COPY` keeps the names that it began with, and meets the constraints added since.
-    let is_carried = transaction.is_block() || (is_copy(statement) && code.starts_with("23"));
-    // Only a staged `COPY` finds out before the commit that a column of its snapshot is gone.
-    let is_too_early = code == "42703"
-        && !is_commit
-        && transaction.has_snapshot(at)
-        && !transaction.is_staged(at, all);
-    if !is_carried || is_too_early || is_refused(statement) || code == "25P02" {
+    if !transaction.is_block() || is_refused(statement) {
         return false;
-    } else if is_commit
-        && (transaction.has(Kind::Ddl) || transaction.statements.iter().any(is_copy))
-    {
+    } else if statement.kind() == Kind::Commit {
         // New constraints and staged rows are checked against the rows as they are by then.
-        return true;
+        let loads = transaction.statements.iter().any(|it| is_load(&it.sql));
+        return transaction.has(Kind::Ddl) || loads;
     }
-    let time = transaction.life().start..statement.answered;
-    all.iter().any(|other| other.migrates_during(&time))
+    // A statement that does not bind locks nothing, so a name that it missed may be there by the commit.
+    let (is_unbound, life) = (code.starts_with("42") && code != DENIED, transaction.life());
+    let migrates =
+        |it: &Transaction| it.session != transaction.session && it.migrates_during(&life);
+    is_unbound && transaction.undoing(at).is_some() && all.iter().any(migrates)
 }
 
 /// The kind of the failure, if PostgreSQL replies `theirs`.
@@ -162,12 +162,14 @@ impl Search<'_> {
     /// Whether the items that are not yet `placed` can follow the writers in `order`.
     fn extend(&mut self, order: &[usize], mut placed: Vec<bool>) -> Result<bool> {
         let mut tried = placed.clone();
-        let is_writer = |search: &Self, item: &usize| search.items[*item].role == Role::Writer;
+        let is_writer = |search: &Self, item: &usize| {
+            matches!(search.items[*item].role, Role::Writer | Role::Statement(_))
+        };
         while let Some(item) =
             self.candidates(&placed).into_iter().find(|i| !tried[*i] && !is_writer(self, i))
         {
             tried[item] = true;
-            placed[item] = self.observe(item)?;
+            placed[item] = self.fits(item)?;
         }
         let Some(first) = placed.iter().position(|is_placed| !is_placed) else { return Ok(true) };
         self.furthest = self.furthest.max(first);
@@ -190,156 +192,43 @@ impl Search<'_> {
         left.filter(|&item| self.items[item].window.start <= self.items[first].window.end).collect()
     }
 
-    /// Tries each place that a writer may take in `order`, and the rest of the search after it.
+    /// Tries a writer after those in `order`, and the rest of the search after it.
     fn place_writer(&mut self, item: usize, order: &[usize], placed: &[bool]) -> Result<bool> {
-        let (writer, transactions) = (self.items[item].transaction, self.transactions);
-        let life = transactions[writer].life();
-        // At the end, or else before a migration that it was carried over. One with DDL is only if it wrote rows.
-        let is_carried = !transactions[writer].keeps_ddl() || transactions[writer].may_keep_rows();
-        let carried = order
-            .iter()
-            .positions(|&other| transactions[other].migrates_during(&life) && is_carried);
-        let mut fits = false;
-        // How the writer itself differed in the place after the one being tried.
-        let mut later: Option<Mismatch> = None;
-        let mut is_excusable = true;
-        for at in [order.len()].into_iter().chain(carried.rev()) {
-            let longer = [&order[..at], &[writer], &order[at..]].concat();
-            let needed = later.take();
-            match self.apply(&longer, item)? {
-                Outcome::Fits => {
-                    fits = true;
-                    if self.extend(&longer, placed.to_vec())? {
-                        return Ok(true);
-                    }
-                    // What a later write read need not show in its reply, but only in its rows.
-                    for &reader in order[at..].iter().skip(1).filter(|_| is_excusable) {
-                        if transactions[reader].has(Kind::Write) {
-                            self.excuse_by_reader(item, order[at], reader);
-                        }
-                    }
-                }
-                Outcome::Differs(who, mismatch) if who == writer => later = Some(mismatch),
-                // It changes what the migration itself read. If it also cannot follow that, Weir must
-                // refuse it, whatever else was committed.
-                Outcome::Differs(who, _) if order.get(at) == Some(&who) => {
-                    if let Some(mismatch) = needed {
-                        if self.broke_only_for_a_while(writer, who, &mismatch) {
-                            self.excused
-                                .insert(item, "a new constraint was checked only at COMMIT");
-                        }
-                        is_excusable = false;
-                    }
-                }
-                // It fits before the migration, but changes what a later transaction read.
-                Outcome::Differs(reader, _) if is_excusable && order[at..].contains(&reader) => {
-                    self.excuse_by_reader(item, order[at], reader);
-                }
-                Outcome::Differs(..) | Outcome::OutOfRestarts => {}
-            }
+        let longer = [order, &[item]].concat();
+        if self.apply(&longer)? {
+            return self.extend(&longer, placed.to_vec());
+        } else if self.items[item].role != Role::Writer {
+            return Ok(false);
         }
         // If it changed nothing after all, it is as free as a reader.
-        let since = order.iter().position(|&other| transactions[other].life().end > life.start);
-        for at in since.filter(|_| !fits).map_or(0..0, |since| since..order.len()) {
-            if self.fits(&order[..at], item)? && self.changes_nothing(writer)? {
-                return Ok(self.fits(order, item)? && self.extend(order, placed.to_vec())?);
+        let writer = self.items[item].transaction;
+        let began = self.transactions[writer].life().start;
+        let since = order.iter().position(|&other| self.items[other].window.end > began);
+        for at in since.unwrap_or(order.len())..order.len() {
+            if self.apply(&order[..at])? && self.changes_nothing(writer)? {
+                return Ok(self.apply(order)? && self.extend(order, placed.to_vec())?);
             }
         }
         Ok(false)
     }
 
-    /// Excuses a writer that may have relied on what `migration` changed, if a later `reader` may have
-    /// read its rows. There is no excuse if the migration had to wait for it, or if the reader changed what it relied on as well.
-    fn excuse_by_reader(&mut self, item: usize, migration: usize, reader: usize) {
-        let all = self.transactions;
-        let (writer, are_linked) = (&all[self.items[item].transaction], are_linked(all));
-        if writer.may_rely_on(&all[migration], are_linked)
-            && writer.may_write_under(&all[reader], are_linked)
-            && !writer.used_what_changed_in(&all[reader])
-            && !writer.was_awaited_by(&all[migration], all)
-        {
-            let why = "one transaction changed a writer's schema, and another read its rows";
-            self.excused.insert(item, why);
-        }
-    }
-
-    /// Whether the `mismatch` of a writer is a constraint of `migration`, broken by a statement whose
-    /// rows the writer went on to change or to roll back.
-    fn broke_only_for_a_while(&self, writer: usize, migration: usize, mismatch: &Mismatch) -> bool {
-        let (writer, at) = (&self.transactions[writer], mismatch.at);
-        let writes_again = writer.statements[at + 1..].iter().any(|s| s.kind() == Kind::Write);
-        mismatch.theirs.code().is_some_and(|code| same_error("", "23000", code))
-            && self.transactions[migration].adds_a_constraint()
-            && (writes_again || writer.undoing(at).is_some())
-    }
-
-    fn fits(&mut self, order: &[usize], item: usize) -> Result<bool> {
-        Ok(matches!(self.apply(order, item)?, Outcome::Fits))
-    }
-
-    /// Makes PostgreSQL hold the writers in `order` and no others, for the sake of `item`.
-    fn apply(&mut self, order: &[usize], item: usize) -> Result<Outcome> {
+    /// Makes PostgreSQL hold the items in `order` and no others. Says whether they gave their replies.
+    fn apply(&mut self, order: &[usize]) -> Result<bool> {
         if !order.starts_with(&self.applied) {
             if self.restarts == MAX_RESTARTS {
-                return Ok(Outcome::OutOfRestarts);
+                return Ok(false);
             }
             self.restarts += 1;
             self.oracle.reset()?;
             self.applied.clear();
         }
-        for &writer in &order[self.applied.len()..] {
-            self.oracle.begin()?;
-            let mismatch = self.compare(writer)?;
-            self.oracle.end(mismatch.is_none())?;
-            if let Some(mismatch) = mismatch {
-                if writer == self.items[item].transaction {
-                    self.remember(item, mismatch.clone());
-                }
-                return Ok(Outcome::Differs(writer, mismatch));
+        for &item in &order[self.applied.len()..] {
+            if !self.fits(item)? {
+                return Ok(false);
             }
-            self.applied.push(writer);
+            self.applied.push(item);
         }
-        Ok(Outcome::Fits)
-    }
-
-    /// Why an excused item may be what the search could not get past. Once an audit has found the
-    /// tables right after an item, it excuses nothing more.
-    fn excuse(&self) -> Option<&'static str> {
-        let is_audit = |item: &&Item| {
-            let transaction = &self.transactions[item.transaction];
-            transaction.session == SESSIONS.len() && transaction.is_block()
-        };
-        let audited = self.items[..self.furthest].iter().rfind(is_audit).map(|it| it.window.start);
-        let is_recent = |window: &Range<Instant>| {
-            audited.is_none_or(|audited| audited < window.end)
-                && window.start <= self.items[self.furthest].window.end
-        };
-        self.excused.iter().find(|(item, _)| is_recent(&self.items[**item].window)).map(|it| *it.1)
-    }
-
-    fn remember(&mut self, item: usize, mismatch: Mismatch) {
-        // The item may fit later by chance, and then the search fails at some other item.
-        if mismatch.theirs.code() == Some("55006") {
-            self.excused
-                .insert(item, "PostgreSQL cannot alter a table with pending trigger events");
-        }
-        let all = self.transactions;
-        let transaction = &all[self.items[item].transaction];
-        let ours = &transaction.statements[mismatch.at];
-        let time = transaction.life().start..ours.answered;
-        if ours.reply.code().is_none()
-            && transaction.has_snapshot(mismatch.at)
-            && transaction.is_staged(mismatch.at, all)
-            && all
-                .iter()
-                .any(|it| it.migrates_during(&time) && it.drops_constraint_of(&mismatch.theirs))
-        {
-            self.excused
-                .insert(item, "a staged COPY was not held to a constraint that had been dropped");
-        }
-        if self.mismatches.get(&item).is_none_or(|earlier| earlier.at < mismatch.at) {
-            self.mismatches.insert(item, mismatch);
-        }
+        Ok(true)
     }
 
     fn changes_nothing(&mut self, writer: usize) -> Result<bool> {
@@ -350,24 +239,40 @@ impl Search<'_> {
         Ok(is_idle)
     }
 
-    /// Whether an item that changes nothing fits where PostgreSQL is now.
-    fn observe(&mut self, item: usize) -> Result<bool> {
+    /// Runs an item where PostgreSQL is now. One that does not fit leaves no trace there.
+    fn fits(&mut self, item: usize) -> Result<bool> {
         let Item { transaction, role, .. } = self.items[item];
-        self.oracle.begin()?;
-        let mismatch = match role {
-            Role::LateError(at) => self.repeat_error(transaction, at)?,
-            _ => self.compare(transaction)?,
+        let mismatch = if let Role::Statement(at) | Role::Query(at) = role {
+            self.oracle.step(&self.transactions[transaction], at)?
+        } else {
+            self.oracle.begin()?;
+            let mismatch = match role {
+                Role::LateError(at) => self.repeat_error(transaction, at)?,
+                Role::Privilege(at) => self.repeat_privilege(transaction, at)?,
+                _ => self.compare(transaction)?,
+            };
+            self.oracle.end(role == Role::Writer && mismatch.is_none())?;
+            mismatch
         };
-        self.oracle.end(false)?;
         let Some(mismatch) = mismatch else { return Ok(true) };
-        self.remember(item, mismatch);
+        if self.mismatches.get(&item).is_none_or(|earlier| earlier.at < mismatch.at) {
+            self.mismatches.insert(item, mismatch);
+        }
         Ok(false)
     }
 
     fn compare(&mut self, index: usize) -> Result<Option<Mismatch>> {
         let (all, transaction) = (self.transactions, &self.transactions[index]);
-        let statements = transaction.statements;
-        let is_skipped = |at| is_refused(&statements[at]) || is_late_error(all, transaction, at);
+        let (statements, is_trusted) =
+            (transaction.statements, transaction.outlives_its_privileges(all));
+        if transaction.is_guest() && !is_trusted {
+            self.oracle.become_guest()?;
+        }
+        let is_skipped = |at: usize| {
+            is_refused(&statements[at])
+                || is_late_error(all, transaction, at)
+                || (is_trusted && statements[at].reply.code() == Some(DENIED))
+        };
         let accepts = |ours: &Exchange, theirs: &Reply| {
             agree(ours, theirs)
                 || (ours.kind() == Kind::Read && is_ignored(self.ignored, &kind_of(ours, theirs)))
@@ -378,54 +283,24 @@ impl Search<'_> {
         }))
     }
 
-    /// Looks for the error of the statement `at`: in the transaction so far, or else in the
-    /// migrations that were made meanwhile, if those run after it.
+    fn repeat_privilege(&mut self, index: usize, at: usize) -> Result<Option<Mismatch>> {
+        let ours = &self.transactions[index].statements[at];
+        self.oracle.become_guest()?;
+        let theirs = self.oracle.ask(&ours.sql)?;
+        let is_denied = |reply: &Reply| reply.code() == Some(DENIED);
+        let is_same = is_denied(&ours.reply) == is_denied(&theirs) || agree(ours, &theirs);
+        Ok((!is_same).then_some(Mismatch { at, theirs }))
+    }
+
+    /// Looks for the error of the statement `at` in the transaction so far.
     fn repeat_error(&mut self, index: usize, at: usize) -> Result<Option<Mismatch>> {
-        let (all, transaction) = (self.transactions, &self.transactions[index]);
+        let transaction = &self.transactions[index];
         let (statements, ours) = (transaction.statements, &transaction.statements[at]);
-        let time = transaction.life().start..ours.answered;
-        if ours.kind() == Kind::Commit && ours.reply.code() == Some("42703") {
-            // A value was written to a column that is gone. One that was only renamed is no excuse.
-            let is_excused = all.iter().any(|it| it.migrates_during(&time) && it.drops_a_column());
-            return Ok((!is_excused).then_some(Mismatch { at, theirs: Reply::DONE }));
-        }
-        let is_dropper =
-            |it: &Transaction| it.migrates_during(&time) && it.drops_column_missed_by(ours);
-        if transaction.has_snapshot(at)
-            && transaction.is_staged(at, all)
-            && all.iter().any(is_dropper)
-        {
-            // A staged `COPY` gets that error at once. Its block's earlier statements may not be
-            // possible after the migration, so PostgreSQL cannot be asked.
-            return Ok(None);
-        }
-        if ours.reply.code() == Some("42P01")
-            && all.iter().any(|it| it.migrates_during(&time) && it.drops_a_table())
-        {
-            // PostgreSQL would find a new table of the same name.
-            return Ok(None);
-        }
-        if let Some((name, first_use)) = transaction.name_missed_by_a_writer(at)
-            && let Some(&last) = self.applied.iter().rfind(|&&it| all[it].may_remove(name))
-            && all[last].migrates_during(&(time.start..first_use))
-            && !self.oracle.has_relation(name)?
-        {
-            // Its block's earlier statements may not be possible once the name has gone, so PostgreSQL cannot run them.
-            return Ok(None);
-        }
         let succeeds = |_: &Exchange, theirs: &Reply| theirs.code().is_none();
         let has_failed = |other: usize| other < at && statements[other].reply.code().is_some();
-        let mut error = self.oracle.run(transaction, at + 1, has_failed, succeeds)?;
+        let error = self.oracle.run(transaction, at + 1, has_failed, succeeds)?;
         if error.as_ref().is_some_and(|it| is_left_to_commit(&statements[it.at], &it.theirs)) {
             return Ok(None);
-        }
-        for (other, migration) in all.iter().enumerate() {
-            if error.is_none() && migration.migrates_during(&time) && !self.applied.contains(&other)
-            {
-                let statements = migration.statements;
-                let has_failed = |at: usize| statements[at].reply.code().is_some();
-                error = self.oracle.run(migration, statements.len(), has_failed, succeeds)?;
-            }
         }
         let theirs = error.map_or(Reply::DONE, |error| error.theirs);
         let is_same =
@@ -440,10 +315,6 @@ impl Search<'_> {
             *tally.undecided.entry("the search gave up".into()).or_default() += 1;
             return;
         };
-        if let Some(why) = self.excuse() {
-            *tally.undecided.entry(why.into()).or_default() += 1;
-            return;
-        }
         let ours = &transaction.statements[*at];
         if let Reply::Failed { code, message } = theirs
             && matches!(code.as_str(), "0A000" | "55006")

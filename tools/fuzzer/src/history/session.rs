@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 
 use super::connection::Connection;
-use super::reply::Reply;
-use super::script::{Kind, Manner};
+use super::record::is_refused;
+use super::reply::{Reply, show};
+use super::script::{Kind, Manner, locks_rows};
 use crate::pair::Row;
 
 /// A statement and its reply. It took effect, if it did, between the two times.
@@ -27,6 +28,18 @@ pub struct Exchange {
 impl Exchange {
     pub fn kind(&self) -> Kind {
         Kind::of(&self.sql)
+    }
+
+    /// Whether it is a query that succeeded, and left neither a cursor nor a row lock.
+    pub fn is_plain_query(&self) -> bool {
+        self.sql.starts_with("SELECT") && !locks_rows(&self.sql) && self.reply.code().is_none()
+    }
+
+    /// Whether its reply shows if its role had the privileges for it.
+    pub fn needs_privileges(&self) -> bool {
+        matches!(self.kind(), Kind::Read | Kind::Write)
+            && !is_refused(self)
+            && self.reply.code() != Some("25P02")
     }
 }
 
@@ -56,6 +69,7 @@ pub struct Session {
     exchanges: Receiver<Result<Exchange>>,
     address: SocketAddr,
     cancel_request: Vec<u8>,
+    pub pid: String,
     /// The statement that has not been answered yet.
     pub running: Option<String>,
     pub status: Status,
@@ -67,6 +81,7 @@ impl Session {
         let mut connection = Connection::open(address, user)?;
         connection.must("SET weir.consistency = strict")?;
         let cancel_request = connection.cancel_request.to_vec();
+        let pid = show(&connection.must("SELECT pg_backend_pid()")?.rows()[0]);
         let (statements, to_run) = channel::<(String, Manner, Instant)>();
         let (answers, exchanges) = channel();
         std::thread::spawn(move || {
@@ -84,6 +99,7 @@ impl Session {
             exchanges,
             address,
             cancel_request,
+            pid,
             running: None,
             status: Status::Idle,
         })

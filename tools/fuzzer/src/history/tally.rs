@@ -46,10 +46,14 @@ pub struct Tally {
     pub while_pending: usize,
     /// Those that were sent by the extended protocol.
     pub extended: usize,
+    /// Those that were left waiting, mostly for a lock, while no migration was held.
+    pub waits: usize,
     /// Transactions that committed a write or a change of the schema.
     pub commits: usize,
     /// Those that changed the schema.
     pub migrations: usize,
+    /// Those at `READ COMMITTED`.
+    pub read_committed: usize,
     /// Those that PostgreSQL had to run before one that was answered earlier.
     pub reordered: usize,
     /// Audits between steps.
@@ -75,6 +79,8 @@ impl Tally {
         self.extended += other.extended;
         self.commits += other.commits;
         self.migrations += other.migrations;
+        self.read_committed += other.read_committed;
+        self.waits += other.waits;
         self.reordered += other.reordered;
         self.audits += other.audits;
         self.audit_reads += other.audit_reads;
@@ -94,12 +100,13 @@ impl fmt::Display for Tally {
         writeln!(f, "histories    {histories}")?;
         writeln!(
             f,
-            "statements   {statements}, {while_pending} while another was pending, {} by the extended protocol",
-            self.extended
+            "statements   {statements}, {while_pending} while another was pending, {} by the extended protocol, {} left waiting",
+            self.extended, self.waits
         )?;
         writeln!(
             f,
-            "commits      {commits}: {migrations} changed the schema, {reordered} were out of order"
+            "commits      {commits}: {migrations} changed the schema, {} were at READ COMMITTED, {reordered} were out of order",
+            self.read_committed
         )?;
         writeln!(f, "audits       {}, with {} statements", self.audits, self.audit_reads)?;
         let errors = self.errors.iter().map(|(code, count)| format!("{count} of {code}"));

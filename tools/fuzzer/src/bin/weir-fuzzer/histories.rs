@@ -29,7 +29,8 @@ pub fn run(flags: &Flags) -> Result<bool> {
                 return Ok(());
             }
             let seed = flags.seed + number;
-            let tally = tester.play(seed).with_context(|| format!("seed {seed}"))?;
+            let level = flags.level[seed as usize % flags.level.len()];
+            let tally = tester.play(seed, level).with_context(|| format!("seed {seed}"))?;
             report(flags, &mut tester, &tally, view_memory)?;
             let mut total = total();
             total.add(tally);

@@ -10,6 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
+use weir_fuzzer::history::Level;
 
 /// Compares random histories and random views on real Weir clusters with PostgreSQL.
 #[derive(Parser)]
@@ -22,6 +23,9 @@ struct Flags {
     /// Stop after this many histories, if that comes first.
     #[arg(long, default_value_t = u64::MAX, hide_default_value = true)]
     histories: u64,
+    /// The level of isolation of each history, in turn by its seed.
+    #[arg(long, value_delimiter = ',', default_value = "serializable,read-committed")]
+    level: Vec<Level>,
     /// Stop once this many views have been compared.
     #[arg(long, default_value_t = 100_000)]
     views: usize,

@@ -81,6 +81,12 @@ impl<'a> Statements<'a> {
         ])
     }
 
+    /// A change that waits for every transaction which has used its table, in both databases.
+    pub fn reshape(&self) -> Option<String> {
+        let sql = self.alter(self.dice.pick(&[Self::add_column, Self::rename_column]))?;
+        (!sql.contains("CONSTRAINT") && !sql.contains("NOT NULL")).then_some(sql)
+    }
+
     /// The statement that puts back what `sql` takes away.
     pub fn undo(&self, sql: &str) -> Option<String> {
         let part = |name: &str| self.catalog.parts.iter().find(|part| part.name == name);

@@ -6,6 +6,7 @@
 //! others' "Swarm Testing".
 
 mod ddl;
+mod locks;
 mod rows;
 mod statement;
 mod views;
@@ -16,9 +17,13 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use self::statement::{Focus, Habits, Statements};
+use super::Level;
 use super::catalog::Catalog;
 use super::player::Player;
-use super::script::{BATCH, GUEST, Kind, Manner, SESSIONS, Step, is_load};
+use super::script::{
+    BATCH, BEGIN_READ_COMMITTED, GUEST, Kind, Manner, SESSIONS, SET_READ_COMMITTED, Step, is_load,
+    locks_rows,
+};
 use super::session::Status;
 use crate::dice::Dice;
 
@@ -43,6 +48,7 @@ const DRIVERS: [&[Manner]; 5] = {
 
 /// What a seed chooses for its whole history.
 struct Profile {
+    level: Level,
     /// The sessions that take part.
     sessions: Vec<usize>,
     /// The rows that each table starts with, unless they are small.
@@ -77,8 +83,8 @@ struct Block {
     has_ddl: bool,
     has_written: bool,
     has_unchecked_rows: bool,
-    /// Whether the schema has been changed since it began.
-    is_overtaken: bool,
+    /// Whether one of its statements has run beside another.
+    has_waited: bool,
 }
 
 struct Generator<'a> {
@@ -96,16 +102,18 @@ struct Generator<'a> {
 }
 
 /// One in `audit_odds` of the steps that could change something is followed by an audit.
-pub fn history(player: &mut Player, seed: u64, audit_odds: usize) -> Result<()> {
+pub fn history(player: &mut Player, seed: u64, level: Level, audit_odds: usize) -> Result<()> {
     let dice = &Dice::new(seed);
     let mut sessions = (0..dice.within(2..=GUEST)).collect_vec();
-    sessions.extend(dice.one_in(4).then_some(GUEST));
+    let is_serializable = level == Level::Serializable;
+    sessions.extend((is_serializable && dice.one_in(4)).then_some(GUEST));
     let large_rows = dice.one_in(3).then(|| dice.pick(&[LARGE_ROWS, LARGE_ROWS, HUGE_ROWS]));
     let is_about_reads = dice.one_in(if large_rows.is_some() { 3 } else { 8 });
     let profile = Profile {
+        level,
         sessions,
         large_rows,
-        holds: !is_about_reads && !dice.one_in(6),
+        holds: is_serializable && !is_about_reads && !dice.one_in(6),
         races: dice.one_in(4),
         // Reading all of a huge table takes long.
         audit_odds: if large_rows == Some(HUGE_ROWS) { audit_odds.max(8) } else { audit_odds },
@@ -167,7 +175,10 @@ impl Generator<'_> {
             self.prepare(|_| Some("GRANT ALL ON ALL TABLES IN SCHEMA public TO guest".into()))?;
         }
         for session in self.profile.sessions.clone().into_iter().filter(|_| !dice.one_in(3)) {
-            self.send(session, "SET weir.copy = 'staged'".into())?;
+            match self.profile.level {
+                Level::Serializable => self.send(session, "SET weir.copy = 'staged'".into())?,
+                Level::ReadCommitted => self.send(session, SET_READ_COMMITTED.into())?,
+            }
         }
         // An application prepares its statements when it starts, and migrations come later.
         for session in self.profile.sessions.clone() {
@@ -201,12 +212,13 @@ impl Generator<'_> {
 
     fn turn(&mut self) -> Result<()> {
         let (dice, was_running) = (self.dice, self.player.is_anything_running());
-        let (running, mut free): (Vec<usize>, Vec<usize>) = (self.profile.sessions.iter())
+        let (running, free): (Vec<usize>, Vec<usize>) = (self.profile.sessions.iter())
             .partition(|&&session| self.player.sessions[session].running.is_some());
-        free.retain(|&session| self.may_go_on(session));
+        running.iter().for_each(|&session| self.blocks[session].has_waited = true);
         if free.is_empty() || (was_running && dice.one_in(16)) {
             self.player.play(Step::Release)?;
-        } else if was_running && self.player.is_held && dice.one_in(20) {
+            self.player.wait_for_any(&self.profile.sessions)?;
+        } else if was_running && dice.one_in(20) {
             let interrupt = Step::Interrupt { session: dice.pick(&running) };
             self.player.play(dice.pick(&[Step::Cancel, interrupt]))?;
         } else if self.profile.holds && !self.player.is_held && dice.one_in(4) {
@@ -232,14 +244,6 @@ impl Generator<'_> {
 
     fn is_in_block(&self, session: usize) -> bool {
         self.player.sessions[session].status != Status::Idle
-    }
-
-    /// A block that is carried over a migration comes before it in the order. No order would explain
-    /// a new writer that needed the migration and missed the block's rows, so none starts meanwhile.
-    fn may_go_on(&self, session: usize) -> bool {
-        let is_overtaken =
-            |&other: &usize| self.is_in_block(other) && self.blocks[other].is_overtaken;
-        self.is_in_block(session) || !self.profile.sessions.iter().any(is_overtaken)
     }
 
     /// Learns from the new replies. Says whether a transaction that tried to change something has ended.
@@ -270,13 +274,17 @@ impl Generator<'_> {
         }
         if has_migrated {
             self.catalog = self.player.catalog(None)?;
-            self.blocks.iter_mut().for_each(|block| block.is_overtaken = true);
+            // A block follows the schema, but its client may know the old one or the new.
+            for block in self.blocks.iter_mut().filter(|it| !it.has_ddl && self.dice.one_in(2)) {
+                block.catalog = self.catalog.clone();
+            }
         }
         Ok(has_ended)
     }
 
     fn send(&mut self, session: usize, sql: String) -> Result<()> {
         let (kind, block) = (Kind::of(&sql), &mut self.blocks[session]);
+        block.has_waited |= self.player.is_anything_running();
         block.has_ddl |= kind == Kind::Ddl;
         block.has_written |= kind == Kind::Write;
         block.has_unchecked_rows |= kind == Kind::Write;
@@ -309,7 +317,7 @@ impl Generator<'_> {
     /// Now and then, a statement with rows that `session` has prepared. Its schema may have changed since.
     fn again(&self, session: usize) -> Option<String> {
         let has_rows = |sql: &str| match Kind::of(sql) {
-            Kind::Read => true,
+            Kind::Read => !locks_rows(sql),
             Kind::Write => sql.starts_with("INSERT") && sql.ends_with(" RETURNING *"),
             _ => false,
         };
@@ -324,7 +332,12 @@ impl Generator<'_> {
 
     fn act(&mut self, session: usize) -> Result<()> {
         let dice = self.dice;
-        if !self.is_in_block(session) {
+        if !self.is_in_block(session) && self.profile.level == Level::ReadCommitted {
+            if dice.one_in(3) {
+                return self.send(session, self.beside_read_committed(session));
+            }
+            self.begin(session, [1, 3, 0], dice.within(2..=6))?;
+        } else if !self.is_in_block(session) {
             let mut mix = self.profile.mix;
             if self.look_at_pending() {
                 mix = [2, 8, 1];
@@ -391,7 +404,8 @@ impl Generator<'_> {
     }
 
     fn begin(&mut self, session: usize, mix: [usize; 3], statements_left: usize) -> Result<()> {
-        self.send(session, "BEGIN".into())?;
+        let asks = self.profile.level == Level::ReadCommitted && !self.has_set_level(session);
+        self.send(session, if asks { BEGIN_READ_COMMITTED } else { "BEGIN" }.into())?;
         let catalog = self.catalog.clone();
         self.blocks[session] = Block { catalog, mix, statements_left, ..Block::default() };
         Ok(())
@@ -417,7 +431,6 @@ impl Generator<'_> {
         let is_free = |&&other: &&usize| {
             other != reader
                 && !self.is_in_block(other)
-                && self.may_go_on(other)
                 && self.player.sessions[other].running.is_none()
         };
         let rival = self.dice.any(self.profile.sessions.iter().filter(is_free)).copied();
@@ -475,8 +488,12 @@ impl Generator<'_> {
             }
             _ => block.statements_left -= 1,
         }
-        let sql =
-            self.again(session).unwrap_or_else(|| statements.any(block.mix, session == GUEST));
+        let sql = self.lock(session, &statements).or_else(|| self.again(session));
+        let sql = sql.unwrap_or_else(|| statements.any(block.mix, session == GUEST));
+        if self.profile.level == Level::ReadCommitted && sql.starts_with("TRUNCATE") {
+            // In PostgreSQL it would keep the audits waiting.
+            return sql.replace("TRUNCATE", "DELETE FROM").replace(" CASCADE", "");
+        }
         let is_barred = Kind::of(&sql) == Kind::Ddl || sql.starts_with("TRUNCATE") || is_load(&sql);
         if block.has_cursor && is_barred {
             // PostgreSQL alters no table that a cursor is reading, and a staged `COPY` ends its block.
