@@ -67,6 +67,7 @@ fn no_value_of_a_sequence_is_reserved_twice() {
     assert!(state.check(&Command::Reserve { sequence, from: 0, to: 32 }).is_err());
     let (name, ty, owner) = ("s".to_owned(), Type::Int8, None);
     let made = Sequence {
+        comment: None,
         id: sequence,
         name,
         belongs: Default::default(),

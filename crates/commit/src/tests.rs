@@ -381,6 +381,7 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
     let (on_delete, on_update) = (ReferentialAction::Cascade, ReferentialAction::Cascade);
     let (name, columns) = ("fk".into(), vec![0, 1]);
     child.foreign_keys.push(ForeignKey {
+        comment: None,
         name,
         columns,
         written_order: vec![0, 1],

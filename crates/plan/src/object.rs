@@ -1,5 +1,6 @@
 //! The things that a catalog holds. Each is plain data, and replaced whole when it changes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -133,6 +134,9 @@ pub struct Check {
     /// Whether rows that are older than it may break it.
     #[serde(default)]
     pub not_valid: bool,
+    /// What `COMMENT ON` said of it.
+    #[serde(default)]
+    pub comment: Option<String>,
 }
 
 /// A `FOREIGN KEY` constraint.
@@ -157,6 +161,9 @@ pub struct ForeignKey {
     /// Whether rows that are older than it may break it.
     #[serde(default)]
     pub not_valid: bool,
+    /// What `COMMENT ON` said of it.
+    #[serde(default)]
+    pub comment: Option<String>,
 }
 
 impl ForeignKey {
@@ -228,6 +235,12 @@ pub struct Index {
 pub struct IndexClauses {
     /// `USING hash`.
     pub is_hash: bool,
+    /// What `COMMENT ON` said of it.
+    #[serde(default)]
+    pub comment: Option<String>,
+    /// What it said of the constraint that the index enforces.
+    #[serde(default)]
+    pub constraint_comment: Option<String>,
     /// `USING brin`.
     #[serde(default)]
     pub is_brin: bool,
@@ -364,6 +377,9 @@ pub struct View {
     /// Whether it may not be read until it is refreshed, as `WITH NO DATA` asks.
     #[serde(default)]
     pub is_unpopulated: bool,
+    /// What `COMMENT ON` said of its columns, by their names.
+    #[serde(default)]
+    pub column_comments: BTreeMap<String, String>,
     /// The ways to read it.
     pub readers: Vec<Reader>,
     /// What `COMMENT ON` said of it.

@@ -249,8 +249,8 @@ fn parent_of(key: &ForeignKey, catalog: &Catalog) -> TableId {
 /// Compares every field but the few that are known not to matter, so that a new one is not overlooked.
 fn is_redefined(old: &View, new: &View) -> bool {
     // Its plan changes with the relations beneath it, which have locks of their own.
-    let View { query, key_origins, readers, comment, .. } = old.clone();
-    *old != View { query, key_origins, readers, comment, ..new.clone() }
+    let View { query, key_origins, readers, comment, column_comments, .. } = old.clone();
+    *old != View { query, key_origins, readers, comment, column_comments, ..new.clone() }
 }
 
 fn change_of_table(old: (&Table, &Catalog), new: (&Table, &Catalog)) -> Option<LockMode> {

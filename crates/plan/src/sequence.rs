@@ -29,6 +29,9 @@ pub struct Sequence {
     pub owner: Option<(TableId, usize)>,
     /// Its `CACHE`, if it was given one. Above 1, workers keep blocks of its values, which then do not rise with time.
     pub cache: Option<i64>,
+    /// What `COMMENT ON` said of it.
+    #[serde(default)]
+    pub comment: Option<String>,
     /// Whether it starts again from one bound when it has passed the other.
     #[serde(default)]
     pub cycle: bool,
@@ -59,6 +62,7 @@ impl Sequence {
     /// What `CREATE SEQUENCE` makes when it is given no option.
     pub fn new(id: SequenceId, name: impl Into<String>) -> Sequence {
         Sequence {
+            comment: None,
             id,
             name: name.into(),
             belongs: Belonging::default(),

@@ -132,6 +132,7 @@ impl Run {
         let mut view = View {
             belongs: Default::default(),
             is_unpopulated: false,
+            column_comments: Default::default(),
             id,
             name: format!("v{}", id.0),
             definition: Default::default(),

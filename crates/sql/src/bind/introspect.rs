@@ -4,7 +4,7 @@
 //! search of a constant that holds all its answers, and stays a pure expression that may be folded,
 //! repeated or sent to a shard like any other.
 
-use weir_expr::{CastContext, Expr, Function, Typed, quote_ident};
+use weir_expr::{CastContext, Expr, Function, Typed};
 use weir_plan::{Privilege, Role, RoleId};
 use weir_types::{Error, Result, SqlState, Type, Value};
 
@@ -172,10 +172,10 @@ impl Binder<'_> {
                         part(index.oid, 0),
                         definitions::index(index.name, key, viewpoint, pretty),
                     ));
-                    let columns = index.columns();
-                    answers.extend(
-                        columns.map(|(n, c)| (part(index.oid, n), Some(quote_ident(&c.name)))),
-                    );
+                    let items =
+                        definitions::index_items(key, viewpoint, pretty).into_iter().flatten();
+                    answers
+                        .extend((1..).zip(items).map(|(n, text)| (part(index.oid, n), Some(text))));
                 }
                 search(part_of(first, second.unwrap_or(Expr::literal(0))), answers)
             }
@@ -237,7 +237,7 @@ impl Binder<'_> {
             };
             words.split(',').map(named).collect()
         };
-        // A role or a database has no type that takes either its name or its oid.
+        // All but a relation are given by an oid, or by a name that is neither folded nor quoted.
         let by =
             if object.1.is_string() || object.1 == Type::Unknown { Type::Text } else { Type::Oid };
         let key =
@@ -259,7 +259,12 @@ impl Binder<'_> {
                 let (asked, mut theirs) = (asked(Privilege::ON_SCHEMAS)?, self.viewpoint.clone());
                 theirs.path.role = role.id;
                 let may = |id| role.superuser || asked.iter().any(|&it| theirs.may(it, id));
-                (Type::RegNamespace, schema_ids(&theirs).map(|id| (id.0.into(), may(id))).collect())
+                (
+                    by.clone(),
+                    schema_ids(&theirs)
+                        .map(|id| (key(id.0, theirs.name_of(id)), may(id)))
+                        .collect(),
+                )
             }
             _ => {
                 let is_sequence = name == "has_sequence_privilege";
@@ -283,6 +288,9 @@ impl Binder<'_> {
         if ty == Type::Text {
             let missing = match name {
                 "pg_has_role" => Error::new(SqlState::UNDEFINED_OBJECT, "role does not exist"),
+                "has_schema_privilege" => {
+                    Error::new(SqlState::INVALID_SCHEMA_NAME, "schema does not exist")
+                }
                 _ => Error::new(SqlState::INVALID_CATALOG_NAME, "database does not exist"),
             };
             answer = Expr::when(

@@ -20,6 +20,12 @@ impl Binder<'_> {
             for it in all.filter(|it| viewpoint.may(Privilege::Usage, it.belongs.schema)) {
                 let schema = it.belongs.schema;
                 spellings.push((vec![viewpoint.name_of(schema).into(), it.name.into()], it.oid));
+                let in_full = [
+                    viewpoint.name_of(viewpoint.path.database),
+                    viewpoint.name_of(schema),
+                    it.name,
+                ];
+                spellings.push((in_full.map(Value::text).into(), it.oid));
                 let is_visible = viewpoint.is_visible(schema, it.name);
                 spellings.extend(is_visible.then(|| (vec![it.name.into()], it.oid)));
             }

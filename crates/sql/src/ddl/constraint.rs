@@ -268,7 +268,7 @@ impl Editor {
                 .push(Notice::new(format!("constraint {name} always uses time zone {zone}")));
         }
         self.edit_table(table.id, |table| {
-            table.checks.push(Check { name, expr, definition, not_valid })
+            table.checks.push(Check { comment: None, name, expr, definition, not_valid })
         });
         Ok(())
     }
@@ -302,6 +302,7 @@ impl Editor {
         self.index_references(table.id, &columns)?;
         let (on_delete, on_update) = (action(&node.fk_del_action), action(&node.fk_upd_action));
         let key = ForeignKey {
+            comment: None,
             name,
             columns,
             written_order,

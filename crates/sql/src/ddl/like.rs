@@ -102,7 +102,13 @@ impl Editor {
         for check in model.checks.iter().filter(|_| includes(CONSTRAINTS)) {
             self.check_constraint_name(&self.table(id), &check.name)?;
             let (expr, definition) = likeness.moved(&check.expr, &check.definition);
-            let check = Check { name: check.name.clone(), expr, definition, not_valid: false };
+            let check = Check {
+                comment: None,
+                name: check.name.clone(),
+                expr,
+                definition,
+                not_valid: false,
+            };
             self.edit_table(id, |table| table.checks.push(check));
         }
         Ok(includes(INDEXES).then_some(likeness))

@@ -114,6 +114,10 @@ impl Editor {
             id: old.as_ref().map_or_else(|| ViewId(self.fresh_id()), |old| old.id),
             name: (*name).to_owned(),
             belongs: old.as_ref().map_or(*belongs, |old| old.belongs),
+            column_comments: old
+                .as_ref()
+                .map(|old| old.column_comments.clone())
+                .unwrap_or_default(),
             is_unpopulated: request.is_unpopulated,
             definition,
             query,

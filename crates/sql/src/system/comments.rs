@@ -1,6 +1,6 @@
 //! What `COMMENT ON` has said.
 
-use super::objects::relations;
+use super::objects::{Rule, constraints, relations};
 use super::{Declaration, Rows, Source, access, class, row};
 use crate::viewpoint::Viewpoint;
 
@@ -29,6 +29,14 @@ pub(crate) fn all(at: &Viewpoint) -> Vec<Comment> {
         it.columns().for_each(|(number, column)| {
             add(it.oid, "pg_class", number, column.comment.as_deref())
         });
+    }
+    for it in constraints(at) {
+        let comment = match it.rule {
+            Rule::Primary(index) | Rule::Unique(index) => &index.clauses.constraint_comment,
+            Rule::Check(check) => &check.comment,
+            Rule::Foreign { key, .. } => &key.comment,
+        };
+        add(it.oid, "pg_constraint", 0, comment.as_deref());
     }
     at.enums().for_each(|it| add(it.id.0, "pg_type", 0, it.comment.as_deref()));
     at.schemas().for_each(|it| add(it.id.0, "pg_namespace", 0, it.comment.as_deref()));

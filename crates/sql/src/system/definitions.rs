@@ -6,7 +6,7 @@
 //! [restated](crate::bind::restate_expression) instead. What has no exact text is shown as NULL.
 
 use weir_expr::{Comparison, Expr, quote_ident};
-use weir_plan::{Column, Definition, ObjectId, ReferentialAction, Table, View};
+use weir_plan::{Column, Definition, Object, ObjectId, ReferentialAction, Table, View};
 use weir_types::{Type, Value};
 
 use super::objects::{Constraint, Key, Rule};
@@ -25,6 +25,18 @@ pub(crate) fn default(column: &Column, at: &Viewpoint) -> Option<String> {
         Expr::Cast(cast, operand) => (&**operand, &cast.from),
         expr => (expr, &column.ty),
     };
+    // A string has been given the column's scale. PostgreSQL shows it as it was written.
+    let written = column.default_definition.as_ref().map_or("", Definition::expression);
+    if let (Type::Numeric(_), Some(digits)) =
+        (ty, written.strip_prefix('\'').and_then(|it| it.strip_suffix('\'')))
+        && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')
+    {
+        return Some(if digits.contains('.') {
+            digits.to_owned()
+        } else {
+            format!("{written}::numeric")
+        });
+    }
     let text = Writer { at, columns: &[], pretty: false }.operand(expr, Some(ty));
     let is_plain = matches!(expr, Expr::Literal(_) | Expr::NextValue(_) | Expr::Now);
     let Some(definition) = column.default_definition.as_ref().filter(|_| !is_plain) else {
@@ -41,16 +53,55 @@ pub(crate) fn condition(
     at: &Viewpoint,
     pretty: bool,
 ) -> Option<String> {
+    let meaning = |text: Text| Ok(bind::check(text, table, at.catalog)?.0);
+    of_row((expr, definition), (table, &meaning), at, pretty)
+}
+
+/// An expression of one row of `table`, which `meaning` binds.
+fn of_row(
+    (expr, definition): (&Expr, &Definition),
+    (table, meaning): (&Table, &dyn Fn(Text) -> weir_types::Result<Expr>),
+    at: &Viewpoint,
+    pretty: bool,
+) -> Option<String> {
     let writer = Writer { at, columns: &table.columns, pretty };
     let text = writer.within(if pretty { Binding::Or } else { Binding::Atom }, expr, None);
-    let meaning = |text: Text| Ok(bind::check(text, table, at.catalog)?.0);
-    Some(qualify_calls(
-        restate_expression(definition, text, at, (Some(ObjectId::Table(table.id)), &meaning))?,
-        at,
-    ))
+    let id = Some(ObjectId::Table(table.id));
+    Some(qualify_calls(restate_expression(definition, text, at, (id, meaning))?, at))
+}
+
+/// The expression of a generated column, or of the hidden one that holds an index's expression.
+pub(crate) fn generated(
+    column: &Column,
+    table: &Table,
+    at: &Viewpoint,
+    pretty: bool,
+) -> Option<String> {
+    let own = column.generated.as_ref()?;
+    let meaning = |text: Text| match column.hidden {
+        true => Ok(bind::computed::indexed(text, table, at.catalog)?.0.expr),
+        false => Ok(bind::computed::generated(text, (table, column), at.catalog)?.expr),
+    };
+    of_row((&own.expr, &own.definition), (table, &meaning), at, pretty)
+}
+
+/// The columns and the expressions of an index, and then the columns that it includes.
+pub(crate) fn index_items(key: &Key, at: &Viewpoint, pretty: bool) -> Option<Vec<String>> {
+    let item = |(number, described): (usize, Column)| match key.on {
+        Object::Table(table) if table.columns[number].hidden => {
+            let column = &table.columns[number];
+            let text = generated(column, table, at, pretty)?;
+            let is_call = matches!(&column.generated.as_ref()?.expr,
+                Expr::Call(function, _) if text.starts_with(&format!("{}(", function.name())));
+            Some(if is_call { text } else { format!("({text})") })
+        }
+        _ => Some(quote_ident(&described.name)),
+    };
+    key.all_columns().into_iter().zip(key.described()).map(item).collect()
 }
 
 pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) -> Option<String> {
+    let validity = if constraint.is_valid() { "" } else { " NOT VALID" };
     let list = |table: &Table, columns: &[usize]| {
         let names: Vec<_> = columns.iter().map(|&c| quote_ident(&table.columns[c].name)).collect();
         names.join(", ")
@@ -58,7 +109,7 @@ pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) 
     let (table, (_, kind)) = (constraint.table, constraint.kind());
     if let Rule::Check(rule) = constraint.rule {
         let text = condition((&rule.expr, &rule.definition), table, at, pretty)?;
-        return Some(format!("{kind} ({text})"));
+        return Some(format!("{kind} ({text}){validity}"));
     }
     let mut text = format!("{kind} ({})", list(table, &constraint.columns()));
     if let Rule::Primary(index) | Rule::Unique(index) = constraint.rule {
@@ -78,7 +129,7 @@ pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) 
         let clauses = [" DEFERRABLE", " INITIALLY DEFERRED"].into_iter().zip(constraint.deferral());
         text.extend(clauses.filter_map(|(clause, applies)| applies.then_some(clause)));
     }
-    Some(text)
+    Some(text + validity)
 }
 
 /// An action's letter in `pg_constraint`, and its words.
@@ -98,7 +149,7 @@ pub(crate) fn predicate(key: &Key, at: &Viewpoint, pretty: bool) -> Option<Strin
 }
 
 pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Option<String> {
-    let mut columns: Vec<_> = key.described().iter().map(|c| quote_ident(&c.name)).collect();
+    let mut columns = index_items(key, at, pretty)?;
     let included = columns.split_off(key.columns.len());
     for (text, &column) in columns.iter_mut().zip(key.columns) {
         let class = key.clauses.classes.iter().find(|(of, _)| *of == column);
@@ -112,16 +163,19 @@ pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Opti
         };
     }
     let (schema, on) = (at.catalog.belonging(key.on).schema, key.on.name());
+    let options = key.clauses.options.iter().map(|it| it.replacen('=', "='", 1) + "'");
+    let options = Vec::from_iter(options).join(", ");
+    let with = if options.is_empty() { options } else { format!(" WITH ({options})") };
     let predicate = match key.partial {
         Some(_) => format!(" WHERE {}", predicate(key, at, pretty)?),
         None => String::new(),
     };
     Some(format!(
-        "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
+        "CREATE {}INDEX {} ON {} USING {} ({}){}{with}{}",
         if key.unique { "UNIQUE " } else { "" },
         quote_ident(name),
         if pretty { at.short_name(schema, on) } else { at.full_name(schema, on) },
-        if key.clauses.is_hash { "hash" } else { "btree" },
+        key.clauses.method(),
         columns.join(", "),
         include_clause(&included.join(", ")),
         predicate

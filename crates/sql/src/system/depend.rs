@@ -39,7 +39,7 @@ fn dependencies(at: &Viewpoint) -> Rows {
                 let table = at.catalog.table(table).expect("a sequence goes with its table");
                 let how =
                     if table.columns[column].identity.is_some() { INTERNAL } else { AUTOMATIC };
-                rows.push(row![relation, it.oid, relation, table.id.0, column as i64 + 1, how]);
+                rows.push(row![relation, it.oid, relation, table.id.0, table.attnum(column), how]);
             }
             Kind::View(view) => {
                 rows.push(row![rule, it.oid, relation, it.oid, 0, INTERNAL]);
@@ -65,7 +65,7 @@ fn dependencies(at: &Viewpoint) -> Rows {
     rows.extend(at.enums().map(|of| row![class("pg_type"), of.id.0, schema, of.schema, 0, NORMAL]));
     for it in &constraints {
         let on = |column: usize| {
-            row![constraint, it.oid, relation, it.table.id.0, column as i64 + 1, AUTOMATIC]
+            row![constraint, it.oid, relation, it.table.id.0, it.table.attnum(column), AUTOMATIC]
         };
         rows.extend(it.columns().into_iter().map(on));
         rows.extend(match it.rule {

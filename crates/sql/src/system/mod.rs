@@ -13,6 +13,7 @@ mod depend;
 pub(crate) mod objects;
 mod postgres;
 mod standard;
+mod statistics;
 
 use std::sync::LazyLock;
 
@@ -142,6 +143,7 @@ static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
         (PG_CATALOG, comments::TABLES),
         (PG_CATALOG, depend::TABLES),
         (PG_CATALOG, absent::TABLES),
+        (PG_CATALOG, statistics::TABLES),
         (PG_CATALOG, WEIR),
         (INFORMATION_SCHEMA, standard::TABLES),
         (PG_CATALOG, activity::TABLES),

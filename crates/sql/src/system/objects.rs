@@ -52,7 +52,14 @@ impl Key<'_> {
 
     pub fn described(&self) -> Vec<Column> {
         let all = columns_of(self.on);
-        self.all_columns().iter().map(|&c| Column::new(&all[c].name, all[c].ty.clone())).collect()
+        let name =
+            |column: &Column| if column.hidden { "expr".to_owned() } else { column.name.clone() };
+        self.all_columns().iter().map(|&c| Column::new(name(&all[c]), all[c].ty.clone())).collect()
+    }
+
+    /// The `attnum` of a column of its relation, or zero for an expression.
+    pub fn attnum(&self, column: usize) -> i64 {
+        if let Object::Table(table) = self.on { table.attnum(column) } else { column as i64 + 1 }
     }
 
     /// The order that was asked for in one of its columns.
@@ -71,7 +78,14 @@ fn columns_of(object: &Object) -> Vec<Column> {
 }
 
 fn view_columns(view: &View) -> Vec<Column> {
-    view.query.columns.iter().map(|column| Column::new(&column.name, column.ty.clone())).collect()
+    view.query
+        .columns
+        .iter()
+        .map(|column| Column {
+            comment: view.column_comments.get(&column.name).cloned(),
+            ..Column::new(&column.name, column.ty.clone())
+        })
+        .collect()
 }
 
 impl Relation<'_> {
@@ -99,16 +113,21 @@ impl Relation<'_> {
 
     /// Its columns that have not been dropped, each with its `attnum`.
     pub fn columns(&self) -> impl Iterator<Item = (i64, Column)> + use<> {
+        self.places().filter(|(_, column)| !column.dropped)
+    }
+
+    /// Those, and the dropped ones.
+    pub fn places(&self) -> impl Iterator<Item = (i64, Column)> + use<> {
         let columns = match &self.kind {
-            Kind::Table(table) => table.columns.clone(),
+            Kind::Table(table) => table.columns[..table.published_width()].to_vec(),
             Kind::View(view) => view_columns(view),
             Kind::Index(key) => key.described(),
             Kind::Sequence(_) => vec![Column::new("last_value", Type::Int8)],
             Kind::System(table) => {
-                table.columns.iter().map(|c| Column::new(c.name, c.ty.clone())).collect()
+                table.columns().map(|c| Column::new(c.name, c.ty.clone())).collect()
             }
         };
-        (1..).zip(columns.into_iter().filter(|it| !it.hidden)).filter(|(_, column)| !column.dropped)
+        (1..).zip(columns.into_iter().filter(|it| !it.hidden))
     }
 }
 
@@ -128,15 +147,20 @@ pub(crate) fn sequences<'a>(at: &Viewpoint<'a>) -> impl Iterator<Item = &'a Sequ
     at.catalog.sequences().map(|it| &**it).filter(|sequence| at.has(sequence.belongs.schema))
 }
 
+/// Whether `pg_attrdef` has a row for `column`. It holds the expressions of generated columns too.
+pub(crate) fn has_default(column: &Column) -> bool {
+    column.generated.is_some() || column.default.is_some() && column.identity.is_none()
+}
+
 /// Each default that a user gave to a column: its oid, its table, and the column's `attnum`.
 pub(crate) fn defaults<'a>(
     at: &Viewpoint<'a>,
 ) -> impl Iterator<Item = (u32, &'a Table, i64, &'a Column)> {
     let columns = tables(at).flat_map(|table| table.visible_columns().map(move |it| (table, it)));
-    let filled = columns.filter(|(_, (_, it))| it.default.is_some() && it.identity.is_none());
+    let filled = columns.filter(|(_, (_, it))| has_default(it));
     (FIRST_PART_OID..)
         .zip(filled)
-        .map(|(oid, (table, (number, column)))| (oid, table, number as i64 + 1, column))
+        .map(|(oid, (table, (number, column)))| (oid, table, table.attnum(number), column))
 }
 
 pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
@@ -156,7 +180,9 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
             Object::Table(table) if !table.is_visible() => {}
             Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),
             Object::Enum(_) => {}
-            Object::Sequence(sequence) => add(oid, name, Kind::Sequence(sequence), None),
+            Object::Sequence(sequence) => {
+                add(oid, name, Kind::Sequence(sequence), sequence.comment.as_deref())
+            }
             Object::Index(index) if index.ready && !index.implicit => {
                 let on = catalog.object(weir_plan::ObjectId::Table(index.table));
                 let on = on.expect("an index has a table");
@@ -171,7 +197,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
                     primary,
                     partial,
                 };
-                add(oid, name, Kind::Index(key), None);
+                add(oid, name, Kind::Index(key), index.clauses.comment.as_deref());
             }
             Object::View(view) => {
                 add(oid, name, Kind::View(view), view.comment.as_deref());
@@ -185,7 +211,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
                         primary: false,
                         partial: None,
                     };
-                    add(reader.id.0, name, Kind::Index(key), None);
+                    add(reader.id.0, name, Kind::Index(key), reader.clauses.comment.as_deref());
                 }
             }
             Object::Index(_) => {}
@@ -217,6 +243,15 @@ pub(crate) enum Rule<'a> {
 }
 
 impl Constraint<'_> {
+    /// Whether every row is known to meet it.
+    pub fn is_valid(&self) -> bool {
+        !matches!(
+            self.rule,
+            Rule::Check(Check { not_valid: true, .. })
+                | Rule::Foreign { key: ForeignKey { not_valid: true, .. }, .. }
+        )
+    }
+
     /// Whether it is deferrable, and whether it is initially deferred.
     pub fn deferral(&self) -> [bool; 2] {
         let Rule::Foreign { key, .. } = self.rule else { return [false; 2] };

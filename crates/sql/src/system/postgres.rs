@@ -3,16 +3,17 @@
 //! A column that one version of PostgreSQL has and the next has renamed is here under both names,
 //! since a client that is older than the server asks for the old one.
 
-use weir_plan::{Belonging, Identity, ObjectId, Privilege, RoleId};
+use weir_plan::{Belonging, Identity, Object, ObjectId, Privilege, RoleId, Table};
 use weir_types::{Type, Value};
 
-use super::objects::{self, Kind, Rule, constraints, relations};
+use super::objects::{self, Kind, Relation, Rule, constraints, relations};
 use super::{Declaration, Rows, SequenceValues, Source, access, definitions, row};
 use crate::viewpoint::Viewpoint;
 
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
 const HASH: u32 = 405;
+const BRIN: u32 = 3580;
 const DEFAULT_COLLATION: u32 = 100;
 
 #[rustfmt::skip]
@@ -22,35 +23,41 @@ pub(super) static TABLES: &[Declaration] = &[
         reltoastrelid:oid=0 relhasindex:bool relisshared:bool=f relpersistence:char=p relkind:char relnatts:int2
         relchecks:int2 relhasrules:bool relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f
         relforcerowsecurity:bool=f relispopulated:bool relreplident:char=d relispartition:bool=f
-        relfrozenxid:oid=0 relminmxid:oid=0 relacl:text[] reloptions:text[] relpartbound:text=NULL", Source::Catalog(classes)),
+        relfrozenxid:oid=0 relminmxid:oid=0 relacl:text[] reloptions:text[] relpartbound:text=NULL
+        relallvisible:int4=0 relrewrite:oid=0", Source::Catalog(classes)),
     Declaration(1249, "pg_attribute", "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2
         attnum:int2 attndims:int4 atttypmod:int4 attalign:char=i attstorage:char attcompression:char= attnotnull:bool
-        atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char= attisdropped:bool=f attislocal:bool=t
+        atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char attisdropped:bool attislocal:bool=t
         attinhcount:int4=0 attcollation:oid attacl:text[]=NULL attoptions:text[]=NULL
         attfdwoptions:text[]=NULL attmissingval:text[]=NULL", Source::Catalog(attributes)),
     Declaration(2604, "pg_attrdef", "oid:oid adrelid:oid adnum:int2 adbin:text", Source::Catalog(defaults)),
     Declaration(2610, "pg_index", "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool
         indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t
         indisclustered:bool=f indisvalid:bool=t indisready:bool=t indislive:bool=t indisreplident:bool=f
-        indkey:int2vector indcollation:oid[] indclass:oid[] indoption:int2vector indexprs:text=NULL
+        indkey:int2vector indcollation:oid[] indclass:oid[] indoption:int2vector indexprs:text indcheckxmin:bool=f
         indpred:text", Source::Catalog(indexes)),
-    Declaration(2606, "pg_constraint", "oid:oid conname:name connamespace:oid=2200 contype:char
-        condeferrable:bool condeferred:bool conenforced:bool=t convalidated:bool=t conrelid:oid
+    Declaration(2606, "pg_constraint", "oid:oid conname:name connamespace:oid contype:char
+        condeferrable:bool condeferred:bool conenforced:bool=t convalidated:bool conrelid:oid
         contypid:oid=0 conindid:oid conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char
         confmatchtype:char conislocal:bool=t coninhcount:int4=0 connoinherit:bool=f conperiod:bool=f
-        conkey:int2[] confkey:int2[] conbin:text", Source::Catalog(constraint_rows)),
+        conkey:int2[] confkey:int2[] confdelsetcols:int2[]=NULL conexclop:oid[]=NULL
+        conbin:text", Source::Catalog(constraint_rows)),
     Declaration(1247, "pg_type", "oid:oid typname:name typnamespace:oid typowner:oid typlen:int2
         typtype:char typcategory:char typisdefined:bool=t typdelim:char=, typrelid:oid=0 typelem:oid
         typarray:oid typinput:name typstorage:char typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1
-        typndims:int4=0 typcollation:oid typdefault:text=NULL typacl:text[]=NULL", Source::Catalog(types)),
+        typndims:int4=0 typcollation:oid typdefaultbin:text=NULL typdefault:text=NULL
+        typacl:text[]=NULL", Source::Catalog(types)),
     Declaration(2224, "pg_sequence", "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8
-        seqmin:int8 seqcache:int8 seqcycle:bool=f", Source::Catalog(sequences)),
+        seqmin:int8 seqcache:int8 seqcycle:bool", Source::Catalog(sequences)),
     Declaration(2601, "pg_am", "oid:oid amname:name amhandler:name=- amtype:char",
-        Source::Catalog(|_| vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"], row![HASH, "hash", "i"]])),
+        Source::Catalog(|_| vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"], row![HASH, "hash", "i"],
+            row![BRIN, "brin", "i"]])),
     Declaration(3456, "pg_collation", "oid:oid collname:name collnamespace:oid=11 collowner:oid=10
-        collprovider:char=c collisdeterministic:bool=t collencoding:int4=-1",
+        collprovider:char=c collisdeterministic:bool=t collencoding:int4=-1 collcollate:text=C collctype:text=C
+        colliculocale:text=NULL collversion:text=NULL",
         Source::Catalog(|_| vec![row![DEFAULT_COLLATION, "default"], row![950, "C"], row![951, "POSIX"]])),
-    Declaration(1213, "pg_tablespace", "oid:oid=1663 spcname:name=pg_default spcowner:oid=10", ONE_ROW),
+    Declaration(1213, "pg_tablespace", "oid:oid=1663 spcname:name=pg_default spcowner:oid=10 spcacl:text[]=NULL
+        spcoptions:text[]=NULL", ONE_ROW),
 
     Declaration(12002, "pg_tables", "schemaname:name tablename:name tableowner:name tablespace:name=NULL
         hasindexes:bool hasrules:bool=f hastriggers:bool=f rowsecurity:bool=f", Source::Catalog(table_names)),
@@ -61,7 +68,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(12005, "pg_indexes", "schemaname:name tablename:name indexname:name tablespace:name=NULL
         indexdef:text", Source::Catalog(index_definitions)),
     Declaration(12006, "pg_sequences", "schemaname:name sequencename:name sequenceowner:name data_type:regtype
-        start_value:int8 min_value:int8 max_value:int8 increment_by:int8 cycle:bool=f cache_size:int8
+        start_value:int8 min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8
         last_value:int8 .oid:oid .is_committed:bool", Source::Sequences(sequence_values)),
     // The binder gives this the rows of its session.
     Declaration(12008, "pg_settings", "name:text setting:text", Source::Empty),
@@ -71,8 +78,23 @@ pub(super) static TABLES: &[Declaration] = &[
 const ONE_ROW: Source = Source::Catalog(|_| vec![Vec::new()]);
 
 /// The `attnum` of each column.
-fn numbers(columns: &[usize]) -> Vec<Value> {
-    columns.iter().map(|&column| Value::Int(column as i64 + 1)).collect()
+fn numbers(table: &Table, columns: &[usize]) -> Vec<Value> {
+    columns.iter().map(|&column| Value::Int(table.attnum(column))).collect()
+}
+
+/// `reloptions`.
+fn listed(options: &[String]) -> Option<Vec<Value>> {
+    (!options.is_empty()).then(|| options.iter().map(Value::text).collect())
+}
+
+fn has_indexes(relation: &Relation, at: &Viewpoint) -> bool {
+    match relation.kind {
+        Kind::Table(table) => {
+            at.catalog.indexes_of(table.id).iter().any(|it| it.ready && !it.implicit)
+        }
+        Kind::View(view) => view.readers.iter().any(|reader| reader.name.is_some()),
+        _ => false,
+    }
 }
 
 fn classes(at: &Viewpoint) -> Rows {
@@ -81,27 +103,33 @@ fn classes(at: &Viewpoint) -> Rows {
     let parents: Vec<_> = parents.map(|index| index.table).collect();
     let mut rows = Vec::new();
     for relation in relations(at) {
-        let (mut indexed, mut checks, mut triggers, mut options) = (false, 0, false, None);
+        let (indexed, mut checks, mut triggers, mut options) =
+            (has_indexes(&relation, at), 0, false, None);
         let method = match relation.kind {
             Kind::Table(table) => {
-                (indexed, checks) = (true, table.checks.len() as i64);
+                (options, checks) = (listed(&table.options), table.checks.len() as i64);
                 // PostgreSQL enforces foreign keys by triggers, and psql looks for no key without.
                 triggers = !table.foreign_keys.is_empty() || parents.contains(&table.id);
                 HEAP
             }
             Kind::View(view) if view.materialized => {
-                indexed = view.readers.iter().any(|reader| reader.name.is_some());
                 let all = definitions::options(view).into_iter();
                 let all =
                     Vec::from_iter(all.map(|(name, value)| Value::from(format!("{name}={value}"))));
                 options = (!all.is_empty() && !definitions::is_portable(at)).then_some(all);
                 HEAP
             }
-            Kind::Index(ref key) if key.clauses.is_hash => HASH,
-            Kind::Index(_) => BTREE,
+            Kind::Index(ref key) => {
+                options = listed(&key.clauses.options);
+                match key.clauses.method() {
+                    "hash" => HASH,
+                    "brin" => BRIN,
+                    _ => BTREE,
+                }
+            }
             _ => 0,
         };
-        let width = relation.columns().last().map_or(0, |(number, _)| number);
+        let width = relation.places().last().map_or(0, |(number, _)| number);
         let (oid, name, belongs) = (relation.oid, relation.name, relation.belongs);
         let view = if let Kind::View(view) = relation.kind { Some(view) } else { None };
         let list = relation.id().and_then(|id| access::relation_list(at, id, belongs.owner));
@@ -128,7 +156,7 @@ fn collation(ty: &Type) -> u32 {
 fn attributes(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
     for relation in relations(at) {
-        rows.extend(relation.columns().map(|(number, column)| {
+        rows.extend(relation.places().map(|(number, column)| {
             let identity = match column.identity {
                 Some(Identity::Always) => "a",
                 Some(Identity::ByDefault) => "d",
@@ -137,16 +165,22 @@ fn attributes(at: &Viewpoint) -> Rows {
             let ty = &column.ty;
             row![
                 relation.oid,
-                &*column.name,
-                ty.oid(),
+                if column.dropped {
+                    format!("........pg.dropped.{number}........")
+                } else {
+                    column.name.clone()
+                },
+                if column.dropped { 0 } else { ty.oid() },
                 i32::from(ty.len()),
                 number,
                 i32::from(ty.element().is_some()),
                 column.precision.map_or(ty.typmod(), i32::from),
                 storage(ty),
                 column.not_null,
-                column.default.is_some() && column.identity.is_none(),
+                objects::has_default(&column),
                 identity,
+                if column.generated.is_some() { "s" } else { "" },
+                column.dropped,
                 collation(ty),
             ]
         }));
@@ -156,8 +190,15 @@ fn attributes(at: &Viewpoint) -> Rows {
 
 fn defaults(at: &Viewpoint) -> Rows {
     let all = objects::defaults(at);
-    all.map(|(oid, table, number, it)| row![oid, table.id.0, number, definitions::default(it, at)])
-        .collect()
+    all.map(|(oid, table, number, it)| {
+        row![
+            oid,
+            table.id.0,
+            number,
+            definitions::default(it, at).or_else(|| definitions::generated(it, table, at, false))
+        ]
+    })
+    .collect()
 }
 
 fn indexes(at: &Viewpoint) -> Rows {
@@ -170,6 +211,15 @@ fn indexes(at: &Viewpoint) -> Rows {
             Value::Int(i64::from(order.descending) | i64::from(order.nulls_first) << 1)
         });
         let all = key.all_columns();
+        let expressions = Vec::from_iter(key.columns.iter().filter_map(|&number| {
+            let Object::Table(table) = key.on else { return None };
+            definitions::generated(
+                table.columns.get(number).filter(|it| it.hidden)?,
+                table,
+                at,
+                false,
+            )
+        }));
         Some(row![
             relation.oid,
             key.on.id().oid(),
@@ -177,10 +227,11 @@ fn indexes(at: &Viewpoint) -> Rows {
             width,
             key.unique,
             key.primary,
-            numbers(&all),
+            Vec::from_iter(all.iter().map(|&column| Value::Int(key.attnum(column)))),
             collations.collect::<Vec<Value>>(),
             zeros,
             options.collect::<Vec<Value>>(),
+            (!expressions.is_empty()).then(|| expressions.join(", ")),
             definitions::predicate(&key, at, false),
         ])
     });
@@ -202,14 +253,15 @@ fn constraint_rows(at: &Viewpoint) -> Rows {
                 (index_oid, parent_oid) = (index.id.0, parent.id.0);
                 let letter = |action| definitions::action(action).0;
                 letters = [letter(key.on_update), letter(key.on_delete), "s"];
-                referenced = Some(numbers(&key.as_written(&index.columns)));
+                referenced = Some(numbers(parent, &key.as_written(&index.columns)));
             }
         }
-        let mut row = row![constraint.oid, constraint.name, constraint.kind().0];
+        let mut row =
+            row![constraint.oid, constraint.name, table.belongs.schema.0, constraint.kind().0];
         row.extend(constraint.deferral().map(Value::from));
-        row.push(table.id.0.into());
+        row.extend(row![constraint.is_valid(), table.id.0]);
         row.extend(row![index_oid, parent_oid, letters[0], letters[1], letters[2]]);
-        row.extend(row![numbers(&constraint.columns()), referenced, condition]);
+        row.extend(row![numbers(table, &constraint.columns()), referenced, condition]);
         row
     });
     rows.collect()
@@ -289,7 +341,18 @@ fn types(at: &Viewpoint) -> Rows {
 
 fn sequences(at: &Viewpoint) -> Rows {
     objects::sequences(at)
-        .map(|s| row![s.id.0, s.ty.oid(), s.start, s.increment, s.max, s.min, s.cache.unwrap_or(1)])
+        .map(|s| {
+            row![
+                s.id.0,
+                s.ty.oid(),
+                s.start,
+                s.increment,
+                s.max,
+                s.min,
+                s.cache.unwrap_or(1),
+                s.cycle
+            ]
+        })
         .collect()
 }
 
@@ -308,6 +371,7 @@ fn sequence_values(at: &Viewpoint, values: SequenceValues) -> Rows {
             it.min,
             it.max,
             it.increment,
+            it.cycle,
             it.cache.unwrap_or(1)
         ]);
         row.extend(row![last, it.id.0, value.is_some()]);
@@ -323,9 +387,7 @@ fn names(at: &Viewpoint, belongs: Belonging, name: &str) -> Vec<Value> {
 
 fn table_names(at: &Viewpoint) -> Rows {
     let tables = relations(at).into_iter().filter(|relation| relation.letter() == "r");
-    tables
-        .map(|it| [names(at, it.belongs, it.name), row![at.has(it.belongs.schema)]].concat())
-        .collect()
+    tables.map(|it| [names(at, it.belongs, it.name), row![has_indexes(&it, at)]].concat()).collect()
 }
 
 fn views(at: &Viewpoint, materialized: bool) -> Rows {

@@ -2,7 +2,7 @@
 //!
 //! As in PostgreSQL, the standard knows nothing of materialized views or indexes.
 
-use weir_plan::{Column, Identity, Privilege, RoleId, Table};
+use weir_plan::{Column, Identity, ObjectId, Privilege, RoleId, Table};
 use weir_types::{Type, Value};
 
 use super::objects::{self, Kind, Rule, constraints, relations};
@@ -18,18 +18,21 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(13001, "schemata", "catalog_name:name=@ schema_name:name schema_owner:name",
         Source::Catalog(schemata)),
     Declaration(13002, "tables", "table_catalog:name=@ table_schema:name table_name:name
-        table_type:varchar is_insertable_into:varchar is_typed:varchar=NO", Source::Catalog(tables)),
+        table_type:varchar is_insertable_into:varchar is_typed:varchar=NO
+        user_defined_type_name:name=NULL commit_action:varchar=NULL", Source::Catalog(tables)),
     Declaration(13003, "views", "table_catalog:name=@ table_schema:name table_name:name
-        view_definition:varchar check_option:varchar=NONE is_updatable:varchar=NO", Source::Catalog(views)),
+        view_definition:varchar check_option:varchar=NONE is_updatable:varchar=NO
+        is_insertable_into:varchar=NO", Source::Catalog(views)),
     Declaration(13004, "columns", "table_catalog:name=@ table_schema:name table_name:name column_name:name
         ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar
         character_maximum_length:int4 numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4
-        datetime_precision:int4 interval_type:varchar=NULL character_set_name:name=NULL collation_schema:name=NULL
+        datetime_precision:int4 interval_type:varchar=NULL interval_precision:int4=NULL character_set_catalog:name=NULL
+        character_set_schema:name=NULL collation_catalog:name=NULL character_set_name:name=NULL collation_schema:name=NULL
         collation_name:name=NULL domain_catalog:name=NULL domain_schema:name=NULL domain_name:name=NULL udt_catalog:name=@
         udt_schema:name udt_name:name is_identity:varchar identity_generation:varchar
         identity_start:varchar identity_increment:varchar identity_maximum:varchar identity_minimum:varchar
-        identity_cycle:varchar=NO is_updatable:varchar=YES
-        is_generated:varchar=NEVER generation_expression:varchar=NULL", Source::Catalog(columns)),
+        identity_cycle:varchar is_updatable:varchar=YES
+        is_generated:varchar generation_expression:varchar", Source::Catalog(columns)),
     Declaration(13005, "table_constraints", "constraint_catalog:name=@ constraint_schema:name
         constraint_name:name table_catalog:name=@ table_schema:name table_name:name
         constraint_type:varchar is_deferrable:varchar initially_deferred:varchar enforced:varchar=YES",
@@ -48,9 +51,11 @@ pub(super) static TABLES: &[Declaration] = &[
         constraint_name:name check_clause:varchar", Source::Catalog(checks)),
     Declaration(13010, "sequences", "sequence_catalog:name=@ sequence_schema:name sequence_name:name
         data_type:varchar start_value:varchar minimum_value:varchar maximum_value:varchar increment:varchar
-        cycle_option:varchar=NO", Source::Catalog(sequences)),
+        cycle_option:varchar", Source::Catalog(sequences)),
     Declaration(13011, "table_privileges", GRANTS, Source::Catalog(grants)),
     Declaration(13012, "role_table_grants", GRANTS, Source::Catalog(grants)),
+    Declaration(13016, "view_table_usage", "view_catalog:name=@ view_schema:name view_name:name table_catalog:name=@
+        table_schema:name table_name:name", Source::Catalog(used_tables)),
     Declaration(13013, "routines", "specific_catalog:name specific_schema:name specific_name:name routine_catalog:name
         routine_schema:name routine_name:name routine_type:varchar data_type:varchar routine_definition:varchar",
         Source::Empty),
@@ -127,14 +132,17 @@ fn columns(at: &Viewpoint) -> Rows {
                 Identity::ByDefault => "BY DEFAULT",
             });
             row.extend(row![yes_no(generation.is_some()), generation]);
-            let sequence = match column.default {
-                Some(weir_expr::Expr::NextValue(id)) if generation.is_some() => {
-                    at.catalog.sequence(id)
-                }
-                _ => None,
-            };
+            let own = if let Kind::Table(own) = table.kind { Some(own) } else { None };
+            let sequence = own.filter(|_| generation.is_some()).and_then(|own| {
+                at.catalog.sequences().find(|it| {
+                    it.owner == own.column_named(&column.name).map(|number| (own.id, number))
+                })
+            });
             let numbers = sequence.map(|it| [it.start, it.increment, it.max, it.min]);
             row.extend((0..4).map(|nth| Value::from(numbers.map(|all| all[nth].to_string()))));
+            let expression = own.and_then(|own| definitions::generated(&column, own, at, false));
+            let generated = if column.generated.is_some() { "ALWAYS" } else { "NEVER" };
+            row.extend(row![yes_no(sequence.is_some_and(|it| it.cycle)), generated, expression]);
             row
         }));
     }
@@ -246,7 +254,25 @@ fn sequences(at: &Viewpoint) -> Rows {
         let mut row =
             row![at.name_of(sequence.belongs.schema), &*sequence.name, sequence.ty.to_string()];
         row.extend(numbers.map(|number| number.to_string().into()));
+        row.push(yes_no(sequence.cycle).into());
         row
     });
     rows.collect()
+}
+
+fn used_tables(at: &Viewpoint) -> Rows {
+    let mut rows = Vec::new();
+    for view in objects::views(at).filter(|view| !view.materialized) {
+        let used =
+            view.uses.iter().filter(|id| matches!(id, ObjectId::Table(_) | ObjectId::View(_)));
+        rows.extend(used.filter_map(|&id| at.catalog.object(id)).map(|it| {
+            row![
+                at.name_of(view.belongs.schema),
+                &*view.name,
+                at.name_of(at.catalog.belonging(it).schema),
+                it.name()
+            ]
+        }));
+    }
+    rows
 }

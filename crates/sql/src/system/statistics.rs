@@ -1,0 +1,39 @@
+//! The views of statistics for tables and indexes. Tools use them as lists. Weir keeps no such counts, so all are NULL.
+
+use super::objects::{Kind, relations};
+use super::{Declaration, Rows, Source, row};
+use crate::viewpoint::Viewpoint;
+
+const OF_TABLES: &str = "relid:oid schemaname:name relname:name seq_scan:int8=NULL idx_scan:int8=NULL
+    n_tup_ins:int8=NULL n_tup_upd:int8=NULL n_tup_del:int8=NULL n_live_tup:int8=NULL n_dead_tup:int8=NULL
+    last_vacuum:timestamptz=NULL last_autovacuum:timestamptz=NULL last_analyze:timestamptz=NULL
+    last_autoanalyze:timestamptz=NULL";
+const OF_BLOCKS: &str =
+    "relid:oid schemaname:name relname:name heap_blks_read:int8=NULL heap_blks_hit:int8=NULL
+    idx_blks_read:int8=NULL idx_blks_hit:int8=NULL";
+const OF_INDEXES: &str = "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name
+    idx_scan:int8=NULL idx_tup_read:int8=NULL idx_tup_fetch:int8=NULL";
+
+pub(super) static TABLES: &[Declaration] = &[
+    Declaration(12030, "pg_stat_all_tables", OF_TABLES, Source::Catalog(tables)),
+    Declaration(12031, "pg_stat_user_tables", OF_TABLES, Source::Catalog(tables)),
+    Declaration(12032, "pg_statio_all_tables", OF_BLOCKS, Source::Catalog(tables)),
+    Declaration(12033, "pg_statio_user_tables", OF_BLOCKS, Source::Catalog(tables)),
+    Declaration(12034, "pg_stat_all_indexes", OF_INDEXES, Source::Catalog(indexes)),
+    Declaration(12035, "pg_stat_user_indexes", OF_INDEXES, Source::Catalog(indexes)),
+];
+
+fn tables(at: &Viewpoint) -> Rows {
+    let all = relations(at)
+        .into_iter()
+        .filter(|it| it.id().is_some() && matches!(it.letter(), "r" | "m"));
+    all.map(|it| row![it.oid, at.name_of(it.belongs.schema), it.name]).collect()
+}
+
+fn indexes(at: &Viewpoint) -> Rows {
+    let rows = relations(at).into_iter().filter_map(|it| {
+        let Kind::Index(key) = it.kind else { return None };
+        Some(row![key.on.id().oid(), it.oid, at.name_of(it.belongs.schema), key.on.name(), it.name])
+    });
+    rows.collect()
+}
