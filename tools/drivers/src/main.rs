@@ -18,7 +18,7 @@ use weir_harness::{Cluster, Options, Postgres, connect, wait_for};
 const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/clients");
 
 /// Each client's name, and the shell command that runs it in `clients/`.
-const COMMANDS: [(&str, &str); 13] = [
+const COMMANDS: [(&str, &str); 15] = [
     ("psql", "psql -X -a -f psql/session.sql 2>&1"),
     ("psql-describe", "psql -X -a -v ON_ERROR_STOP=1 -f psql/describe.sql"),
     ("psql-zones", "psql -X -a -f psql/zones.sql 2>&1"),
@@ -32,6 +32,8 @@ const COMMANDS: [(&str, &str); 13] = [
     ("pgx", r#""$INSTALLED/pgx""#),
     ("node-postgres", r#"NODE_PATH="$INSTALLED/node/node_modules" node node/main.js"#),
     ("jdbc", r#"java -cp "$INSTALLED/java/*" java/Main.java"#),
+    ("alembic", "bash alembic/run"),
+    ("gorm", r#""$INSTALLED/gorm""#),
 ];
 
 /// The name by which [`migrations`] is chosen, as if it were a client.
@@ -69,6 +71,8 @@ struct Server {
     address: SocketAddr,
     /// What each client runs first.
     schema: String,
+    /// The real PostgreSQL, which dumps come from and go to.
+    control: SocketAddr,
 }
 
 impl Server {
@@ -79,6 +83,8 @@ impl Server {
         let [out, errors] = ["out", "errors"].map(|name| folder.path().join(name));
         let mut client = client_command(command, self.address, installed)
             .env("SCHEMA", &self.schema)
+            .env("POSTGRES_HOST", self.control.ip().to_string())
+            .env("POSTGRES_PORT", self.control.port().to_string())
             .stdout(File::create(&out)?)
             .stderr(File::create(&errors)?)
             .spawn()?;
@@ -131,8 +137,9 @@ fn main() -> Result<ExitCode> {
     let schema = fs::read_to_string(Path::new(CLIENTS).join("schema.sql"))?;
     // PostgreSQL keeps only a plain view current.
     let plain = schema.replace("MATERIALIZED ", "").replace("WITH (key = 'id') ", "");
-    let weir = Server { name: "Weir", address: cluster.workers[0].sql(), schema };
-    let oracle = Server { name: "PostgreSQL", address: postgres.sql(), schema: plain };
+    let control = postgres.sql();
+    let weir = Server { name: "Weir", address: cluster.workers[0].sql(), schema, control };
+    let oracle = Server { name: "PostgreSQL", address: control, schema: plain, control };
 
     let (mut passed, mut failed) = (0, 0);
     let clients = COMMANDS.map(|(name, command)| (name, Some(command)));
