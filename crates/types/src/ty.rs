@@ -254,7 +254,17 @@ impl Type {
 
     /// The type that the text of a `regtype` names. Of all that SQL allows there, only plain names are read.
     pub fn spelled(text: &str) -> crate::Result<Self> {
-        let name = text.trim_ascii().to_ascii_lowercase();
+        let text = text.trim_ascii();
+        let mut schemas = ["\"pg_catalog\".", "pg_catalog."].into_iter();
+        let last = schemas.find_map(|schema| text.strip_prefix(schema)).unwrap_or(text);
+        // In quotes, only the name in `pg_type` will do.
+        if let Some(quoted) = last.strip_prefix('"').and_then(|it| it.strip_suffix('"'))
+            && let Some(ty) = Self::from_name(quoted)
+            && ty.name() == quoted.strip_prefix('_').unwrap_or(quoted)
+        {
+            return Ok(ty);
+        }
+        let name = text.to_ascii_lowercase();
         let (element, brackets) = name.split_at(name.strip_suffix("[]").unwrap_or(&name).len());
         let element = match element {
             "int" => "int4",

@@ -66,11 +66,13 @@ impl<'a> Binder<'a> {
     fn oid_of_type(&mut self, name: Expr, otherwise: Expr) -> Result<Expr> {
         let mut spellings = Vec::new();
         for of in self.viewpoint.enums() {
-            for (oid, name) in
-                [(of.id.0, of.name.clone()), (of.id.array_oid(), format!("{}[]", of.name))]
-            {
+            for (oid, name) in [
+                (of.id.0, of.name.clone()),
+                (of.id.array_oid(), format!("{}[]", of.name)),
+                (of.id.array_oid(), format!("_{}", of.name)),
+            ] {
                 spellings.extend(
-                    Type::from_name(&name).is_none().then(|| (vec![Value::text(&name)], oid)),
+                    self.viewpoint.is_enum_visible(of).then(|| (vec![Value::text(&name)], oid)),
                 );
                 spellings.push((
                     vec![self.viewpoint.name_of(NamespaceId(of.schema)).into(), name.into()],
