@@ -163,8 +163,12 @@ impl Session {
 
     fn check_not_dropped(&self) -> Result<()> {
         let (head, first) = (self.worker.stream().head(), self.settings.initial().user());
-        let mut roles = [self.role()].into_iter().chain((first != self.role()).then_some(first));
-        roles.try_for_each(|role| Needs::default().check(role, &head.state.catalog))
+        let roles = [self.role()].into_iter().chain((first != self.role()).then_some(first));
+        let before = self.snapshot_catalog().filter(|_| self.has_changed_catalog());
+        let is_committed = |&role: &RoleId| before.is_none_or(|it| it.roles().get(role).is_some());
+        roles
+            .filter(is_committed)
+            .try_for_each(|role| Needs::default().check(role, &head.state.catalog))
     }
 
     async fn await_news_of_role(&mut self) -> Result<()> {
@@ -200,10 +204,15 @@ impl Session {
 
     /// Checks `binding` against the latest grants, for where its own catalog may be behind them.
     pub(super) fn check_still_allowed(&self, binding: &Binding) -> Result<()> {
-        binding.needs.check_since(
-            self.role(),
-            &binding.catalog,
-            &self.worker.stream().head().state.catalog,
-        )
+        let (role, head) = (self.role(), self.worker.stream().head());
+        let check = |needs: &Needs| needs.check_since(role, &binding.catalog, &head.state.catalog);
+        match self.snapshot_catalog().filter(|_| self.has_changed_catalog()) {
+            // The latest catalog lacks what the transaction has made or granted, and nobody else can have revoked that.
+            Some(before) => match before.roles().get(role) {
+                Some(role) => check(&binding.needs.met_in(role, before)),
+                None => binding.needs.check(role, &self.catalog()),
+            },
+            None => check(&binding.needs),
+        }
     }
 }

@@ -3,9 +3,11 @@
 //! Needs depend on no role, so sessions can share a binding. A kind of statement that is not listed
 //! here takes a superuser.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Catalog, ConflictAction, LockMode, Object, ObjectId, Privilege, RoleId, View};
+use weir_plan::{
+    Catalog, ConflictAction, LockMode, Object, ObjectId, Privilege, Role, RoleId, View,
+};
 use weir_types::{Result, TableId};
 
 use crate::ast::bail;
@@ -119,8 +121,15 @@ impl Needs {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may do this");
         }
         for &(object, mode) in &self.locks {
-            if !privileges_to_lock(mode).iter().any(|&any| catalog.allows(role, object, any)) {
-                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
+            // Locking a view locks all beneath it, by the rights of each view's owner.
+            let beneath = views_beneath([object], catalog).into_iter().filter_map(|view| {
+                Some(std::iter::repeat(catalog.roles().get(view.belongs.owner)?).zip(&view.uses))
+            });
+            let mut all = [(role, &object)].into_iter().chain(beneath.flatten());
+            if let Some((_, &closed)) = all.find(|&(role, &it)| {
+                !matches!(it, ObjectId::Sequence(_)) && !may_lock(role, (it, mode), catalog)
+            }) {
+                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(closed, catalog))
             }
         }
         let lacked =
@@ -143,20 +152,35 @@ impl Needs {
     fn closed_to_an_owner(&self, catalog: &Catalog) -> Option<ObjectId> {
         // Most clusters have only superusers, and every statement comes this way.
         catalog.roles().iter().find(|role| !role.superuser && role.id != RoleId::PUBLIC)?;
-        let mut unvisited = Vec::from_iter(self.privileges.iter().map(|(object, _)| *object));
-        let mut visited = BTreeSet::new();
-        while let Some(id) = unvisited.pop() {
-            if let Some(Object::View(view)) = catalog.object(id)
-                && visited.insert(id)
-            {
-                if let Some(closed) = closed_to_owner(view, catalog) {
-                    return Some(closed);
-                }
-                unvisited.extend(&view.uses);
-            }
-        }
-        None
+        let views = views_beneath(self.privileges.iter().map(|(object, _)| *object), catalog);
+        views.into_iter().find_map(|view| closed_to_owner(view, catalog))
     }
+
+    /// Those of its needs that `role` met in `catalog`. If it meets the others, its own transaction has seen to that.
+    #[must_use]
+    pub fn met_in(&self, role: &Role, catalog: &Catalog) -> Needs {
+        let mut met = self.clone();
+        met.privileges.retain(|&(object, needed)| catalog.allows(role, object, needed));
+        met.locks.retain(|&lock| may_lock(role, lock, catalog));
+        met
+    }
+}
+
+/// The views among `objects`, and all the views beneath those.
+fn views_beneath(objects: impl IntoIterator<Item = ObjectId>, catalog: &Catalog) -> Vec<&View> {
+    let (mut unvisited, mut found) = (Vec::from_iter(objects), BTreeMap::new());
+    while let Some(id) = unvisited.pop() {
+        if let Some(Object::View(view)) = catalog.object(id)
+            && found.insert(id, &**view).is_none()
+        {
+            unvisited.extend(&view.uses);
+        }
+    }
+    found.into_values().collect()
+}
+
+fn may_lock(role: &Role, (object, mode): (ObjectId, LockMode), catalog: &Catalog) -> bool {
+    privileges_to_lock(mode).iter().any(|&any| catalog.allows(role, object, any))
 }
 
 /// The privileges of which a role needs one to lock a relation in `mode`.
