@@ -494,7 +494,12 @@ impl Migrations {
                     return Ok::<_, Error>(step);
                 }
                 let waited = self.until(|it| is_over(it) || !it.state.is_waiting(id));
-                guard.wait(Instant::now(), waited).await?;
+                // The workers that have the log may all be unable to change the schema until others return.
+                let left_out = async {
+                    self.0.stream.until_left_out().await;
+                    in_doubt()
+                };
+                unless(guard.wait(Instant::now(), waited), left_out).await?;
             }
         };
         let step = match ended.await {

@@ -104,6 +104,12 @@ struct Rival {
     ended: Option<Instant>,
 }
 
+impl Rival {
+    fn is_within(&self, span: Duration) -> bool {
+        self.ended.is_none_or(|ended| ended.elapsed() <= span)
+    }
+}
+
 /// The recent writes of all rounds.
 #[derive(Default)]
 pub struct Rivals(RefCell<Vec<Rival>>);
@@ -128,10 +134,16 @@ impl Rivals {
 
     /// Whether a write may have taken effect in the last `span`, in this `round` or else in any.
     pub fn has_any(&self, round: Option<i64>, span: Duration) -> bool {
-        self.0.borrow().iter().any(|rival| {
-            round.is_none_or(|round| round == rival.round)
-                && rival.ended.is_none_or(|ended| ended.elapsed() <= span)
-        })
+        let is_of_round = |rival: &Rival| round.is_none_or(|round| round == rival.round);
+        self.0.borrow().iter().any(|rival| is_of_round(rival) && rival.is_within(span))
+    }
+
+    /// Whether there has been one in this `round` that was not of `session`.
+    pub fn has_other(&self, round: i64, session: u64, span: Duration) -> bool {
+        self.0
+            .borrow()
+            .iter()
+            .any(|it| it.round == round && it.session != session && it.is_within(span))
     }
 }
 

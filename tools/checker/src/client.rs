@@ -31,6 +31,8 @@ pub struct Run<C> {
     pub sessions: Cell<u64>,
     pub mishaps: Mishaps,
     pub rivals: Rivals,
+    /// The transactions of the rounds, from their beginnings, whether they commit or not.
+    pub lockers: Rivals,
 }
 
 impl<C: Connect> Run<C> {
@@ -169,6 +171,7 @@ impl<'a, C: Connect> Client<'a, C> {
         let (run, session) = (self.run, connection.session);
         let mut event = Event { session, sent: run.now(), answered: None, steps: Vec::new() };
         let (commits, began) = (transaction.commits, Instant::now());
+        run.lockers.begin(round, session.id);
         let body = Self::run_body(&connection, round, transaction, &mut event).await;
         let commits = commits && body == Ok(true);
         let tried = event.steps.iter().map(|(statement, _)| statement.clone()).collect_vec();
@@ -183,13 +186,24 @@ impl<'a, C: Connect> Client<'a, C> {
             }
             _ => connection.command(if commits { "COMMIT" } else { "ROLLBACK" }).await,
         };
+        let has_locked = tried.iter().any(Statement::writes);
+        run.lockers.end(session.id, has_locked, is_in_doubt(&end));
         let mut keep = true;
         for failure in body.as_ref().err().into_iter().chain(end.as_ref().err()) {
             match failure {
-                Failure::Conflict { .. } => {
+                Failure::Conflict(_) => {
                     run.count(|counts| &mut counts.conflicts);
                     if !has_rival(&run.rivals, round, session, &tried, began.elapsed()) {
                         let detail = format!("40001 and no rival for {session:?}: {tried:?}");
+                        run.mishaps.note(began, Kind::NoCause, detail);
+                    }
+                }
+                Failure::Deadlock => {
+                    run.count(|counts| &mut counts.conflicts);
+                    let has_other =
+                        |all: &Rivals| all.has_other(round, session.id, began.elapsed());
+                    if !(has_locked && (has_other(&run.lockers) || has_other(&run.rivals))) {
+                        let detail = format!("40P01 and no rival for {session:?}: {tried:?}");
                         run.mishaps.note(began, Kind::NoCause, detail);
                     }
                 }

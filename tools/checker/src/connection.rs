@@ -53,11 +53,10 @@ pub trait Connect {
 /// Why a statement has no reply.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Failure {
-    /// `40001`: no effect.
-    Conflict {
-        /// Its snapshot is on no replica of some shard, unless on one that is down.
-        is_outage: bool,
-    },
+    /// `40001`: no effect. It holds the error's message and detail.
+    Conflict(String),
+    /// `40P01`: no effect.
+    Deadlock,
     /// `57P03`: no effect. It holds the error's message.
     Refused(String),
     /// `40003`, a lost connection or a timeout.
@@ -76,9 +75,9 @@ fn sort_error(error: &tokio_postgres::Error) -> Outcome {
         "23505" => Ok(Reply::Duplicate),
         "23514" => Ok(Reply::Overdrawn),
         "40001" => {
-            let is_outage = error.detail().is_some_and(|it| it.contains("of a shard are down"));
-            Err(Failure::Conflict { is_outage })
+            Err(Failure::Conflict(format!("{}. {}", error.message(), error.detail().unwrap_or(""))))
         }
+        "40P01" => Err(Failure::Deadlock),
         "57P03" => Err(Failure::Refused(error.message().to_owned())),
         "40003" | "57P01" => Err(Failure::Unknown),
         "42P01" => Err(Failure::NoSuchView),

@@ -164,7 +164,7 @@ impl Move {
             Err(Failure::Other(error)) if error.starts_with("23503") => Told::Barred,
             Err(Failure::Unknown) => Told::Nothing,
             Err(Failure::Refused(_)) => return Ok(None),
-            Err(Failure::Conflict { .. }) if matches!(self, Move::ClaimEarly | Move::Cancel) => {
+            Err(Failure::Conflict(_)) if matches!(self, Move::ClaimEarly | Move::Cancel) => {
                 return Ok(None);
             }
             other => return Err(other),
@@ -217,7 +217,7 @@ impl Races {
         let (began, loser) = (Instant::now(), Cell::new(None));
         let enter = async |((connection, runner), step): ((Connection, i64), Move)| {
             let outcome = step.make(&connection, race as i64, runner).await;
-            if matches!(outcome, Err(Failure::Conflict { .. })) {
+            if matches!(outcome, Err(Failure::Conflict(_))) {
                 loser.set(Some(step));
             }
             let told = step.interpret(outcome);

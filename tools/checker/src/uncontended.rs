@@ -5,8 +5,6 @@
 //! a table that nobody alters, which begins earlier, ends later and reads every shard. If the control
 //! commits, one fault alone can excuse the other: that the replicas which had its snapshot were down,
 //! and the control had to wait for them to come back. What Weir says of that is not enough.
-//! A fault also excuses it if it took a default that the change replaces. The change then waits for it, but cannot
-//! if its worker is silent, and a row with the old default would fit no order afterwards.
 //! And neither may fail unless there really was a fault.
 
 use std::cell::Cell;
@@ -117,9 +115,7 @@ async fn commit_across<C: Connect>(
         (outcome, controlled, began.elapsed())
     };
     let (applied, (outcome, controlled, took)) = join(changing, writing).await;
-    let may_be_missed =
-        change.contains("spare SET DEFAULT") && matches!(outcome, Err(Failure::Conflict { .. }));
-    if !may_be_missed && !is_allowed(&outcome, &controlled, took) {
+    if !is_allowed(&outcome, &controlled, took) {
         let detail = format!("{outcome:?} for a transaction with no rival, across {change}");
         run.violated(Kind::FailedWrite, detail);
     }
@@ -150,8 +146,8 @@ async fn send_all(connection: &Connection, statements: &[&str]) -> Outcome {
 fn is_allowed(outcome: &Outcome, controlled: &Outcome, control_took: Duration) -> bool {
     match outcome {
         Ok(Reply::Rows(_)) | Err(Failure::Refused(_) | Failure::Unknown) => true,
-        Err(Failure::Conflict { is_outage }) => {
-            controlled.is_err() || (*is_outage && control_took >= HELD_UP)
+        Err(Failure::Conflict(why)) => {
+            controlled.is_err() || (why.contains("of a shard are down") && control_took >= HELD_UP)
         }
         _ => false,
     }
@@ -159,12 +155,12 @@ fn is_allowed(outcome: &Outcome, controlled: &Outcome, control_took: Duration) -
 
 #[test]
 fn a_conflict_is_excused_only_if_the_control_failed_too_or_waited_out_an_outage() {
-    let (done, conflict) = (Ok(Reply::count(0)), Err(Failure::Conflict { is_outage: false }));
+    let (done, conflict) = (Ok(Reply::count(0)), Err(Failure::Conflict(String::new())));
     assert!(is_allowed(&done, &done, POLL) && is_allowed(&conflict, &conflict, POLL));
     assert!(
         !is_allowed(&conflict, &done, HELD_UP)
             && !is_allowed(&Ok(Reply::Duplicate), &conflict, POLL)
     );
-    let outage = Err(Failure::Conflict { is_outage: true });
+    let outage = Err(Failure::Conflict("Replicas of a shard are down".to_owned()));
     assert!(is_allowed(&outage, &done, HELD_UP) && !is_allowed(&outage, &done, POLL));
 }

@@ -126,6 +126,7 @@ impl<C: Connect> Workload<C> {
             sessions: Cell::new(0),
             mishaps: Default::default(),
             rivals: Default::default(),
+            lockers: Default::default(),
         };
         let shapes = recipes::all().map(Shape::Drawn);
         let drawn = shapes.choose_multiple(&mut run.fork_rng(), config.recipes);

@@ -31,6 +31,8 @@ const MAX_INDEXES: u64 = 6;
 const MIN_WORKERS: usize = 3;
 /// A status asked for this long after a loss owes nothing to reports from before it.
 pub const REPORTS_EXPIRE: Millis = 3000;
+/// How long a silent worker keeps its locks.
+pub const LEASE: Millis = 10_000;
 
 pub type Remedy = Box<dyn FnOnce(&mut World)>;
 

@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use futures::TryFutureExt;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use weir_checker::{Config, Workload};
 
 use crate::convergence::await_health;
+use crate::faults::LEASE;
 use crate::network::{Millis, Name};
 use crate::run::Gateways;
 use crate::shape::Shape;
@@ -86,8 +88,8 @@ pub enum Scene {
     WriterOnDownWorker,
     /// So does the copy of a column, through another worker or through that one.
     CopyBesideDownWorker,
-    /// A commit that waits for a migration has a new leader keep its rows too.
-    CommitWaitsAcrossLeaders,
+    /// A new leader keeps a transaction's rows locked, and its commit still fails a constraint that it breaks.
+    LocksAcrossLeaders,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
     OutageWithOneAway,
     /// That worker changes no schema on its return, while the others may be serving without it.
@@ -173,7 +175,7 @@ impl Scene {
             Scene::ChangeThroughNewWorker => change_through_new_worker(world),
             Scene::WriterOnDownWorker => writer_on_down_worker(world),
             Scene::CopyBesideDownWorker => copy_beside_down_worker(world),
-            Scene::CommitWaitsAcrossLeaders => commits::waits_across_leaders(world),
+            Scene::LocksAcrossLeaders => commits::locks_across_leaders(world),
             Scene::OutageWithOneAway => outages::with_one_away(world),
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),
@@ -356,10 +358,10 @@ fn copy_beside_down_worker(world: &mut World) -> Result<String> {
                 .await?;
             anyhow::Ok(writer)
         })??;
-        execute(world, 0, &format!("ALTER TABLE quiet ADD n{gateway} int"))?;
-        let copy = format!("UPDATE quiet SET n{gateway} = n");
-        let copy = sql::execute(world.network.clone(), Name::Worker(gateway), copy);
-        let copy = world.outside.spawn(copy);
+        let send = |worker, text| sql::execute(world.network.clone(), Name::Worker(worker), text);
+        let add = send(gateway, format!("ALTER TABLE quiet ADD n{gateway} int"));
+        let copy = send(gateway, format!("UPDATE quiet SET n{gateway} = n"));
+        let copy = world.outside.spawn(add.and_then(|()| copy));
         world.run_for(2000);
         world.perform("the block ends", async move { writer.batch_execute("COMMIT").await })??;
         world.join("the copy ends", copy)??;
@@ -422,9 +424,15 @@ fn change_while_cut_off(world: &mut World) -> Result<String> {
     let links = Vec::from_iter(links.filter(|(a, b)| log_side.contains(a) || log_side.contains(b)));
     links.iter().for_each(|&link| world.network.cut(link));
     let began = world.now();
-    execute(world, 0, &define(2))?;
+    execute(world, 0, "CREATE VIEW another AS SELECT 1 n")?;
     let took = world.now() - began;
     ensure!(took < 2000, "it waited for the raised bound: {took} ms");
+    expect_refusal(world, 3, "SELECT * FROM another")?;
+    // The silent workers may have transactions that use the view which is replaced.
+    execute(world, 0, &define(2))?;
+    let took = world.now() - began - took;
+    // A last call to each of them takes 3 s to time out.
+    ensure!(took < LEASE + 3000 + 2000, "it waited for more than their leases: {took} ms");
     expect_refusal(world, 3, &read(2))?;
 
     // Then the voters are lost, and the workers learn of the change from each other.

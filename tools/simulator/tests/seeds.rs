@@ -102,8 +102,8 @@ fn the_copy_of_a_column_waits_for_a_writer_whose_worker_is_marked_down() {
 }
 
 #[test]
-fn a_commit_that_waits_for_a_migration_keeps_its_rows_under_a_new_leader() {
-    simulate(&["0..2", "--scene", "commit-waits-across-leaders"]);
+fn a_transaction_keeps_its_locks_under_a_new_leader() {
+    simulate(&["0..2", "--scene", "locks-across-leaders"]);
 }
 
 #[test]

@@ -347,6 +347,14 @@ impl Stream {
         introduced.map_err(|_| Refusal::Unknown.into())
     }
 
+    /// Ends once this worker has waited in vain to be introduced, for as long as [`everywhere`](Self::everywhere) would.
+    pub async fn until_left_out(&self) {
+        let introduced = || self.0.await_introduction(self.head().position);
+        while timeout(PATIENCE_IN_DOUBT, introduced()).await.is_ok() {
+            sleep(SPREAD).await;
+        }
+    }
+
     /// A position that covers all that has been [`everywhere`](Self::everywhere) by now. It seldom waits.
     pub async fn announced(&self) -> Result<Position> {
         match self.required(SPREAD) {

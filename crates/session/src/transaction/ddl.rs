@@ -174,9 +174,7 @@ impl Session {
         binding: Arc<Binding>,
         input: &Input,
     ) -> Result<Outcome> {
-        let (saved, role) = (self.last_values.save(), self.role());
-        // Any role may set its own password.
-        let may_lock = self.catalog().roles().get(role).is_some_and(|role| role.superuser);
+        let (saved, may_lock) = (self.last_values.save(), self.may_lock_any_table());
         let transaction = &self.data().workspace.transaction;
         let (start, used_before) = (transaction.savepoint(), transaction.tables());
         let outcome = self.run_bound_write((statement, binding), input, false).await?;
@@ -214,6 +212,11 @@ impl Session {
         self.run_bound_write((statement, binding), input, true).await
     }
 
+    /// Any role may change the catalog, if only by setting its own password.
+    fn may_lock_any_table(&self) -> bool {
+        self.catalog().roles().get(self.role()).is_some_and(|role| role.superuser)
+    }
+
     pub(super) async fn commit_migration(
         &mut self,
         draft: Draft,
@@ -221,6 +224,10 @@ impl Session {
     ) -> Result<Position> {
         let (mut wanted, locks) = (draft.locks_to_publish(), self.relation_locks.take());
         wanted.extend(locks.strong().iter());
+        // If it loses to a write of a table that it has used, its next try keeps the writers out.
+        let (own, may_lock) = (transaction.transaction(), self.may_lock_any_table());
+        let used = if may_lock { own.tables() } else { own.tables_written().collect() };
+        wanted.extend(used.into_iter().map(|id| (ObjectId::Table(id), LockMode::Exclusive)));
         let committed =
             self.worker.migrations().commit(draft, transaction, locks, self.guard.clone());
         let outcome = committed.await;

@@ -197,9 +197,11 @@ async fn a_refusal_a_doubt_and_a_lost_connection_each_need_a_fault() {
 
 #[tokio::test(start_paused = true)]
 async fn a_conflict_needs_a_rival_or_a_fault() {
-    assert_eq!(violations_of("40001", 0, false).await, [Kind::NoCause]);
-    assert_eq!(violations_of("40001", 0, true).await, []);
-    assert_eq!(violations_of("40001", 1, false).await, []);
+    for answer in ["40001", "40P01"] {
+        assert_eq!(violations_of(answer, 0, false).await, [Kind::NoCause]);
+        assert_eq!(violations_of(answer, 0, true).await, []);
+        assert_eq!(violations_of(answer, 1, false).await, []);
+    }
 }
 
 #[tokio::test(start_paused = true)]

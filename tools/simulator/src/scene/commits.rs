@@ -1,10 +1,12 @@
 //! What a client is told of a write or a migration is what became of it.
 
 use std::io::Cursor;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::SinkExt;
-use tokio::task::JoinHandle;
+use futures::{FutureExt, SinkExt};
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::sleep;
 use weir_cluster::{Command, Entry};
 use weir_types::{Key, ShardId, Value};
 
@@ -19,7 +21,7 @@ use crate::world::World;
 const GATEWAY: Name = Name::Worker(3);
 
 /// Starts `steps` on one connection to the gateway. A `COPY` gets one row, and a step that begins
-/// with `rival:` is run through another worker.
+/// with `rival:` is run through another worker a second later, while the next steps go on.
 fn start(world: &mut World, steps: &[&str]) -> JoinHandle<Result<()>> {
     let (network, steps) =
         (world.network.clone(), Vec::from_iter(steps.iter().map(|&s| s.to_owned())));
@@ -27,7 +29,8 @@ fn start(world: &mut World, steps: &[&str]) -> JoinHandle<Result<()>> {
         let client = sql::connect(&network, GATEWAY).await?;
         for step in steps {
             if let Some(text) = step.strip_prefix("rival:") {
-                sql::execute(network.clone(), Name::Worker(0), text.to_owned()).await?;
+                let rival = sql::execute(network.clone(), Name::Worker(0), text.to_owned());
+                spawn_local(sleep(Duration::from_secs(1)).then(|()| rival));
             } else if step.starts_with("COPY") {
                 let mut rows = Box::pin(client.copy_in(&step).await?);
                 rows.send(Cursor::new(b"7\t7\n")).await?;
@@ -85,12 +88,14 @@ pub fn cut_off_at_commit(world: &mut World) -> Result<String> {
         !entry.changes.is_empty() || entry.commands.iter().any(is_visible)
     }
     // It changes nothing at its snapshot, and is redone on the rival's row.
-    let blind =
-        ["BEGIN", "UPDATE busy SET n = 0 WHERE id = 1", "rival:UPDATE busy SET n = 1 WHERE id = 1"];
+    let blind = [
+        "rival:UPDATE busy SET n = 1 WHERE id = 1",
+        "UPDATE busy SET n = 0 WHERE id = 1; SELECT pg_sleep(2)",
+    ];
     let writes: [&[&str]; 15] = [
         &["INSERT INTO quiet VALUES (1, 1)"],
         &["INSERT INTO quiet VALUES (2, 2); DELETE FROM quiet WHERE id = 1"],
-        &[blind[0], blind[1], blind[2], "COMMIT"],
+        &blind,
         &["SELECT setval('numbers', 1000)"],
         &["SET weir.copy = 'staged'", "COPY quiet FROM STDIN"],
         &["TRUNCATE quiet"],
@@ -138,22 +143,29 @@ pub fn timeout_while_cut_off(world: &mut World) -> Result<String> {
     Ok("its outcome was unknown".to_owned())
 }
 
-pub fn waits_across_leaders(world: &mut World) -> Result<String> {
+pub fn locks_across_leaders(world: &mut World) -> Result<String> {
     execute(world, 0, "INSERT INTO quiet SELECT g, g FROM generate_series(1, 200) g")?;
     let migration = start_stalled(world, &["ALTER TABLE quiet ADD UNIQUE (n)"])?;
-    let block = "BEGIN; SELECT n FROM busy WHERE id = 1; INSERT INTO quiet VALUES (-1, 0), (-2, 0)";
-    let commit = start(world, &[block, "COMMIT"]);
-    world.run_for(300);
-    ensure!(!commit.is_finished(), "the commit did not wait");
+    let network = world.network.clone();
+    let holder = world.perform("a transaction is open", async move {
+        let holder = sql::connect(&network, GATEWAY).await?;
+        holder.batch_execute("BEGIN; SELECT n FROM busy WHERE id = 1 FOR UPDATE").await?;
+        holder.batch_execute("INSERT INTO quiet VALUES (-1, 0), (-2, 0)").await?;
+        anyhow::Ok(holder)
+    })??;
 
     let leader = world.voters().into_iter().find(|voter| world.nodes[voter].leads());
     world.node(leader.context("nobody leads")?).kill();
-    // Once this has committed there is a new leader, and the commit has a moment to turn to it.
+    // It may reach the new leader before the locks have been reclaimed.
+    let rival = start(world, &["rival:UPDATE busy SET n = n + 1 WHERE id = 1"]);
     execute(world, 0, "UPDATE busy SET n = 1 WHERE id = 2")?;
     world.run_for(500);
-    execute(world, 0, "UPDATE busy SET n = 1 WHERE id = 1")?;
-    let code = code_of(world, commit)?;
-    ensure!(code == "ok", "the commit lost to a later write, and was answered {code}");
+    ensure!(!rival.is_finished(), "a write of the locked row did not wait");
+    let commit =
+        async move { holder.batch_execute("UPDATE busy SET n = 10 WHERE id = 1; COMMIT").await };
+    world.perform("the transaction ends", commit)??;
+    world.join("the later write ends", rival)??;
+    execute(world, 1, "SELECT 1 / (n = 11)::int FROM busy WHERE id = 1")?;
     let code = code_of(world, migration)?;
     ensure!(code == "23505", "the commit broke its constraint, and it was answered {code}");
     Ok("the commit came before the later write".to_owned())

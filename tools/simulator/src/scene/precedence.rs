@@ -125,9 +125,10 @@ pub fn losing_on_purpose(world: &mut World) -> Result<String> {
         // Each block loses to a row that the one before it has not reserved.
         let lose = async {
             for id in 1000..1040 {
-                let insert = format!("INSERT INTO quiet VALUES ({id}, 0)");
-                loser.batch_execute(&format!("BEGIN; SELECT sum(n) FROM busy; {insert}")).await?;
-                winner.batch_execute(&insert).await?;
+                let insert = |id| format!("INSERT INTO quiet VALUES ({id}, 0)");
+                let reads = format!("SELECT sum(n) FROM busy; SELECT n FROM quiet WHERE id = {id}");
+                loser.batch_execute(&format!("BEGIN; {}; {reads}", insert(-id))).await?;
+                winner.batch_execute(&insert(id)).await?;
                 sleep(Duration::from_millis(400)).await;
                 ensure!(loser.batch_execute("COMMIT").await.is_err(), "it did not lose");
             }
@@ -251,7 +252,10 @@ pub fn hopeless_write(world: &mut World) -> Result<String> {
     let rival = (INCREMENTS.0, Duration::from_millis(500));
     let took = against(world, ("reader", 50), rival, async |client| {
         for text in [SLOW_COPY, &format!("{SLOW_COPY}; DELETE FROM quiet WHERE id = 2")] {
-            let error = client.batch_execute(text).await.err().context("it was not slow")?;
+            let (began, outcome) = (Instant::now(), client.batch_execute(text).await);
+            let error = outcome
+                .err()
+                .with_context(|| format!("{text} committed in {:?}", began.elapsed()))?;
             ensure!(error.code() == Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
         }
         Ok(())
