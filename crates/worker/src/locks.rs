@@ -1,7 +1,7 @@
 //! The rows of `pg_locks`.
 
 use weir_log::locks::{AdvisoryKey, Lock, LockStatus, Purpose, Resource};
-use weir_plan::{Catalog, LockStrength, NamespaceId};
+use weir_plan::{Catalog, LockStrength, NamespaceId, ObjectId};
 use weir_txn::Gateway;
 use weir_txn::relation_locks::{self, RelationLock};
 use weir_types::{Result, Row, Value};
@@ -23,9 +23,14 @@ pub(crate) async fn rows(worker: &Gateway) -> Result<Vec<Row>> {
     // An advisory lock may be held both for the session and for its transaction.
     rows.dedup();
     for RelationLock { pid, relation, mode, is_granted } in relation_locks::list(worker).await {
-        rows.push(row(Target::Relation(relation.oid()), pid, &format!("{mode:?}Lock"), is_granted));
+        let target = (Target::Relation(relation.oid()), database_of(relation, catalog));
+        rows.push(row(target, pid, &format!("{mode:?}Lock"), is_granted));
     }
     Ok(rows)
+}
+
+fn database_of(relation: ObjectId, catalog: &Catalog) -> Option<NamespaceId> {
+    catalog.namespaces().get(catalog.belonging(catalog.object(relation)?).schema)?.database
 }
 
 fn row_of_lock(
@@ -40,9 +45,7 @@ fn row_of_lock(
         Resource::Catalog => Target::Catalog,
     };
     let database = match resource {
-        Resource::Rows(table, _) => catalog
-            .table(table)
-            .and_then(|it| catalog.namespaces().get(it.belongs.schema)?.database),
+        Resource::Rows(table, _) => database_of(ObjectId::Table(table), catalog),
         Resource::Advisory(database, _) => Some(database),
         Resource::Catalog => None,
     };
