@@ -377,7 +377,7 @@ impl Batch<'_> {
     /// The last write into a range, whose key or table was last written `at` this position.
     fn written_in(&self, search: &Search, at: Position, steps: &mut Steps) -> Option<Position> {
         let Checker { writes, state, .. } = &*self.checker;
-        (at > search.since).then_some(())?;
+        (at > search.since && !Bug::SkipCheckOfRanges.is_planted()).then_some(())?;
         // The changes to stored tables are listed only once the entry is complete.
         let is_stored =
             || state.catalog.table(search.index.table).is_none_or(|it| it.derivation.is_some());

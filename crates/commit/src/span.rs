@@ -12,6 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
 use weir_plan::{Catalog, Constraint, LockMode, ObjectId, Read, Relations, Table};
+use weir_planted::Bug;
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -201,6 +202,9 @@ impl Span {
             return;
         }
         self.catalog = self.last;
+        if Bug::SkipCheckOfRelations.is_planted() {
+            return;
+        }
         for (relation, mode) in Relations::changed(before, after).iter() {
             if mode == LockMode::AccessExclusive {
                 self.redefined.insert(relation, self.last);

@@ -25,6 +25,14 @@ pub enum Bug {
     SkipRedoOfStoredRow,
     /// A read disregards what its session has written and seen.
     IgnoreSessionFloor,
+    /// The leader commits a transaction although the definitions of its relations have changed.
+    SkipCheckOfRelations,
+    /// The leader commits a transaction although it has lost its locks.
+    CommitWithoutLocks,
+    /// The leader gives a worker its locks back, although they have been revoked since.
+    ReclaimAfterRevocation,
+    /// The leader misses the writes into a range that a transaction has read.
+    SkipCheckOfRanges,
 }
 
 impl Bug {

@@ -81,6 +81,17 @@ impl<C: Connect> Run<C> {
         };
         Connection::open(&self.cluster, session, timeout, self.mishaps.clone()).await
     }
+
+    /// Connects to any worker, and sets nothing.
+    pub async fn connect_by_default(&self, timeout: Duration) -> Option<Connection> {
+        let session = Session {
+            id: self.sessions.replace(self.sessions.get() + 1),
+            worker: *self.cluster.workers().choose(&mut self.fork_rng())?,
+            consistency: Consistency::Auto,
+            max_staleness: DEFAULT_STALENESS,
+        };
+        Connection::open(&self.cluster, session, timeout, self.mishaps.clone()).await
+    }
 }
 
 pub struct Client<'a, C> {

@@ -11,6 +11,7 @@ mod ballast;
 mod causes;
 mod client;
 mod connection;
+mod contests;
 mod drill;
 mod gauges;
 mod history;

@@ -157,6 +157,14 @@ pub async fn apply<C: Connect>(run: &Run<C>, text: &str, stop: &impl Fn() -> boo
     Applied::Perhaps
 }
 
+/// Drops a table that may exist, and repeats that until it is known to be gone.
+pub async fn drop_table<C: Connect>(run: &Run<C>, table: &str, stop: &impl Fn() -> bool) {
+    let drop = format!("DROP TABLE IF EXISTS {table} CASCADE");
+    while !stop() && apply(run, &drop, stop).await == Applied::Perhaps {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
 /// Drops what an abandoned plan may have left, so that a long run's schema stays small.
 async fn clear_away<C: Connect>(run: &Run<C>, number: u64, stop: &impl Fn() -> bool) {
     run.views.borrow_mut().0.entry(number).and_modify(|view| view.requested = DROPPED);

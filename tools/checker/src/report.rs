@@ -16,6 +16,8 @@ pub enum Kind {
     Stale,
     /// A read broke what `session` or `strict` adds.
     Consistency,
+    /// Two transactions that a lock or a constraint should have kept apart both took effect.
+    Exclusion,
     /// A connection saw the schema as it was before a completed migration.
     Migration,
     /// A migration failed or lost a write.
@@ -60,11 +62,13 @@ pub struct Counts {
     pub writes: u64,
     /// Transactions that wrote and committed.
     pub transactions: u64,
+    /// Transactions that committed in the contests for locks.
+    pub contested: u64,
     /// Migrations completed.
     pub migrations: u64,
     /// Writes and commits of unknown outcome.
     pub unknown: u64,
-    /// Transactions that got `40001`.
+    /// Transactions that got `40001` or `40P01`.
     pub conflicts: u64,
     /// Statements that got `57P03`.
     pub refusals: u64,
@@ -91,7 +95,7 @@ impl Report {
     }
 
     /// Passes if no promise was broken, and the run did at least as much as `rounds` rounds
-    /// would at a fifth of their healthy yield, and completed a migration.
+    /// would at a fifth of their healthy yield, and completed a migration beside them and a contested commit.
     pub fn verdict(&self, rounds: u64) -> Result<(), Violation> {
         if let Some(violation) = self.violations.first() {
             return Err(violation.clone());
@@ -101,7 +105,8 @@ impl Report {
             && did.reads >= 52 * rounds
             && did.writes >= 10 * rounds
             && did.transactions >= 2 * rounds
-            && did.migrations > 0;
+            && (did.migrations > 0 || rounds == 0)
+            && did.contested > 0;
         let detail = format!("{did:?} is less than {rounds} rounds' worth");
         enough.then_some(()).ok_or(Violation { kind: Kind::TooLittle, detail })
     }

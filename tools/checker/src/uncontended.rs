@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::client::Run;
 use crate::connection::{Connect, Connection, Failure, Outcome};
-use crate::migrations::{Applied, apply};
+use crate::migrations::{Applied, apply, drop_table};
 use crate::model::Reply;
 use crate::report::Kind;
 
@@ -69,10 +69,7 @@ pub async fn alter_one<C: Connect>(
             }
         }
     }
-    let drop = format!("DROP TABLE IF EXISTS {table} CASCADE");
-    while !stop() && apply(run, &drop, stop).await == Applied::Perhaps {
-        sleep(POLL).await;
-    }
+    drop_table(run, &table, stop).await;
 }
 
 /// Inserts one row before `change` and one after it, in the table's transaction number `turn`. Gives

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join5, select};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join, join_all, join5, select};
 use itertools::{Itertools, chain};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::ballast::{self, Ballast};
 use crate::client::{Client, Run};
 use crate::connection::Connect;
+use crate::contests::{self, Contests};
 use crate::gauges::{self, Gauges};
 use crate::history::History;
 use crate::migrations::{Applied, apply, migrate};
@@ -72,6 +74,8 @@ pub struct Config {
     pub recipes: usize,
     /// How long a cluster without faults may take to serve.
     pub patience: Duration,
+    /// Whether to hold only the contests for locks, which is far less work.
+    pub only_contests: bool,
 }
 
 impl Config {
@@ -89,6 +93,7 @@ impl Config {
             ballast_pause: Duration::from_millis(120),
             recipes: 4,
             patience: Duration::from_secs(120),
+            only_contests: false,
         }
     }
 }
@@ -103,6 +108,7 @@ pub struct Workload<C> {
     next_round: Cell<Instant>,
     ballast: Ballast,
     races: Races,
+    contests: Contests,
     gauges: Gauges,
     /// Retired rounds that may have rows, since their deletion failed or a write is in doubt.
     in_doubt: RefCell<BTreeSet<i64>>,
@@ -140,6 +146,7 @@ impl<C: Connect> Workload<C> {
             next_round,
             ballast,
             races: Races::default(),
+            contests: Contests::default(),
             gauges: Gauges::new(),
             in_doubt: RefCell::default(),
         }
@@ -152,6 +159,12 @@ impl<C: Connect> Workload<C> {
 
     /// Creates the tables and views, waiting for the cluster if need be.
     pub async fn set_up(&self) -> Result<(), Violation> {
+        for text in Contests::schema() {
+            self.insist(text).await?;
+        }
+        if self.config.only_contests {
+            return Ok(());
+        }
         let schema = sql::schema(self.config.groups, &self.drawn);
         let ballast = self.ballast.schema(self.config.ballast_padding);
         let beside = chain!(Tickets::schema(), Races::schema(), tide::schema(), Gauges::schema());
@@ -168,7 +181,10 @@ impl<C: Connect> Workload<C> {
     pub async fn run(&self, stop: impl Fn() -> bool) {
         // The cluster may not have been ready for the schema.
         self.run.mishaps.take_refusal();
-        self.judging(self.play(stop)).await;
+        let stop = || stop() || self.has_failed();
+        let rounds = OptionFuture::from((!self.config.only_contests).then(|| self.play(&stop)));
+        let contests = self.contests.play(&self.run, self.config.pause, &stop);
+        self.judging(join(rounds, Box::pin(contests)).map(drop)).await;
     }
 
     /// Judges the mishaps of `work` as they happen.
@@ -184,7 +200,6 @@ impl<C: Connect> Workload<C> {
     }
 
     async fn play(&self, stop: impl Fn() -> bool) {
-        let stop = || stop() || self.has_failed();
         let groups = (0..self.groups.len()).map(|group| self.play_rounds(group, &stop));
         let migrations = async {
             while !stop() {
@@ -265,9 +280,16 @@ impl<C: Connect> Workload<C> {
         sleep_until(self.run.started + beat * (beats + 1)).await;
     }
 
-    /// Demands that every worker give the right answer to every query, for every round kept.
+    /// Demands that every worker give the right answer to every query, for every round kept, and that no lock be left.
     pub async fn settle(&self) -> Report {
-        self.judging(self.read_again()).await;
+        let rounds = OptionFuture::from((!self.config.only_contests).then(|| self.read_again()));
+        let contests = async {
+            self.contests.settle(&self.run).await;
+            if let Err(violation) = self.insist(contests::NO_LOCKS).await {
+                self.run.report.borrow_mut().add(violation);
+            }
+        };
+        self.judging(join(rounds, Box::pin(contests)).map(drop)).await;
         self.report()
     }
 

@@ -5,6 +5,8 @@
 //! replicas, until the cluster has made it good. Each seed draws its own mix, so that some dwell
 //! on combinations that an even mix would seldom reach.
 
+mod leases;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{io, ops::Range, time::Duration};
@@ -61,6 +63,8 @@ pub enum Fault {
     DrainAWorker,
     OutrunAndRollBack,
     BuildAnIndex,
+    OutlastALease,
+    ElectWithoutAWorker,
     /// No seed draws it by itself, so that each keeps the faults that it had before there was this one.
     #[value(skip)]
     Ail,
@@ -266,6 +270,8 @@ impl Nemesis {
             Fault::AddAWorker => self.add_a_worker(world),
             Fault::DrainAWorker => self.drain_a_worker(world),
             Fault::BuildAnIndex => self.build_an_index(world),
+            Fault::OutlastALease => self.outlast_a_lease(world),
+            Fault::ElectWithoutAWorker => self.elect_without_a_worker(world),
             Fault::Ail => self.ail(world),
             Fault::OutrunAndRollBack => self.outrun_and_roll_back(world),
         }
@@ -299,6 +305,10 @@ impl Nemesis {
 
     fn pause(&mut self, world: &mut World) {
         let (name, duration) = (victim(world), Self::duration(world));
+        self.pause_for(world, name, duration);
+    }
+
+    fn pause_for(&mut self, world: &mut World, name: Name, duration: Millis) {
         info!("{name} is paused for {duration} ms");
         world.node(name).paused = true;
         self.later(world, duration, move |world| {

@@ -78,6 +78,9 @@ struct Flags {
     /// Leaves the verdict to the checker: restarts a node that panics, and compares no editions.
     #[arg(long)]
     checker_only: bool,
+    /// Has the clients only contend for locks, which takes a fraction of the time.
+    #[arg(long, conflicts_with_all = ["drill", "workers", "scene"])]
+    only_contests: bool,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
@@ -121,7 +124,8 @@ impl Flags {
         } else if self.drill {
             drill::run(seed)
         } else {
-            run::run(seed, (&self.faults, self.half_alive), self.keeping, self.checker_only)
+            let only = (self.checker_only, self.only_contests);
+            run::run(seed, (&self.faults, self.half_alive), self.keeping, only)
         }?;
         println!("seed {seed}: {summary}");
         Ok(())
@@ -132,6 +136,7 @@ impl Flags {
         let faults = self.faults.iter().filter_map(Fault::to_possible_value);
         let flags = faults.map(|fault| format!("--faults={}", fault.get_name()));
         let flags = flags.chain(self.checker_only.then(|| "--checker-only".into()));
+        let flags = flags.chain(self.only_contests.then(|| "--only-contests".into()));
         let flags = flags.chain(self.half_alive.then(|| "--half-alive".into()));
         let flags = flags.chain(self.drill.then(|| "--drill".into()));
         let forced = Keeping::ALL[1..].iter().filter(|(_, way)| *way == self.keeping);

@@ -29,20 +29,20 @@ pub fn run(
     seed: u64,
     faults: (&[Fault], bool),
     keeping: weir_worker::Keeping,
-    checker_only: bool,
+    (checker_only, only_contests): (bool, bool),
 ) -> Result<String> {
     let mut world = World::new(seed, |shape| crate::shape::Shape { keeping, ..shape });
     world.editions = (!checker_only).then(Editions::default);
     tracing::info!("{:?}", world.shape);
     world.create_cluster()?;
     world.configure()?;
-    let workload = set_up(&mut world)?;
+    let workload = set_up(&mut world, only_contests)?;
     let watched = workload.clone();
     world.verdict_so_far = Box::new(move || {
         watched.report().violations.into_iter().next().map_or(Ok(()), |broken| Err(broken.into()))
     });
 
-    let error = match play(&mut world, &workload, faults) {
+    let error = match play(&mut world, &workload, faults, only_contests) {
         Err(error) if checker_only => error,
         outcome => return outcome,
     };
@@ -56,6 +56,7 @@ fn play(
     world: &mut World,
     workload: &Rc<Workload<Gateways>>,
     (faults, half_alive): (&[Fault], bool),
+    only_contests: bool,
 ) -> Result<String> {
     let stop = Rc::new(Cell::new(false));
     world.calm_since.set(Some(world.now()));
@@ -76,10 +77,14 @@ fn play(
     world.run_for(REPORTS_EXPIRE);
     await_health(world)?;
     world.calm_since.update(|since| since.or(Some(world.now())));
+    let contested = workload.report().counts.contested + CALM_WRITES;
     world.run_for(CALM_MS);
-    await_service(world, workload)?;
+    if !only_contests {
+        await_service(world, workload)?;
+    }
     world.until(100, |_| {
         ensure!(workload.report().unanswered == 0, "statements are never answered");
+        ensure!(workload.report().counts.contested >= contested, "the contests do not resume");
         Ok(())
     })?;
     stop.set(true);
@@ -87,21 +92,21 @@ fn play(
     world.join("the clients stop", clients)?;
     let settler = workload.clone();
     let report = world.perform("all is read again", async move { settler.settle().await })?;
-    report.verdict(MIN_ROUNDS)?;
+    report.verdict(if only_contests { 0 } else { MIN_ROUNDS })?;
     await_health(world)?;
     await_equal_replicas(world)?;
 
-    let Counts { reads, writes, transactions, migrations, .. } = report.counts;
+    let Counts { reads, writes, transactions, contested, migrations, .. } = report.counts;
     let (shape, seconds, digest) = (&world.shape, world.now() / 1000, world.network.digest());
     Ok(format!(
         "{} voters, {} workers, {seconds} s, {faults} faults, {reads} reads, {writes} writes, \
-         {transactions} transactions, {migrations} migrations, {rebuilds} rebuilds, \
-         digest {digest:016x}",
+         {transactions} transactions, {contested} contested, {migrations} migrations, \
+         {rebuilds} rebuilds, digest {digest:016x}",
         shape.voters, shape.workers
     ))
 }
 
-fn set_up(world: &mut World) -> Result<Rc<Workload<Gateways>>> {
+fn set_up(world: &mut World, only_contests: bool) -> Result<Rc<Workload<Gateways>>> {
     let gateways = Gateways::of(world);
     let config = Config {
         groups: one_of(&mut world.random, &[1, 1, 2]),
@@ -111,6 +116,7 @@ fn set_up(world: &mut World) -> Result<Rc<Workload<Gateways>>> {
         ballast: one_of(&mut world.random, &[0, 6]) * usize::from(world.shape.backfill_rate >= 100),
         ballast_padding: 0,
         ballast_pause: Duration::from_millis(700),
+        only_contests,
         ..Config::new(world.random.random())
     };
     world.perform("the schema is created", async move {

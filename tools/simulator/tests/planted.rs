@@ -6,17 +6,22 @@
 
 use std::process::Command;
 
-use weir_checker::Kind::{self, Consistency, Stale, Unserializable, WrongAnswer};
+use weir_checker::Kind::{
+    self, Consistency, Exclusion, FailedWrite, Stale, Unserializable, WrongAnswer,
+};
 use weir_planted::Bug;
 
 const SEEDS: u64 = 40;
 const LOST_WRITE: &[Kind] = &[Unserializable, WrongAnswer, Stale, Consistency];
 
 /// What the checker says of each seed in turn. Each violation starts a line, with its kind.
+/// Further flags may follow the `faults`.
 fn complaints(bug: Bug, faults: &str) -> impl Iterator<Item = String> {
     let complaint = move |seed: u64| {
         let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
-        simulate.args([&seed.to_string(), "--log", "off", "--checker-only", "--faults", faults]);
+        simulate
+            .args([&seed.to_string(), "--log", "off", "--checker-only", "--faults"])
+            .args(faults.split(' '));
         let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
         let complaint = String::from_utf8(output.stderr).unwrap();
         println!("{bug:?}, seed {seed}: {:.200}", complaint.lines().next().unwrap_or("passed"));
@@ -73,6 +78,26 @@ fn skipping_the_redo_of_a_stored_row() {
 #[test]
 fn ignoring_the_sessions_floor() {
     is_caught(Bug::IgnoreSessionFloor, "congest", &[Consistency]);
+}
+
+#[test]
+fn skipping_the_check_of_relations() {
+    is_caught(Bug::SkipCheckOfRelations, "outlast-a-lease --only-contests", &[FailedWrite]);
+}
+
+#[test]
+fn committing_after_the_loss_of_a_lock() {
+    is_caught(Bug::CommitWithoutLocks, "elect-without-a-worker --only-contests", &[Exclusion]);
+}
+
+#[test]
+fn reclaiming_a_lock_that_was_revoked() {
+    is_caught(Bug::ReclaimAfterRevocation, "elect-without-a-worker --only-contests", &[Exclusion]);
+}
+
+#[test]
+fn skipping_the_check_of_ranges() {
+    is_caught(Bug::SkipCheckOfRanges, "step-a-clock --only-contests", &[Unserializable]);
 }
 
 /// Here it is the comparison of the workers' cached answers that is on trial.

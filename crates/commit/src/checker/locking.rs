@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use weir_cluster::{LockHolder, LockOwner, Stamp, Submission, SubmissionId};
 use weir_net::Address;
 use weir_plan::{Catalog, KeyLock, LockStrength, Read};
+use weir_planted::Bug;
 use weir_types::{Change, PackedRow, Position};
 
 use super::{Batch, Checker};
@@ -102,7 +103,9 @@ impl Batch<'_> {
         if locks.is_in_grace() && (writes || fence.is_some()) {
             return Err(Refusal::Deferred);
         }
-        if fence.is_some_and(|it| !locks.table.has_locks_of(it.owner, it.transaction)) {
+        if fence.is_some_and(|it| !locks.table.has_locks_of(it.owner, it.transaction))
+            && !Bug::CommitWithoutLocks.is_planted()
+        {
             return Err(Refusal::lost_locks());
         }
         let Submission { earlier_reads, reads, snapshot, indexes, .. } = submission;

@@ -11,6 +11,7 @@ use std::hash::BuildHasher;
 use weir_cluster::{LockOwner, Stamp, SubmissionId};
 use weir_net::Address;
 use weir_plan::{LockStrength, Read};
+use weir_planted::Bug;
 use weir_types::{FixedState, Position};
 
 use super::table::{Ended, LockTable, Waiting};
@@ -188,7 +189,8 @@ impl LockService {
             }
             Action::Release(which) => drop(self.table.release(owner, which)),
             Action::Reclaim(confirmed, locks) => {
-                let is_good = self.is_in_grace() && log.has_revoked_nothing_since(confirmed);
+                let is_good = self.is_in_grace() && log.has_revoked_nothing_since(confirmed)
+                    || Bug::ReclaimAfterRevocation.is_planted();
                 if !(is_good && self.table.reclaim(owner, &locks)) {
                     self.tell(worker, (owner, 0, Outcome::Lost));
                 }

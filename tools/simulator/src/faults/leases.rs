@@ -1,0 +1,50 @@
+//! Faults that cost a worker its locks while its clients still think that they hold them.
+
+use rand::Rng;
+
+use super::{LEASE, Nemesis, leader, worker};
+use crate::network::Millis;
+use crate::shape::one_of;
+use crate::world::World;
+
+impl Nemesis {
+    /// Silences a worker for about as long as its lease, on either side of that.
+    pub(super) fn outlast_a_lease(&mut self, world: &mut World) {
+        let duration = world.random.random_range(LEASE - 2500..LEASE + 5000);
+        self.silence_a_worker(world, duration);
+        // The others must be able to go on without it.
+        let alone = world.random.random_range(0..duration);
+        self.wait(world, alone);
+    }
+
+    /// Silences a worker through an election or two. It may return during the last one.
+    pub(super) fn elect_without_a_worker(&mut self, world: &mut World) {
+        let terms = one_of(&mut world.random, &[0, 1]) * world.random.random_range(1500..4000);
+        let duration = terms + world.random.random_range(0..4000);
+        self.silence_a_worker(world, duration);
+        self.depose(world);
+        if terms > 0 {
+            self.wait(world, terms);
+            self.depose(world);
+        }
+        self.wait(world, duration - terms);
+    }
+
+    fn depose(&mut self, world: &mut World) {
+        let Some(leader) = leader(world) else { return };
+        let duration = world.random.random_range(300..1500);
+        match world.random.random_range(0..3) {
+            0 => self.stop_for(world, leader, duration),
+            1 => self.pause_for(world, leader, duration),
+            _ => self.part(world, &[leader], duration),
+        }
+    }
+
+    fn silence_a_worker(&mut self, world: &mut World, duration: Millis) {
+        let name = worker(world);
+        match world.random.random() {
+            true => self.pause_for(world, name, duration),
+            false => self.part(world, &[name], duration),
+        }
+    }
+}
