@@ -212,7 +212,16 @@ impl Session {
     fn job(&self, binding: Arc<Binding>, input: Input, saved: &SavedValues) -> Job {
         let (guard, grant) = (self.guard.clone(), self.grant.clone());
         let (last_values, values_before) = (self.last_values.clone(), saved.clone());
-        Job { binding, input, goes_alone: false, guard, grant, last_values, values_before }
+        Job {
+            binding,
+            input,
+            role: self.role(),
+            goes_alone: false,
+            guard,
+            grant,
+            last_values,
+            values_before,
+        }
     }
 
     /// The result of a job, unless it is to be run again.

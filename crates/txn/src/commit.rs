@@ -23,7 +23,7 @@ use weir_views::Keeping;
 use crate::contention::{Contention, Retry};
 use crate::follow::{self, MAX_ATTEMPTS};
 use crate::interrupt::Guard;
-use crate::refresh::Validation;
+use crate::refresh::{MAX_LOST_SNAPSHOTS, Validation};
 use crate::relation_locks::RelationLocks;
 use crate::schema::draft::Draft;
 use crate::size::{check_restorable, check_rows, fits};
@@ -104,9 +104,20 @@ impl Committing {
     ) -> Result<Position> {
         let worker = self.workspace.worker().clone();
         let (mut attempts, mut is_first) = (0..MAX_ATTEMPTS, true);
+        let mut lost_snapshots = 0..MAX_LOST_SNAPSHOTS;
         loop {
             let started = Instant::now();
-            let mut submission = guard.run(self.prepare(None)).await?;
+            let mut submission = match guard.run(self.prepare(None)).await {
+                Err(error)
+                    if error.code == SqlState::SNAPSHOT_TOO_OLD
+                        && lost_snapshots.next().is_some() =>
+                {
+                    let step = Box::pin(follow::latest(worker.stream())).await?;
+                    Box::pin(self.refresh(&step, step.state.catalog.clone())).await?;
+                    continue;
+                }
+                prepared => prepared?,
+            };
             locks.check_held()?;
             submission.commands.extend(locks.unlock());
             submission.reads_any_schema = true;

@@ -9,6 +9,9 @@ use weir_types::{Result, TableId};
 use crate::follow::concurrent_change;
 use crate::workspace::Workspace;
 
+/// How often a statement or a commit is refreshed because no replica has its snapshot any more.
+pub const MAX_LOST_SNAPSHOTS: u32 = 8;
+
 /// What must hold for a refresh, besides the reads that the workspace has recorded.
 pub struct Validation<'a> {
     /// Tables in which no row may have changed.

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{MigrationId, Submission};
 use weir_log::locks::Lock;
 use weir_log::{Refusal, Step};
-use weir_plan::Catalog;
+use weir_plan::{Catalog, RoleId};
 use weir_sql::Statement;
 use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
 
@@ -74,6 +74,8 @@ pub struct Job {
     pub binding: Arc<Binding>,
     /// Its parameters or rows.
     pub input: Input,
+    /// Who sent it.
+    pub role: RoleId,
     /// Whether it must share its commit with no other.
     pub goes_alone: bool,
     /// What can stop it.
@@ -349,6 +351,8 @@ impl Gateway {
                 return contention.release();
             }
             let jobs: Vec<&Job> = line.iter().take(MAX_COMBINED).map(|it| &it.job).collect();
+            // Only a slow job needs long read locks, and that is run alone.
+            contention.role = Some(jobs[0].role);
             let attempt = self.attempt(&jobs, Recency::Newest).await;
             let submitted = Instant::now();
             let verdicts = match attempt {

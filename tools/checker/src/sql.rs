@@ -19,9 +19,9 @@ pub fn tables() -> Vec<String> {
     tables.map(|table| format!("CREATE TABLE IF NOT EXISTS {table}")).to_vec()
 }
 
-/// The statements that create the schema. Each may be run again.
-pub fn schema(groups: usize, drawn: &[Shape]) -> Vec<String> {
-    let mut schema = tables();
+/// The statements that create the views. Each may be run again.
+pub fn views(groups: usize, drawn: &[Shape]) -> Vec<String> {
+    let mut schema = Vec::new();
     let create = "CREATE MATERIALIZED VIEW IF NOT EXISTS";
     for &shape in Shape::ALL.iter().chain(drawn) {
         let (name, query) = (name(shape), definition(shape));

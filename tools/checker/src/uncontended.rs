@@ -1,11 +1,9 @@
 //! Transactions beside the rounds that have no rival, and stay open while their table is altered.
 //!
 //! A migration fails no write, so such a transaction must commit. But a fault can cost any transaction
-//! its snapshot, and that is `40001` too. So each has a control: a transaction on the same worker and on
-//! a table that nobody alters, which begins earlier, ends later and reads every shard. If the control
-//! commits, one fault alone can excuse the other: that the replicas which had its snapshot were down,
-//! and the control had to wait for them to come back. What Weir says of that is not enough.
-//! And neither may fail unless there really was a fault.
+//! its locks, and that is `40001` too. So each has a control: a transaction on the same worker and on
+//! a table that nobody alters, which begins earlier and ends later. If the control commits, so must the
+//! other. And neither may fail unless there really was a fault.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -24,8 +22,6 @@ pub const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS controls (id bigint PRIMARY
 
 /// How long a transaction stays open for a change that may be waiting for it.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// A control that takes this long has been held up by a fault.
-const HELD_UP: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 
 /// Each is some changes that are made in turn to a new table `_T`. None makes a write invalid.
@@ -107,12 +103,10 @@ async fn commit_across<C: Connect>(
             sleep(POLL).await;
         }
         let outcome = send_all(&writer, &[&insert(2 * turn + 1), "COMMIT"]).await;
-        let began = Instant::now();
-        let controlled = send_all(&control, &["SELECT count(*) FROM controls", "COMMIT"]).await;
-        (outcome, controlled, began.elapsed())
+        (outcome, control.command("COMMIT").await)
     };
-    let (applied, (outcome, controlled, took)) = join(changing, writing).await;
-    if !is_allowed(&outcome, &controlled, took) {
+    let (applied, (outcome, controlled)) = join(changing, writing).await;
+    if !is_allowed(&outcome, &controlled) {
         let detail = format!("{outcome:?} for a transaction with no rival, across {change}");
         run.violated(Kind::FailedWrite, detail);
     }
@@ -140,24 +134,17 @@ async fn send_all(connection: &Connection, statements: &[&str]) -> Outcome {
     outcome
 }
 
-fn is_allowed(outcome: &Outcome, controlled: &Outcome, control_took: Duration) -> bool {
+fn is_allowed(outcome: &Outcome, controlled: &Outcome) -> bool {
     match outcome {
         Ok(Reply::Rows(_)) | Err(Failure::Refused(_) | Failure::Unknown) => true,
-        Err(Failure::Conflict(why)) => {
-            controlled.is_err() || (why.contains("of a shard are down") && control_took >= HELD_UP)
-        }
+        Err(Failure::Conflict(_)) => controlled.is_err(),
         _ => false,
     }
 }
 
 #[test]
-fn a_conflict_is_excused_only_if_the_control_failed_too_or_waited_out_an_outage() {
+fn a_conflict_is_excused_only_if_the_control_failed_too() {
     let (done, conflict) = (Ok(Reply::count(0)), Err(Failure::Conflict(String::new())));
-    assert!(is_allowed(&done, &done, POLL) && is_allowed(&conflict, &conflict, POLL));
-    assert!(
-        !is_allowed(&conflict, &done, HELD_UP)
-            && !is_allowed(&Ok(Reply::Duplicate), &conflict, POLL)
-    );
-    let outage = Err(Failure::Conflict("Replicas of a shard are down".to_owned()));
-    assert!(is_allowed(&outage, &done, HELD_UP) && !is_allowed(&outage, &done, POLL));
+    assert!(is_allowed(&done, &done) && is_allowed(&conflict, &conflict));
+    assert!(!is_allowed(&conflict, &done) && !is_allowed(&Ok(Reply::Duplicate), &conflict));
 }

@@ -159,13 +159,13 @@ impl<C: Connect> Workload<C> {
 
     /// Creates the tables and views, waiting for the cluster if need be.
     pub async fn set_up(&self) -> Result<(), Violation> {
-        for text in Contests::schema() {
-            self.insist(text).await?;
+        for text in chain(sql::tables(), Contests::schema().map(String::from)) {
+            self.insist(&text).await?;
         }
         if self.config.only_contests {
             return Ok(());
         }
-        let schema = sql::schema(self.config.groups, &self.drawn);
+        let schema = sql::views(self.config.groups, &self.drawn);
         let ballast = self.ballast.schema(self.config.ballast_padding);
         let beside = chain!(Tickets::schema(), Races::schema(), tide::schema(), Gauges::schema());
         for text in chain!(schema, ballast, beside) {

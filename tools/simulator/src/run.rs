@@ -90,8 +90,9 @@ fn play(
     stop.set(true);
     let rebuilds = world.rebuilds;
     world.join("the clients stop", clients)?;
-    let settler = workload.clone();
+    let (settler, began) = (workload.clone(), world.now());
     let report = world.perform("all is read again", async move { settler.settle().await })?;
+    tracing::info!("the last reading took {} ms", world.now() - began);
     report.verdict(if only_contests { 0 } else { MIN_ROUNDS })?;
     await_health(world)?;
     await_equal_replicas(world)?;

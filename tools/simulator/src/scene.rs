@@ -90,6 +90,8 @@ pub enum Scene {
     CopyBesideDownWorker,
     /// A new leader keeps a transaction's rows locked, and its commit still fails a constraint that it breaks.
     LocksAcrossLeaders,
+    /// A transaction with no rival commits, though all the replicas of some shards have lost its snapshot.
+    SnapshotLost,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
     OutageWithOneAway,
     /// That worker changes no schema on its return, while the others may be serving without it.
@@ -176,6 +178,7 @@ impl Scene {
             Scene::WriterOnDownWorker => writer_on_down_worker(world),
             Scene::CopyBesideDownWorker => copy_beside_down_worker(world),
             Scene::LocksAcrossLeaders => commits::locks_across_leaders(world),
+            Scene::SnapshotLost => commits::snapshot_lost(world),
             Scene::OutageWithOneAway => outages::with_one_away(world),
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),

@@ -107,6 +107,11 @@ fn a_transaction_keeps_its_locks_under_a_new_leader() {
 }
 
 #[test]
+fn a_writer_with_no_rival_outlives_its_snapshot() {
+    simulate(&["0..2", "--scene", "snapshot-lost"]);
+}
+
+#[test]
 fn a_slow_import_commits_though_its_role_may_not_write_the_parents() {
     simulate(&["0..2", "--scene", "import-beside-writes"]);
 }

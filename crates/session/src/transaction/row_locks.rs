@@ -16,6 +16,7 @@ use weir_plan::{Read, WaitPolicy};
 use weir_txn::contention::{MAX_IDLE, are_wide};
 use weir_txn::locks::{RowRequest, RowsLocked};
 use weir_txn::outcome::{Outcome, Secured};
+use weir_txn::refresh::MAX_LOST_SNAPSHOTS;
 use weir_txn::statement::{Binding, Prepared};
 use weir_types::{Position, Result, SqlState};
 
@@ -102,7 +103,19 @@ impl Session {
             let (run, transaction) = (began.elapsed(), &mut self.data().workspace.transaction);
             if result.as_ref().is_err_and(|error| !depends_on_rows(error)) {
                 transaction.undo(trial);
-                return result.map_err(expired);
+                // Replicas that have restarted no longer have its snapshot, but the log can move it to a newer one.
+                let is_lost =
+                    result.as_ref().is_err_and(|it| it.code == SqlState::SNAPSHOT_TOO_OLD);
+                if !is_lost
+                    || runs > MAX_LOST_SNAPSHOTS
+                    || !self.try_refresh(self.guard.run(self.worker.latest()).await?).await?
+                {
+                    return result.map_err(expired);
+                }
+                self.last_values.restore(&values);
+                self.locks.locker.rewind(&advisory);
+                binding = self.admit(statement, Some(input)).await?;
+                continue;
             }
             let (wanted, reads) =
                 (transaction.take_wanted_locks(&start).await, transaction.reads());

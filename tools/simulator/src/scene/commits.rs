@@ -8,12 +8,13 @@ use futures::{FutureExt, SinkExt};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::sleep;
 use weir_cluster::{Command, Entry};
+use weir_store::Engine;
 use weir_types::{Key, ShardId, Value};
 
 use super::{execute, links_of};
 use crate::convergence::await_health;
 use crate::network::Name;
-use crate::node::Node;
+use crate::node::{Disk, Node};
 use crate::sql;
 use crate::world::World;
 
@@ -169,6 +170,46 @@ pub fn locks_across_leaders(world: &mut World) -> Result<String> {
     let code = code_of(world, migration)?;
     ensure!(code == "23505", "the commit broke its constraint, and it was answered {code}");
     Ok("the commit came before the later write".to_owned())
+}
+
+pub fn snapshot_lost(world: &mut World) -> Result<String> {
+    execute(world, 0, "INSERT INTO quiet SELECT g, g FROM generate_series(1, 200) g")?;
+    // A commit must look its rows up for this.
+    let migration = start_stalled(world, &["ALTER TABLE quiet ADD UNIQUE (n)"])?;
+    let insert =
+        |from| format!("INSERT INTO quiet SELECT g, g FROM generate_series({from}, {from} + 49) g");
+    let mut begin = |text: String| {
+        let network = world.network.clone();
+        world.perform("a transaction is open", async move {
+            let client = sql::connect(&network, GATEWAY).await?;
+            client.batch_execute(&format!("BEGIN; {text}")).await?;
+            anyhow::Ok(client)
+        })?
+    };
+    let reader = begin("SELECT n FROM busy WHERE id = 1".to_owned())?;
+    let writers = [begin(insert(1000))?, begin(insert(2000))?];
+
+    execute(world, 0, "UPDATE busy SET n = 1 WHERE id <= 50")?;
+    world.run_for(500);
+    for name in (0..3).map(Name::Worker) {
+        if let Disk::Store(engine) = &world.nodes[&name].disk {
+            engine.flush()?;
+        }
+        world.node(name).kill();
+        world.start(name);
+    }
+    world.run_for(3000);
+    world.perform("the transactions end", async move {
+        let error = reader.batch_execute("SELECT count(*) FROM quiet").await.err();
+        let error = format!("{:?}", error.context("some replica has kept the snapshot")?);
+        ensure!(error.contains("snapshot too old"), "{error}");
+        writers[0].batch_execute("COMMIT").await.context("a commit")?;
+        writers[1].batch_execute(&format!("{}; COMMIT", insert(3000))).await.context("a write")
+    })??;
+    execute(world, 0, "ALTER SYSTEM RESET weir.max_backfill_rate")?;
+    world.join("the migration ends", migration)??;
+    execute(world, 0, "SELECT 1 / (count(*) = 350)::int FROM quiet")?;
+    Ok("both writers committed".to_owned())
 }
 
 pub fn failure_among_many(world: &mut World) -> Result<String> {

@@ -128,7 +128,9 @@ pub fn losing_on_purpose(world: &mut World) -> Result<String> {
                 let insert = |id| format!("INSERT INTO quiet VALUES ({id}, 0)");
                 let reads = format!("SELECT sum(n) FROM busy; SELECT n FROM quiet WHERE id = {id}");
                 loser.batch_execute(&format!("BEGIN; {}; {reads}", insert(-id))).await?;
+                tracing::info!("DBG a");
                 winner.batch_execute(&insert(id)).await?;
+                tracing::info!("DBG b");
                 sleep(Duration::from_millis(400)).await;
                 ensure!(loser.batch_execute("COMMIT").await.is_err(), "it did not lose");
             }
@@ -320,6 +322,7 @@ pub fn migrations_beside_writes(world: &mut World) -> Result<String> {
         // What it has shown its client cannot be taken back.
         let shown = "BEGIN; SELECT n FROM busy WHERE id = 1; ALTER TABLE busy ADD c int; UPDATE busy SET c = n; COMMIT";
         ensure!(client.batch_execute(shown).await.is_err(), "it read a row that has changed");
+        client.batch_execute("ROLLBACK").await?;
         client.batch_execute(shown).await.context("the second try of a block")?;
         Ok(())
     })?;
