@@ -286,20 +286,24 @@ impl Binder<'_> {
         let object = self.cast(object.clone(), &ty, CastContext::Assignment)?;
         let mut answer = search(self.budget.repeat_expr(&object)?, answers);
         if ty == Type::Text {
-            let missing = match name {
-                "pg_has_role" => Error::new(SqlState::UNDEFINED_OBJECT, "role does not exist"),
-                "has_schema_privilege" => {
-                    Error::new(SqlState::INVALID_SCHEMA_NAME, "schema does not exist")
-                }
-                _ => Error::new(SqlState::INVALID_CATALOG_NAME, "database does not exist"),
-            };
             answer = Expr::when(
                 object.is_null(),
                 Expr::NULL,
-                Expr::Coalesce(vec![answer, Expr::Fail(missing)]),
+                Expr::Coalesce(vec![answer, Expr::Fail(unknown_object(name))]),
             );
         }
         self.budget.charge_made(&answer)?;
         Ok((answer, Type::Bool))
+    }
+}
+
+/// The error of a privilege `function` that is given a name which nothing has.
+fn unknown_object(function: &str) -> Error {
+    match function {
+        "pg_has_role" => Error::new(SqlState::UNDEFINED_OBJECT, "role does not exist"),
+        "has_schema_privilege" => {
+            Error::new(SqlState::INVALID_SCHEMA_NAME, "schema does not exist")
+        }
+        _ => Error::new(SqlState::INVALID_CATALOG_NAME, "database does not exist"),
     }
 }

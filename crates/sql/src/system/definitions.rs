@@ -57,10 +57,12 @@ pub(crate) fn condition(
     of_row((expr, definition), (table, &meaning), at, pretty)
 }
 
+type Meaning<'a> = dyn Fn(Text) -> weir_types::Result<Expr> + 'a;
+
 /// An expression of one row of `table`, which `meaning` binds.
 fn of_row(
     (expr, definition): (&Expr, &Definition),
-    (table, meaning): (&Table, &dyn Fn(Text) -> weir_types::Result<Expr>),
+    (table, meaning): (&Table, &Meaning),
     at: &Viewpoint,
     pretty: bool,
 ) -> Option<String> {
