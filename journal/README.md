@@ -80,7 +80,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [many-writes](many-writes.md): where 50,000 writes a second spent their time, and how far apart entries should be.
 - [a-pool-reads-its-writes](a-pool-reads-its-writes.md): why `weir.consistency` is `auto`, and what that costs.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
-- [precedence](precedence.md): a transaction that keeps losing holds its rivals back. **Partly superseded:** it now also covers migrations, the catalog and the rows that stored tables were derived from, and is short for a role that only reads.
+- [precedence](precedence.md): a transaction that keeps losing holds its rivals back. **Superseded** by the next.
+- [row-locks](row-locks.md): one table of locks at the leader, and `READ COMMITTED` as the same machinery with fewer reads.
 - [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.
 
 ## Migrations

@@ -1,6 +1,6 @@
 # A transaction that keeps losing holds its rivals back
 
-**Partly superseded:** it now also covers [migrations](bugs/4.2-migration-on-a-busy-table.md), [the catalog](bugs/4.13-starved-by-the-catalog.md) and [the rows that stored tables were derived from](bugs/4.3-starved-beneath-a-stored-table.md), and is [short for a role that only reads](bugs/3.10-reader-holds-back-all-writers.md).
+**Superseded** by [row locks](row-locks.md), where it became read locks with a term. Before that it came to cover [migrations](bugs/4.2-migration-on-a-busy-table.md), [the catalog](bugs/4.13-starved-by-the-catalog.md) and [the rows that stored tables were derived from](bugs/4.3-starved-beneath-a-stored-table.md), and is [short for a role that only reads](bugs/3.10-reader-holds-back-all-writers.md).
 
 **Problem.** The log refuses a transaction if anything that it read has changed, and the worker runs it again. That
 promises progress only among equals. With six connections updating single rows of a table of 5,000, each of these ran

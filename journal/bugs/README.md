@@ -157,7 +157,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [close-waits-on-a-full-disk](new-close-waits-on-a-full-disk.md): A store on a full disk could never be closed
 - [commands-refused-verify-full](new-commands-refused-verify-full.md): `weir migrate`, `backup` and `restore` refused `sslmode=verify-full`
 - [conflict-blamed-on-a-migration](new-conflict-blamed-on-a-migration.md): A block that had lost to a rival was told of a change of the schema
-- [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md) (**partly fixed**): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
+- [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
 - [constraint-added-again-never-commits](new-constraint-added-again-never-commits.md): A block that dropped a constraint and added it again lost to any write of its table
 - [constraint-fails-for-a-refused-row](new-constraint-fails-for-a-refused-row.md): A pending constraint fails for a row whose transaction is then refused
 - [constraint-missed-after-a-move](new-constraint-missed-after-a-move.md): A transaction that had moved its snapshot on committed rows which broke a published constraint
@@ -253,7 +253,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each
 - [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
 - [portal-keeps-an-uncounted-statement](new-portal-keeps-an-uncounted-statement.md): Idle transactions kept their unnamed statements outside `--memory`
-- [precedence-by-a-foreign-key](new-precedence-by-a-foreign-key.md) (**partly fixed**): A role held back all writers of a table that it only reached by a foreign key
+- [precedence-by-a-foreign-key](new-precedence-by-a-foreign-key.md): A role held back all writers of a table that it only reached by a foreign key
 - [precedence-kept-by-losing](new-precedence-kept-by-losing.md): A role that lost on purpose held back writers for as long as it liked
 - [prepare-outlasts-its-timeout](new-prepare-outlasts-its-timeout.md): A long statement waited for room beyond `statement_timeout`
 - [prepared-by-a-stale-schema](new-prepared-by-a-stale-schema.md): A worker that had missed a migration prepared statements by the old types, and stored a rounded value

@@ -1,6 +1,6 @@
 # A role held back all writers of a table that it only reached by a foreign key
 
-**Status:** partly fixed
+**Status:** fixed. Precedence has become [read locks](../row-locks.md), which last 2 s at most on a table that the role may not write.
 
 **How it showed.** In an independent audit. A role with no right to a parent table inserted 2,000 rows of its child in a slow batch, and lost once. Every write of the parent waited for the whole second run, of 9 s.
 With 500 rows none waited. Deleting parents did the same to the child table.
