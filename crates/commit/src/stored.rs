@@ -78,7 +78,7 @@ impl Known<'_> {
         }
         let own = (&inputs[..], derived.corrections.as_ref(), &derived.time);
         // The leader must not be held up by a costly expression.
-        let redo = || weir_dataflow::derive(self.catalog, own, &skip, &mut facts).ok();
+        let redo = || weir_derive::derive(self.catalog, own, &skip, &mut facts).ok();
         let redone = weir_types::fuel::attempt(weir_types::fuel::PAGE, redo)??;
         let redone = Vec::from_iter(inputs.drain(changes.len()..).chain(redone));
         // What was found in such a table holds only if those changes have come out the same.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use weir_cluster::{ClusterState, Submission};
-use weir_dataflow::crossing;
+use weir_derive::crossing;
 use weir_plan::{Catalog, Derived, WindowTime};
 use weir_types::{Change, PackedRow, Position};
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_dataflow::{accumulated, group_row, is_same_group};
+use weir_derive::{accumulated, group_row, is_same_group};
 use weir_expr::Expr;
 use weir_plan::{Derivation, Group, Groups, Index, Lookup, Reduce, Selection, Table, Target};
 use weir_types::{Change, IndexId, Key, PackedRow, Result, Row, ShardId, TableId, Value};

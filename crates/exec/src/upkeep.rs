@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::sync::Arc;
 
-use weir_dataflow::{Flow, MAX_REFERRERS, Stop, bytes_of};
+use weir_derive::{Flow, MAX_REFERRERS, Stop, bytes_of};
 use weir_expr::{Context, Expr};
 use weir_plan::{
     Corrections, Derivation, Derived, Fact, Plan, Question, Range, Read, Top, WindowTime,

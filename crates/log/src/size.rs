@@ -24,7 +24,7 @@ const ROW_BYTES: usize = 128;
 const READ_BYTES: usize = 32;
 
 // Stored tables must leave room for a submission's keys and reads.
-const _: () = assert!(weir_dataflow::MAX_BYTES <= MAX_SUBMISSION_BYTES / 4 * 3);
+const _: () = assert!(weir_derive::MAX_BYTES <= MAX_SUBMISSION_BYTES / 4 * 3);
 
 /// The largest submission that a node with this much memory can hold.
 pub fn capacity_of(memory_bytes: u64) -> u64 {

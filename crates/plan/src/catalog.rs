@@ -361,6 +361,11 @@ impl Catalog {
         self.stale.is_empty() || self.beneath(table).iter().all(|id| !self.stale.contains_key(id))
     }
 
+    /// Whether a table is a materialization whose rows are computed by upquery, and are not in the store.
+    pub fn is_virtual(&self, table: TableId) -> bool {
+        crate::is_partial() && self.table(table).is_some_and(|table| table.derivation.is_some())
+    }
+
     /// A table, and all that its rows are derived from.
     pub fn beneath(&self, table: TableId) -> BTreeSet<TableId> {
         let (mut found, mut unvisited) = (BTreeSet::new(), vec![table]);

@@ -58,7 +58,7 @@ pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
 pub use stored::{
     Advice, Corrections, Derivation, Derived, Edge, Fact, Groups, Part, Question, Staleness,
-    StoredJoin, Upkeep, Window, WindowTime,
+    StoredJoin, Upkeep, Window, WindowTime, is_partial,
 };
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use unique::is_unique;

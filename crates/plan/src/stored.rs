@@ -298,3 +298,13 @@ pub struct Derived {
     /// The changes that follow.
     pub changes: Vec<Change>,
 }
+
+/// Whether materializations are virtual: computed by upquery, with no rows in the store or the log.
+///
+/// `WEIR_PARTIAL=1` turns this on, and must be the same on all nodes. It spares writes the upkeep of stored
+/// tables, and is off until followers keep the heavy keys. See `journal/partial-state.md`.
+pub fn is_partial() -> bool {
+    static IS_PARTIAL: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os("WEIR_PARTIAL").is_some_and(|it| it == "1"));
+    *IS_PARTIAL
+}

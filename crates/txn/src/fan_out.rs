@@ -16,7 +16,7 @@ const FREE_ROWS_PER_CHANGE: usize = 16;
 /// Beyond those, the whole cluster may change so many rows of one table in a second.
 const ROWS_PER_SECOND: f64 = 4000.0;
 /// And one worker so many at once.
-const BURST_ROWS: f64 = 4.0 * weir_dataflow::MAX_REFERRERS as f64;
+const BURST_ROWS: f64 = 4.0 * weir_derive::MAX_REFERRERS as f64;
 
 /// For each table that this worker's writes have been charged for, when they will have paid that off.
 #[derive(Default)]
