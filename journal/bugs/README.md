@@ -187,6 +187,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
 - [drop-index-drops-a-constraint](new-drop-index-drops-a-constraint.md): `DROP INDEX` silently removed a `UNIQUE` constraint
 - [dropped-constraint-still-holds](new-dropped-constraint-still-holds.md): A constraint that PostgreSQL's `DROP CONSTRAINT` removes went on refusing rows
+- [edges-of-words](new-edges-of-words.md): A pattern with `\y` took other text than PostgreSQL's, beyond ASCII
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
 - [error-strands-a-rivals-writer](new-error-strands-a-rivals-writer.md): A block got `40001` for an error that it had rolled back, after a rival migration
 - [example-ordered-by-serial](new-example-ordered-by-serial.md): The example site could show a reply before the comment that it answered

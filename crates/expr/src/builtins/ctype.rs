@@ -49,6 +49,12 @@ impl Ctype {
         }
     }
 
+    /// Whether `\w` matches `c`.
+    pub(super) fn is_word(self, c: char) -> bool {
+        let is_letter = || c.is_alphanumeric() && regex_syntax::is_word_character(c);
+        c == '_' || c.is_ascii_alphanumeric() || self == Self::Unicode && is_letter()
+    }
+
     pub(super) fn lowercase(self, text: &str) -> String {
         if text.is_ascii() { text.to_ascii_lowercase() } else { map(text, |c| self.lower(c)) }
     }
@@ -89,17 +95,18 @@ pub(super) struct Alphabet {
     pub ctype: Ctype,
     /// A bit for each of [`REGIONS`].
     regions: u16,
-    /// Whether the text has a letter beyond ASCII.
+    /// Whether the text has any character beyond ASCII, and whether one of them is a letter.
+    pub is_beyond_ascii: bool,
     pub has_letters: bool,
 }
 
 impl Alphabet {
     pub fn of(text: &str, ctype: Ctype) -> Alphabet {
-        let mut alphabet = Alphabet { ctype, ..Alphabet::default() };
-        if ctype == Ctype::Unicode && !text.is_ascii() {
+        let mut alphabet = Alphabet { ctype, is_beyond_ascii: !text.is_ascii(), ..<_>::default() };
+        if ctype == Ctype::Unicode && alphabet.is_beyond_ascii {
             for c in text.chars().filter(|c| !c.is_ascii()) {
                 alphabet.regions |= 1 << (REGIONS.partition_point(|&start| start <= c.into()) - 1);
-                alphabet.has_letters = alphabet.has_letters || c.is_alphanumeric();
+                alphabet.has_letters = alphabet.has_letters || ctype.is_word(c);
             }
         }
         alphabet

@@ -15,8 +15,10 @@ use regex_automata::nfa::thompson;
 use regex_automata::{Anchored, Input, MatchKind};
 use weir_types::{HashMap, HashSet, Result, fuel};
 
+use super::ctype::Ctype;
 use super::matcher::{COMPILE_FUEL, MAX_COMPILED_BYTES, step, too_complex};
 use super::regexp::{Branch, Counts, Group, Translation, quantifier};
+use super::word_edges::{Threads, looks_for_edges};
 
 /// How many states the parts that a pattern remembers may have in all.
 const REMEMBERED_STATES: usize = 1 << 12;
@@ -42,6 +44,7 @@ impl Part {
 pub(super) struct Dissector {
     pattern: String,
     branches: Vec<Branch>,
+    ctype: Ctype,
     /// The parts that have been compiled, and what that cost. Most patterns are only ever tested for a match.
     parts: RefCell<HashMap<Part, (Rc<DFA>, u64)>>,
 }
@@ -51,8 +54,8 @@ pub(super) struct Dissector {
 pub(super) struct PartCaches(HashMap<Part, (Rc<DFA>, Cache)>);
 
 impl Dissector {
-    pub fn new(Translation { pattern, branches, .. }: Translation) -> Dissector {
-        Dissector { pattern, branches, parts: RefCell::default() }
+    pub fn new(Translation { pattern, branches, ctype, .. }: Translation) -> Dissector {
+        Dissector { pattern, branches, ctype, parts: RefCell::default() }
     }
 
     /// Sets each of `groups` that has a share in the match, which is the `span` of `text`.
@@ -210,6 +213,9 @@ impl Dissection<'_> {
                 place.insert((dfa, cache))
             }
         };
+        if looks_for_edges(dfa.get_nfa()) {
+            return Threads::new(dfa.get_nfa(), self.text, self.of.ctype).lengths(span);
+        }
         let input = Input::new(self.text).range(span.clone()).anchored(Anchored::Yes);
         let start = match is_backward {
             true => dfa.start_state_reverse(cache, &input),
@@ -226,7 +232,7 @@ impl Dissection<'_> {
                 Some(&byte) => step(dfa, cache, state, byte)?,
                 None => dfa.next_eoi_state(cache, state).ok(),
             };
-            state = next.filter(|next| !next.is_quit()).ok_or_else(too_complex)?;
+            state = next.ok_or_else(too_complex)?;
             fuel::count(LENGTH_FUEL);
             lengths.push(state.is_match());
             if state.is_dead() {

@@ -13,13 +13,14 @@ use std::rc::Rc;
 use regex::{Regex, RegexBuilder};
 use regex_automata::hybrid::LazyStateID;
 use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson::{self, pikevm::PikeVM};
+use regex_automata::nfa::thompson::{self, NFA};
 use regex_automata::{Anchored, Input, MatchKind};
 use weir_types::{Error, HashMap, Result, fuel};
 
-use super::ctype::Alphabet;
+use super::ctype::{Alphabet, Ctype};
 use super::dissection::{Dissector, PartCaches};
 use super::regexp::Translation;
+use super::word_edges::{Threads, looks_for_edges};
 
 const MAX_PATTERN_BYTES: usize = 64 << 10;
 pub(super) const MAX_COMPILED_BYTES: usize = 1 << 20;
@@ -53,6 +54,9 @@ thread_local! {
 pub(super) struct Matcher {
     regex: Regex,
     dfa: DFA,
+    /// Present if the library would mistake the edges of words.
+    nfa: Option<NFA>,
+    ctype: Ctype,
     /// Present if the library's match may not be the longest.
     longest: Option<Longest>,
     mixes_preferences: bool,
@@ -64,8 +68,6 @@ pub(super) struct Matcher {
 /// The same pattern, for searches that go on past a match.
 struct Longest {
     dfa: DFA,
-    /// Present if the DFA may give up.
-    nfa: Option<PikeVM>,
     groups: Dissector,
 }
 
@@ -141,7 +143,7 @@ impl Matcher {
 
     /// Compiles a pattern. It asks the library for no folding of case, which can take long.
     pub fn new(translation: Translation) -> Result<Matcher> {
-        let Translation { ref pattern, mixes_preferences, may_match_more, captures, .. } =
+        let Translation { ref pattern, mixes_preferences, may_match_more, captures, ctype, .. } =
             translation;
         let meter = fuel::Meter::start();
         fuel::spend(COMPILE_FUEL * pattern.len() as u64)?;
@@ -161,10 +163,15 @@ impl Matcher {
         if states * regex.captures_len() > MAX_STATES_TIMES_GROUPS {
             return Err(too_complex());
         }
+        let nfa =
+            looks_for_edges(dfa.get_nfa()).then(|| NFA::new(pattern).map_err(|_| too_complex()));
+        let nfa = nfa.transpose()?;
         let longest = may_match_more.then(|| Longest::new(translation, &dfa)).transpose()?;
         Ok(Matcher {
             regex,
             dfa,
+            nfa,
+            ctype,
             longest,
             mixes_preferences,
             captures,
@@ -173,6 +180,9 @@ impl Matcher {
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
+        if self.nfa.is_some() {
+            return Ok(Threads::new(self.dfa.get_nfa(), text, self.ctype).first(0)?.is_some());
+        }
         if self.worst_case(text.len()) > SHORT_FUEL
             && let Some(walk) = self.walk(&self.dfa, &mut None, &Input::new(text))?
         {
@@ -212,6 +222,46 @@ impl Matcher {
         from: usize,
         wanted: Wanted,
     ) -> Result<Option<Found<'a>>> {
+        let Some(mut found) = self.preferred(caches, text, from)? else { return Ok(None) };
+        if self.mixes_preferences {
+            return Err(Error::unsupported(
+                "taking text by a regular expression that is both greedy and not",
+            )
+            .with_hint("Write [^x]* in place of .*? before x."));
+        }
+        if let Some(longest) = &self.longest {
+            let Found { whole, groups, .. } = &mut found;
+            let end = if self.nfa.is_some() {
+                let threads = Threads::new(longest.dfa.get_nfa(), text, self.ctype);
+                let lengths = threads.lengths(&(whole.start..text.len()))?;
+                lengths.iter().rposition(|&matches| matches).map(|length| whole.start + length)
+            } else {
+                let input = Input::new(text).range(whole.start..).anchored(Anchored::Yes);
+                self.walk(&longest.dfa, &mut caches.longest, &input)?.and_then(|walk| walk.end)
+            };
+            whole.end = end.ok_or_else(too_complex)?;
+            groups.fill(None);
+            if wanted == Wanted::Groups {
+                longest.groups.dissect(&mut caches.parts, (text, whole.clone()), groups)?;
+            }
+        }
+        Ok(Some(found))
+    }
+
+    /// The first match at or after `from`, with each choice made as Perl makes it.
+    fn preferred<'a>(
+        &self,
+        caches: &mut Caches,
+        text: &'a str,
+        from: usize,
+    ) -> Result<Option<Found<'a>>> {
+        let found = |group: &dyn Fn(usize) -> Option<Range<usize>>| {
+            Some(Found { text, whole: group(0)?, groups: (1..=self.captures).map(group).collect() })
+        };
+        if let Some(nfa) = &self.nfa {
+            let bounds = Threads::new(nfa, text, self.ctype).first(from)?.unwrap_or_default();
+            return Ok(found(&|at| Some((*bounds.get(2 * at)?)?..bounds[2 * at + 1]?)));
+        }
         let mut bytes = text.len() - from;
         if caches.first.is_some() || self.worst_case(bytes) > SHORT_FUEL {
             match self.walk(&self.dfa, &mut caches.first, &Input::new(text).range(from..))? {
@@ -221,41 +271,8 @@ impl Matcher {
             }
         }
         self.pay_for_groups(bytes)?;
-        let Some(found) = self.regex.captures_at(text, from) else { return Ok(None) };
-        if self.mixes_preferences {
-            return Err(Error::unsupported(
-                "taking text by a regular expression that is both greedy and not",
-            )
-            .with_hint("Write [^x]* in place of .*? before x."));
-        }
-        let mut whole = found.get_match().range();
-        let mut groups = Vec::from_iter((1..=self.captures).map(|at| Some(found.get(at)?.range())));
-        if let Some(longest) = &self.longest {
-            let input = Input::new(text).range(whole.start..).anchored(Anchored::Yes);
-            let walk = self.walk(&longest.dfa, &mut caches.longest, &input)?;
-            let end = match &walk {
-                Some(walk) => walk.end,
-                None => self.longest_without_dfa(longest, &input)?,
-            };
-            // Without a DFA nothing can be dissected, so the library's groups stand if its match does.
-            if walk.is_none() && end == Some(whole.end) {
-                return Ok(Some(Found { text, whole, groups }));
-            }
-            whole.end = end.ok_or_else(too_complex)?;
-            groups.fill(None);
-            if wanted == Wanted::Groups {
-                longest.groups.dissect(&mut caches.parts, (text, whole.clone()), &mut groups)?;
-            }
-        }
-        Ok(Some(Found { text, whole, groups }))
-    }
-
-    /// Where the longest match ends that starts with `input`.
-    fn longest_without_dfa(&self, longest: &Longest, input: &Input) -> Result<Option<usize>> {
-        self.pay_for_groups(input.get_span().len())?;
-        let nfa = longest.nfa.as_ref().ok_or_else(too_complex)?;
-        let found = nfa.find(&mut nfa.create_cache(), input.clone());
-        Ok(found.map(|found| found.end()))
+        let groups = self.regex.captures_at(text, from);
+        Ok(groups.and_then(|groups| found(&|at| Some(groups.get(at)?.range()))))
     }
 
     /// Following a state also copies the bounds of the groups.
@@ -273,9 +290,7 @@ impl Matcher {
             state = next;
             // A match shows one byte late.
             end = state.is_match().then_some(from + at).or(end);
-            if state.is_quit() {
-                return Ok(None);
-            } else if state.is_dead() {
+            if state.is_dead() {
                 return Ok(Some(Walk { end, bytes: at + 1 }));
             }
         }
@@ -301,18 +316,11 @@ impl Longest {
             .configure(dfa_config().match_kind(MatchKind::All))
             .build_from_nfa(first.get_nfa().clone())
             .map_err(|_| too_complex())?;
-        let build = || {
-            PikeVM::builder()
-                .configure(PikeVM::config().match_kind(MatchKind::All))
-                .build(&translation.pattern)
-                .map_err(|_| too_complex())
-        };
-        let nfa = first.get_nfa().look_set_any().contains_word_unicode().then(build).transpose()?;
-        Ok(Longest { dfa, nfa, groups: Dissector::new(translation) })
+        Ok(Longest { dfa, groups: Dissector::new(translation) })
     }
 }
 
-/// A DFA gives up beyond ASCII if its pattern looks for the edges of Unicode's words.
+/// A DFA whose pattern looks for the edges of Unicode's words is built for its NFA, and never walked.
 pub(super) fn dfa_config() -> regex_automata::hybrid::dfa::Config {
     DFA::config().skip_cache_capacity_check(true).unicode_word_boundary(true)
 }

@@ -29,6 +29,7 @@ mod regexp;
 mod string;
 mod template;
 mod uuid;
+mod word_edges;
 mod zoned;
 
 use weir_types::{Error, Inet, Interval, Json, Numeric, Result, SequenceId, SqlState, Value};

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use weir_types::{Error, Result, SqlState, fuel, is_space};
 
-use super::ctype::{Alphabet, CASE_FUEL};
+use super::ctype::{Alphabet, CASE_FUEL, Ctype};
 use super::invalid;
 
 const MAX_REPETITIONS: u32 = 255;
@@ -29,6 +29,7 @@ pub(super) struct Translation {
     /// How many of its groups capture. The library does not count those at the end that are repeated `{0}` times.
     pub captures: usize,
     pub branches: Vec<Branch>,
+    pub ctype: Ctype,
 }
 
 /// One of the alternatives of a pattern or of a group.
@@ -144,7 +145,14 @@ pub(super) fn translate(pattern: &str, options: &str, alphabet: Alphabet) -> Res
     let mixes_preferences = translator.prefers_long && translator.prefers_short;
     let may_match_more = translator.has_choices && !translator.prefers_short;
     let Translator { out: pattern, captures, .. } = translator;
-    Ok(Translation { pattern, mixes_preferences, may_match_more, captures, branches })
+    Ok(Translation {
+        pattern,
+        mixes_preferences,
+        may_match_more,
+        captures,
+        branches,
+        ctype: alphabet.ctype,
+    })
 }
 
 impl Translator<'_> {
@@ -298,9 +306,14 @@ impl Translator<'_> {
         class.ok_or_else(|| malformed("invalid character class"))
     }
 
-    /// A test for the edge of a word. The library's DFAs have only the one for ASCII.
+    /// A test for the edge of a word. The one for ASCII is faster, but by it `\B` holds inside a character.
     fn boundary(&self, test: &str) -> String {
-        if self.alphabet.has_letters { format!("(?:{test})") } else { format!("(?-u:{test})") }
+        let Alphabet { has_letters, is_beyond_ascii, .. } = self.alphabet;
+        if has_letters || is_beyond_ascii && test == r"\B" {
+            format!("(?:{test})")
+        } else {
+            format!("(?-u:{test})")
+        }
     }
 
     /// Reads and writes out a quantifier, if one is next.

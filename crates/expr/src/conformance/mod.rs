@@ -428,6 +428,40 @@ fn cases_and_classes_agree() {
     });
 }
 
+/// Combining marks, joiners and connectors are no part of a word, and a match never starts inside a character.
+#[test]
+fn edges_of_words_agree() {
+    const EDGES: &str = r"\y¦\y¦\m¦\M¦\Y¦¦¦";
+    compare(|cases| {
+        for _ in 0..1500 {
+            let letters =
+                cases.pick(&["a¦b¦ab¦ ¦ ¦_¦-", "a¦b¦ ¦—¦😀", "a¦b¦é¦é¦ ¦ ¦\u{301}¦\u{200d}¦‿¦²¦٣"]);
+            let subject = Vec::from_iter((0..cases.between(0, 7)).map(|_| cases.word(letters)));
+            let is_greedy = !cases.one_in(5);
+            let atoms = match is_greedy {
+                false => r"a¦é¦.¦\w¦(.+?)¦(\w*?)¦(\W??)",
+                true => {
+                    r"a¦é¦.¦\w¦(.*)¦(\w+)¦(\W*)¦(a|ab)¦(a|aé|é)¦(.|..)¦(.\y|..)¦(\m\w+ ?)¦(?:a|.\Y)"
+                }
+            };
+            let mut pattern = cases.word(EDGES);
+            for _ in 0..cases.between(0, 3) {
+                pattern += &cases.word(atoms);
+                if is_greedy && cases.one_in(3) {
+                    pattern += &cases.word("?¦*¦+¦{2}");
+                }
+                pattern += &cases.word(EDGES);
+            }
+            let operands =
+                [&subject.concat(), &pattern, r"<\&|\1|\2>", "g"].map(|it| text(it.into()));
+            for name in ["~", "regexp_match", "substring", "regexp_split_to_array"] {
+                cases.call(name, &operands[..2]);
+            }
+            cases.call("regexp_replace", &operands);
+        }
+    });
+}
+
 /// An aggregate's value over rows, each of which ends with its place in the order.
 fn aggregate(
     resolver: &mut Resolver,
