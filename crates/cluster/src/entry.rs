@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
 use weir_net::Address;
-use weir_plan::{Amendment, Catalog, Changes, Derived, Edit, Read, Relations, Upkeep};
-use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, TableId};
+use weir_plan::{
+    Amendment, Catalog, Changes, Derived, Edit, LockStrength, Read, Relations, Upkeep,
+};
+use weir_types::{Change, Error, IndexId, Key, PackedRow, Position, SequenceId, TableId};
 
 use crate::{
     Absorption, Adjustment, Backfill, Loaded, LockRequest, Migration, MigrationId, Setting, Stamp,
@@ -110,6 +112,9 @@ pub struct Submission {
     pub earlier_reads: Vec<(Position, Vec<Read>)>,
     /// The indexes that must still exist. A bulk load replaces those of its table, and takes no row locks.
     pub indexes: Vec<IndexId>,
+    /// Rows that it has written or met without changing them, and may have no locks on. It waits for their holders
+    /// as it would for a change.
+    pub unchanged: Vec<(IndexId, Key, LockStrength)>,
     /// Its locks, if it may have any.
     pub holder: Option<LockHolder>,
 }
@@ -130,6 +135,7 @@ impl Submission {
             derived: Derived::default(),
             earlier_reads: vec![],
             indexes: vec![],
+            unchanged: vec![],
             holder: None,
         }
     }
@@ -181,6 +187,7 @@ impl Submission {
             derived,
             earlier_reads: _,
             indexes: _,
+            unchanged: _,
             holder: _,
         } = self;
         // An update that changed nothing at its snapshot may change the newer row that it is redone on.

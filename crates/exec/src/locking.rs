@@ -5,9 +5,9 @@
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    JoinKey, JoinKind, KeyLock, LockTarget, LockingQuery, Plan, Read, Top, WaitPolicy,
+    JoinKey, JoinKind, KeyLock, LockStrength, LockTarget, LockingQuery, Plan, Read, Top, WaitPolicy,
 };
-use weir_types::{Result, Row};
+use weir_types::{IndexId, Key, Result, Row};
 
 use crate::lock_calls::{LockCalls, Locks, needs_locks};
 use crate::reads::Reads;
@@ -21,6 +21,8 @@ const SPARE_CANDIDATES: usize = 48;
 const CANDIDATE_GROWTH: usize = 4;
 /// The most that it offers in one request.
 const MAX_CANDIDATES: usize = 4096;
+/// A write does not wait for more rows than this that it leaves unchanged. It then comes before their holders.
+const MAX_LOCKS_WITHOUT_CHANGES: usize = 1024;
 
 /// A statement whose client has not been told of it. Until it is kept or undone, the transaction's reads are its own.
 pub struct Trial {
@@ -112,20 +114,41 @@ impl Transaction {
             true => self.first_rows(&self.source(), locking, end, context).await?,
             false => self.pick(locking, &skipping, end, context).await?,
         };
-        for (at, row) in rows.iter().enumerate() {
-            for target in targets {
-                let lock = self.lock_of(target, row)?;
-                self.lease.grow(size_of::<KeyLock>() + size_of::<Read>() + lock.key.heap_size())?;
-                match target.wait {
-                    WaitPolicy::NoWait => self.wanted_locks.nowait.push(lock),
-                    WaitPolicy::Wait | WaitPolicy::Skip => self.wanted_locks.waiting.push(lock),
-                }
+        for target in targets {
+            for (at, row) in rows.iter().enumerate() {
+                self.want(self.lock_of(target, row)?, target.wait)?;
+                pace(at).await;
             }
-            pace(at).await;
+            if target.strength == LockStrength::Update {
+                let keys = Vec::from_iter(rows.iter().map(|row| row.key(&target.key)));
+                self.lock_referred_keys(target, keys, context).await?;
+            }
         }
         let rows =
             Vec::from_iter(rows.iter().skip(offset).map(|row| row[..query.columns.len()].into()));
         Ok(Written { count: rows.len() as u64, rows })
+    }
+
+    /// Notes a lock that the running statement needs.
+    pub(crate) fn want(&mut self, lock: KeyLock, wait: WaitPolicy) -> Result<()> {
+        self.lease.grow(size_of::<KeyLock>() + size_of::<Read>() + lock.key.heap_size())?;
+        match wait {
+            WaitPolicy::NoWait => self.wanted_locks.nowait.push(lock),
+            WaitPolicy::Wait | WaitPolicy::Skip => self.wanted_locks.waiting.push(lock),
+        }
+        Ok(())
+    }
+
+    /// The locks that its statements need, but have not taken, on rows that they have left as they were. The leader
+    /// works out all the others from the changes.
+    pub fn locks_without_changes(&self) -> Vec<(IndexId, Key, LockStrength)> {
+        let Scope { overlay, shared, .. } = &self.scope;
+        let wanted = self.wanted_locks.waiting.iter().filter(|lock| lock.is_on_row);
+        let wanted = wanted.map(|lock| (lock.index.id, lock.key.clone(), lock.strength));
+        let rewritten = overlay.unchanged().filter_map(|(table, key)| {
+            Some((shared.stored.table(*table)?.primary, key.clone(), LockStrength::NoKeyUpdate))
+        });
+        wanted.chain(rewritten).take(MAX_LOCKS_WITHOUT_CHANGES).collect()
     }
 
     fn lock_of(&self, target: &LockTarget, row: &Row) -> Result<KeyLock> {

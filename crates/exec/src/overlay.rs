@@ -120,6 +120,11 @@ impl Overlay {
         }
     }
 
+    /// The rows that have been written, and are as they were.
+    pub fn unchanged(&self) -> impl Iterator<Item = &RowId> {
+        self.versions.iter().filter(|(_, it)| it.before == it.after).map(|(id, _)| id)
+    }
+
     /// The net change to each row of the tables that still exist.
     pub fn changes(&self, catalog: &Catalog) -> Vec<Change> {
         let change = |(&(table, _), version): (&RowId, &Version)| {

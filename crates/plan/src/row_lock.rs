@@ -1,4 +1,7 @@
 //! Row locks: their strengths, and which of them a change or a query takes.
+//!
+//! A row is locked by its primary key. But the leader sees only the changes of an autocommit write, so it knows a
+//! referent only by the key that refers to it. A lock `FOR UPDATE` therefore takes the row's other unique keys too.
 
 use std::sync::Arc;
 
@@ -29,6 +32,20 @@ impl LockStrength {
     /// This conflicts with that strength and all above it.
     pub fn weakest_conflict(self) -> LockStrength {
         Self::ALL[Self::ALL.len() - 1 - self as usize]
+    }
+
+    /// That of an update of `table` which `changes` some columns. As in PostgreSQL, only the columns that a foreign key
+    /// could refer to count as keys: those of a unique index with no predicate and no expression.
+    pub fn of_update(
+        (table, catalog): (&Table, &Catalog),
+        changes: impl Fn(usize) -> bool,
+    ) -> LockStrength {
+        let is_plain = |index: &Index| index.columns.iter().all(|&c| !table.columns[c].hidden);
+        let mut keys = catalog.indexes_of(table.id).iter().filter(|it| it.unique && is_plain(it));
+        match keys.any(|index| index.columns.iter().any(|&column| changes(column))) {
+            true => LockStrength::Update,
+            false => LockStrength::NoKeyUpdate,
+        }
     }
 
     /// The clause that asks for it.
@@ -91,24 +108,24 @@ impl KeyLock {
         locks: &mut Vec<KeyLock>,
     ) {
         let key = |row: &Row, columns| Some(row.key(columns)).filter(|key| !key.has_null());
-        let mut strength = LockStrength::NoKeyUpdate;
+        let strength = match before.zip(after) {
+            Some((old, new)) => {
+                LockStrength::of_update((table, catalog), |c| old[c].sql_cmp(&new[c]).is_ne())
+            }
+            None => LockStrength::Update,
+        };
         for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
             let [old, new] = [before, after]
                 .map(|row| key(row.filter(|row| may_cover(index, row))?, &index.columns));
-            if old == new {
-                continue;
+            let is_kept = old == new;
+            if index.id != table.primary && (!is_kept || strength == LockStrength::Update) {
+                locks.extend(old.map(|key| KeyLock::new(index, key, LockStrength::Update)));
             }
-            if let Some(lost) = old {
-                strength = LockStrength::Update;
-                if index.id != table.primary {
-                    locks.push(KeyLock::new(index, lost, strength));
-                }
-            }
-            locks.extend(new.map(|gained| KeyLock::new(index, gained, LockStrength::NoKeyUpdate)));
+            let gained = new.filter(|_| !is_kept);
+            locks.extend(gained.map(|key| KeyLock::new(index, key, LockStrength::NoKeyUpdate)));
         }
         if let Some(before) = before {
             let primary = catalog.primary_key(table);
-            let strength = if after.is_some() { strength } else { LockStrength::Update };
             locks.push(KeyLock::on_row(primary, before.key(&primary.columns), strength));
         }
         for foreign in &table.foreign_keys {

@@ -316,6 +316,7 @@ impl Workspace {
             relations,
             earlier_reads,
             indexes,
+            unchanged: self.transaction.locks_without_changes(),
             ..self.snapshot.submission()
         }
     }

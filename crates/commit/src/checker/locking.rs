@@ -157,7 +157,12 @@ impl Batch<'_> {
         }
         let changes = [&submission.changes, &submission.derived.changes].into_iter();
         let mut runs = changes.flat_map(|all| all.chunk_by(|a, b| a.table == b.table));
-        let _ = runs.all(|run| self.probe_changes(run, &mut probe));
+        let mut unchanged = submission.unchanged.iter().filter_map(|(index, key, strength)| {
+            let resource = Resource::key(self.checker.state.catalog.index(*index)?, key);
+            Some(Lock { resource, strength: *strength, purpose: Purpose::Write })
+        });
+        let _ = runs.all(|run| self.probe_changes(run, &mut probe))
+            && unchanged.all(|lock| probe(lock, true));
         match (held.is_empty(), is_read) {
             (false, _) => Err(Refusal::Locked(held)),
             (true, true) => Err(Refusal::Deferred),

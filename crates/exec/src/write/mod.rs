@@ -11,13 +11,14 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
+    Catalog, ConflictAction, CopyIn, Delete, Index, Insert, KeyLock, LockStrength, LockTarget,
+    OnConflict, Plan, Returning, Table, Update, WaitPolicy,
 };
-use weir_types::{HashSet, Result, Row, TableId, fuel};
+use weir_types::{HashSet, Key, Result, Row, TableId, fuel};
 
 use self::amend::Candidate;
 pub(crate) use self::foreign::Queue;
-use self::writer::{Edit, Writer};
+use self::writer::{Edit, Need, Writer};
 use crate::overlay::fit;
 use crate::scope::Scope;
 use crate::slices::pace;
@@ -138,6 +139,31 @@ impl Transaction {
         writer.conclude(rows, delete.returning.as_ref()).await
     }
 
+    /// For the rows of `target` with these primary `keys`, locks each other key that a foreign key refers to.
+    pub(crate) async fn lock_referred_keys(
+        &mut self,
+        target: &LockTarget,
+        keys: Vec<Key>,
+        context: &Context<'_>,
+    ) -> Result<()> {
+        let (catalog, table) =
+            (self.scope.catalog.clone(), self.scope.table(target.table)?.clone());
+        let referred = referred_keys(&catalog, &table);
+        if referred.is_empty() {
+            return Ok(());
+        }
+        let (primary, mut writer) = (catalog.primary_key(&table), Writer::new(self, context));
+        writer.fetch(keys.iter().map(|key| (&**primary, key.clone(), Need::Row)).collect()).await?;
+        for (at, key) in keys.iter().enumerate() {
+            if let Some(row) = writer.holder(primary, key) {
+                writer.lock_keys(&referred, &row, target.wait)?;
+            }
+            pace(at).await;
+        }
+        writer.keep(Written::default());
+        Ok(())
+    }
+
     /// Takes the actions and makes the checks of foreign keys that a chain has put off.
     pub(crate) async fn act_after_chain(&mut self, context: &Context<'_>) -> Result<()> {
         let mut writer = Writer::new(self, context);
@@ -159,7 +185,40 @@ impl Transaction {
     }
 }
 
+/// The indexes of `table` that foreign keys refer to, but for its primary one.
+fn referred_keys<'a>(catalog: &'a Catalog, table: &Table) -> Vec<&'a Arc<Index>> {
+    let is_referred_to = |id| catalog.foreign_keys().any(|(_, key)| key.references == id);
+    let unique = catalog.indexes_of(table.id).iter().filter(|index| index.unique);
+    unique.filter(|index| index.id != table.primary && is_referred_to(index.id)).collect()
+}
+
 impl Writer<'_> {
+    /// Locks the keys of `row` in these `indexes`, as part of a lock on it `FOR UPDATE`.
+    fn lock_keys(&mut self, indexes: &[&Arc<Index>], row: &Row, wait: WaitPolicy) -> Result<()> {
+        let locks =
+            indexes.iter().map(|it| KeyLock::new(it, row.key(&it.columns), LockStrength::Update));
+        locks
+            .filter(|lock| !lock.key.has_null())
+            .try_for_each(|lock| self.transaction.want(lock, wait))
+    }
+
+    /// Locks the `row` that an upsert has met, whether or not it goes on to assign it `exprs`. As in PostgreSQL, a key
+    /// that is assigned counts as changed.
+    fn lock_conflicting(&mut self, table: &Table, row: &Row, exprs: &[Expr]) -> Result<()> {
+        let catalog = self.transaction.scope.catalog.clone();
+        let is_assigned = |column: usize| exprs[column].as_column() != Some(column);
+        let strength = LockStrength::of_update((table, &catalog), is_assigned);
+        let primary = catalog.primary_key(table);
+        let lock = KeyLock::on_row(primary, row.key(&primary.columns), strength);
+        self.transaction.want(lock, WaitPolicy::Wait)?;
+        match strength {
+            LockStrength::Update => {
+                self.lock_keys(&referred_keys(&catalog, table), row, WaitPolicy::Wait)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn table(&self, id: TableId) -> Result<Arc<Table>> {
         self.transaction.scope.table(id).cloned()
     }
@@ -257,6 +316,7 @@ impl Writer<'_> {
                     return Err(violation::affected_twice());
                 }
                 (Some(old), ConflictAction::Update { row: exprs, filter }) => {
+                    self.lock_conflicting(table, &old, exprs)?;
                     let scope = &self.transaction.scope;
                     let context = Context { effects: Some(scope), ..*self.context };
                     let both: Row = old.iter().chain(row.iter()).cloned().collect();

@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use weir_expr::Context;
-use weir_plan::{Index, KeyLock, LockStrength, Plan, Range, RowOrder, Table};
+use weir_plan::{Index, KeyLock, LockStrength, Plan, Range, RowOrder, Table, WaitPolicy};
 use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value, fuel};
 
 use crate::limits::{BATCH_ROWS, FIRST_ROWS};
@@ -302,7 +302,10 @@ impl<'a> Writer<'a> {
                 let name = (index.id, key.clone());
                 match self.referents.contains(&name) {
                     true if rows.is_empty() => shared.reads.lock().key(index, key),
-                    true => shared.reads.lock().presence(index.id, key),
+                    true => {
+                        shared.reads.lock().presence(index.id, key);
+                        self.lock_referent(index, &rows[0])?;
+                    }
                     false => {}
                 }
                 self.lease.hold(&rows)?;
@@ -311,6 +314,17 @@ impl<'a> Writer<'a> {
         }
         for index in unbuilt {
             self.fetch_by_scanning(index).await?;
+        }
+        Ok(())
+    }
+
+    /// A change locks the key that it refers to. If that is not the primary one, this locks the `row` too.
+    fn lock_referent(&mut self, index: &Index, row: &Row) -> Result<()> {
+        let stored = &self.transaction.scope.shared.stored;
+        let primary = stored.primary_key(stored.table(index.table).expect("an index has a table"));
+        if primary.id != index.id {
+            let lock = KeyLock::new(primary, row.key(&primary.columns), LockStrength::KeyShare);
+            self.transaction.want(lock, WaitPolicy::Wait)?;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! whose rows it changes or selects. New keys, and the rows that they refer to, go without a lock: the commit checks
 //! them all the same, and two large loads need not wait for each other.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use weir_log::locks::{Acquire, Lock, OnConflict, Outcome, Purpose, Resource};
@@ -49,19 +50,27 @@ impl State {
     }
 
     /// The locks that are missing for `wanted`, and the reads that all of those stand for. No table has over `most`.
-    fn missing(&self, wanted: &[KeyLock], most: usize) -> (Vec<Lock>, Vec<Read>) {
+    fn missing(
+        &self,
+        wanted: &[KeyLock],
+        most: usize,
+        catalog: &Catalog,
+    ) -> (Vec<Lock>, Vec<Read>) {
         let mut tables = BTreeMap::<TableId, Vec<&KeyLock>>::new();
         wanted.iter().for_each(|lock| tables.entry(lock.index.table).or_default().push(lock));
         let (mut locks, mut reads) = (Vec::new(), Vec::new());
         for (table, wanted) in tables {
-            let keys = wanted.iter().map(|lock| Lock::of_key(lock, Purpose::Transaction));
-            let mut keys = Vec::from_iter(keys.filter(|it| !self.covers(it)).take(most + 1));
+            let primary = catalog.table(table).map(|table| table.primary);
+            let keys = wanted
+                .iter()
+                .map(|it| (Some(it.index.id) != primary, Lock::of_key(it, Purpose::Transaction)));
+            let mut keys = Vec::from_iter(keys.filter(|(_, it)| !self.covers(it)).take(most + 1));
             let of_rows = wanted.iter().filter(|it| it.is_on_row).map(|it| it.strength).max();
             if keys.len() <= most {
                 locks.append(&mut keys);
             } else if let Some(strength) = of_rows {
                 let (resource, purpose) = (Resource::table(table), Purpose::Transaction);
-                locks.push(Lock { resource, strength, purpose });
+                locks.push((false, Lock { resource, strength, purpose }));
                 if strength > LockStrength::KeyShare {
                     reads.push(Read::Table(table));
                     continue;
@@ -69,11 +78,11 @@ impl State {
             }
             reads.extend(wanted.into_iter().map(KeyLock::read));
         }
-        // Two statements that take their locks in the same order cannot deadlock.
-        locks.sort_unstable_by_key(|lock| (lock.resource, std::cmp::Reverse(lock.strength)));
-        locks.dedup_by_key(|lock| lock.resource);
-        locks.retain(|lock| !self.covers(lock));
-        (locks, reads)
+        // Two statements that take their locks in the same order cannot deadlock. Rows come before their other keys,
+        // or one that waits for a row would hold a key which that row's holder may yet need.
+        locks.sort_unstable_by_key(|(is_other, it)| (*is_other, it.resource, Reverse(it.strength)));
+        locks.dedup_by_key(|(_, lock)| lock.resource);
+        (locks.into_iter().map(|(_, lock)| lock).filter(|lock| !self.covers(lock)).collect(), reads)
     }
 }
 
@@ -89,7 +98,7 @@ impl Locker {
         let on_conflict = if nowait { OnConflict::Fail } else { OnConflict::Wait };
         let room = MAX_KEY_LOCKS.saturating_sub(self.0.state.lock().held.len());
         for most in [room, FEW_KEY_LOCKS.min(room), 0] {
-            let (locks, reads) = self.0.state.lock().missing(wanted, most);
+            let (locks, reads) = self.0.state.lock().missing(wanted, most, catalog);
             if locks.is_empty() && (!insists || request.reads.is_empty()) {
                 return Ok(RowsLocked { changed: None, reads });
             }

@@ -202,6 +202,89 @@ fn a_foreign_key_holds_whichever_side_comes_first() {
     );
 }
 
+#[test]
+fn a_reference_by_a_unique_key_locks_the_row_like_any_other() {
+    const BY_NAME: &str = "a: DROP TABLE child; CREATE TABLE child (id int PRIMARY KEY, parent text REFERENCES t (name))";
+    let holders = [
+        "SELECT FROM t WHERE id = 1 FOR UPDATE",
+        "SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT",
+        "SELECT FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+        "UPDATE t SET id = 9 WHERE id = 1",
+        "INSERT INTO t VALUES (1, 0, 'x') ON CONFLICT (id) DO UPDATE SET name = excluded.name WHERE false",
+    ];
+    let waits_for = |holder| {
+        format!(
+            "{BY_NAME}
+             a: BEGIN; {holder}
+             b: BEGIN; INSERT INTO child VALUES (1, 'one')  => waits
+             c: INSERT INTO child VALUES (2, 'one')         => waits
+             d: INSERT INTO child VALUES (3, 'two')         => INSERT 0 1
+             a: COMMIT
+             b: => INSERT 0 1
+             c: => INSERT 0 1
+             b: COMMIT => COMMIT\n\n"
+        )
+    };
+    at_both_levels(&format!(
+        "{}{BY_NAME}
+         a: BEGIN; INSERT INTO child VALUES (1, 'one')
+         b: SELECT id FROM t WHERE id = 1 FOR NO KEY UPDATE NOWAIT  => (1)
+         b: SELECT id FROM t WHERE id = 1 FOR UPDATE NOWAIT         => 55P03
+         b: SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED     => (2) (3)
+         b: UPDATE t SET id = 9 WHERE id = 1                        => waits
+         a: COMMIT => COMMIT
+         b: => UPDATE 1
+
+         -- One that waits for the row holds none of its keys meanwhile, whichever the holder began with.
+         {BY_NAME}
+         a: BEGIN; INSERT INTO child VALUES (1, 'one'); UPDATE t SET n = 1 WHERE id > 1
+         b: BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE  => waits
+         c: BEGIN; SELECT n FROM t WHERE id = 2 FOR UPDATE  => waits
+         d: BEGIN; DELETE FROM t WHERE id = 3               => waits
+         a: UPDATE t SET n = 1 WHERE id = 1; INSERT INTO child VALUES (2, 'two'), (3, 'three')
+         a: COMMIT => COMMIT
+         b: => (1)
+         c: => (1)
+         d: => 23503
+
+         -- A key is a column that could be referred to, even while it is NULL.
+         a: UPDATE t SET name = NULL WHERE id = 1; CREATE UNIQUE INDEX ON t (n) WHERE id = 1
+         a: BEGIN; INSERT INTO child VALUES (1, 1)
+         b: UPDATE t SET n = 5 WHERE id = 1         => UPDATE 1
+         b: UPDATE t SET name = 'one' WHERE id = 1  => waits
+         a: COMMIT
+         b: => UPDATE 1",
+        holders.map(waits_for).concat()
+    ));
+}
+
+#[test]
+fn a_write_locks_the_rows_that_it_leaves_unchanged() {
+    const UPSERT: &str =
+        "INSERT INTO t VALUES (7, 0, 'one') ON CONFLICT (name) DO UPDATE SET n = 7 WHERE t.n = 1";
+    at_both_levels(&format!(
+        "a: BEGIN; {UPSERT}                                     => INSERT 0 0
+         b: SELECT id FROM t WHERE id = 1 FOR KEY SHARE NOWAIT  => (1)
+         b: SELECT id FROM t WHERE id = 1 FOR SHARE NOWAIT      => 55P03
+         b: UPDATE t SET n = 2 WHERE id = 1                     => waits
+         a: COMMIT => COMMIT
+         b: => UPDATE 1
+
+         a: BEGIN; UPDATE t SET n = 1 WHERE id = 1
+         b: BEGIN; {UPSERT}  => waits
+         a: COMMIT
+         b: => INSERT 0 1
+
+         a: BEGIN; UPDATE t SET n = 1 WHERE id < 3
+         b: {UPSERT}                         => waits
+         c: UPDATE t SET n = 0 WHERE id = 2  => waits
+         a: COMMIT
+         b: => INSERT 0 1
+         c: => UPDATE 1
+         d: SELECT n FROM t ORDER BY id      => (7) (0) (0)"
+    ));
+}
+
 /// PostgreSQL fails whichever has waited for a second first. Weir fails the one that would close the cycle, at once.
 #[test]
 fn a_deadlock_fails_one_transaction() {
