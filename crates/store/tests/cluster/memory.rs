@@ -78,7 +78,8 @@ fn rows_by_shard(world: &World, worker: usize) -> [usize; SHARDS as usize] {
 
 #[test]
 fn more_shards_are_copied_at_once_while_their_pages_are_small() {
-    let mut world = World::new(3, 51);
+    // With the usual rows a shard has about as much as a small page, so chance would say whether any is withheld.
+    let mut world = World::with_wide_rows(3, 51);
     let limit = |world: &World, rows| {
         (0..2).for_each(|worker| world.machines[worker].disk.borrow().limit_pages(rows))
     };

@@ -60,8 +60,8 @@ pub struct Model {
     /// So many rows are to be written at once, even during a pause.
     pub burst: Option<usize>,
     pub indexes_built: usize,
-    /// Whether its rows are so short that the whole table is handed down the tree.
-    pub is_small: bool,
+    /// A row's text is a number of about 20 digits, so many times over.
+    pub repeats: usize,
 }
 
 impl Model {
@@ -162,7 +162,7 @@ impl Writer {
     /// Most rows are in group 0, whose shard then takes several pages to read or to copy.
     async fn write(&mut self, rows: usize) {
         let mut changes = Vec::new();
-        let repeats = if self.model.borrow().is_small { 1 } else { 40 };
+        let repeats = self.model.borrow().repeats;
         for _ in 0..rows {
             let id = self.random.random_range(0..IDS);
             let group = self.random.random_range(-150..50i64).max(0);

@@ -103,15 +103,20 @@ pub struct World {
 impl World {
     /// A healthy cluster whose table is loaded and being written.
     pub fn new(workers: u32, seed: u64) -> Self {
-        Self::of(Model::default(), NonZeroU32::new(1000), workers, seed)
+        Self::of(40, NonZeroU32::new(1000), workers, seed)
     }
 
     /// Likewise, with a small table and no limit on the rate of backfills.
     pub fn with_small_table(workers: u32, seed: u64) -> Self {
-        Self::of(Model { is_small: true, ..Model::default() }, None, workers, seed)
+        Self::of(1, None, workers, seed)
     }
 
-    fn of(model: Model, backfill_rate: Option<NonZeroU32>, workers: u32, seed: u64) -> Self {
+    /// Like [`new`](Self::new), with rows of 2 KB.
+    pub fn with_wide_rows(workers: u32, seed: u64) -> Self {
+        Self::of(100, NonZeroU32::new(1000), workers, seed)
+    }
+
+    fn of(repeats: usize, backfill_rate: Option<NonZeroU32>, workers: u32, seed: u64) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(seed)
             .simulation_duration(Duration::MAX)
@@ -132,7 +137,7 @@ impl World {
                 std::future::pending().await
             }
         });
-        let model = Rc::new(RefCell::new(model));
+        let model = Rc::new(RefCell::new(Model { repeats, ..Model::default() }));
         let mut world = Self { sim, seed, voter, machines: Vec::new(), model };
         (0..workers).for_each(|_| world.add_worker());
         world.on(0, async move |node| {
