@@ -71,6 +71,8 @@ impl<'a> Copier<'a> {
         let catalog = filling.before.catalog();
         let table = catalog.table(source).expect("the statement found it").clone();
         let primary = catalog.primary_key(&table).clone();
+        // The frontier is compared as a `Key`. Ordered reads sort long values, however the store abbreviates them.
+        assert!(primary.reordered.is_empty(), "a primary key is in the order of its keys");
         let (own, frontier) = (transaction.written_rows(&primary), Frontier::At(None));
         Copier {
             shadow,

@@ -208,6 +208,9 @@ impl Shadow {
     }
 
     /// Commits `write`, in parts if it is too large, and returns once this worker has seen that.
+    ///
+    /// A part is sent again only after an error which says that it had no effect. An unknown outcome ends the fill,
+    /// and its shadow is swept away with whatever it was given.
     async fn write(&self, write: Write<'_>) -> Result<()> {
         let (mut parts, mut failures) = (vec![write], 0..MAX_FAILURES);
         while let Some(part) = parts.pop_if(|part| part.len() > 0) {

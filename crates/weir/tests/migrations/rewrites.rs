@@ -124,6 +124,36 @@ fn no_write_is_lost_or_failed() -> Result<()> {
     assert_twins_agree(watcher)
 }
 
+/// The store has these keys by their lengths and their digests, and the copy goes by their values.
+#[test]
+fn writes_on_both_sides_of_the_copy_are_kept_whatever_the_keys() -> Result<()> {
+    let cluster = cluster()?;
+    let watcher = &mut connect(&cluster, 2)?;
+    let key = "repeat('k', g % 4 * 450) || md5((g / 8)::text), (g % 8 - 4) * 200";
+    let insert = |from: u32, step: u32| {
+        format!("INSERT INTO @ SELECT {key}, g FROM generate_series({from}, 11999, {step}) g")
+    };
+    let on_both = |client: &mut Client, sql: &str| {
+        ["t", "twin"].iter().try_for_each(|table| client.batch_execute(&sql.replace('@', table)))
+    };
+    on_both(watcher, "CREATE TABLE @ (k text, n int, v int, PRIMARY KEY (k, n))")?;
+    on_both(watcher, &insert(0, 3))?;
+    let sql = "ALTER TABLE t ALTER v TYPE smallint";
+    let statement = begin_copy(watcher, connect(&cluster, 1)?, sql)?;
+    on_both(watcher, &insert(1, 9))?;
+    // A few more pages are copied during these.
+    watcher.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 1000")?;
+    for n in 0..10 {
+        on_both(watcher, &format!("UPDATE @ SET v = v + 1, n = n + v % 2 WHERE v % 10 = {n}"))?;
+        on_both(watcher, &format!("DELETE FROM @ WHERE v % 70 = {n}"))?;
+    }
+    assert_eq!(end_copy(watcher, statement)?, "ok");
+    let mut rows =
+        |table| text_rows(watcher, &format!("SELECT md5(k), n, v FROM {table} ORDER BY k, n"));
+    assert!(rows("t")? == rows("twin")?);
+    Ok(())
+}
+
 #[test]
 fn a_rewrite_outlives_any_worker() -> Result<()> {
     let mut cluster = cluster()?;
