@@ -2,3 +2,16 @@
 //!
 //! A materialization has no rows in the store and no changes in the log. A worker keeps those of its keys
 //! that pay for themselves, and every other key is a hole, which a read fills by an upquery.
+
+mod cache;
+mod cell;
+mod cells;
+mod limits;
+mod quantum;
+mod version;
+
+pub use crate::cache::{Cache, Weigh};
+pub use crate::cell::Version;
+pub use crate::cells::Cells;
+pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
+pub use crate::version::{Current, Dependency, Versions};

@@ -3,21 +3,14 @@
 //! Nothing is done to an answer when its rows change. It is checked when it is read, at most once for each
 //! position, and computed again if it is out of date.
 
+use weir_dataflow::{Dependency, Versions, Weigh};
 use weir_types::{PackedRows, Position, ReaderId, Result};
 
 use crate::Answer;
-use crate::cache::Weigh;
 use crate::limits::REFRESH_MICROS;
-use crate::version::{Dependency, Versions};
 
 /// What [`Program::name`](weir_exec::Program::name) makes of a statement and its parameters.
 pub type Name = Box<[u8]>;
-
-impl Weigh for Name {
-    fn heap_size(&self) -> usize {
-        self.len()
-    }
-}
 
 pub struct Cached {
     /// Absent if they are too many to cache.

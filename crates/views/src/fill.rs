@@ -16,6 +16,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::timeout;
+use weir_dataflow::{Dependency, Version};
 use weir_exec::{Page, Snapshot};
 use weir_expr::Context;
 use weir_log::Step;
@@ -28,10 +29,8 @@ use weir_types::{
 };
 
 use crate::answers::{Cached, Name};
-use crate::cell::Version;
 use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, KEEP_INTERVAL, MAX_FLIGHTS};
 use crate::scans::ScanTurn;
-use crate::version::Dependency;
 use crate::{Answer, Config, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
@@ -167,7 +166,7 @@ impl Snapshot for Recorder {
                 self.scan_turn.get_or_try_init(|| self.wait_to_scan()).await?;
             }
         }
-        parts.metrics.upqueries.inc_by(lookups.len() as u64);
+        parts.cells.upqueries.inc_by(lookups.len() as u64);
         let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
         let used = &mut *self.used.lock();
         used.rows += pages.iter().map(|page| page.found.rows.len()).sum::<usize>();

@@ -1,8 +1,8 @@
 //! The ways in which a key can be kept, so that tests can force each of them.
 
-use crate::limits::{
-    GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES, MAX_HEAD_BYTES, REFRESH_MICROS,
-};
+use weir_dataflow::MAX_HEAD_BYTES;
+
+use crate::limits::{GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES, REFRESH_MICROS};
 
 /// A way of keeping keys. Usually each key is kept in the way that its size and cost call for. Tests force
 /// the rarer ways on all keys, since every one must give the same answers.

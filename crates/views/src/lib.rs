@@ -1,6 +1,6 @@
 //! Serves reads of views, from two caches.
 //!
-//! What many reads share is *pushed* to: the stream keeps [cells](cell) exact, each a row or the head of a
+//! What many reads share is *pushed* to: the stream keeps [cells](Cells) exact, each a row or the head of a
 //! list. What is personal is *pulled*: an [answer](answers) is computed from cells when it is read, and kept
 //! until one of them changes. What would be dear to compute even so is in stored tables, and is read
 //! through cells like any other.
@@ -12,20 +12,15 @@
 
 mod answers;
 mod aside;
-mod cache;
-mod cell;
-mod cells;
 mod fill;
 mod keeping;
 mod lessons;
 mod limits;
 mod metrics;
-mod quantum;
 mod query;
 mod scans;
 mod scheduler;
 mod usage;
-mod version;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -36,6 +31,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
+use weir_dataflow::{Cache, Cells, ENTRY_BYTES, Weigh};
 use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_plan::{Prefix, Range};
@@ -46,15 +42,13 @@ use weir_types::{
 
 use crate::answers::{Cached, Name, Verdict};
 pub use crate::aside::{AsideThreads, Movable};
-use crate::cache::{Cache, Weigh};
-use crate::cells::Cells;
 use crate::fill::Outcome;
 pub use crate::keeping::Keeping;
 pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
 pub use crate::limits::MAX_ANSWER_BYTES;
 use crate::limits::{
-    ANSWERS_SHARE, ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_UNREAD_REFRESH, REGROWTH_DELAY,
+    ANSWERS_SHARE, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_UNREAD_REFRESH, REGROWTH_DELAY,
     RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
@@ -145,9 +139,9 @@ impl Views {
         let metrics = Arc::new(Metrics::register(host));
         let views = Views(Arc::new(Parts {
             cells: Cells::new(
+                host,
                 stream,
                 shards.clone(),
-                metrics.clone(),
                 (config.cell_bytes + config.view_memory, config.keeping.max_head_bytes()),
             ),
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),

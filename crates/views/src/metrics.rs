@@ -16,8 +16,6 @@ pub struct Metrics {
     pub fuel: Counter,
     pub wasted_fuel: Counter,
     pub evictions: Counter,
-    pub upqueries: Counter,
-    pub cells_sought: Counter,
     pub bytes: Gauge,
     pub keys: Gauge,
     pub cells: Gauge,
@@ -37,9 +35,6 @@ impl Metrics {
                 "About the nanoseconds of the fills that read far more rows than they gave",
             ),
             evictions: host.metric("view_evictions", "Answers evicted to make room for others"),
-            upqueries: host.metric("upqueries", "Lookups in the store for what no cell had"),
-            cells_sought: host
-                .metric("view_cells_sought", "Times that a change was looked for among the cells"),
             bytes: host.metric("view_bytes", "Memory held by cached answers"),
             keys: host.metric("view_keys", "Answers cached"),
             cells: host.metric("view_cells", "Rows and heads of lists cached"),

@@ -12,11 +12,18 @@ use crate::limits::{ENTRY_BYTES, MAX_SECTIONS, MIN_SECTION_BYTES};
 
 /// Something that knows how many bytes it points to.
 pub trait Weigh {
+    /// Those bytes.
     fn heap_size(&self) -> usize;
 
     /// Whether it has lately been of use without being looked up. Asking uses that up.
     fn take_use(&self) -> bool {
         false
+    }
+}
+
+impl Weigh for Box<[u8]> {
+    fn heap_size(&self) -> usize {
+        self.len()
     }
 }
 
@@ -44,6 +51,7 @@ pub type Section<K, V> = quick_cache::unsync::Cache<K, V, Policy, FixedState, Po
 #[repr(align(128))]
 struct Locked<K, V>(Mutex<Section<K, V>>);
 
+/// A map from `K` to `V` that evicts to stay within its size.
 pub struct Cache<K, V>(Box<[Locked<K, V>]>);
 
 impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
@@ -96,7 +104,6 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::answers::Name;
     use crate::limits::REPRIEVES;
 
     struct Useful(std::cell::Cell<u8>);
@@ -115,7 +122,7 @@ mod tests {
     fn a_cache_shrinks_though_all_its_entries_have_been_of_use() {
         let cache = Cache::new(8 * MIN_SECTION_BYTES);
         for number in 0..4000_u32 {
-            let name = Name::from(number.to_le_bytes());
+            let name = Box::<[u8]>::from(number.to_le_bytes());
             cache.section(&name).insert(name, Useful(REPRIEVES.into()));
         }
         let mut resize = std::pin::pin!(cache.resize(MIN_SECTION_BYTES));

@@ -11,8 +11,10 @@ use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use parking_lot::RwLock;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::watch;
 use weir_log::{Step, Stream};
+use weir_net::Host;
 use weir_plan::{Prefix, Range, RowOrder};
 use weir_planted::Bug;
 use weir_store::{Priority, Shards};
@@ -23,7 +25,6 @@ use crate::cell::{Cell, Delta, Part, Version};
 use crate::limits::{
     CELL_FUEL, MAX_CATCH_UP_STEPS, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED,
 };
-use crate::metrics::Metrics;
 use crate::quantum::Quantum;
 use crate::version::Versions;
 
@@ -81,8 +82,11 @@ impl Shape {
     }
 }
 
+/// The cells of one worker.
 pub struct Cells {
+    /// The cells themselves.
     pub cache: Cache<CellId, Cell>,
+    /// Their versions.
     pub versions: Arc<Versions>,
     /// A change is looked for only among these. A shape is here before its first cell is.
     shapes: RwLock<Arc<HashMap<TableId, Vec<Arc<Shape>>>>>,
@@ -95,14 +99,17 @@ pub struct Cells {
     max_head_bytes: usize,
     stream: Stream,
     shards: Shards,
-    metrics: Arc<Metrics>,
+    /// Counts the lookups in the store for what no cell had.
+    pub upqueries: Counter,
+    cells_sought: Counter,
 }
 
 impl Cells {
+    /// A cache that is never given more than `bytes`. It stands still until it is told to [`follow`](Self::follow).
     pub fn new(
+        host: &Host,
         stream: Stream,
         shards: Shards,
-        metrics: Arc<Metrics>,
         (bytes, max_head_bytes): (usize, usize),
     ) -> Cells {
         let head = stream.head();
@@ -121,7 +128,9 @@ impl Cells {
             max_head_bytes,
             stream,
             shards,
-            metrics,
+            upqueries: host.metric("upqueries", "Lookups in the store for what no cell had"),
+            cells_sought: host
+                .metric("view_cells_sought", "Times that a change was looked for among the cells"),
         }
     }
 
@@ -147,7 +156,7 @@ impl Cells {
 
     /// The first rows of each range at `step`, from the store. Those that can be are cached.
     pub async fn fetch(&self, step: &Step, ranges: &[Range]) -> Result<Vec<Version>> {
-        self.metrics.upqueries.inc_by(ranges.len() as u64);
+        self.upqueries.inc_by(ranges.len() as u64);
         let at = if Bug::RepeatChangeAfterFill.is_planted() {
             step.position.next()
         } else {
@@ -307,7 +316,7 @@ impl Cells {
             let shapes = &shapes[&rows.table.id];
             for change in rows.changes(rows.numbers()) {
                 shapes.iter().for_each(|shape| self.patch(shape, &change, step.position));
-                self.metrics.cells_sought.inc_by(shapes.len() as u64);
+                self.cells_sought.inc_by(shapes.len() as u64);
                 quantum.spend(CELL_FUEL * shapes.len() as u64).await;
             }
         }

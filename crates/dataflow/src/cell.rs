@@ -29,7 +29,9 @@ pub type Delta<'a> = (Option<&'a [u8]>, Option<&'a [u8]>);
 
 /// Some rows, and the positions at which they are true.
 pub struct Version {
+    /// The rows.
     pub prefix: Prefix,
+    /// The first such position.
     pub since: Position,
     /// Absent if it has ended already.
     pub dependency: Option<Dependency>,

@@ -36,6 +36,7 @@ pub struct Versions {
 /// A version, which lasts until this is dropped.
 pub struct Current {
     versions: Arc<Versions>,
+    /// What an answer keeps of it.
     pub dependency: Dependency,
 }
 
