@@ -109,8 +109,8 @@ impl MemorySnapshot {
 
     /// One page of the answer, from `resume` on.
     fn page(&self, lookup: &Lookup, resume: &[u8]) -> Page {
-        let table =
-            self.catalog.index(lookup.index).and_then(|index| self.catalog.table(index.table));
+        let index = self.catalog.index(lookup.index).expect("a read is of an index");
+        let missing = RowOrder::of(index, &self.catalog).missing;
         let entries = self.entries(lookup.index);
         let entries = match &lookup.target {
             Target::Key(prefix) => entries.range(prefix.clone()..prefix.clone().past()),
@@ -126,7 +126,7 @@ impl MemorySnapshot {
         let mut collector = lookup.selection.collector();
         for (_, row) in entries.by_ref().take(PAGE_ROWS) {
             self.shared.rows_read.fetch_add(1, Ordering::Relaxed);
-            collector.push(&table.expect("an index has a table").unpack(row.as_bytes()));
+            collector.push_packed(row.as_bytes(), &missing);
         }
         let resume = entries.next().map(|(key, _)| Bytes::copy_from_slice(key.as_bytes()));
         Page { found: collector.finish(), resume }

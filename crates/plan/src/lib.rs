@@ -7,6 +7,7 @@ mod amendment;
 mod barrier;
 mod catalog;
 mod changes;
+mod collector;
 mod column;
 mod constraint;
 mod display;
@@ -33,13 +34,12 @@ mod write;
 pub use amendment::{Amendment, Revision};
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, SystemRead, is_system_table};
 pub use changes::{ChangedRows, Changes};
+pub use collector::Collector;
 pub use column::{Column, Generated, Identity};
 pub use constraint::{Constraint, Requirement};
 pub use fill::{Fill, FillSource};
 pub use learned::LearnedRead;
-pub use lookup::{
-    Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
-};
+pub use lookup::{Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order};
 pub use namespace::{
     Belonging, DefaultGrant, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers,
 };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Accumulator, Aggregate, Context, Expr, SortKey, compare_rows};
-use weir_types::{Error, HashMap, IndexId, Key, Result, Row, ShardId, Value, fuel};
+use weir_types::{Error, IndexId, Key, Result, Row, ShardId, Value, fuel};
 
 use crate::Range;
 
@@ -120,6 +120,12 @@ impl Group {
             rows: 0,
             accumulators: aggregates.iter().map(Aggregate::accumulator).collect(),
         }
+    }
+
+    /// A group of no rows, from which none will be taken away. A `min` or a `max` then keeps one value.
+    pub fn insert_only(columns: Row, aggregates: &[Aggregate]) -> Group {
+        let accumulators = aggregates.iter().map(Aggregate::insert_only_accumulator).collect();
+        Group { accumulators, ..Group::new(columns, &[]) }
     }
 
     /// Adds `diff` copies of `row`, whose group columns are `by`, or takes them away. A row that makes
@@ -262,104 +268,5 @@ impl Selection {
     /// What the filter and the projection make of a table's row.
     pub fn select(&self, row: &[Value]) -> Result<Option<Row>> {
         filter_project(self.filter.as_ref(), self.project.as_deref(), row)
-    }
-
-    /// Starts on some rows.
-    pub fn collector(&self) -> Collector<'_> {
-        Collector { selection: self, found: Found::default(), groups: HashMap::default() }
-    }
-
-    /// Makes `found` the answer for the rows of `more` as well.
-    pub fn merge(&self, found: &mut Found, more: Found) {
-        let mut collector = self.collector();
-        collector.groups = found.groups.iter().map(Group::key).zip(0..).collect();
-        collector.found = std::mem::take(found);
-        collector.found.rows.extend(more.rows);
-        for group in more.groups {
-            match collector.groups.get(&group.key()) {
-                Some(&known) => collector.found.groups[known].merge(group),
-                None => collector.found.groups.push(group),
-            }
-        }
-        for (error, count) in more.errors {
-            collector.fail(error, count);
-        }
-        *found = collector.finish();
-    }
-}
-
-/// Applies a [`Selection`] to rows, one at a time, holding little more than its answer.
-pub struct Collector<'a> {
-    selection: &'a Selection,
-    found: Found,
-    /// Where each group is in `found`.
-    groups: HashMap<Key, usize>,
-}
-
-impl Collector<'_> {
-    /// Takes in a row of the table, with a value for every column that the table now has.
-    /// Says how many bytes it made of it, which can be far more than it was given.
-    pub fn push(&mut self, row: &[Value]) -> usize {
-        let row = match self.selection.select(row) {
-            Ok(Some(row)) => row,
-            Ok(None) => return 0,
-            Err(error) => {
-                use weir_types::SqlState;
-                let was_too_large = matches!(
-                    error.code,
-                    SqlState::PROGRAM_LIMIT_EXCEEDED | SqlState::OUT_OF_MEMORY
-                );
-                self.fail(error, 1);
-                return if was_too_large { u32::MAX as usize } else { 0 };
-            }
-        };
-        let bytes = row.heap_size();
-        match &self.selection.reduce {
-            Reduce::Rows => self.found.rows.push(row),
-            Reduce::First { limit, .. } => {
-                self.found.rows.push(row);
-                if self.found.rows.len() / 2 > *limit {
-                    self.keep_first();
-                }
-            }
-            Reduce::Aggregate { group, aggregates } => {
-                let groups = &mut self.found.groups;
-                let at = *self.groups.entry(row.key(group)).or_insert_with(|| {
-                    let columns = group.iter().map(|&column| row[column].clone()).collect();
-                    groups.push(Group::new(columns, aggregates));
-                    groups.len() - 1
-                });
-                if let Err(error) = groups[at].update(group, aggregates, &row, 1) {
-                    self.fail(error, 1);
-                }
-            }
-        }
-        bytes
-    }
-
-    /// How many rows and groups are held, for deciding when a page is full.
-    pub fn held(&self) -> usize {
-        self.found.rows.len() + self.found.groups.len()
-    }
-
-    /// The answer for the rows pushed.
-    pub fn finish(mut self) -> Found {
-        self.keep_first();
-        self.found
-    }
-
-    fn keep_first(&mut self) {
-        if let Reduce::First { order, limit } = &self.selection.reduce {
-            self.found.rows.sort_by(|a, b| total_order(order, a, b));
-            self.found.rows.truncate(*limit);
-        }
-    }
-
-    fn fail(&mut self, error: Error, count: i64) {
-        let errors = &mut self.found.errors;
-        match errors.binary_search_by(|(known, _)| known.cmp(&error)) {
-            Ok(at) => errors[at].1 += count,
-            Err(at) => errors.insert(at, (error, count)),
-        }
     }
 }

@@ -28,3 +28,9 @@ fn applying() {
 fn looking_up() {
     measurements::looking_up(open);
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn reading() {
+    measurements::reading(open);
+}

@@ -152,6 +152,11 @@ impl Layout {
         key_prefix(self.index, shard, &self.order.key(row.as_bytes()))
     }
 
+    /// The packed row that is stored as `value` under the engine's `key`.
+    pub fn row<'a>(&self, _key: &[u8], value: &'a [u8], _buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        value
+    }
+
     /// Decodes a stored row into `values`, with every column that the table now has.
     pub fn unpack(&self, stored: &[u8], values: &mut Vec<Value>) {
         PackedRow::unpack_into(stored, values);

@@ -80,14 +80,14 @@ impl Version {
             let (start, end) = range.span();
             let mut scan = Scan {
                 rows: &*self.rows,
-                order: &layout.order,
+                layout,
                 span: (start.as_bytes(), end.as_bytes()),
                 reverse: range.reverse,
                 visit: &mut visit,
             };
             let _ = scan.list(&stored, range.key.as_bytes())?;
-        } else if let Some(row) = self.rows.get(&stored)? {
-            let _ = visit(&row);
+        } else if let Some(value) = self.rows.get(&stored)? {
+            let _ = visit(layout.row(&stored, &value, &mut Vec::new()));
         }
         budget.charge_seek();
         Ok(Prefix { rows: packer.finish(), is_complete })

@@ -81,10 +81,10 @@ impl<'a> Range<'a> {
         self.end.as_ref().is_some_and(|end| key >= &end[..])
     }
 
-    /// Takes note that `held` rows have been selected, up to `row`. Only its ties may yet be wanted.
-    pub fn reach(&mut self, row: &[Value], held: usize) {
+    /// Takes note that `held` rows have been selected, up to the packed `row`. Only its ties may yet be wanted.
+    pub fn reach(&mut self, row: &[u8], held: usize) {
         if let Some((column, _)) = self.first.take_if(|(_, limit)| held >= (*limit).max(1)) {
-            self.end = Some(self.past(&row[column]));
+            self.end = Some(self.past(&self.layout.order.value(row, column)));
         }
     }
 }

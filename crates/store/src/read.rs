@@ -20,6 +20,8 @@ use crate::range::Range;
 const SEEK_ROWS: usize = 16;
 /// A row that has grown by more than this was computed, and counts for what it has become.
 const UNPACKING_BYTES: usize = 2 << 10;
+/// The packed row of no columns.
+const NO_COLUMNS: &[u8] = &[0];
 
 /// Part of the answer to a lookup.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -147,11 +149,11 @@ impl Version {
         };
 
         let (mut collector, scanned) = (lookup.selection.collector(), budget.scanned);
-        let mut values = Vec::with_capacity(layout.table.columns.len());
+        let (needs_columns, mut buffer) = (collector.needs_columns(), Vec::new());
         let (mut next, mut room) = (None, self.rows.rows_per_page());
         let mut range = (!is_whole_key).then(|| Range::of(lookup, layout, shard));
         let start = range.as_mut().and_then(|range| range.start.take());
-        let mut visit = |key: &[u8], row: &[u8]| {
+        let mut visit = |key: &[u8], value: &[u8]| {
             if range.as_ref().is_some_and(|range| range.ends_before(key)) {
                 return ControlFlow::Break(());
             }
@@ -161,9 +163,9 @@ impl Version {
             }
             room -= 1;
             let held = collector.held();
-            layout.unpack(row, &mut values);
-            let made = budget.metered(|| collector.push(&values));
-            range.iter_mut().for_each(|range| range.reach(&values, collector.held()));
+            let row = if needs_columns { layout.row(key, value, &mut buffer) } else { NO_COLUMNS };
+            let made = budget.metered(|| collector.push_packed(row, &layout.order.missing));
+            range.iter_mut().for_each(|range| range.reach(row, collector.held()));
             let kept = if collector.held() > held { row.len() } else { 0 };
             budget.charge_row(if made > row.len() + UNPACKING_BYTES { made } else { kept });
             ControlFlow::Continue(())

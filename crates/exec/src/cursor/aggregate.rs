@@ -7,7 +7,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 
-use weir_expr::{Accumulator, Aggregate};
+use weir_expr::Accumulator;
 use weir_plan::Group;
 use weir_types::{Budget, HashMap, Key, Lease, Result, Row, Value};
 
@@ -137,9 +137,11 @@ impl<'a> Groups<'a> {
         let at = match self.by_key.get(&key) {
             Some(&at) => at,
             None if !self.is_gathered(&key) => return Ok(true),
-            None => {
-                self.add(key, empty(by.iter().map(|&c| row[c].clone()).collect(), aggregates), run)?
-            }
+            None => self.add(
+                key,
+                Group::insert_only(by.iter().map(|&c| row[c].clone()).collect(), aggregates),
+                run,
+            )?,
         };
         let (group, context) = (&mut self.groups[at], run.context(&self.params));
         let size =
@@ -196,7 +198,7 @@ impl<'a> Groups<'a> {
             Next::Pending => return Ok(false),
             Next::End => {
                 if group.is_empty() && self.groups.is_empty() {
-                    self.groups.push(empty(Row::default(), aggregates));
+                    self.groups.push(Group::insert_only(Row::default(), aggregates));
                 }
                 self.input = None;
                 self.complete_all();
@@ -232,11 +234,6 @@ fn hash_of(key: &Key) -> u64 {
     let mut hasher = DefaultHasher::new();
     key.hash(&mut hasher);
     hasher.finish()
-}
-
-fn empty(columns: Row, aggregates: &[Aggregate]) -> Group {
-    let accumulators = aggregates.iter().map(Aggregate::insert_only_accumulator).collect();
-    Group { accumulators, ..Group::new(columns, &[]) }
 }
 
 impl Cursor for Groups<'_> {

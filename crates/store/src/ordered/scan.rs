@@ -8,11 +8,10 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use weir_plan::RowOrder;
 use weir_types::{Key, fuel};
 
 use crate::engine::{EngineError, Snapshot};
-use crate::keys::{self, DIGEST_BYTES, KEPT_BYTES};
+use crate::keys::{self, DIGEST_BYTES, KEPT_BYTES, Layout};
 
 /// How much of a cluster's values is sorted at once. It is many pages' worth.
 const SORTED_BYTES: usize = if cfg!(test) { 8 * KEPT_BYTES } else { 1 << 20 };
@@ -24,7 +23,7 @@ type Values = BTreeMap<Vec<u8>, Vec<u8>>;
 
 pub struct Scan<'a> {
     pub rows: &'a dyn Snapshot,
-    pub order: &'a RowOrder,
+    pub layout: &'a Layout,
     /// The sort keys that are wanted: from the first, and below the second.
     pub span: (&'a [u8], &'a [u8]),
     pub reverse: bool,
@@ -43,14 +42,15 @@ impl<'a> Scan<'a> {
         };
         let mut from = cluster_of(start).unwrap_or_else(|| [stored, start].concat());
         let mut to = cluster_of(end).map_or_else(|| [stored, end].concat(), |c| keys::past(&c));
+        let mut buffer = Vec::new();
         loop {
             let (mut cluster, mut flow) = (None, ControlFlow::Continue(()));
-            self.rows.scan_between((&from, &to), self.reverse, &mut |found, row| {
+            self.rows.scan_between((&from, &to), self.reverse, &mut |found, value| {
                 cluster = cluster_of(&found[stored.len()..]);
                 if cluster.is_some() {
                     return ControlFlow::Break(());
                 }
-                flow = (self.visit)(row);
+                flow = (self.visit)(self.layout.row(found, value, &mut buffer));
                 flow
             })?;
             let Some(cluster) = cluster else { return Ok(flow) };
@@ -112,8 +112,10 @@ impl<'a> Scan<'a> {
         let mut dropped: Option<Vec<u8>> = None;
         let (mut next, end, mut previous) =
             (Some(cluster.to_vec()), keys::past(cluster), Vec::new());
+        let mut buffer = Vec::new();
         while let Some(from) = next.take() {
-            self.rows.scan_between((&from, &end), false, &mut |found, row| {
+            self.rows.scan_between((&from, &end), false, &mut |found, value| {
+                let row = self.layout.row(found, value, &mut buffer);
                 let stored = &found[..cluster.len() + DIGEST_BYTES];
                 is_spent = fuel::foresee(row.len() as u64).is_err();
                 if is_spent || stored == previous {
@@ -122,7 +124,7 @@ impl<'a> Scan<'a> {
                     return ControlFlow::Break(());
                 }
                 previous = stored.to_vec();
-                let key = self.order.key(row);
+                let key = self.layout.order.key(row);
                 let length =
                     Key::column_length(&key.as_bytes()[long_at..]).expect("a whole column");
                 let key = &key.as_bytes()[..long_at + length];

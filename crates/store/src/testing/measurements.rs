@@ -8,8 +8,9 @@ use std::time::Instant;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use weir_cluster::{Adjustment, ClusterState, Command, Entry, Replica, WorkerId};
-use weir_plan::{Column, Index, Lookup, Table, Target};
-use weir_types::{Change, IndexId, Key, PackedRow, Position, TableId, Type, Value};
+use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr};
+use weir_plan::{Column, Index, Lookup, Range, Reduce, Selection, Table, Target};
+use weir_types::{Change, IndexId, Key, PackedRow, Position, ShardId, TableId, Type, Value, fuel};
 
 use crate::history::History;
 use crate::read::Budget;
@@ -32,6 +33,8 @@ struct Bench {
     history: Arc<History>,
     state: Arc<ClusterState>,
     position: Position,
+    /// How many lists the rows are in.
+    stories: i64,
     _directory: tempfile::TempDir,
 }
 
@@ -42,7 +45,15 @@ impl Bench {
         let history = Arc::<History>::default();
         let writer = Writer::new(engine.clone(), history.clone(), "me".into(), None);
         let (state, position) = Default::default();
-        let mut bench = Self { writer, engine, history, state, position, _directory: directory };
+        let mut bench = Self {
+            writer,
+            engine,
+            history,
+            state,
+            position,
+            stories: STORIES,
+            _directory: directory,
+        };
 
         let me = Replica { worker: WorkerId(0), serving: true, leaving: false, since: 0 };
         let shards = (0..32).map(|shard| Vec::from_iter((shard < shards_held).then_some(me)));
@@ -107,7 +118,7 @@ impl Bench {
     ) -> f64 {
         let mut seconds = 0.0;
         for _ in 0..entries {
-            let changes = (0..rows_each).map(|_| vote(id(), self.position)).collect();
+            let changes = (0..rows_each).map(|_| vote(id(), self.stories, self.position)).collect();
             let entry = Entry { changes, ..Entry::default() };
             let start = Instant::now();
             self.apply(&entry);
@@ -138,13 +149,13 @@ impl Bench {
     }
 }
 
-fn vote(id: i64, position: Position) -> Change {
+fn vote(id: i64, stories: i64, position: Position) -> Change {
     let note = format!(
         "{:032x}{:08}",
         (id as u128).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835),
         position.0
     );
-    let row = [Value::Int(id), Value::Int(id % STORIES), Value::text(note)];
+    let row = [Value::Int(id), Value::Int(id % stories), Value::text(note)];
     Change { table: VOTES, before: None, after: Some(PackedRow::pack(&row)) }
 }
 
@@ -207,5 +218,70 @@ pub fn looking_up(open: Open) {
             snapshot.scan(&key, &key, &mut |_, _| ControlFlow::Break(())).unwrap();
         });
         report(&format!("{memory_mib} MiB, one row by a seek, as versioned keys would"), seeks);
+    }
+}
+
+/// Prints what each kind of read costs, over lists of 64 rows, with the data larger and smaller than the engine's cache.
+pub fn reading(open: Open) {
+    const LISTS: i64 = ROWS / 64;
+    let aggregate = |filter, aggregates| {
+        let reduce = Reduce::Aggregate { group: Vec::new(), aggregates };
+        Arc::new(Selection { filter, project: None, reduce })
+    };
+    let count = aggregate(None, vec![Aggregate::count_rows()]);
+    let is_late = Expr::Column(0).compare(Comparison::Gt, Expr::literal(ROWS / 2));
+    let sum = Aggregate::new(AggregateFunction::Sum(Type::Int8), vec![Expr::Column(0)]);
+    let sum = aggregate(Some(is_late), vec![sum]);
+    for memory_mib in [42, 1024] {
+        let mut bench = Bench::new(open, memory_mib, 32);
+        let mut ids = (0..).map(|n| n * 1_000_003 % ROWS);
+        bench.stories = LISTS;
+        bench.write(ROWS / 50, 50, false, || ids.next().unwrap());
+        bench.engine.flush().unwrap();
+        bench.write(1000, 50, false, || ids.next().unwrap());
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        let (version, mut random) = (bench.history.latest().1, StdRng::seed_from_u64(1));
+        let head = |index, key: Key, reverse, rows| {
+            let target = |key: Key| {
+                let range = Range { reverse, ..Range::head(index, key.clone(), rows) };
+                Target::Range(key.shard(32), Box::new(range))
+            };
+            Lookup { index, target: target(key), selection: Arc::default() }
+        };
+        let of_list = |key, selection: &Arc<Selection>| Lookup {
+            index: BY_STORY,
+            target: Target::Key(key),
+            selection: selection.clone(),
+        };
+        let cases: [(_, _, &dyn Fn(Key) -> Lookup); 7] = [
+            ("one row", 0..ROWS, &|key| head(BY_ID, key, false, 1)),
+            ("no row", ROWS..2 * ROWS, &|key| head(BY_ID, key, false, 1)),
+            ("no list", LISTS..ROWS, &|key| head(BY_STORY, key, false, 32)),
+            ("the first 32 of a list", 0..LISTS, &|key| head(BY_STORY, key, false, 32)),
+            ("the last 32", 0..LISTS, &|key| head(BY_STORY, key, true, 32)),
+            ("a count of 64", 0..LISTS, &|key| of_list(key, &count)),
+            ("a filtered sum of 64", 0..LISTS, &|key| of_list(key, &sum)),
+        ];
+        for (what, values, lookup) in cases {
+            let rate = rate(|| {
+                let lookup = lookup(Key::of([Value::Int(random.random_range(values.clone()))]));
+                let read =
+                    || version.page(&lookup, None, &mut Budget::new(1024, 1 << 20, u64::MAX));
+                fuel::attempt(fuel::SLICE, read).unwrap_or_else(read).unwrap();
+            });
+            println!("{memory_mib:>4} MiB, {what:<32} {:>6.2} µs", 1e6 / rate);
+        }
+        for (what, selection) in [("a count of all, a row", &count), ("a sum of all, a row", &sum)]
+        {
+            let start = Instant::now();
+            for target in (0..32).map(ShardId).map(Target::Shard) {
+                let lookup = Lookup { index: BY_ID, target, selection: selection.clone() };
+                version
+                    .page(&lookup, None, &mut Budget::new(usize::MAX, 1 << 20, u64::MAX))
+                    .unwrap();
+            }
+            let nanos = start.elapsed().as_nanos() / ROWS as u128;
+            println!("{memory_mib:>4} MiB, {what:<32} {nanos:>6} ns");
+        }
     }
 }

@@ -1,0 +1,232 @@
+//! Applies a [`Selection`] to packed rows, one at a time, holding little more than its answer.
+//!
+//! Only the columns that the selection reads are decoded, into buffers that serve every row. An aggregate evaluates
+//! a run of rows that agree in those columns twice, however long the run is. So a count costs a comparison for each row.
+
+use smallvec::SmallVec;
+use weir_expr::{Aggregate, Context, Expr, evaluate_into};
+use weir_types::{Error, HashMap, Key, PackedRow, Result, SqlState, Value};
+
+use crate::{Found, Group, Reduce, Selection, total_order};
+
+/// The answer of a [`Selection`], for the rows that it has been given so far.
+pub struct Collector<'a> {
+    answer: Answer<'a>,
+    /// The columns that it reads, in order, unless it keeps rows whole.
+    wanted: Option<SmallVec<[usize; 8]>>,
+    /// The latest row, with NULL in the other columns, and how many more like it have yet to be counted.
+    row: Vec<Value>,
+    repeats: Option<i64>,
+    picked: Vec<Value>,
+    projected: Vec<Value>,
+}
+
+struct Answer<'a> {
+    selection: &'a Selection,
+    found: Found,
+    /// Where each group is in `found`. It is filled only once there is a second.
+    groups: HashMap<Key, usize>,
+    /// The group of the latest row, which is usually that of the next.
+    latest: usize,
+    /// Whether the first rows have been cut to their limit. From then on, so many are in order.
+    is_cut: bool,
+}
+
+impl Selection {
+    /// Starts on some rows.
+    pub fn collector(&self) -> Collector<'_> {
+        let (row, repeats, picked, projected) = Default::default();
+        let answer = Answer::new(self, Found::default());
+        Collector { answer, wanted: self.columns(), row, repeats, picked, projected }
+    }
+
+    /// The columns of the table that it reads, in order, unless it keeps rows whole.
+    fn columns(&self) -> Option<SmallVec<[usize; 8]>> {
+        let mut columns = SmallVec::new();
+        let mut read = |expr: &Expr| expr.visit(&mut |node| columns.extend(node.as_column()));
+        self.filter.iter().chain(self.project.iter().flatten()).for_each(&mut read);
+        match (&self.project, &self.reduce) {
+            (Some(_), _) => {}
+            (None, Reduce::Aggregate { group, aggregates }) => {
+                columns.extend(aggregates.iter().flat_map(Aggregate::columns));
+                columns.extend_from_slice(group);
+            }
+            (None, _) => return None,
+        }
+        columns.sort_unstable();
+        columns.dedup();
+        Some(columns)
+    }
+
+    /// Makes `found` the answer for the rows of `more` as well.
+    pub fn merge(&self, found: &mut Found, more: Found) {
+        let mut answer = Answer::new(self, std::mem::take(found));
+        answer.found.rows.extend(more.rows);
+        for group in more.groups {
+            match answer.find_group(group.key()) {
+                Some(known) => answer.found.groups[known].merge(group),
+                None => answer.found.groups.push(group),
+            }
+        }
+        more.errors.into_iter().for_each(|(error, count)| answer.fail(error, count));
+        *found = answer.finish();
+    }
+}
+
+impl Collector<'_> {
+    /// Whether it reads any column. If not, any packed row can stand for any other.
+    pub fn needs_columns(&self) -> bool {
+        self.wanted.as_ref().is_none_or(|wanted| !wanted.is_empty())
+    }
+
+    /// Takes in a packed row of the table. `missing` has what each column is in a row that is older than it.
+    /// Says how many bytes it made of the row, which can be far more than it was given.
+    #[inline]
+    pub fn push_packed(&mut self, row: &[u8], missing: &[Value]) -> usize {
+        let Some(wanted) = &self.wanted else {
+            PackedRow::unpack_into(row, &mut self.row);
+            self.row.extend(missing.iter().skip(self.row.len()).cloned());
+            return self.take_in(1);
+        };
+        self.picked.clear();
+        PackedRow::pick(row, wanted, missing, &mut self.picked);
+        if let Some(repeats) = &mut self.repeats
+            && wanted.iter().zip(&self.picked).all(|(&column, value)| self.row[column] == *value)
+        {
+            *repeats += 1;
+            return 0;
+        }
+        self.begin_run(missing.len())
+    }
+
+    /// Takes in the columns that have been picked, of a table that has `width`.
+    fn begin_run(&mut self, width: usize) -> usize {
+        self.end_run();
+        self.row.resize(width, Value::Null);
+        for (&column, value) in self.wanted.iter().flatten().zip(&mut self.picked) {
+            std::mem::swap(&mut self.row[column], value);
+        }
+        self.repeats =
+            matches!(self.answer.selection.reduce, Reduce::Aggregate { .. }).then_some(0);
+        self.take_in(1)
+    }
+
+    fn end_run(&mut self) {
+        if let Some(repeats @ 1..) = self.repeats.take() {
+            self.take_in(repeats);
+        }
+    }
+
+    /// Adds `copies` of the latest row. Only an aggregate is given more than one.
+    fn take_in(&mut self, copies: i64) -> usize {
+        let (Selection { filter, project, .. }, context) =
+            (self.answer.selection, Context::default());
+        let mut select = || -> Result<bool> {
+            if !filter.as_ref().map_or(Ok(true), |filter| filter.holds(&self.row, &context))? {
+                return Ok(false);
+            }
+            self.projected.clear();
+            let Some(exprs) = project else { return Ok(true) };
+            evaluate_into(exprs, &self.row, &context, &mut self.projected).map(|()| true)
+        };
+        match select() {
+            Ok(true) if project.is_some() => self.answer.add(&self.projected, copies),
+            Ok(true) => self.answer.add(&self.row, copies),
+            Ok(false) => 0,
+            Err(error) => {
+                let was_too_large = matches!(
+                    error.code,
+                    SqlState::PROGRAM_LIMIT_EXCEEDED | SqlState::OUT_OF_MEMORY
+                );
+                self.answer.fail(error, copies);
+                if was_too_large { u32::MAX as usize } else { 0 }
+            }
+        }
+    }
+
+    /// How many rows and groups are held, for deciding when a page is full.
+    #[inline]
+    pub fn held(&self) -> usize {
+        self.answer.found.rows.len() + self.answer.found.groups.len()
+    }
+
+    /// The answer for the rows pushed.
+    pub fn finish(mut self) -> Found {
+        self.end_run();
+        self.answer.finish()
+    }
+}
+
+impl<'a> Answer<'a> {
+    fn new(selection: &'a Selection, found: Found) -> Self {
+        Answer { selection, found, groups: HashMap::default(), latest: 0, is_cut: false }
+    }
+
+    /// Adds a row that has been selected, and gives its size.
+    fn add(&mut self, row: &[Value], copies: i64) -> usize {
+        match &self.selection.reduce {
+            Reduce::Rows => self.found.rows.push(row.into()),
+            Reduce::First { order, limit } => {
+                let last = limit.checked_sub(1).filter(|_| self.is_cut);
+                let last = last.and_then(|last| self.found.rows.get(last));
+                if last.is_none_or(|last| total_order(order, row, last).is_lt()) {
+                    self.found.rows.push(row.into());
+                }
+                if self.found.rows.len() / 2 > *limit {
+                    self.keep_first();
+                    self.is_cut = true;
+                }
+            }
+            Reduce::Aggregate { group: by, aggregates } => {
+                let columns = by.iter().map(|&column| &row[column]);
+                let is_latest = |group: &Group| columns.clone().eq(group.columns.iter());
+                if !self.found.groups.get(self.latest).is_some_and(is_latest) {
+                    self.latest = self.find_group(Key::of(columns.clone())).unwrap_or_else(|| {
+                        self.found
+                            .groups
+                            .push(Group::insert_only(columns.cloned().collect(), aggregates));
+                        self.found.groups.len() - 1
+                    });
+                }
+                if let Err(error) =
+                    self.found.groups[self.latest].update(by, aggregates, row, copies)
+                {
+                    self.fail(error, copies);
+                }
+            }
+        }
+        row.iter().map(|value| size_of::<Value>() + value.heap_size()).sum()
+    }
+
+    /// Where the group with `key` is. If there is none, the caller must add it next.
+    fn find_group(&mut self, key: Key) -> Option<usize> {
+        let count = self.found.groups.len();
+        if count == 0 {
+            return None;
+        }
+        if self.groups.is_empty() {
+            self.groups.extend(self.found.groups.iter().map(Group::key).zip(0..));
+        }
+        Some(*self.groups.entry(key).or_insert(count)).filter(|&at| at < count)
+    }
+
+    fn keep_first(&mut self) {
+        if let Reduce::First { order, limit } = &self.selection.reduce {
+            self.found.rows.sort_by(|a, b| total_order(order, a, b));
+            self.found.rows.truncate(*limit);
+        }
+    }
+
+    fn fail(&mut self, error: Error, count: i64) {
+        let errors = &mut self.found.errors;
+        match errors.binary_search_by(|(known, _)| known.cmp(&error)) {
+            Ok(at) => errors[at].1 += count,
+            Err(at) => errors.insert(at, (error, count)),
+        }
+    }
+
+    fn finish(mut self) -> Found {
+        self.keep_first();
+        self.found
+    }
+}
