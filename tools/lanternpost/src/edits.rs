@@ -9,6 +9,7 @@ use foldhash::HashSet;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
+use serde::{Deserialize, Serialize};
 
 use crate::event::Event;
 use crate::keys::Domain;
@@ -24,6 +25,12 @@ pub(crate) struct Edits {
     /// Tables, each with one of its kinds of write.
     choices: Vec<(usize, Verb)>,
     weights: WeightedIndex<f64>,
+    pub past: PastEdits,
+}
+
+/// What later edits must know of earlier ones.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PastEdits {
     drawn: u64,
     deleted: HashSet<(usize, u64)>,
 }
@@ -34,14 +41,14 @@ impl Edits {
             .flat_map(|(index, table)| table.writes.iter().map(move |&(v, w)| ((index, v), w)))
             .unzip();
         let weights = WeightedIndex::new(weights).expect("some tables are written");
-        Edits { site, part, choices, weights, drawn: 0, deleted: HashSet::default() }
+        Edits { site, part, choices, weights, past: PastEdits::default() }
     }
 
     /// Draws the next write of the whole load. It is `None` if it belongs to another part.
     pub(crate) fn draw(&mut self, age: Duration, rng: &mut impl Rng) -> Option<Event> {
-        self.drawn += 1;
+        self.past.drawn += 1;
         // No two parts use the same serial, so it serves as a new id or a version.
-        let (site, serial) = (self.site, self.drawn);
+        let (site, serial) = (self.site, self.past.drawn);
         self.part.owns(serial).then_some(())?;
         if rng.random_bool(TIP_SHARE) {
             let tips = &LARGE_TABLES[Table::find("tips").expect("the table exists")];
@@ -66,7 +73,7 @@ impl Edits {
             },
             Verb::Delete => {
                 let id = self.row_in_use(index, age, rng);
-                self.deleted.insert((index, id));
+                self.past.deleted.insert((index, id));
                 Event::Delete { table: index, id }
             }
         })
@@ -80,6 +87,6 @@ impl Edits {
         let domain = owner.unwrap_or(Domain::Table(index));
         let turn = rng.random_range(0..rows / domain.count(site));
         let id = domain.draw(site, age, rng) + turn * domain.count(site);
-        if self.deleted.contains(&(index, id)) { rng.random_range(1..=rows) } else { id }
+        if self.past.deleted.contains(&(index, id)) { rng.random_range(1..=rows) } else { id }
     }
 }

@@ -4,6 +4,8 @@
 //! idempotent and commute, so a write of unknown outcome is simply sent again, and the final state
 //! depends only on which events happened.
 
+use serde::{Deserialize, Serialize};
+
 use crate::ledger::Tally;
 use crate::site::{Site, comment_serial, comment_story};
 use crate::tables::{LARGE_TABLES, Verb};
@@ -57,7 +59,7 @@ impl Step {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Event {
     Topic(u64),
     Account(u64),

@@ -1,20 +1,23 @@
 //! A load, and all that it knows about the site that it is changing.
 //!
-//! That knowledge starts from the initial data, so a load needs a site that no other has written to.
+//! That knowledge starts from the initial data, so a load needs a site that no other has written to, or else the
+//! file in which the last one has [saved](Load::save) what it knew.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use weir_harness::text_rows;
 
-use crate::ledger::Ledger;
+use crate::edits::PastEdits;
+use crate::ledger::{Ledger, MAX_STALENESS};
 use crate::part::Part;
 use crate::route::Route;
 use crate::site::Site;
 use crate::target::Target;
 use crate::views::View;
-use crate::writes::Writes;
+use crate::writes::{PastWrites, Writes};
 
 /// What a load asks for.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -59,11 +62,45 @@ pub struct Load {
     pub(crate) writes: Mutex<Writes>,
     /// How long its trials have run, which says where the hot set is.
     pub(crate) age: Duration,
+    /// Its row in the site's table of loads. Each load on one site takes the next.
+    claim: u64,
 }
+
+/// What a load leaves to the next: its claim, its age, and its writes.
+type Saved = (u64, Duration, PastWrites, PastEdits);
 
 impl Load {
     /// Prepares a load on a site that [`Target::create_site`] has made, and marks the site as used.
     pub fn new(site: Site, part: Part, target: Target) -> Result<Load> {
+        Load::claiming(site, part, target, part.index)
+    }
+
+    /// Goes on from the load that was [saved](Self::save) in `file`, which must have been the site's last.
+    pub fn resume(site: Site, target: Target, file: &Path) -> Result<Load> {
+        let (claim, age, past, edits): Saved = postcard::from_bytes(&std::fs::read(file)?)?;
+        let last = "SELECT * FROM loads ORDER BY 1 DESC LIMIT 1";
+        let is_last = text_rows(&mut target.connect()?, last)? == [[Some(claim.to_string())]];
+        ensure!(is_last, "{} is not from this site's last run: load a new one", file.display());
+        let mut load = Load::claiming(site, Part::WHOLE, target, claim + 1)?;
+        let long_ago = Instant::now() - MAX_STALENESS;
+        for &event in &past.history {
+            load.ledger.sending(event);
+            load.ledger.acknowledged(event, long_ago);
+        }
+        let writes = load.writes.get_mut();
+        (load.age, writes.past, writes.edits.past) = (age, past, edits);
+        Ok(load)
+    }
+
+    /// Settles its writes, and leaves in `file` what another load needs to [go on](Self::resume) from here.
+    pub fn save(&self, file: &Path) -> Result<()> {
+        self.settle()?;
+        let writes = self.writes.lock();
+        let saved = (self.claim, self.age, &writes.past, &writes.edits.past);
+        Ok(std::fs::write(file, postcard::to_stdvec(&saved)?)?)
+    }
+
+    fn claiming(site: Site, part: Part, target: Target, claim: u64) -> Result<Load> {
         let mut client = target.connect()?;
         let mut title = String::new();
         site.title(site.stories, &mut title);
@@ -74,8 +111,9 @@ impl Load {
                 && text_rows(&mut client, &beyond)?.is_empty(),
             "the site was loaded with another seed or scale"
         );
-        let claim = format!("INSERT INTO loads VALUES ({})", part.index);
-        client.batch_execute(&claim).context("a site serves one run: load a new one")?;
+        client
+            .batch_execute(&format!("INSERT INTO loads VALUES ({claim})"))
+            .context("a run has used this site: give its --state, or load a new one")?;
         Ok(Load {
             site,
             part,
@@ -87,6 +125,7 @@ impl Load {
             ledger: Ledger::new(site, part),
             writes: Mutex::new(Writes::new(site, part)),
             age: Duration::ZERO,
+            claim,
         })
     }
 
@@ -118,7 +157,7 @@ impl Load {
     /// Makes every write so far on another copy of the site, which should then be equal to this one.
     pub fn replay(&self, copy: &Target) -> Result<()> {
         self.settle()?;
-        let history = &self.writes.lock().history;
+        let history = &self.writes.lock().past.history;
         copy.execute_all(&history.iter().map(|event| event.sql(&self.site)).collect::<Vec<_>>())
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
 
 use crate::edits::Edits;
 use crate::event::Event;
@@ -20,13 +21,14 @@ use crate::site::{FIRST_LIVE_SERIAL, Site, comment_id, comment_serial, comment_s
 const EDIT_SHARE: f64 = 0.4;
 
 /// How a story's votes have changed under load.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Ballot {
     cast: u64,
     taken_back: u64,
 }
 
 /// One account's replies under one story.
+#[derive(Serialize, Deserialize)]
 struct Thread {
     marked: bool,
     /// The serials of the unread replies, oldest first, and whether each is known to be stored.
@@ -37,15 +39,21 @@ struct Thread {
 pub(crate) struct Writes {
     site: Site,
     part: Part,
-    edits: Edits,
+    pub edits: Edits,
+    pub past: PastWrites,
+    /// The writes that were given up unacknowledged.
+    pub in_doubt: Vec<Event>,
+}
+
+/// What later writes must know of earlier ones.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PastWrites {
     serials: u64,
     stories: u64,
     ballots: HashMap<u64, Ballot>,
     threads: HashMap<(u64, u64), Thread>,
     /// Every write so far.
     pub history: Vec<Event>,
-    /// The writes that were given up unacknowledged.
-    pub in_doubt: Vec<Event>,
 }
 
 impl Writes {
@@ -54,11 +62,7 @@ impl Writes {
             site,
             part,
             edits: Edits::new(site, part),
-            serials: 0,
-            stories: 0,
-            ballots: HashMap::default(),
-            threads: HashMap::default(),
-            history: Vec::new(),
+            past: PastWrites::default(),
             in_doubt: Vec::new(),
         }
     }
@@ -74,7 +78,7 @@ impl Writes {
             78..98 => self.mark(self.reader_of(story, age, rng), story),
             _ => self.story(),
         }?;
-        self.history.push(event);
+        self.past.history.push(event);
         Some(event)
     }
 
@@ -90,7 +94,7 @@ impl Writes {
 
     fn vote(&mut self, story: u64) -> Option<Event> {
         self.mine(self.site.story_author(story))?;
-        let ballot = self.ballots.entry(story).or_default();
+        let ballot = self.past.ballots.entry(story).or_default();
         let nth = self.site.initial_votes(story) + ballot.cast;
         if nth == self.site.accounts {
             // Everybody has voted, which only happens on a small site.
@@ -102,7 +106,7 @@ impl Writes {
 
     fn unvote(&mut self, story: u64) -> Option<Event> {
         self.mine(self.site.story_author(story))?;
-        let ballot = self.ballots.entry(story).or_default();
+        let ballot = self.past.ballots.entry(story).or_default();
         if ballot.taken_back == self.site.initial_votes(story) {
             return self.vote(story);
         }
@@ -141,8 +145,8 @@ impl Writes {
     }
 
     fn story(&mut self) -> Option<Event> {
-        self.stories += 1;
-        let id = self.site.stories + self.stories;
+        self.past.stories += 1;
+        let id = self.site.stories + self.past.stories;
         self.mine(self.site.story_author(id)).map(|()| Event::Story(id))
     }
 
@@ -151,12 +155,12 @@ impl Writes {
     }
 
     fn next_serial(&mut self) -> u64 {
-        self.serials += 1;
-        FIRST_LIVE_SERIAL + self.serials
+        self.past.serials += 1;
+        FIRST_LIVE_SERIAL + self.past.serials
     }
 
     fn thread(&mut self, account: u64, story: u64) -> &mut Thread {
-        self.threads.entry((account, story)).or_insert_with(|| {
+        self.past.threads.entry((account, story)).or_insert_with(|| {
             let marker = self.site.initial_marker(account, story);
             let replies = self.site.initial_replies(account, story);
             let unread = replies.filter(|&serial| Some(serial) > marker);

@@ -43,6 +43,26 @@ fn right_answers_pass_and_a_site_serves_one_run() {
 }
 
 #[test]
+fn a_run_goes_on_from_the_state_of_the_last_and_of_no_other() {
+    let (_postgres, site, target) = loaded();
+    let files = ["first", "second"].map(|name| {
+        std::env::temp_dir().join(format!("lanternpost-{}-{name}", std::process::id()))
+    });
+    let trial = Trial { migrate: false, seconds: 2, ..TRIAL };
+    let mut load = Load::new(site, Part::WHOLE, target.clone()).unwrap();
+    for file in &files {
+        assert_eq!(load.run(&trial, Hooks::default()).unwrap().record.flaws, Flaws::default());
+        load.save(file).unwrap();
+        load = Load::resume(site, target.clone(), file).unwrap();
+    }
+    load.verify(100).unwrap();
+    for file in &files {
+        assert!(Load::resume(site, target.clone(), file).is_err());
+        std::fs::remove_file(file).unwrap();
+    }
+}
+
+#[test]
 fn right_answers_of_the_hard_site_pass() {
     hard_site_passes(|_| Ok(()));
 }

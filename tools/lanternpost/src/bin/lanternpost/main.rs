@@ -48,7 +48,7 @@ enum Command {
     Host(host::Host),
     /// Creates the site in a system that is running.
     Load(run::Create),
-    /// Drives a site that was just loaded.
+    /// Drives a site that has been loaded.
     Run(run::Run),
     /// Combines what the parts of a split run wrote with --json.
     Merge(run::Merge),

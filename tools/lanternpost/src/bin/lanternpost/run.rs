@@ -2,12 +2,14 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use lanternpost::shapes::cpu_time;
 use lanternpost::{
-    Chart, Clients, Crash, Hooks, Load, Mix, Part, Phases, Programme, Report, Scripted, Site,
-    System, Target, Trial,
+    Chart, Clients, Crash, Hooks, Load, Mix, Part, Phases, Programme, Progress, Report, Scripted,
+    Site, System, Target, Trial,
 };
 
 use crate::{Shape, conclude, create_site, print_report};
@@ -39,11 +41,15 @@ pub struct Create {
     /// makes the tables, and then the views once the other parts have ended.
     #[arg(long, default_value = "1/1")]
     part: Part,
+    /// How many views are created at once. In PostgreSQL more than one can deadlock.
+    #[arg(long, default_value_t = 1)]
+    creators: usize,
 }
 
 impl Create {
     pub fn run(self) -> Result<()> {
-        create_site(&self.place.target()?, &self.place.site()?, self.part)
+        let target = Target { creators: self.creators, ..self.place.target()? };
+        create_site(&target, &self.place.site()?, self.part)
     }
 }
 
@@ -111,6 +117,15 @@ pub struct Run {
     /// With --start-at, the seconds between trials, in which the cluster recovers.
     #[arg(long, default_value_t = 30)]
     rest: u64,
+    /// Goes on from the run that wrote this file, if it exists, and then writes it for the next.
+    #[arg(long, conflicts_with = "part")]
+    state: Option<PathBuf>,
+    /// The servers' process ids, if they are on this machine. Their processor time for a read is then shown.
+    #[arg(long, value_delimiter = ',')]
+    pids: Vec<u32>,
+    /// A shell command, such as a profiler, that is started with each trial's measured seconds.
+    #[arg(long, conflicts_with = "search")]
+    during: Option<String>,
     /// At the end, each view is compared with its query at so many keys.
     #[arg(long, default_value_t = 50)]
     verify: usize,
@@ -122,7 +137,11 @@ pub struct Run {
 impl Run {
     pub fn run(self) -> Result<()> {
         let part = self.part.unwrap_or(Part::WHOLE);
-        let mut load = Load::new(self.place.site()?, part, self.place.target()?)?;
+        let (site, target) = (self.place.site()?, self.place.target()?);
+        let mut load = match self.state.as_ref().filter(|file| file.exists()) {
+            Some(file) => Load::resume(site, target, file)?,
+            None => Load::new(site, part, target)?,
+        };
         load.mix = self.mix;
         let scripts = self.kill.clone().zip(self.repair.clone()).filter(|_| part.is_first());
         let mut scripted = scripts.map(|(kill, repair)| Scripted { kill, repair });
@@ -153,11 +172,17 @@ impl Run {
             for nth in 0..self.rate.len().max(1) {
                 trial.rate = self.rate.get(nth).copied();
                 self.wait_for_start(nth as u64)?;
-                let hooks = Hooks { crash: as_crash(&mut scripted), ..Hooks::default() };
-                reported(load.run(&trial, hooks)?);
+                let (report, cpu) = self.measure(&mut load, &trial, as_crash(&mut scripted))?;
+                let (rate, reads) = (report.read_rate(), report.total().answers as f64);
+                reported(report);
+                if !self.pids.is_empty() {
+                    let each_us = cpu.as_secs_f64() * 1e6 / reads;
+                    println!("  cost: {rate:.0} reads/s, cpu {each_us:.1} us a read");
+                }
                 load.recover(as_crash(&mut scripted))?;
             }
         }
+        self.state.iter().try_for_each(|file| load.save(file))?;
         if !part.is_whole() {
             reports.iter_mut().for_each(|report| report.record.coarsen());
         }
@@ -169,6 +194,28 @@ impl Run {
         self.wait_for_start(reports.len() as u64).unwrap_or_default();
         println!("{} answers equal their recomputation", load.verify(self.verify)?);
         Ok(())
+    }
+
+    /// Runs one trial, and gives the processor time that the servers used in its measured seconds.
+    fn measure(
+        &self,
+        load: &mut Load,
+        trial: &Trial,
+        crash: Option<&mut dyn Crash>,
+    ) -> Result<(Report, Duration)> {
+        let (mut during, mut last, mut used) = (None, None, Duration::ZERO);
+        let mut watch = |progress: Progress| {
+            if let Some(command) = self.during.as_ref().filter(|_| progress.seconds == 0) {
+                during = Some(Command::new("sh").args(["-c", command]).spawn());
+            }
+            // A worker that is killed takes its count along.
+            let now = if self.pids.is_empty() { used } else { cpu_time(&self.pids, true) };
+            used += now.saturating_sub(last.replace(now).unwrap_or(now));
+        };
+        let crash = crash.map(|crash| crash as &mut dyn Crash);
+        let report = load.run(trial, Hooks { crash, watch: Some(&mut watch), interrupt: None })?;
+        during.map(|child| child?.wait()).transpose()?;
+        Ok((report, used))
     }
 
     fn wait_for_start(&self, trial: u64) -> Result<()> {
