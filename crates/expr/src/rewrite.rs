@@ -210,6 +210,16 @@ impl Expr {
         self.contains(&|expr| matches!(expr, Self::NextValue(_)))
     }
 
+    /// Whether evaluating it does more than give a value: it draws from a sequence, or takes or frees a lock.
+    pub fn has_effect(&self) -> bool {
+        self.contains(&|expr| match expr {
+            Self::Call(function, _) => {
+                function.is_volatile() && function.name().contains("advisory")
+            }
+            _ => matches!(expr, Self::NextValue(_)),
+        })
+    }
+
     /// Whether it is or holds a `currval` or a `lastval`, whose value depends on the draws before it.
     pub fn reads_last_draw(&self) -> bool {
         self.contains(&|expr| {

@@ -35,6 +35,9 @@ pub struct Column {
     /// What every write computes it from, if it is a generated column.
     #[serde(default)]
     pub generated: Option<Generated>,
+    /// Whether it has collation `C`, under which only ASCII has cases and classes.
+    #[serde(default)]
+    pub is_ascii: bool,
 }
 
 /// The expression of a generated column.
@@ -62,6 +65,7 @@ impl Column {
             comment: None,
             hidden: false,
             generated: None,
+            is_ascii: false,
         }
     }
 

@@ -372,4 +372,14 @@ pub struct OutputColumn {
     pub name: String,
     /// Its type.
     pub ty: Type,
+    /// Whether it has collation `C`.
+    #[serde(default)]
+    pub is_ascii: bool,
+}
+
+impl OutputColumn {
+    /// One with the default collation.
+    pub fn new(name: impl Into<String>, ty: Type) -> OutputColumn {
+        OutputColumn { name: name.into(), ty, is_ascii: false }
+    }
 }

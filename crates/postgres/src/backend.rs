@@ -86,7 +86,7 @@ impl Output {
         let Some(columns) = columns else { return self.signal(Signal::NoData) };
         self.frame(b'T', |body| {
             body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
-            for (index, OutputColumn { name, ty }) in columns.iter().enumerate() {
+            for (index, OutputColumn { name, ty, .. }) in columns.iter().enumerate() {
                 body.extend_from_slice(name.as_bytes());
                 // The name's terminator; then the table and column that it came from, left unsaid.
                 body.extend_from_slice(&[0; 7]);

@@ -75,7 +75,7 @@ impl Environment for VisibleSettings {
 
 pub(super) fn show_columns(name: Option<&str>) -> Vec<OutputColumn> {
     let names = name.map_or(vec!["name", "setting"], |name| vec![settings::spelling(name)]);
-    names.into_iter().map(|name| OutputColumn { name: name.to_owned(), ty: Type::Text }).collect()
+    names.into_iter().map(|name| OutputColumn::new(name, Type::Text)).collect()
 }
 
 impl Session {

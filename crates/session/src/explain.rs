@@ -22,7 +22,7 @@ use crate::Worker;
 const SAMPLED_ROWS: usize = 4096;
 
 pub(crate) fn columns() -> Vec<OutputColumn> {
-    vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }]
+    vec![OutputColumn::new("QUERY PLAN", Type::Text)]
 }
 
 /// A statement is explained on the `catalog` that it was bound to, and DDL on the latest. Sizes are

@@ -57,7 +57,7 @@ struct Run {
 }
 
 pub fn query_of(plan: Plan, order: Vec<SortKey>) -> Query {
-    let column = OutputColumn { name: String::new(), ty: Type::Int8 };
+    let column = OutputColumn::new("", Type::Int8);
     Query { columns: vec![column; plan.width()], plan, order }
 }
 

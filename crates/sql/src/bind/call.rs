@@ -194,7 +194,7 @@ impl Binder<'_> {
         for node in nodes {
             let by = cast!(node, SortBy);
             keys.push(sort_key(by, args.len())?);
-            let value = self.expr(ast::required(&by.node)?)?;
+            let (value, _) = self.column_value(ast::required(&by.node)?)?;
             args.push(self.sortable(value)?);
         }
         Ok(keys)

@@ -70,6 +70,7 @@ impl Binder<'_> {
             fields.push(OutputColumn {
                 name: column.name.clone(),
                 ty: column.ty.refreshed(&self.resolver.enums.current),
+                is_ascii: column.is_ascii,
             });
         }
         let format = format(copy, &fields)?;

@@ -335,9 +335,10 @@ impl<'a> Binder<'a> {
         let (mut plan, columns) = (Plan::View { id: view.id, width }, &view.query.columns);
         let relation = match self.known_names(ObjectId::View(view.id)) {
             None => {
+                let are_ascii = columns.iter().map(|column| column.is_ascii);
                 let columns = columns.iter().map(|c| (c.name.clone(), c.ty.clone()));
                 let schema = self.viewpoint.name_of(view.belongs.schema).to_owned();
-                Relation { schema, ..Relation::new(&view.name, columns) }
+                Relation { schema, ..Relation::new(&view.name, columns).collated(are_ascii) }
             }
             // A view that has been replaced may have its columns in another order, or lack some.
             Some(known) => {
@@ -350,7 +351,8 @@ impl<'a> Binder<'a> {
                         lost.push(Expr::Fail(Error::new(SqlState::UNDEFINED_COLUMN, message)));
                         width + lost.len() - 1
                     });
-                    fields.push(Field { name: name.clone(), ty, column });
+                    let is_ascii = found.is_some_and(|column| columns[column].is_ascii);
+                    fields.push(Field { name: name.clone(), ty, column, is_ascii });
                 }
                 (plan, _) = crate::algebra::extend(plan, lost);
                 // PostgreSQL cannot replace a materialized view, and so has no other answer for one.
@@ -401,7 +403,8 @@ impl<'a> Binder<'a> {
         };
         // A column that has been dropped since still holds its place, in an alias list too.
         let fields = known.columns.iter().enumerate().filter_map(|(column, name)| {
-            Some(Field { name: name.clone()?, ty: table.columns[column].ty.clone(), column })
+            let weir_plan::Column { ty, is_ascii, .. } = &table.columns[column];
+            Some(Field { name: name.clone()?, ty: ty.clone(), column, is_ascii: *is_ascii })
         });
         let present = table.visible_columns().map(|(_, column)| &column.name);
         let is_outdated = !known.columns.iter().flatten().eq(present);

@@ -1,8 +1,8 @@
 //! Expressions. This file walks the syntax; [`Resolver`] chooses the overloads and the casts.
 
 use pg_query::protobuf::{
-    AConst, BoolExpr, BoolExprType, BoolTestType, BooleanTest, CaseExpr, CollateClause, ColumnRef,
-    MinMaxOp, NullTest, NullTestType, TypeCast, a_const,
+    AConst, BoolExpr, BoolExprType, BoolTestType, BooleanTest, CaseExpr, ColumnRef, MinMaxOp,
+    NullTest, NullTestType, TypeCast, a_const,
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, Typed};
@@ -21,12 +21,7 @@ const MAX_SUBSCRIPTS: usize = 16;
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
-        // A `COLLATE "C"` holds for each call above it, for as long as the results are strings.
-        let is_beside_ascii = std::mem::take(&mut self.resolver.is_ascii);
-        let value = self.bare_expr(node).map_err(|error| self.blame(node, error))?;
-        let passes_on = value.1.is_string() && !matches!(node.node, Some(NodeEnum::SubLink(_)));
-        self.resolver.is_ascii = is_beside_ascii || self.resolver.is_ascii && passes_on;
-        Ok(value)
+        self.operand(|binder| binder.bare_expr(node).map_err(|error| binder.blame(node, error)))
     }
 
     /// Reports `error` at `node`, unless it has a place already.
@@ -211,26 +206,13 @@ impl Binder<'_> {
         })
     }
 
-    fn collate(&mut self, collate: &CollateClause) -> Result<Typed> {
-        let name = ast::builtin_name(&collate.collname)?;
-        if !matches!(name, "C" | "POSIX" | "default" | "ucs_basic" | "C.utf8" | "C.UTF-8") {
-            return Err(Error::unsupported(format!("collation \"{name}\""))
-                .with_hint("Strings compare by their bytes, as under collation \"C\"."));
-        }
-        let (expr, ty) = self.settled(ast::required(&collate.arg)?)?;
-        if !ty.element().unwrap_or(&ty).is_string() {
-            bail!(DATATYPE_MISMATCH, "collations are not supported by type {ty}");
-        }
-        self.resolver.is_ascii = matches!(name, "C" | "POSIX" | "ucs_basic");
-        Ok((expr, ty))
-    }
-
     fn case(&mut self, case: &CaseExpr) -> Result<Typed> {
-        let subject = case.arg.as_deref().map(|arg| self.settled(arg)).transpose()?;
+        let subject = case.arg.as_deref().map(|arg| self.apart(|it| it.settled(arg)));
+        let subject = subject.transpose()?.map(|(subject, _)| subject);
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for branch in &case.args {
             let branch = cast!(branch, CaseWhen);
-            let mut test = self.expr(ast::required(&branch.expr)?)?;
+            let (mut test, _) = self.column_value(ast::required(&branch.expr)?)?;
             if let Some(subject) = &subject {
                 let subject = self.repeat(subject)?;
                 test = self.resolver.operator("=", vec![subject, test])?;
@@ -261,7 +243,11 @@ impl Binder<'_> {
         for run in steps.chunk_by(|a, b| is_subscript(a) && is_subscript(b)) {
             value = match ast::constant_text(&run[0]) {
                 _ if is_subscript(&run[0]) => self.subscripted(value, run)?,
-                Some(name) => record::field(value, &name)?,
+                Some(name) => {
+                    let field = record::field(value, &name)?;
+                    self.check_field_collation(&field.1)?;
+                    field
+                }
                 None => return Err(Error::unsupported("row expansion via \"*\" in this place")),
             };
         }

@@ -107,7 +107,7 @@ impl Binder<'_> {
         let [by] = &window.order_clause[..] else {
             bail!(WINDOWING_ERROR, "{CONSTRUCT} requires exactly one ORDER BY column");
         };
-        let key = self.expr(ast::required(&cast!(by, SortBy).node)?)?;
+        let (key, _) = self.column_value(ast::required(&cast!(by, SortBy).node)?)?;
         refuse(key.0.is_volatile(), "a RANGE of a volatile function")?;
         let (key_type, offset_type) = match key.1.base() {
             Type::Int2 | Type::Int4 | Type::Int8 => (Type::Numeric(None), Type::Int8),

@@ -34,8 +34,9 @@ impl Source {
         name: &str,
         alias: Option<&pg_query::protobuf::Alias>,
     ) -> Result<Source> {
+        let are_ascii = Vec::from_iter(rows.columns.iter().map(|column| column.is_ascii));
         let columns = rows.columns.into_iter().map(|column| (column.name, column.ty));
-        let scope = Scope::of(Relation::new(name, columns).aliased(alias)?);
+        let scope = Scope::of(Relation::new(name, columns).collated(are_ascii).aliased(alias)?);
         Ok(Source { plan: rows.plan, scope, order: rows.order })
     }
 }
@@ -175,14 +176,19 @@ impl<'a> Binder<'a> {
             let rows = self.query(&super::system::options_query(node)?)?;
             return Source::of_rows(rows, name, item.alias.as_ref());
         }
+        let mut are_ascii = Vec::new();
         let (kind, args, types, fields) = match self.json_record(node, &item.coldeflist)? {
             Some((objects, fields)) => {
                 (Some(TableFunctionKind::Unnest), vec![objects], vec![Type::Json], Some(fields))
             }
             None => {
-                let (kind, args, types) = self.row_function(node, name)?;
+                let (kind, args, types) = self.row_function(node, name, &mut are_ascii)?;
                 let fields = super::record::fields(&(Expr::Column(0), types[0].clone()))
                     .filter(|_| types.len() == 1);
+                refuse(
+                    fields.is_some() && are_ascii[0],
+                    "a function's records in which some field has collation \"C\"",
+                )?;
                 (kind, args, types, fields)
             }
         };
@@ -221,29 +227,35 @@ impl<'a> Binder<'a> {
         let scalar = types.len() == 1 && !ordinality;
         let columns = types.into_iter().map(|ty| (heading.to_owned(), ty));
         let columns = columns.chain(ordinality.then(|| ("ordinality".to_owned(), Type::Int8)));
-        let relation = Relation { scalar, ..Relation::new(name, columns) };
+        let relation = Relation { scalar, ..Relation::new(name, columns).collated(are_ascii) };
         Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order })
     }
 
     /// The function that `node` calls, its arguments, and the types of its columns. An ordinary
-    /// expression is no function, and its own only argument.
+    /// expression is no function, and its own only argument. Says in `are_ascii` which columns have collation `C`.
     fn row_function(
         &mut self,
         node: &Node,
         name: &str,
+        are_ascii: &mut Vec<bool>,
     ) -> Result<(Option<TableFunctionKind>, Vec<Expr>, Vec<Type>)> {
         if let NodeEnum::FuncCall(call) = ast::node(node)?
             && name == "unnest"
             && call.args.len() > 1
         {
+            let args = call.args.iter().map(|arg| self.column_value(arg));
+            let arrays: Vec<_>;
+            (arrays, *are_ascii) = args.collect::<Result<_>>()?;
             let (arrays, types): (_, Vec<Type>) =
-                self.exprs(&call.args)?.into_iter().map(Resolver::only_elements).unzip();
+                arrays.into_iter().map(Resolver::only_elements).unzip();
             let Some(types) = types.iter().map(|ty| ty.element().cloned()).collect() else {
                 bail!(UNDEFINED_FUNCTION, "every argument of unnest must be an array");
             };
             return Ok((Some(TableFunctionKind::Unnest), arrays, types));
         }
-        let (value, ty) = self.settled(node)?;
+        let (value, is_ascii) = self.column_value(node)?;
+        let (value, ty) = self.resolver.settle(value)?;
+        are_ascii.push(is_ascii);
         Ok(match self.as_set_function(&value) {
             Some((kind, args)) => (Some(kind), args, vec![ty]),
             None => (None, vec![value], vec![ty]),

@@ -74,7 +74,7 @@ impl Binder<'_> {
         } else {
             ast::names(&join.using_clause)?.into_iter().map(str::to_owned).collect()
         };
-        let mut shared: Vec<Shared> = Vec::new();
+        let (mut shared, mut are_ascii) = (Vec::<Shared>::new(), Vec::new());
         for name in names {
             if shared.iter().any(|earlier| earlier.name == name) {
                 bail!(
@@ -82,6 +82,8 @@ impl Binder<'_> {
                     "column name \"{name}\" appears more than once in USING clause"
                 );
             }
+            let mut fields = left.scope.fields.iter().chain(&right.scope.fields);
+            are_ascii.push(fields.any(|field| field.is_ascii && field.name == name));
             let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
             let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
             let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
@@ -121,8 +123,9 @@ impl Binder<'_> {
             _ => both.left.clone(),
         });
         let (plan, places) = extend(plan, values);
-        let field = |(Shared { name, ty, .. }, column)| Field { name, ty, column };
-        let fields: Vec<Field> = shared.into_iter().zip(places).map(field).collect();
+        let field =
+            |((Shared { name, ty, .. }, column), is_ascii)| Field { name, ty, column, is_ascii };
+        let fields: Vec<Field> = shared.into_iter().zip(places).zip(are_ascii).map(field).collect();
         scope.fields.splice(0..0, fields.clone());
         if let Some(alias) = &join.join_using_alias {
             let relations = vec![Relation { fields, ..Relation::default() }.aliased(Some(alias))?];

@@ -204,7 +204,12 @@ impl Binder<'_> {
         }
         for column in targets.iter_mut().flat_map(|target| &mut target.key) {
             exprs.push(Expr::Column(std::mem::replace(column, rows.columns.len())));
-            rows.columns.push(Output { name: String::new(), ty: Type::Unknown, open: None });
+            rows.columns.push(Output {
+                name: String::new(),
+                ty: Type::Unknown,
+                open: None,
+                is_ascii: false,
+            });
         }
         rows.order = rows.order.through(&mut exprs);
         rows.plan = rows.plan.project(exprs);

@@ -3,6 +3,7 @@
 
 mod call;
 mod chain;
+pub(crate) mod collation;
 pub(crate) mod computed;
 mod control;
 mod copy;
@@ -189,6 +190,8 @@ struct Binder<'a> {
     /// Whether it takes the row of a relation as one value.
     takes_whole_rows: std::cell::Cell<bool>,
     headings: Headings,
+    /// The strongest among the operands, so far, of the call that is being bound.
+    collation: std::cell::Cell<collation::Collation>,
     /// The relations that it takes rows or values from.
     uses: BTreeSet<ObjectId>,
     /// Those that it only names, as a `regclass` does.
@@ -233,6 +236,7 @@ impl<'a> Binder<'a> {
             repeats_targets: false,
             takes_whole_rows: false.into(),
             headings: Headings::default(),
+            collation: Default::default(),
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),
             vocabulary: None,

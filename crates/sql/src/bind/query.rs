@@ -1,5 +1,7 @@
 //! Whole queries: set operations, `VALUES`, and the `ORDER BY` and `LIMIT` that end them.
 
+use std::cmp::Ordering;
+
 use pg_query::Node;
 use pg_query::protobuf::{LimitOption, SelectStmt, SetOperation};
 use weir_expr::{CastContext, Expr, Resolver, SortKey, Typed};
@@ -31,14 +33,27 @@ pub(super) struct Output {
     pub ty: Type,
     /// The literal or parameter in this column, if its type is left to whatever uses the rows.
     pub open: Option<Expr>,
+    /// Whether it has collation `C`.
+    pub is_ascii: bool,
 }
 
 impl Rows {
     /// Rows in no particular order.
     pub fn new<'a>(plan: Plan, columns: impl IntoIterator<Item = (&'a str, Type)>) -> Rows {
-        let output = |(name, ty): (&str, _)| Output { name: name.to_owned(), ty, open: None };
+        let output = |(name, ty): (&str, _)| Output {
+            name: name.to_owned(),
+            ty,
+            open: None,
+            is_ascii: false,
+        };
         let columns: Vec<Output> = columns.into_iter().map(output).collect();
         Rows { plan, order: Order::arbitrary(0..columns.len()), columns }
+    }
+
+    /// Gives collation `C` to the columns for which `are_ascii` says so.
+    pub fn collated(mut self, are_ascii: impl IntoIterator<Item = bool>) -> Rows {
+        self.columns.iter_mut().zip(are_ascii).for_each(|(column, is)| column.is_ascii = is);
+        self
     }
 
     /// Whether no visible column can differ from one row to the next.
@@ -73,7 +88,7 @@ impl Binder<'_> {
 
     pub(super) fn query_with(&mut self, select: &SelectStmt, ties: Ties) -> Result<Rows> {
         let bind = |binder: &mut Self| binder.reading(|binder| binder.query_body(select, ties));
-        let (rows, read) = self.for_outer_rows(bind, |(rows, _)| &rows.plan)?;
+        let ((rows, read), _) = self.apart(|it| it.for_outer_rows(bind, |(rows, _)| &rows.plan))?;
         self.steps_read.extend(read);
         Ok(rows)
     }
@@ -164,7 +179,11 @@ impl Binder<'_> {
         let mut exprs = columns(0..outputs.len());
         let order = Order::new(order, Origin::Clause).through(&mut exprs).all();
         let (plan, columns) = (plan.project(exprs), outputs);
-        let columns = columns.into_iter().map(|Output { name, ty, .. }| OutputColumn { name, ty });
+        let columns = columns.into_iter().map(|Output { name, ty, is_ascii, .. }| OutputColumn {
+            name,
+            ty,
+            is_ascii,
+        });
         Ok(Query { plan: self.optimize(plan)?, order, columns: columns.collect() })
     }
 
@@ -201,7 +220,16 @@ impl Binder<'_> {
             }
             types.push(ty);
         }
+        let sides = left.columns.iter().zip(&right.columns);
+        let are_ascii = Vec::from_iter(sides.map(|(a, b)| a.is_ascii || b.is_ascii));
         if let Some(recursion) = recursion {
+            if let Some(at) = (0..width).find(|&at| are_ascii[at] != left.columns[at].is_ascii) {
+                bail!(
+                    COLLATION_MISMATCH,
+                    "recursive query column {} has collation \"default\" in non-recursive term but collation \"C\" overall",
+                    at + 1
+                );
+            }
             return recursion.finish(select, left, right.plan.project(of_right), &types);
         }
         let outputs = left.columns.iter().map(|column| &*column.name).zip(types);
@@ -217,7 +245,7 @@ impl Binder<'_> {
             self.find_spare_keys(&right.plan, &mut right.order)?;
             branches.push(right.plan, of_right, right.order);
             let (plan, order) = branches.finish();
-            return Ok(Rows { order, ..Rows::new(plan, outputs) });
+            return Ok(Rows { order, ..Rows::new(plan, outputs).collated(are_ascii) });
         }
         let is_as_it_is = is_as_it_is && left.plan.width() == width;
         let a = if is_as_it_is { left.plan } else { left.plan.project(of_left) };
@@ -233,18 +261,28 @@ impl Binder<'_> {
             Some(kind) if select.all => {
                 let (a, b) = (number_copies(a), number_copies(b));
                 let plan = shielded(a.join(kind, b, same_prefix(width + 1), None));
-                return Ok(Rows { order: Order::arbitrary(0..=width), ..Rows::new(plan, outputs) });
+                return Ok(Rows {
+                    order: Order::arbitrary(0..=width),
+                    ..Rows::new(plan, outputs).collated(are_ascii)
+                });
             }
             Some(kind) => shielded(distinct(a).join(kind, b, same_prefix(width), None)),
         };
-        Ok(Rows::new(plan, outputs))
+        Ok(Rows::new(plan, outputs).collated(are_ascii))
     }
 
     fn values(&mut self, lists: &[Node]) -> Result<Rows> {
-        let mut rows = Vec::new();
+        let (mut rows, mut are_ascii) = (Vec::<Vec<Typed>>::new(), Vec::new());
         for list in lists {
             let items = &cast!(list, List).items;
-            rows.push(self.within(Scope::default(), |binder| binder.exprs(items))?);
+            are_ascii.resize(items.len(), false);
+            let bind = |binder: &mut Self| {
+                let value = |(item, any): (_, &mut bool)| {
+                    binder.column_value(item).inspect(|(_, is)| *any |= is).map(|(value, _)| value)
+                };
+                items.iter().zip(&mut are_ascii).map(value).collect()
+            };
+            rows.push(self.within(Scope::default(), bind)?);
         }
         let width = rows[0].len();
         if rows.iter().any(|row| row.len() != width) {
@@ -261,7 +299,10 @@ impl Binder<'_> {
         let names: Vec<String> = (1..=width).map(|number| format!("column{number}")).collect();
         let order = if lists.len() > 1 { Order::position(width) } else { Order::default() };
         let plan = self.constant(converted, width + 1)?;
-        Ok(Rows { order, ..Rows::new(plan, names.iter().map(|name| &**name).zip(types)) })
+        Ok(Rows {
+            order,
+            ..Rows::new(plan, names.iter().map(|name| &**name).zip(types)).collated(are_ascii)
+        })
     }
 
     /// Rows that are written out, in that order, though they may hold subqueries.
@@ -288,7 +329,8 @@ impl Binder<'_> {
         }
         let names = rows.columns.iter().map(|column| column.name.clone());
         let types = rows.columns.iter().map(|column| column.ty.clone());
-        let scope = Scope::of(Relation::new("", names.clone().zip(types)));
+        let are_ascii = rows.columns.iter().map(|column| column.is_ascii);
+        let scope = Scope::of(Relation::new("", names.clone().zip(types)).collated(are_ascii));
         let mut targets = Targets::new(names.zip(rows.values()).collect());
         let order = self.within(scope, |binder| binder.order_by(clause, &mut targets))?;
         let mut exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
@@ -324,7 +366,7 @@ impl Binder<'_> {
             plan = if top.offset.is_some() { plan.top_k(top) } else { plan };
             top = Top { order, limit, with_ties: true, ..Top::default() };
         }
-        Ok(Rows { plan: plan.top_k(top), ..rows })
+        Ok(Rows { plan: cut_before_locks(plan, &top).top_k(top), ..rows })
     }
 
     /// Whether `plan` may be answered from a materialized view's indexes, which give no more of an order than was
@@ -395,5 +437,28 @@ fn with_duplicates(plan: Plan) -> Plan {
             *input
         }
         plan => plan,
+    }
+}
+
+/// `plan`, with the locks of its select list taken only for the rows that `top` comes to, as in PostgreSQL.
+fn cut_before_locks(plan: Plan, top: &Top) -> Plan {
+    let locks = |expr: &Expr| expr.has_effect() && !expr.draws();
+    match (plan, &top.limit) {
+        (Plan::Project { input, exprs }, Some(limit))
+            if exprs.iter().any(locks)
+                && top.order.iter().all(|key| !exprs[key.column].is_volatile()) =>
+        {
+            let keys = top.order.iter().map(|key| exprs[key.column].clone());
+            let (input, places) = crate::algebra::extend(*input, keys);
+            let order =
+                top.order.iter().zip(places).map(|(key, column)| SortKey { column, ..*key });
+            let skipped = top.offset.iter().cloned();
+            let skipped = skipped.map(|it| it.extreme(Ordering::Greater, Expr::literal(0_i64)));
+            let limit = Some(skipped.fold(limit.clone(), Expr::plus));
+            input
+                .top_k(Top { order: order.collect(), limit, offset: None, ..top.clone() })
+                .project(exprs)
+        }
+        (plan, _) => plan,
     }
 }

@@ -151,7 +151,9 @@ impl Binder<'_> {
             let settled = |ty: &Type| if *ty == Type::Unknown { Type::Text } else { ty.clone() };
             let columns = first.columns.iter().map(|column| (&*column.name, settled(&column.ty)));
             let plan = Plan::WorkingTable { id: reference.id, width: columns.len() };
-            name_columns(reference.rows.insert(Rows::new(plan, columns)), &reference.query)?;
+            let rows =
+                Rows::new(plan, columns).collated(first.columns.iter().map(|it| it.is_ascii));
+            name_columns(reference.rows.insert(rows), &reference.query)?;
         }
         let second = self.query(ast::required(&select.rarg)?)?;
         let reference = self.self_references().find(is_own).and_then(|reference| {

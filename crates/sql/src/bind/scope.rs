@@ -12,6 +12,8 @@ use weir_plan::Table;
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
+use super::collation::Collation;
+use super::select::Target;
 use crate::ast::{self, bail};
 use crate::limits::{COMPARED_NAMES_PER_NODE, ROW_FIELD_NODES, STAR_FIELD_NODES};
 use crate::symbol::Level;
@@ -22,6 +24,8 @@ pub(super) struct Field {
     pub name: String,
     pub ty: Type,
     pub column: usize,
+    /// Whether it has collation `C`.
+    pub is_ascii: bool,
 }
 
 /// A table or the like, under the name that the query gave it.
@@ -50,9 +54,15 @@ pub(super) struct Relation {
 impl Relation {
     /// A relation whose columns are numbered from zero.
     pub fn new(name: &str, columns: impl IntoIterator<Item = (String, Type)>) -> Relation {
-        let field = |(column, (name, ty))| Field { name, ty, column };
+        let field = |(column, (name, ty))| Field { name, ty, column, is_ascii: false };
         let fields = columns.into_iter().enumerate().map(field).collect();
         Relation { name: name.to_owned(), fields, ..Relation::default() }
+    }
+
+    /// Gives collation `C` to the first fields, where `are_ascii` says so.
+    pub fn collated(mut self, are_ascii: impl IntoIterator<Item = bool>) -> Relation {
+        self.fields.iter_mut().zip(are_ascii).for_each(|(field, is)| field.is_ascii = is);
+        self
     }
 
     pub fn of_table(table: &Table) -> Relation {
@@ -60,6 +70,7 @@ impl Relation {
             name: definition.name.clone(),
             ty: definition.ty.clone(),
             column,
+            is_ascii: definition.is_ascii,
         });
         let name = table.name.clone();
         Relation { name, fields: fields.collect(), ..Relation::default() }
@@ -233,7 +244,7 @@ impl Binder<'_> {
             Some(place) => !self.reference(level, &relation.fields[place]).0.is_null(),
             // A row id is no field.
             None if let Some(&column) = relation.key.first() => {
-                let row_id = Field { name: String::new(), ty: Type::Uuid, column };
+                let row_id = Field { name: String::new(), ty: Type::Uuid, column, is_ascii: false };
                 !self.reference(level, &row_id).0.is_null()
             }
             None => {
@@ -252,6 +263,11 @@ impl Binder<'_> {
 
     /// The columns of `*` or `qualifier.*`.
     pub(super) fn star(&self, qualifier: &[&str]) -> Result<Vec<(String, Typed)>> {
+        Ok(self.star_targets(qualifier)?.into_iter().map(|it| (it.name, it.value)).collect())
+    }
+
+    /// Likewise, with their collations.
+    pub(super) fn star_targets(&self, qualifier: &[&str]) -> Result<Vec<Target>> {
         let (level, fields) = if qualifier.is_empty() {
             if self.scope().relations.is_empty() {
                 bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
@@ -262,7 +278,12 @@ impl Binder<'_> {
             (level, &relation.fields)
         };
         self.budget.charge(fields.len() * STAR_FIELD_NODES)?;
-        Ok(fields.iter().map(|field| (field.name.clone(), self.reference(level, field))).collect())
+        let target = |field: &Field| Target {
+            name: field.name.clone(),
+            value: self.reference(level, field),
+            is_ascii: field.is_ascii,
+        };
+        Ok(fields.iter().map(target).collect())
     }
 
     pub(super) fn qualifier(&self, parts: &[&str]) -> Result<(Level, &Relation)> {
@@ -293,6 +314,7 @@ impl Binder<'_> {
     }
 
     fn reference(&self, level: Level, field: &Field) -> Typed {
+        self.collation.set(self.collation.get().max(Collation::implicit(field.is_ascii)));
         let own = level == self.level();
         let expr = if own { Expr::Column(field.column) } else { level.value(field.column) };
         (expr, field.ty.clone())

@@ -22,6 +22,14 @@ use crate::symbol::Symbol;
 /// PostgreSQL's limit.
 const MAX_TARGETS: usize = 1664;
 
+/// A column that a `SELECT` or a `RETURNING` lists.
+pub(super) struct Target {
+    pub name: String,
+    pub value: Typed,
+    /// Whether it has collation `C`.
+    pub is_ascii: bool,
+}
+
 /// What a `SELECT` computes: its visible columns, then whatever else it sorts or groups by.
 pub(super) struct Targets {
     pub names: Vec<String>,
@@ -98,7 +106,8 @@ impl Binder<'_> {
         locked: &mut [LockTarget],
     ) -> Result<Rows> {
         let (targets, read) = self.reading(|binder| binder.target_list(&select.target_list))?;
-        let mut targets = Targets::new(targets);
+        let are_ascii = Vec::from_iter(targets.iter().map(|target| target.is_ascii));
+        let mut targets = Targets::new(targets.into_iter().map(|it| (it.name, it.value)).collect());
         self.where_clause(&mut stage, select.where_clause.as_deref())?;
         self.steps_read.extend(read);
         let having = select.having_clause.as_deref();
@@ -120,12 +129,14 @@ impl Binder<'_> {
             locks && merges_rows,
             "FOR UPDATE or FOR SHARE with groups, DISTINCT or windows",
         )?;
-        let output = |(name, (expr, ty)): (String, &Typed)| Output {
+        let output = |((name, (expr, ty)), is_ascii): ((String, &Typed), bool)| Output {
             name,
+            is_ascii,
             ty: ty.clone(),
             open: (*ty == Type::Unknown).then(|| expr.clone()),
         };
-        let columns = targets.names.into_iter().zip(&targets.values).map(output).collect();
+        let columns =
+            targets.names.into_iter().zip(&targets.values).zip(are_ascii).map(output).collect();
         let mut exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
         for column in locked.iter_mut().flat_map(|target| &mut target.key) {
             let place = exprs.len();
@@ -161,7 +172,7 @@ impl Binder<'_> {
     }
 
     /// The columns that a `SELECT` or a `RETURNING` lists.
-    pub(super) fn target_list(&mut self, list: &[Node]) -> Result<Vec<(String, Typed)>> {
+    pub(super) fn target_list(&mut self, list: &[Node]) -> Result<Vec<Target>> {
         let mut targets = Vec::new();
         for target in list {
             let target = cast!(target, ResTarget);
@@ -170,19 +181,29 @@ impl Binder<'_> {
                 && let Some(qualifier) = star_qualifier(reference)
             {
                 let qualifier = ast::names(qualifier)?;
-                targets.extend(self.star(&qualifier)?);
+                targets.extend(self.star_targets(&qualifier)?);
                 self.note_star(reference.location, &qualifier)?;
-            } else if let Some(fields) = self.expanded_record(node)? {
-                targets.extend(fields);
+            } else if let Some(fields) = self.expanded_fields(node)? {
+                let target = |(name, value)| Target { name, value, is_ascii: false };
+                targets.extend(fields.into_iter().map(target));
             } else {
-                let value = self.expr(node)?;
+                let (value, is_ascii) = self.column_value(node)?;
                 let name =
                     if target.name.is_empty() { self.headings.of(node) } else { &target.name };
-                targets.push((name.to_owned(), value));
+                targets.push(Target { name: name.to_owned(), value, is_ascii });
             }
             check_count(targets.len())?;
         }
         Ok(targets)
+    }
+
+    fn expanded_fields(&mut self, node: &Node) -> Result<Option<Vec<(String, Typed)>>> {
+        let expand = |binder: &mut Self| {
+            let fields = binder.expanded_record(node)?;
+            let mut types = fields.iter().flatten().map(|(_, (_, ty))| ty);
+            types.try_for_each(|ty| binder.check_field_collation(ty)).map(|()| fields)
+        };
+        self.apart(expand).map(|(fields, _)| fields)
     }
 
     /// Computes the targets, and drops duplicates. `sorted` is the `ORDER BY`, over the targets.
@@ -232,10 +253,10 @@ impl Binder<'_> {
         let Expr::Array(mut exprs) = self.realize(&mut stage, all)? else {
             unreachable!("realizing keeps an expression's shape")
         };
-        if exprs.iter().any(Expr::draws)
+        if exprs.iter().any(Expr::has_effect)
             && !sorted.iter().any(|key| exprs[key.column].is_volatile())
         {
-            // PostgreSQL draws from a sequence after it has sorted.
+            // PostgreSQL draws from a sequence, or takes a lock, after it has sorted.
             let columns = stage.columns(sorted.iter().map(|k| exprs[k.column].clone()).collect());
             let keys = sorted.iter().zip(columns).map(|(key, column)| SortKey { column, ..*key });
             let order = stage.order.clone().sorted_by(&Vec::from_iter(keys));

@@ -74,7 +74,7 @@ impl Binder<'_> {
         let arguments = SelectStmt { target_list, ..select.clone() };
         let name = if target.name.is_empty() { name } else { &target.name }.to_owned();
         let (arguments, mut columns) = self.part(&arguments, text)?;
-        columns.splice(columns.len() - call.args.len().., [OutputColumn { name, ty }]);
+        columns.splice(columns.len() - call.args.len().., [OutputColumn::new(name, ty)]);
         Ok(Some(Statement::Perform { effect, arguments, columns }))
     }
 }

@@ -63,7 +63,12 @@ impl Binder<'_> {
             let mut exprs = vec![Expr::TRUE];
             rows.order = rows.order.through(&mut exprs);
             rows.plan = rows.plan.project(exprs);
-            rows.columns.push(Output { name: String::new(), ty: Type::Bool, open: None });
+            rows.columns.push(Output {
+                name: String::new(),
+                ty: Type::Bool,
+                open: None,
+                is_ascii: false,
+            });
         }
         let query = self.finish(rows)?;
         let step = Statement::Query { query, shared: Vec::new(), locking: false };

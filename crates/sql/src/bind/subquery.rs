@@ -11,6 +11,7 @@ use weir_plan::{JoinKind, Plan, Top};
 use weir_types::{Error, Result, SqlState, Type, Value};
 
 use super::Binder;
+use super::collation::Collation;
 use super::deferred::{Kind, Stage};
 use super::query::{Output, Rows};
 use crate::algebra::{columns, filter, truncate};
@@ -86,6 +87,7 @@ impl Binder<'_> {
     fn sublink_rows(&mut self, select: &Node) -> Result<Rows> {
         let (rows, fixed_from) = self.once(|binder| binder.subselect(select))?;
         self.sharing.fix_from(fixed_from);
+        self.meet(Collation::implicit(rows.columns.first().is_some_and(|it| it.is_ascii)));
         Ok(rows)
     }
 

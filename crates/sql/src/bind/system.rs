@@ -27,6 +27,7 @@ impl Binder<'_> {
         let relation = Relation {
             schema: self.viewpoint.name_of(table.schema).to_owned(),
             system_fields: vec![Field {
+                is_ascii: false,
                 name: "tableoid".to_owned(),
                 ty: Type::Oid,
                 column: width,

@@ -132,11 +132,11 @@ impl Binder<'_> {
         let Some(clause) = clause else { return Ok(None) };
         refuse(!clause.options.is_empty(), "RETURNING WITH")?;
         let mut returning = Returning { exprs: Vec::new(), columns: Vec::new() };
-        for (name, value) in self.target_list(&clause.exprs)? {
+        for super::select::Target { name, value, is_ascii } in self.target_list(&clause.exprs)? {
             let (expr, ty) = self.resolver.settle(value)?;
             self.require_simple(&expr, "RETURNING")?;
             returning.exprs.push(expr);
-            returning.columns.push(OutputColumn { name, ty });
+            returning.columns.push(OutputColumn { name, ty, is_ascii });
         }
         Ok(Some(returning))
     }

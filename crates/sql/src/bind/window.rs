@@ -236,7 +236,7 @@ impl Binder<'_> {
         let mut partition = Vec::new();
         for node in &window.partition_clause {
             partition.push(args.len());
-            let value = self.expr(node)?;
+            let (value, _) = self.column_value(node)?;
             args.push(self.sortable(value)?);
         }
         for arg in &args {

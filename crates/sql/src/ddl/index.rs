@@ -13,7 +13,6 @@ use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
 use super::editor::{Editor, index_name_parts, wrong_kind};
 use super::storage;
-use super::table::check_collation_of;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text, computed};
 
@@ -256,7 +255,7 @@ pub(super) fn clauses<'a>(
         fuel::check_stop()?;
         let element: &IndexElem = cast!(element, IndexElem);
         if !element.collation.is_empty() {
-            check_collation_of(&element.collation, ty)?;
+            crate::bind::collation::is_ascii(&element.collation, ty)?;
         }
         let descending = element.ordering() == SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {

@@ -83,6 +83,7 @@ impl Editor {
                     .as_ref()
                     .filter(|_| includes(GENERATED))
                     .map(|it| likeness.generated(it)),
+                is_ascii: old.is_ascii,
                 ..Column::new(&old.name, old.ty.clone())
             };
             match self.identity_sequence(&model, number) {
@@ -174,9 +175,10 @@ impl Editor {
         if names.len() > outputs.len() {
             bail!(SYNTAX_ERROR, "too many column names were specified");
         }
-        outputs.iter().enumerate().try_for_each(|(number, OutputColumn { name, ty })| {
+        outputs.iter().enumerate().try_for_each(|(number, OutputColumn { name, ty, is_ascii })| {
             let name = names.get(number).copied().unwrap_or(name);
-            self.push_column(id, Column::new(name, check_column_type(ty.clone())?))
+            let column = Column::new(name, check_column_type(ty.clone())?);
+            self.push_column(id, Column { is_ascii: *is_ascii, ..column })
         })
     }
 

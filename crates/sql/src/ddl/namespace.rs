@@ -106,7 +106,8 @@ impl Editor {
                 ("template", template) if TEMPLATES.contains(&template) => {}
                 // These say what is true of every database.
                 ("encoding", "utf8" | "unicode" | "6")
-                | ("locale" | "lc_collate" | "lc_ctype", "c" | "posix" | "c.utf8")
+                | ("lc_collate", "c" | "posix" | "c.utf8")
+                | ("locale" | "lc_ctype", "c.utf8")
                 | ("locale_provider", "libc")
                 | ("strategy", "wal_log" | "file_copy")
                 | ("tablespace", "pg_default")

@@ -10,7 +10,7 @@ use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 use super::constraint::{Declared, without_repeated_keys};
 use super::editor::Editor;
 use super::storage;
-use crate::ast::{self, bail, cast, refuse};
+use crate::ast::{self, cast, refuse};
 use crate::bind::{self, Text};
 use crate::viewpoint::Viewpoint;
 
@@ -90,8 +90,8 @@ impl Editor {
         let type_name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let serial = serial_type(type_name)?;
         let ty = serial.clone().map_or_else(|| column_type(type_name, &self.viewpoint()), Ok)?;
-        check_collation(definition, &ty)?;
-        let mut column = Column::new(&definition.colname, ty);
+        let is_ascii = is_ascii(definition, &ty)?;
+        let mut column = Column { is_ascii, ..Column::new(&definition.colname, ty) };
         column.precision = bind::time_precision(type_name);
         if serial.is_some() {
             self.generate((id, number), &mut column, &[])?;
@@ -160,19 +160,10 @@ pub(super) fn check_width(table: &Table) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_collation(definition: &ColumnDef, ty: &Type) -> Result<()> {
-    let Some(clause) = &definition.coll_clause else { return Ok(()) };
-    check_collation_of(&clause.collname, ty)
-}
-
-/// Fails unless the collation with this `name` orders values of `ty` as they are ordered anyway.
-pub(super) fn check_collation_of(name: &[Node], ty: &Type) -> Result<()> {
-    let name = ast::builtin_name(name)?;
-    refuse(!matches!(name, "C" | "POSIX" | "default"), "a collation other than \"C\"")?;
-    match ty.element().unwrap_or(ty) {
-        Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name => Ok(()),
-        _ => bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", ty.base()),
-    }
+/// Whether a column of `ty` that is defined so has collation `C`.
+pub(super) fn is_ascii(definition: &ColumnDef, ty: &Type) -> Result<bool> {
+    let Some(clause) = &definition.coll_clause else { return Ok(false) };
+    bind::collation::is_ascii(&clause.collname, ty)
 }
 
 pub(super) fn duplicate_column(name: &str) -> Error {

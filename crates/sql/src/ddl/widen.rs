@@ -15,7 +15,7 @@ use super::constraint::check_comparable;
 use super::dependents::views_on_column;
 use super::editor::Editor;
 use super::index::check_key_types;
-use super::table::{check_collation, column_type};
+use super::table::{column_type, is_ascii};
 use crate::ast::{self, refuse};
 use crate::bind::{self, Text, computed};
 
@@ -33,7 +33,7 @@ impl Editor {
         let old = &table.columns[number];
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let (ty, precision) = (column_type(name, &self.viewpoint())?, bind::time_precision(name));
-        check_collation(definition, &ty)?;
+        let is_ascii = is_ascii(definition, &ty)?;
         refuse(
             old.ty != original.columns[number].ty,
             "changing a column's type twice in one statement",
@@ -49,11 +49,17 @@ impl Editor {
             using = None;
         }
         let digits = |precision: Option<u8>| precision.unwrap_or(MAX_TIME_DIGITS);
-        if using.is_none() && widens(&old.ty, &ty) && digits(old.precision) <= digits(precision) {
+        // What was computed from the column, or checked, went by its old collation.
+        let is_as_exact = digits(old.precision) <= digits(precision) && is_ascii == old.is_ascii;
+        if using.is_none() && widens(&old.ty, &ty) && is_as_exact {
             self.widen(table, number, ty)?;
             self.edit_table(table.id, |table| table.columns[number].precision = precision);
         } else {
-            self.convert((original, number), Column { ty, precision, ..old.clone() }, using)?;
+            self.convert(
+                (original, number),
+                Column { ty, precision, is_ascii, ..old.clone() },
+                using,
+            )?;
         }
         self.retype_default_and_checks(table.id, number)?;
         self.retype_generated(table.id, number)?;
@@ -94,6 +100,7 @@ impl Editor {
         self.keep_type_of_default(&self.table(table.id), number)?;
         self.edit_table(table.id, |table| {
             (table.columns[number].ty, table.columns[number].precision) = (new.ty, new.precision);
+            table.columns[number].is_ascii = new.is_ascii;
         });
         self.rewrite_column((table.id, number), value);
         Ok(())

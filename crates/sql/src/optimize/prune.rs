@@ -56,7 +56,7 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
             Pruned { plan, kept: (0..width).collect() }
         }
         Plan::Constant { rows, .. } => {
-            let needed = &rows.iter().fold(needed.clone(), |all, row| with_draws(all, row));
+            let needed = &rows.iter().fold(needed.clone(), |all, row| with_effects(all, row));
             let rows = rows.into_iter().map(|row| pick(row, needed)).collect();
             let plan = Plan::Constant { rows, width: needed.len() };
             Pruned { plan, kept: needed.iter().copied().collect() }
@@ -67,7 +67,7 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
             Pruned { plan: input.plan.filter(predicate), ..input }
         }
         Plan::Project { input, exprs } => {
-            let needed = &with_draws(needed.clone(), &exprs);
+            let needed = &with_effects(needed.clone(), &exprs);
             let exprs = pick(exprs, needed);
             let input = at_least(*input, &exprs.iter().flat_map(Expr::columns).collect(), ties);
             let exprs = exprs.iter().map(|expr| expr.map_columns(|c| input.place(c))).collect();
@@ -81,7 +81,7 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
             let input_width = input.width();
             top.numbering = top.numbering.filter(|_| needed.contains(&input_width));
             // Which rows are kept makes no difference to how many.
-            if needed.is_empty() && !top.with_ties && !draws(&input) {
+            if needed.is_empty() && !top.with_ties && !has_effect(&input) {
                 top.order.clear();
             }
             let mut read: Columns = match ties {
@@ -158,9 +158,12 @@ fn aggregate(
     needed: &Columns,
     ties: Ties,
 ) -> Pruned {
+    let has_effects = |of: &Aggregate| of.exprs().any(Expr::has_effect);
+    let effective = (group.len()..).zip(&aggregates).filter(|(_, of)| has_effects(of));
+    let needed = needed | &effective.map(|(column, _)| column).collect();
     let wanted = needed.range(group.len()..).copied();
     let kept: Vec<usize> = (0..group.len()).chain(wanted.clone()).collect();
-    if kept.is_empty() && !draws(&input) {
+    if kept.is_empty() && !has_effect(&input) {
         return Pruned { plan: Plan::unit(), kept };
     }
     let aggregates = pick(aggregates, &wanted.map(|column| column - group.len()).collect());
@@ -180,14 +183,14 @@ fn aggregate(
     Pruned { plan: input.plan.aggregate(group, aggregates), kept }
 }
 
-/// A sequence moves on whether or not anything reads what was drawn.
-fn with_draws(mut needed: Columns, exprs: &[Expr]) -> Columns {
-    needed.extend((0..exprs.len()).filter(|&column| exprs[column].draws()));
+/// A sequence moves on, and a lock is taken, whether or not anything reads the result.
+fn with_effects(mut needed: Columns, exprs: &[Expr]) -> Columns {
+    needed.extend((0..exprs.len()).filter(|&column| exprs[column].has_effect()));
     needed
 }
 
-fn draws(plan: &Plan) -> bool {
-    plan.operators().flat_map(Plan::exprs).any(Expr::draws)
+fn has_effect(plan: &Plan) -> bool {
+    plan.operators().flat_map(Plan::exprs).any(Expr::has_effect)
 }
 
 fn pick<T>(items: Vec<T>, wanted: &Columns) -> Vec<T> {
@@ -213,13 +216,13 @@ fn project(plan: Plan, exprs: Vec<Expr>) -> Plan {
     }
 }
 
-/// Two projections as one, unless something would be computed twice, or a sequence used in another order.
+/// Two projections as one, unless something would be computed twice, or effects would come in another order.
 fn merge(above: &[Expr], below: &[Expr]) -> Option<Vec<Expr>> {
-    let uses_sequence = |expr: &Expr| expr.draws() || expr.reads_last_draw();
-    let before = Vec::from_iter((0..below.len()).filter(|&column| uses_sequence(&below[column])));
+    let is_in_turn = |expr: &Expr| expr.has_effect() || expr.reads_last_draw();
+    let before = Vec::from_iter((0..below.len()).filter(|&column| is_in_turn(&below[column])));
     let after = above.iter().filter_map(|expr| match expr.as_column() {
         Some(column) => before.contains(&column).then_some(Some(column)),
-        None => uses_sequence(expr).then_some(None),
+        None => is_in_turn(expr).then_some(None),
     });
     if !after.take(before.len()).eq(before.iter().copied().map(Some)) {
         return None;

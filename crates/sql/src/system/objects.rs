@@ -54,7 +54,13 @@ impl Key<'_> {
         let all = columns_of(self.on);
         let name =
             |column: &Column| if column.hidden { "expr".to_owned() } else { column.name.clone() };
-        self.all_columns().iter().map(|&c| Column::new(name(&all[c]), all[c].ty.clone())).collect()
+        self.all_columns()
+            .iter()
+            .map(|&c| Column {
+                is_ascii: all[c].is_ascii,
+                ..Column::new(name(&all[c]), all[c].ty.clone())
+            })
+            .collect()
     }
 
     /// The `attnum` of a column of its relation, or zero for an expression.
@@ -83,6 +89,7 @@ fn view_columns(view: &View) -> Vec<Column> {
         .iter()
         .map(|column| Column {
             comment: view.column_comments.get(&column.name).cloned(),
+            is_ascii: column.is_ascii,
             ..Column::new(&column.name, column.ty.clone())
         })
         .collect()

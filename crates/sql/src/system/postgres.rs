@@ -15,6 +15,7 @@ const BTREE: u32 = 403;
 const HASH: u32 = 405;
 const BRIN: u32 = 3580;
 const DEFAULT_COLLATION: u32 = 100;
+const C_COLLATION: u32 = 950;
 
 #[rustfmt::skip]
 pub(super) static TABLES: &[Declaration] = &[
@@ -55,7 +56,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(3456, "pg_collation", "oid:oid collname:name collnamespace:oid=11 collowner:oid=10
         collprovider:char=c collisdeterministic:bool=t collencoding:int4=-1 collcollate:text=C collctype:text=C
         colliculocale:text=NULL collversion:text=NULL",
-        Source::Catalog(|_| vec![row![DEFAULT_COLLATION, "default"], row![950, "C"], row![951, "POSIX"]])),
+        Source::Catalog(|_| vec![row![DEFAULT_COLLATION, "default"], row![C_COLLATION, "C"], row![951, "POSIX"]])),
     Declaration(1213, "pg_tablespace", "oid:oid=1663 spcname:name=pg_default spcowner:oid=10 spcacl:text[]=NULL
         spcoptions:text[]=NULL", ONE_ROW),
 
@@ -153,6 +154,10 @@ fn collation(ty: &Type) -> u32 {
     if ty.element().unwrap_or(ty).is_string() { DEFAULT_COLLATION } else { 0 }
 }
 
+fn collation_of(column: &weir_plan::Column) -> u32 {
+    if column.is_ascii && collation(&column.ty) != 0 { C_COLLATION } else { collation(&column.ty) }
+}
+
 fn attributes(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
     for relation in relations(at) {
@@ -181,7 +186,7 @@ fn attributes(at: &Viewpoint) -> Rows {
                 identity,
                 if column.generated.is_some() { "s" } else { "" },
                 column.dropped,
-                collation(ty),
+                collation_of(&column),
             ]
         }));
     }
@@ -206,7 +211,7 @@ fn indexes(at: &Viewpoint) -> Rows {
         let Kind::Index(key) = relation.kind else { return None };
         let (width, zeros) = (key.columns.len() as i64, vec![Value::Int(0); key.columns.len()]);
         let own = key.described().into_iter().take(key.columns.len());
-        let collations = own.map(|column| collation(&column.ty).into());
+        let collations = own.map(|column| collation_of(&column).into());
         let options = key.columns.iter().map(|&column| key.order(column)).map(|order| {
             Value::Int(i64::from(order.descending) | i64::from(order.nulls_first) << 1)
         });

@@ -28,11 +28,11 @@ pub(super) static TABLES: &[Declaration] = &[
         character_maximum_length:int4 numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4
         datetime_precision:int4 interval_type:varchar=NULL interval_precision:int4=NULL character_set_catalog:name=NULL
         character_set_schema:name=NULL collation_catalog:name=NULL character_set_name:name=NULL collation_schema:name=NULL
-        collation_name:name=NULL domain_catalog:name=NULL domain_schema:name=NULL domain_name:name=NULL udt_catalog:name=@
+        domain_catalog:name=NULL domain_schema:name=NULL domain_name:name=NULL udt_catalog:name=@
         udt_schema:name udt_name:name is_identity:varchar identity_generation:varchar
         identity_start:varchar identity_increment:varchar identity_maximum:varchar identity_minimum:varchar
         identity_cycle:varchar is_updatable:varchar=YES
-        is_generated:varchar generation_expression:varchar", Source::Catalog(columns)),
+        is_generated:varchar generation_expression:varchar collation_name:name", Source::Catalog(columns)),
     Declaration(13005, "table_constraints", "constraint_catalog:name=@ constraint_schema:name
         constraint_name:name table_catalog:name=@ table_schema:name table_name:name
         constraint_type:varchar is_deferrable:varchar initially_deferred:varchar enforced:varchar=YES",
@@ -143,6 +143,7 @@ fn columns(at: &Viewpoint) -> Rows {
             let expression = own.and_then(|own| definitions::generated(&column, own, at, false));
             let generated = if column.generated.is_some() { "ALWAYS" } else { "NEVER" };
             row.extend(row![yes_no(sequence.is_some_and(|it| it.cycle)), generated, expression]);
+            row.extend(row![column.is_ascii.then_some("C")]);
             row
         }));
     }

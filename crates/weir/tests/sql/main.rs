@@ -84,6 +84,7 @@ macro_rules! files {
 files!(
     aggregates,
     chains,
+    collations,
     sequence,
     constraints,
     copy,

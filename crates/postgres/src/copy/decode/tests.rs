@@ -23,9 +23,7 @@ fn format(encoding: CopyEncoding) -> CopyFormat {
 }
 
 fn columns() -> Vec<OutputColumn> {
-    [("id", Type::Int8), ("body", Type::Text)]
-        .map(|(name, ty)| OutputColumn { name: name.to_owned(), ty })
-        .into()
+    [("id", Type::Int8), ("body", Type::Text)].map(|(name, ty)| OutputColumn::new(name, ty)).into()
 }
 
 fn decode(format: &CopyFormat, data: &[u8], piece: usize) -> Result<Vec<Row>> {

@@ -30,6 +30,27 @@ fn a_sessions_lock_is_counted_and_outlives_its_transaction() {
 }
 
 #[test]
+fn a_call_is_made_even_if_nothing_reads_its_result() {
+    at_both_levels(
+        "a: SELECT count(*) FROM (SELECT pg_advisory_lock(11)) s                                => (1)
+         a: SELECT count(*) FROM pg_advisory_lock(12)                                           => (1)
+         a: WITH w AS (SELECT pg_try_advisory_lock(13), 5 AS n) SELECT n FROM w                 => (5)
+         a: SELECT 1 FROM (SELECT count(pg_try_advisory_lock(14)) FROM t WHERE id = 1) s        => (1)
+         a: SELECT count(*) FROM (VALUES (pg_try_advisory_lock(15)), (pg_try_advisory_lock(16))) s  => (2)
+         a: SELECT count(*) FROM (SELECT (SELECT pg_try_advisory_lock(17))) s                   => (1)
+         a: SELECT count(*) FROM (SELECT pg_try_advisory_lock(18) UNION ALL SELECT true) s      => (2)
+         a: SELECT count(*) FROM t, (SELECT pg_advisory_lock(19)) s                             => (3)
+         a: SELECT count(*) FROM (SELECT pg_advisory_lock(20 + id) FROM t) s                    => (3)
+         a: SELECT id FROM (SELECT id, pg_advisory_lock(30 + id) FROM t ORDER BY -id LIMIT 1) s => (3)
+         a: SELECT id, pg_try_advisory_lock(40 + id) FROM t ORDER BY -id LIMIT 1                => (3, t)
+         a: SELECT 1 FROM (SELECT count(pg_try_advisory_lock(44)) OVER ()) s                    => (1)
+         a: SELECT EXISTS (SELECT pg_advisory_lock(45) FROM t)                                  => (t)
+         a: SELECT count(*) FROM (SELECT pg_advisory_unlock(22)) s                              => (1)
+         b: SELECT string_agg(k::text, '-') FROM generate_series(11, 45) k WHERE NOT pg_try_advisory_lock(k)  => (11-12-13-14-15-16-17-18-19-21-23-33-43-44)",
+    );
+}
+
+#[test]
 fn a_transactions_lock_ends_with_it() {
     at_both_levels(
         "a: SELECT pg_advisory_xact_lock(1)
