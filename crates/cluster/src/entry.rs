@@ -40,7 +40,7 @@ impl Entry {
         const KEY_BYTES: usize = 64;
         let tables = self.changes.by_table(catalog, |_| true).map(|rows| {
             let bytes: usize = rows.numbers().map(|row| rows.bytes(row).len() + KEY_BYTES).sum();
-            bytes as u64 * catalog.indexes_of(rows.table.id).len() as u64
+            bytes as u64 * catalog.indexes_fed_by(rows.table.id).count() as u64
         });
         tables.sum()
     }

@@ -63,6 +63,7 @@ fn index(id: IndexId, table: TableId, columns: &[usize], unique: bool) -> Edit {
         implicit: false,
         partial: None,
         constraint: false,
+        held: None,
         heir_of: None,
         clauses: Default::default(),
         reordered: vec![],

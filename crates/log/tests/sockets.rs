@@ -74,6 +74,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         ready: true,
         implicit: false,
         partial: None,
+        held: None,
         heir_of: None,
         clauses: Default::default(),
         reordered: vec![],

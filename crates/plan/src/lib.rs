@@ -9,6 +9,7 @@ mod catalog;
 mod changes;
 mod collector;
 mod column;
+mod computed;
 mod constraint;
 mod display;
 mod enums;

@@ -222,6 +222,10 @@ pub struct Index {
     pub implicit: bool,
     /// Its `WHERE`, if it has one. It holds every row all the same, and is not `unique`.
     pub partial: Option<Partial>,
+    /// The columns that it holds besides those of its sort key, in order, unless it holds all. A read of it gives
+    /// nothing of meaning for the others. Only an index that Weir made can be *narrow* in this way.
+    #[serde(default)]
+    pub held: Option<Vec<usize>>,
     /// The first of the indexes whose rows it has taken over, if it did not start empty.
     pub heir_of: Option<IndexId>,
     /// What else its maker asked for.
@@ -297,6 +301,7 @@ impl Index {
             ready: true,
             implicit: false,
             partial: None,
+            held: None,
             heir_of: None,
             clauses: IndexClauses::default(),
             reordered: Vec::new(),

@@ -141,7 +141,7 @@ impl Shards {
             (Lookup { index, target: Target::Range(shard, Box::new(range)), selection }, None)
         };
         let prefixes = async |questions: Vec<Question>| {
-            let pages = self.0.fetch(at, questions, priority).await?;
+            let pages = unless_failed(self.0.fetch(at, questions, priority).await?)?;
             Ok::<_, Error>(Vec::from_iter(
                 pages.into_iter().map(|page| page.prefix.unwrap_or_default()),
             ))
@@ -167,7 +167,8 @@ impl Shards {
                     let each = unread
                         .iter()
                         .map(|&shard| question(shard, Range { rows, ..range.clone() }));
-                    let mut pages = self.0.fetch(at, each.collect(), priority).await?.into_iter();
+                    let pages = self.0.fetch(at, each.collect(), priority).await?;
+                    let mut pages = unless_failed(pages)?.into_iter();
                     unread.retain(|_| {
                         pages.next().and_then(|page| page.prefix).map(|it| parts.push(it)).is_none()
                     });
@@ -212,6 +213,14 @@ impl Shards {
     ) -> Result<Vec<Page>> {
         self.0.keep_scanning(at);
         self.0.fetch(at, lookups, priority).await
+    }
+}
+
+/// The pages of ranges, unless one may lack a row that [could not be computed](crate::computed).
+fn unless_failed(pages: Vec<Page>) -> Result<Vec<Page>> {
+    match pages.iter().find_map(|page| page.found.errors.first()) {
+        Some((error, _)) => Err(error.clone()),
+        None => Ok(pages),
     }
 }
 

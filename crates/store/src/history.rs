@@ -17,7 +17,7 @@ use weir_types::{IndexId, Position, ShardId};
 
 use crate::backfill::Debts;
 use crate::engine::Snapshot;
-use crate::keys::Schema;
+use crate::layout::Schema;
 
 /// How long a position can be read after a later one has replaced it, or after it was last kept.
 const RETENTION: Duration = Duration::from_secs(30);

@@ -16,13 +16,10 @@
 //! first and the last key that were flushed. So the records are next to what is written in bulk.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
-use weir_cluster::{ClusterState, MigrationId};
-use weir_plan::{RowOrder, SharedMap, Table};
-use weir_types::{IndexId, Key, PackedRow, ShardId, TableId, Value};
+use weir_cluster::MigrationId;
+use weir_types::{IndexId, Key, RowCodec, ShardId};
 
 /// The key of the format's number, which is the same in every format.
 pub const FORMAT: &[u8] = &[0; 5];
@@ -32,10 +29,12 @@ pub const RECORDS: &[u8] = &LAST_ID_BEFORE_LOADS.to_be_bytes();
 const LAST_ID_BEFORE_LOADS: u32 = u32::MAX / 2;
 
 /// The bytes of an index and a shard.
-const HEADER: usize = 6;
+pub const HEADER: usize = 6;
+/// Where the columns of a row's key start.
+pub const COLUMNS_AT: usize = HEADER + 1;
 
 /// A column whose encoding has more bytes than this is long. It keeps this many.
-pub const KEPT_BYTES: usize = 1 << 10;
+pub const KEPT_BYTES: usize = RowCodec::MAX_KEY_BYTES;
 /// The digest stands for the value, so it must be one of which a client cannot make two alike.
 pub const DIGEST_BYTES: usize = 32;
 
@@ -54,14 +53,20 @@ pub fn first_long(columns: &[u8]) -> Option<usize> {
 
 /// The length of the first column of `key`, capped, and then all its columns as they are stored.
 pub fn stored_form(key: &Key) -> (u8, Cow<'_, [u8]>) {
-    let ((length, mut rest), mut stored) = (key.stored_order(), Vec::new());
+    (key.stored_order().0, abbreviated(key.as_bytes()))
+}
+
+/// Whole `columns`, as they are stored.
+#[inline]
+pub fn abbreviated(mut rest: &[u8]) -> Cow<'_, [u8]> {
+    let mut stored = Vec::new();
     while let Some(at) = first_long(rest) {
         let end = at + Key::column_length(&rest[at..]).expect("a key has whole columns");
         stored.extend_from_slice(&rest[..at + KEPT_BYTES]);
         stored.extend_from_slice(&Sha256::digest(&rest[at..end]));
         rest = &rest[end..];
     }
-    (length, if stored.is_empty() { rest.into() } else { [&stored, rest].concat().into() })
+    if stored.is_empty() { rest.into() } else { [&stored, rest].concat().into() }
 }
 
 /// What the staged rows of a load are stored under, as if they were an index.
@@ -84,6 +89,17 @@ pub fn index_prefix(index: IndexId) -> [u8; 4] {
 pub fn shard_prefix(index: IndexId, shard: ShardId) -> [u8; HEADER] {
     let ([a, b, c, d], [e, f]) = (index_prefix(index), shard.0.to_be_bytes());
     [a, b, c, d, e, f]
+}
+
+/// The start of the keys of the [failures](crate::computed) in one shard of an index. No first column is empty.
+pub fn failures(index: IndexId, shard: ShardId) -> [u8; COLUMNS_AT] {
+    let [a, b, c, d, e, f] = shard_prefix(index, shard);
+    [a, b, c, d, e, f, 0]
+}
+
+/// Puts a key in another shard.
+pub fn set_shard(key: &mut [u8], shard: ShardId) {
+    key[HEADER - 2..HEADER].copy_from_slice(&shard.0.to_be_bytes());
 }
 
 /// The start of every key of an index whose leading columns are `key`.
@@ -123,126 +139,4 @@ pub fn index_of(key: &[u8]) -> IndexId {
 /// As much of `key` as bloom filters go by, if it is that long.
 pub fn through_first_column(key: &[u8]) -> Option<&[u8]> {
     key.get(..HEADER + 1 + usize::from(*key.get(HEADER)?))
-}
-
-/// How one index is stored.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Layout {
-    /// The id of its storage.
-    pub index: IndexId,
-    /// That of its table's primary key.
-    pub primary: IndexId,
-    pub table: Arc<Table>,
-    /// The columns of its keys.
-    pub columns: Vec<usize>,
-    /// How they are encoded.
-    pub order: RowOrder,
-    /// Whether it keeps each row in the same shard as the primary key does.
-    pub is_sharded_like_table: bool,
-}
-
-impl Layout {
-    /// The shard that this index keeps `row` in. Only one column is decoded.
-    pub fn shard(&self, row: &PackedRow, shard_count: u16) -> ShardId {
-        row.key_or(&self.columns[..1], |column| self.missing(column)).shard(shard_count)
-    }
-
-    /// The key that this index keeps `row` under.
-    pub fn key(&self, shard: ShardId, row: &PackedRow) -> Vec<u8> {
-        key_prefix(self.index, shard, &self.order.key(row.as_bytes()))
-    }
-
-    /// The packed row that is stored as `value` under the engine's `key`.
-    pub fn row<'a>(&self, _key: &[u8], value: &'a [u8], _buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        value
-    }
-
-    /// Decodes a stored row into `values`, with every column that the table now has.
-    pub fn unpack(&self, stored: &[u8], values: &mut Vec<Value>) {
-        PackedRow::unpack_into(stored, values);
-        let added = values.len()..self.table.columns.len();
-        values.extend(added.map(|column| self.missing(column)));
-    }
-
-    pub fn missing(&self, column: usize) -> Value {
-        self.table.columns[column].missing.clone()
-    }
-}
-
-/// The layout of every index in one version of the catalog.
-#[derive(Clone, Default)]
-pub struct Schema {
-    by_index: SharedMap<IndexId, Arc<Layout>>,
-    by_storage: SharedMap<IndexId, Arc<Layout>>,
-    by_table: SharedMap<TableId, Arc<[Layout]>>,
-    ids: Arc<[IndexId]>,
-}
-
-impl Schema {
-    pub fn of(state: &ClusterState) -> Self {
-        Self::default().updated(state)
-    }
-
-    /// The schema of `state`. It shares with this one what has not changed, as the history keeps both.
-    pub fn updated(&self, state: &ClusterState) -> Self {
-        let (catalog, mut ids) = (&state.catalog, Vec::new());
-        let (mut by_index, mut by_storage) = (BTreeMap::new(), BTreeMap::new());
-        let mut by_table: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for index in catalog.indexes() {
-            let table = catalog.table(index.table).expect("an index has a table").clone();
-            let mut columns = index.columns.clone();
-            let primary = catalog.primary_key(&table);
-            columns.extend(primary.columns.iter().filter(|column| !index.columns.contains(column)));
-            let is_sharded_like_table = columns.first() == primary.columns.first();
-            let (storage, primary) = (index.storage(), primary.storage());
-            let layout = Layout {
-                order: RowOrder::of(index, catalog),
-                index: storage,
-                primary,
-                table,
-                columns,
-                is_sharded_like_table,
-            };
-            by_table.entry(index.table).or_default().push(layout.clone());
-            let layout = Arc::new(layout);
-            by_storage.insert(storage, layout.clone());
-            by_index.insert(index.id, layout);
-            ids.push(storage);
-        }
-        ids.extend(state.loads().map(|(load, _)| staging(load)));
-        ids.sort_unstable();
-
-        let mut schema = self.clone();
-        schema.by_index.assign(by_index);
-        schema.by_storage.assign(by_storage);
-        schema.by_table.assign(by_table);
-        if *schema.ids != ids {
-            schema.ids = ids.into();
-        }
-        schema
-    }
-
-    /// The index that the catalog knows by this id.
-    pub fn index(&self, index: IndexId) -> Option<&Layout> {
-        self.by_index.get(&index).map(Arc::as_ref)
-    }
-
-    /// The index that is stored under this id.
-    pub fn stored(&self, storage: IndexId) -> Option<&Layout> {
-        self.by_storage.get(&storage).map(Arc::as_ref)
-    }
-
-    /// Whether anything is stored under this id.
-    pub fn has(&self, storage: IndexId) -> bool {
-        self.ids.binary_search(&storage).is_ok()
-    }
-
-    pub fn indexes_of(&self, table: TableId) -> &[Layout] {
-        self.by_table.get(&table).map_or(&[], Arc::as_ref)
-    }
-
-    /// Every id that something is stored under, in the order of their keys.
-    pub fn ids(&self) -> &[IndexId] {
-        &self.ids
-    }
 }

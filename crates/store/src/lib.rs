@@ -8,12 +8,14 @@
 mod admission;
 mod backfill;
 mod client;
+mod computed;
 pub mod engine;
 mod fetch;
 mod history;
 mod holdings;
 mod keys;
 mod large_pages;
+mod layout;
 mod messages;
 mod ordered;
 mod range;

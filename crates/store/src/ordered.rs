@@ -12,7 +12,8 @@ use weir_types::{Packer, ShardId};
 use self::scan::Scan;
 use crate::engine::EngineError;
 use crate::history::Version;
-use crate::keys::{self, Layout};
+use crate::keys;
+use crate::layout::Layout;
 use crate::read::Budget;
 
 mod scan;

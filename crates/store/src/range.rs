@@ -8,7 +8,8 @@ use weir_expr::{Comparison, Expr};
 use weir_plan::{Lookup, Reduce, Target};
 use weir_types::{Key, ShardId, Value};
 
-use crate::keys::{self, Layout};
+use crate::keys;
+use crate::layout::Layout;
 
 pub struct Range<'a> {
     layout: &'a Layout,

@@ -136,6 +136,15 @@ impl Version {
         if self.falls_short(layout.index, shard) {
             return Err(ReadError::Incomplete(layout.index, shard));
         }
+        let key = match &lookup.target {
+            Target::Key(key) => key,
+            Target::Range(_, range) => &range.key,
+            Target::Shard(_) => &weir_types::Key::EMPTY,
+        };
+        if let Some(error) = layout.failure(&*self.rows, shard, key)? {
+            let found = Found { errors: vec![(error, 1)], ..Found::default() };
+            return Ok(Page { found, ..Page::default() });
+        }
         let (prefix, is_whole_key) = match &lookup.target {
             Target::Shard(_) => (keys::shard_prefix(layout.index, shard).to_vec(), false),
             Target::Range(_, range) => {

@@ -183,6 +183,14 @@ pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// The result of `work`, unless it needs more than `fuel`. That depends on no outer limit, so it is the same everywhere.
+#[inline]
+pub fn within<T>(fuel: u64, work: impl FnOnce() -> T) -> Option<T> {
+    let _restore = Restore::replacing(fuel, false);
+    let result = work();
+    (TANK.with(|tank| tank.left.get()) > 0).then_some(result)
+}
+
 /// The result of `work`, unless it needs more than `fuel` in all, or builds a large value.
 #[inline]
 pub fn attempt<T>(fuel: u64, work: impl FnOnce() -> T) -> Option<T> {

@@ -5,6 +5,8 @@
 //! columns is a prefix of the bytes, and nothing else is. The encoding and [`Key::shard`] decide
 //! where rows are stored, and must never change.
 
+pub(crate) mod exact;
+
 use std::borrow::Borrow;
 use std::fmt;
 

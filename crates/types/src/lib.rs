@@ -39,7 +39,7 @@ pub use json::{Json, JsonText};
 pub use key::{Digest, Key};
 pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};
 pub use numeric::{Numeric, Rounding};
-pub use packed::{Change, Field, PackedRow, PackedRows, Packer};
+pub use packed::{Change, Field, PackedRow, PackedRows, Packer, RowCodec};
 pub use row::Row;
 pub use ty::{Precision, Type};
 pub use value::{Text, Value, check_size};

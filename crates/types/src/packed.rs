@@ -5,11 +5,14 @@
 //! length and that many bytes. Bytes come only from our own checksummed frames and files, so
 //! malformed ones are a broken invariant.
 
+mod codec;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::codec::RowCodec;
 use crate::{Key, Row, TableId, Value};
 
 const NULL: u8 = 0;
@@ -59,17 +62,7 @@ impl PackedRow {
     /// Adds the encoding of a row to `out`.
     pub fn append(values: &[Value], out: &mut Vec<u8>) {
         put_varint(out, values.len() as u64);
-        for value in values {
-            match value {
-                Value::Null => out.push(NULL),
-                Value::Bool(bool) => out.push(if *bool { TRUE } else { FALSE }),
-                Value::Int(int) => put_signed(out, INT, *int),
-                Value::Date(date) => put_signed(out, DATE, i64::from(*date)),
-                Value::Timestamp(micros) => put_signed(out, TIMESTAMP, *micros),
-                Value::Text(text) => put_bytes(out, TEXT, text.as_bytes()),
-                _ => put_bytes(out, OTHER, &postcard::to_stdvec(value).expect("values serialize")),
-            }
-        }
+        values.iter().for_each(|value| put_value(out, value));
     }
 
     /// Takes the first of some rows that were [appended](Self::append), unless there are no more.
@@ -286,6 +279,19 @@ impl PackedRows {
 impl std::fmt::Debug for PackedRow {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_list().entries(Self::values_of(&self.0)).finish()
+    }
+}
+
+#[inline]
+fn put_value(out: &mut Vec<u8>, value: &Value) {
+    match value {
+        Value::Null => out.push(NULL),
+        Value::Bool(bool) => out.push(if *bool { TRUE } else { FALSE }),
+        Value::Int(int) => put_signed(out, INT, *int),
+        Value::Date(date) => put_signed(out, DATE, i64::from(*date)),
+        Value::Timestamp(micros) => put_signed(out, TIMESTAMP, *micros),
+        Value::Text(text) => put_bytes(out, TEXT, text.as_bytes()),
+        _ => put_bytes(out, OTHER, &postcard::to_stdvec(value).expect("values serialize")),
     }
 }
 

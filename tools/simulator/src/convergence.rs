@@ -5,15 +5,17 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
 use weir_net::Address;
-use weir_plan::Catalog;
+use weir_plan::{Catalog, Index, RowOrder, filter_project};
 use weir_store::Engine;
-use weir_types::{IndexId, PackedRow, ShardId, Value};
+use weir_types::{IndexId, Row, RowCodec, ShardId};
 
 use crate::node::{Disk, Node};
 use crate::world::World;
 
 /// A store's keys start with an index, which is zero for its own records, and then a shard.
 const INDEX_BYTES: usize = 4;
+/// The columns follow the shard and the length of the first.
+const COLUMNS_AT: usize = INDEX_BYTES + 3;
 
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
@@ -77,27 +79,53 @@ pub fn await_equal_replicas(world: &mut World) -> Result<()> {
     })
 }
 
-fn compare_indexes(catalog: &Catalog, rows: &Rows) -> Result<()> {
-    let mut by_index = BTreeMap::<IndexId, Vec<Vec<Value>>>::new();
-    for (key, row) in rows {
-        let index = IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key has an index")));
-        let owner = catalog.indexes().find(|owner| owner.storage() == index);
-        let table = owner.and_then(|owner| catalog.table(owner.table));
-        let columns =
-            &table.with_context(|| format!("{index:?} is dropped, but has rows"))?.columns;
-        let mut values = Vec::new();
-        PackedRow::unpack_into(row, &mut values);
-        values.extend(columns[values.len()..].iter().map(|column| column.missing.clone()));
-        let live = values.into_iter().zip(columns).filter(|(_, column)| !column.dropped);
-        by_index.entry(index).or_default().push(live.map(|(value, _)| value).collect());
+fn compare_indexes(catalog: &Catalog, entries: &Rows) -> Result<()> {
+    let (mut by_index, mut buffer) = (BTreeMap::<IndexId, Vec<Row>>::new(), Vec::new());
+    // A row that could not be computed leaves an entry with no value.
+    for (key, value) in entries.iter().filter(|(_, value)| !value.is_empty()) {
+        let id = IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key has an index")));
+        let index = catalog.indexes().find(|it| it.storage() == id && catalog.is_on_disk(it));
+        let index = index.with_context(|| format!("{id:?} is dropped, but has rows"))?;
+        let codec = RowCodec::new(&key_columns(index, catalog), index.held.as_deref());
+        let row = codec.decode(&key[COLUMNS_AT..], value, &mut buffer);
+        let table = catalog.table(index.table).expect("it has a table");
+        by_index.entry(id).or_default().push(table.unpack(row));
     }
-    by_index.values_mut().for_each(|rows| rows.sort());
-    for index in catalog.indexes() {
-        let primary = catalog.primary_key(catalog.table(index.table).expect("it has a table"));
-        let (found, expected) = (by_index.get(&index.storage()), by_index.get(&primary.storage()));
+    let rows_of = |index: &Index| by_index.get(&index.storage()).into_iter().flatten().cloned();
+    for index in catalog.indexes().filter(|index| catalog.is_on_disk(index)) {
+        let table = catalog.table(index.table).expect("it has a table");
+        let expected = match catalog.projected(index) {
+            None => Vec::from_iter(rows_of(catalog.primary_key(table))),
+            Some((source, join)) => {
+                let project = |row: Row| {
+                    let root = &join.parts[0];
+                    let kept =
+                        filter_project(root.filter.as_ref(), Some(&root.columns), &row).ok()??;
+                    let computed = filter_project(None, Some(&join.computed), &kept).ok()??;
+                    Some(kept.iter().chain(computed.iter()).cloned().collect())
+                };
+                rows_of(catalog.primary_key(source)).filter_map(project).collect()
+            }
+        };
+        let key = key_columns(index, catalog);
+        let is_held = |column: &usize| {
+            let is_kept = || index.held.as_ref().is_none_or(|held| held.contains(column));
+            key.contains(column) || !table.columns[*column].dropped && is_kept()
+        };
+        let held = Vec::from_iter((0..table.columns.len()).filter(is_held));
+        let [found, expected] = [Vec::from_iter(rows_of(index)), expected].map(|rows| {
+            let cut = |row: &Row| Vec::from_iter(held.iter().map(|&column| row[column].clone()));
+            let mut rows = Vec::from_iter(rows.iter().map(cut));
+            rows.sort();
+            rows
+        });
         ensure!(found == expected, "{index:?} is not its table:\n{found:?}\n{expected:?}");
     }
     Ok(())
+}
+
+fn key_columns(index: &Index, catalog: &Catalog) -> Vec<usize> {
+    RowOrder::of(index, catalog).columns.iter().map(|by| by.column).collect()
 }
 
 fn shards_on(engine: &impl Engine) -> Result<BTreeMap<ShardId, Rows>> {

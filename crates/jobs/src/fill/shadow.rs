@@ -370,7 +370,13 @@ fn disguised(fill: &Fill, target: &Catalog) -> Vec<Object> {
     });
     table.columns.iter_mut().for_each(|column| column.set_default(None));
     let indexes = target.indexes_of(fill.table).iter().map(|index| disguised_index(index));
-    indexes.chain([Object::Table(table.into())]).collect()
+    let mut objects = Vec::from_iter(indexes.chain([Object::Table(table.into())]));
+    // Their computed indexes get each row as it comes.
+    for projection in target.stored_tables().filter(|it| it.projects(fill.table)) {
+        objects.push(Object::Table(projection.clone()));
+        objects.extend(target.indexes_of(projection.id).iter().cloned().map(Object::Index));
+    }
+    objects
 }
 
 fn disguised_index(index: &Index) -> Object {
@@ -417,6 +423,9 @@ fn stored_above(shadow: TableId, target: &Catalog, catalog: &Catalog) -> Vec<Obj
             && sources.iter().all(|it| tables.contains(it) || is_there(*it))
         {
             tables.push(table.id);
+            if table.projects(shadow) {
+                continue;
+            }
             objects.push(Object::Table(table.clone()));
             objects.extend(target.indexes_of(table.id).iter().cloned().map(Object::Index));
         }

@@ -205,6 +205,7 @@ fn schema() -> Vec<Edit> {
         ready: true,
         implicit: false,
         partial: None,
+        held: None,
         heir_of: None,
         clauses: Default::default(),
         reordered: vec![],

@@ -21,7 +21,7 @@ pub enum OldRows {
 /// `catalog`, with new indexes for `tables`.
 pub fn renew(catalog: &Catalog, tables: &[TableId], rows: OldRows) -> Catalog {
     let (mut ids, mut successors, mut edits) = (catalog.ids(), BTreeMap::new(), Vec::new());
-    for old in BTreeSet::from_iter(tables).into_iter().flat_map(|&id| catalog.indexes_of(id)) {
+    for old in BTreeSet::from_iter(tables).into_iter().flat_map(|&id| catalog.indexes_fed_by(id)) {
         let id = IndexId(ids.allocate());
         successors.insert(old.id, id);
         let heir_of = (rows == OldRows::Kept).then(|| old.storage());

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::Rows;
 use crate::engine::{Batch, Write};
-use crate::keys::Layout;
+use crate::layout::Layout;
 
 /// Between this many keys and twice as many are remembered. It fills a hash table of 2 MiB.
 const KEYS_PER_GENERATION: usize = 7 << 14;

@@ -7,10 +7,11 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_net::{Address, Request};
-use weir_types::{IndexId, PackedRow, Position, ShardId};
+use weir_types::{IndexId, Position, ShardId};
 
 use crate::history::Version;
 use crate::keys;
+use crate::layout::Entry;
 use crate::messages::Declined;
 use crate::read::ReadError;
 use crate::runs::{Runs, Sorter};
@@ -67,18 +68,22 @@ impl Version {
         }
         let prefix = &keys::shard_prefix(layout.primary, pull.source)[..];
         let mut page = Rows { at, scanned: 0, resume: None, runs: Runs::default() };
-        let mut rows = Sorter::default();
+        let primary = self.schema.stored(layout.primary).expect("a table has a primary key");
+        let (mut rows, mut entry, mut buffer) = (Sorter::default(), Entry::default(), Vec::new());
         let max_rows = pull.max_rows.min(self.rows.rows_per_page() as u64);
-        self.rows.scan(prefix, prefix.max(&pull.from), &mut |key, row| {
+        self.rows.scan(prefix, prefix.max(&pull.from), &mut |key, value| {
             if page.scanned >= max_rows || rows.bytes() >= PAGE_BYTES {
                 page.resume = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
             }
             page.scanned += 1;
-            let row = PackedRow::from_bytes(row.to_vec());
-            let shard = layout.shard(&row, self.shard_count);
-            if wanted(shard) {
-                rows.push(shard, &[&layout.key(shard, &row)], row.as_bytes());
+            let row = primary.row(key, value, &mut buffer);
+            if layout.locate(row, self.shard_count, &mut entry) {
+                for shard in entry.shards().filter(|&shard| wanted(shard)) {
+                    layout.encode(row, &mut entry);
+                    entry.move_to(shard);
+                    rows.push(shard, &[&entry.key], &entry.value);
+                }
             }
             ControlFlow::Continue(())
         })?;

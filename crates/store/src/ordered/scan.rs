@@ -11,7 +11,8 @@ use std::ops::ControlFlow;
 use weir_types::{Key, fuel};
 
 use crate::engine::{EngineError, Snapshot};
-use crate::keys::{self, DIGEST_BYTES, KEPT_BYTES, Layout};
+use crate::keys::{self, DIGEST_BYTES, KEPT_BYTES};
+use crate::layout::Layout;
 
 /// How much of a cluster's values is sorted at once. It is many pages' worth.
 const SORTED_BYTES: usize = if cfg!(test) { 8 * KEPT_BYTES } else { 1 << 20 };

@@ -110,9 +110,12 @@ impl Inspection {
         let missing = self.missing.get_mut(&shard).expect("the shard is here");
         let from = cursor.resume.take().unwrap_or_else(|| header.to_vec());
         let (mut outcome, mut resume) = (Ok(()), None);
-        let mut visit = |key: &[u8], row: &[u8]| {
+        let mut buffer = Vec::new();
+        let mut visit = |key: &[u8], value: &[u8]| {
             *missing = missing.checked_sub(1).expect("no record was made that was not counted");
-            if let Some(rule) = rule.filter(|_| slot.covers(row))
+            if let Some(rule) = rule
+                && let row = slot.row(&key[1..], value, &mut buffer)
+                && slot.covers(row)
                 && cursor.offends(manifest, disk, slot, (key, row))?
             {
                 let breach = || Breach { rule, row: PackedRow::from_bytes(row.to_vec()) };
@@ -123,7 +126,7 @@ impl Inspection {
             }
             cursor.packed.clear();
             cursor.packed.extend(stored.iter().chain(key));
-            parcel.put(&cursor.packed, row)
+            parcel.put(&cursor.packed, value)
         };
         disk.scan(&header, &from, &mut |record, row| {
             if *room == 0 {

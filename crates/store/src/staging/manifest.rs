@@ -1,8 +1,8 @@
 //! The records that a load makes of each row, and what they demand of the tables.
 //!
-//! A record's key is `load, shard, slot, key, line`, and its value is the row. There is a *slot* for
-//! each index of the table, whose key is the row's there, and one for each foreign key, whose key is
-//! the one referred to.
+//! A record's key is `load, shard, slot, key, line`. There is a *slot* for each index that the table is written to, whose
+//! key and value are the row's there. And there is one for each foreign key, whose key is the one referred to and whose
+//! value is the row.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -13,7 +13,8 @@ use weir_plan::Index;
 use weir_types::{Change, IndexId, Key, PackedRow, Row, ShardId, TableId};
 
 use crate::engine::{EngineError, Snapshot};
-use crate::keys::{self, Layout, Schema};
+use crate::keys;
+use crate::layout::{Layout, Schema};
 
 /// The bytes of a load, a shard and a slot.
 pub const HEADER: usize = 8;
@@ -55,6 +56,8 @@ pub struct Manifest {
     pub load: MigrationId,
     pub table: TableId,
     pub shard_count: u16,
+    /// How many columns its rows are packed with.
+    pub width: usize,
     /// The indexes in the order of their keys, and then the foreign keys.
     pub slots: Vec<Slot>,
 }
@@ -75,17 +78,25 @@ impl Slot {
 
     /// Whether the rule is about a row like this one.
     pub fn covers(&self, row: &[u8]) -> bool {
-        self.partial.as_ref().is_none_or(|index| {
-            let mut values = Vec::new();
-            self.layout.unpack(row, &mut values);
-            index.covers(&values) == Ok(true)
-        })
+        let covers = |index: &Arc<Index>| index.covers(&self.layout.table.unpack(row)) == Ok(true);
+        self.partial.as_ref().is_none_or(covers)
     }
 
-    /// The first row under `prefix` that the rule is about.
-    fn first(&self, disk: &dyn Snapshot, prefix: &[u8]) -> Result<Option<PackedRow>, EngineError> {
-        let mut found = None;
-        disk.scan(prefix, prefix, &mut |_, row| {
+    /// The row of a record, given its key from the columns on.
+    pub fn row<'a>(&self, key: &[u8], value: &'a [u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        if self.is_reference() { value } else { self.layout.row_with(key, value, buffer) }
+    }
+
+    /// The first row under `prefix` that the rule is about. `row_of` decodes an entry.
+    fn first(
+        &self,
+        disk: &dyn Snapshot,
+        prefix: &[u8],
+        row_of: impl for<'a> Fn(&[u8], &'a [u8], &'a mut Vec<u8>) -> &'a [u8],
+    ) -> Result<Option<PackedRow>, EngineError> {
+        let (mut found, mut buffer) = (None, Vec::new());
+        disk.scan(prefix, prefix, &mut |key, value| {
+            let row = row_of(key, value, &mut buffer);
             found = self.covers(row).then(|| PackedRow::from_bytes(row.to_vec()));
             if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
@@ -110,7 +121,7 @@ impl Manifest {
         let catalog = &state.catalog;
         let table = catalog.table(state.migrations.get(&load)?.migration.loads?)?;
         let layout = |index| schema.index(index).expect("the schema is the catalog's").clone();
-        let mut indexes = catalog.indexes_of(table.id).to_vec();
+        let mut indexes = Vec::from_iter(catalog.indexes_fed_by(table.id).cloned());
         indexes.sort_by_key(|index| index.storage());
         let rows = indexes.into_iter().zip(0..).map(|(index, number)| Slot {
             number,
@@ -131,7 +142,8 @@ impl Manifest {
                 partial: None,
             });
         }
-        Some(Manifest { load, table: table.id, shard_count: state.placement.shard_count(), slots })
+        let (shard_count, width) = (state.placement.shard_count(), table.published_width());
+        Some(Manifest { load, table: table.id, shard_count, width, slots })
     }
 
     /// The storage of every index that the checks read.
@@ -155,8 +167,13 @@ impl Manifest {
     ) -> Result<bool, EngineError> {
         let stored = keys::key_prefix(slot.layout.index, key.shard(self.shard_count), key);
         let is_stored = match slot.ruled == slot.layout.columns.len() {
-            true => disk.get(&stored)?.is_some_and(|row| slot.covers(&row)),
-            false => slot.first(disk, &stored)?.is_some(),
+            true => disk.get(&stored)?.is_some_and(|value| {
+                slot.partial.is_none()
+                    || slot.covers(slot.layout.row(&stored, &value, &mut Vec::new()))
+            }),
+            false => {
+                slot.first(disk, &stored, |k, v, buffer| slot.layout.row(k, v, buffer))?.is_some()
+            }
         };
         if !slot.is_reference() {
             return Ok(is_stored);
@@ -177,6 +194,7 @@ impl Manifest {
     ) -> Result<Option<PackedRow>, EngineError> {
         let (header, (length, bytes)) =
             (self.header(slot, key.shard(self.shard_count)), keys::stored_form(key));
-        slot.first(disk, &[&header[..], &[length], &bytes].concat())
+        let prefix = [&header[..], &[length], &bytes].concat();
+        slot.first(disk, &prefix, |key, value, buffer| slot.row(&key[HEADER + 1..], value, buffer))
     }
 }

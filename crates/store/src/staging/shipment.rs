@@ -19,7 +19,8 @@ use weir_net::{Endpoint, Request};
 use weir_types::{Error, HashSet, Key, PackedRow, Result, Row, ShardId, SqlState};
 
 use super::{Breach, Finding, Inspect, Manifest, Stage, Unstaged};
-use crate::keys::{self, Schema};
+use crate::keys;
+use crate::layout::{Entry, Schema};
 use crate::runs::{Runs, Sorter};
 
 /// How long a load goes on while some shard lacks a majority of its replicas.
@@ -43,6 +44,7 @@ pub struct Shipment {
     carrier: Arc<Carrier>,
     flight_bytes: usize,
     boarding: Sorter,
+    entry: Entry,
     /// The keys that the boarding records refer to. One record for each is enough.
     referred: HashSet<(u16, Key)>,
     flying: JoinSet<Result<()>>,
@@ -73,6 +75,7 @@ impl Shipment {
             carrier: Arc::new(Carrier { endpoint, stream, load, shunned_until: Mutex::default() }),
             records: vec![0; manifest.shard_count.into()],
             boarding: Sorter::default(),
+            entry: Entry::default(),
             referred: HashSet::default(),
             flying: JoinSet::new(),
             lines: 0,
@@ -90,9 +93,7 @@ impl Shipment {
 
     /// Takes rows that have all of the table's columns. It waits if the replicas are behind.
     pub async fn add(&mut self, rows: &[Row]) -> Result<()> {
-        // The first slot is of one of the table's own indexes.
-        let (width, mut packed) =
-            (self.manifest.slots[0].layout.table.published_width(), Vec::new());
+        let (width, mut packed) = (self.manifest.width, Vec::new());
         for row in rows {
             packed.clear();
             PackedRow::append(&row[..width], &mut packed);
@@ -182,10 +183,21 @@ impl Shipment {
     /// Makes the record of the current line for the `nth` slot, if it needs one.
     fn board(&mut self, nth: usize, row: &Row, packed: &[u8]) {
         let (slot, line) = (&self.manifest.slots[nth], self.lines.to_be_bytes());
+        if !slot.is_reference() {
+            let entry = &mut self.entry;
+            if slot.layout.locate(packed, self.manifest.shard_count, entry) {
+                slot.layout.encode(packed, entry);
+                for shard in entry.shards() {
+                    let key =
+                        [&self.manifest.header(slot, shard), &entry.key[keys::HEADER..], &line];
+                    self.boarding.push(shard, &key, &entry.value);
+                    self.records[usize::from(shard.0)] += 1;
+                }
+            }
+            return;
+        }
         let key = slot.key(row);
-        if slot.is_reference()
-            && (key.has_null() || !self.referred.insert((slot.number, key.clone())))
-        {
+        if key.has_null() || !self.referred.insert((slot.number, key.clone())) {
             return;
         }
         let (shard, (length, bytes)) =

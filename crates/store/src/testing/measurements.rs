@@ -85,6 +85,7 @@ impl Bench {
                 ready: true,
                 implicit: false,
                 partial: None,
+                held: None,
                 heir_of: None,
                 clauses: Default::default(),
                 reordered: vec![],

@@ -11,7 +11,8 @@ use weir_types::{IndexId, Key, PackedRow, Row, ShardId, TableId, Type, Value};
 use crate::Engine;
 use crate::engine::{Batch, Write};
 use crate::history::Version;
-use crate::keys::{KEPT_BYTES, Layout, Schema};
+use crate::keys::KEPT_BYTES;
+use crate::layout::{Entry, Layout, Schema};
 use crate::ordered::merge;
 use crate::read::Budget;
 
@@ -111,9 +112,12 @@ pub fn compare(engine: &dyn Engine) {
     let write = |row: &Row, is_put: bool| {
         let row = PackedRow::pack(row);
         for layout in schema.indexes_of(TABLE) {
-            let key = layout.key(layout.shard(&row, SHARDS), &row);
+            let mut entry = Entry::default();
+            layout.locate(row.as_bytes(), SHARDS, &mut entry);
+            layout.encode(row.as_bytes(), &mut entry);
+            let Entry { key, value, .. } = entry;
             assert!(key.len() < KEPT_BYTES + 100, "a key of {} bytes", key.len());
-            let write = if is_put { Write::Put(&key, row.as_bytes()) } else { Write::Delete(&key) };
+            let write = if is_put { Write::Put(&key, &value) } else { Write::Delete(&key) };
             engine.write(&Batch::from_iter([write])).unwrap();
         }
     };

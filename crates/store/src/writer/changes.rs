@@ -1,42 +1,49 @@
 //! Turns an entry's changes into writes of keys, one for each row and index.
 //!
-//! Every index holds whole rows, so an entry can take many times its size to apply. If that is more than a
-//! batch may hold, the rows go to the disk as a parcel, a shard of an index at a time, and only the keys
-//! of that are ever in memory. Either way the entry takes effect whole or not at all.
+//! An entry can so take many times its size to apply. If that is more than a batch may hold, the rows go to the disk
+//! as a parcel, a shard of an index at a time, and only the keys of that are ever in memory. Either way the entry
+//! takes effect whole or not at all.
 
 use weir_plan::{ChangedRows, Changes};
-use weir_types::{Change, PackedRow, ShardId};
+use weir_types::IndexId;
 
 use super::{Condition, Writer};
 use crate::engine::{Batch, EngineError, Parcel, Write};
-use crate::keys::Layout;
+use crate::layout::{Entry, Layout};
 
 /// About what a write takes in a batch and a memtable, besides its row.
 const WRITE_BYTES: usize = 64;
 
 impl Writer {
-    /// The rows of which `layout` has a shard here, by their numbers.
+    /// The numbers of the rows for which `layout` may have an entry here.
     fn rows_here<'a>(
         &'a self,
         rows: &ChangedRows<'a>,
         layout: &Layout,
-    ) -> impl Iterator<Item = (ShardId, usize)> + use<'a> {
-        let shard_count = self.state.placement.shard_count();
-        let digests = rows.digests(layout.columns[0]).iter();
-        let shards = digests.map(move |digest| digest.shard(shard_count));
-        shards.zip(0..).filter(|&(shard, _)| self.holdings.has(shard))
+    ) -> impl Iterator<Item = usize> + use<'a> {
+        let count = self.state.placement.shard_count();
+        let has_all = self.holdings.all().len() == usize::from(count);
+        let digests = layout.shard_column.filter(|_| !has_all).map(|column| rows.digests(column));
+        let is_here =
+            move |&row: &usize| digests.is_none_or(|it| self.holdings.has(it[row].shard(count)));
+        rows.numbers().filter(is_here)
     }
 
     /// Whether the writes that `changes` take here are too large for one batch.
     pub(super) fn outgrow_a_batch(&self, changes: &Changes) -> bool {
+        let most = self.engine.max_batch_bytes();
+        let at_most = changes.size() + 2 * WRITE_BYTES * changes.len();
+        if at_most.saturating_mul(self.schema.ids().len()) <= most {
+            return false;
+        }
         let mut bytes = 0;
         for rows in changes.by_table(&self.state.catalog, |_| true) {
             for layout in self.schema.indexes_of(rows.table.id) {
-                let sizes = self.rows_here(&rows, layout).map(|(_, row)| rows.bytes(row).len());
+                let sizes = self.rows_here(&rows, layout).map(|row| rows.bytes(row).len());
                 bytes += sizes.map(|size| size + WRITE_BYTES).sum::<usize>();
             }
         }
-        bytes > self.engine.max_batch_bytes()
+        bytes > most
     }
 
     /// The writes of `changes` as a parcel, unless the disk has failed.
@@ -48,6 +55,7 @@ impl Writer {
     fn try_to_pack(&mut self, changes: &Changes) -> Result<Box<dyn Parcel>, EngineError> {
         let (schema, state, mut parcel) =
             (self.schema.clone(), self.state.clone(), self.engine.parcel());
+        let (count, entry) = (state.placement.shard_count(), &mut Entry::default());
         let mut indexes = Vec::new();
         for rows in changes.by_table(&state.catalog, |_| true) {
             indexes.extend(schema.indexes_of(rows.table.id).iter().map(|layout| (layout, rows)));
@@ -55,22 +63,33 @@ impl Writer {
         // A parcel takes its keys in order, and they start with the index and the shard.
         indexes.sort_by_key(|(layout, _)| layout.index);
         for (layout, rows) in indexes {
-            let mut here = Vec::from_iter(self.rows_here(&rows, layout));
+            let mut here = Vec::new();
+            for number in self.rows_here(&rows, layout) {
+                if layout.locate(rows.bytes(number), count, entry) {
+                    let shards = entry.shards().filter(|&shard| self.holdings.has(shard));
+                    here.extend(shards.map(|shard| (shard, number)));
+                }
+            }
             here.sort_unstable();
             for of_shard in here.chunk_by(|a, b| a.0 == b.0) {
                 let mut writes = Vec::with_capacity(of_shard.len());
-                for &(_, number) in of_shard {
-                    let key = self.claim_key(layout, &rows.row(number).0).expect("it is here");
-                    writes.push((key, number));
+                for &(shard, number) in of_shard {
+                    layout.locate(rows.bytes(number), count, entry);
+                    entry.move_to(shard);
+                    self.note_written(layout.index, shard, &entry.key);
+                    writes.push((entry.key.clone(), number));
                 }
                 writes.sort_unstable();
                 // Rows are numbered in the order of their changes, so a key's last says what it has.
                 for of_key in writes.chunk_by(|a, b| a.0 == b.0) {
                     let (key, number) = &of_key[of_key.len() - 1];
-                    match rows.row(*number) {
-                        (row, 1) => parcel.put(key, row.as_bytes())?,
-                        _ => parcel.delete(key)?,
-                    }
+                    let (row, 1) = rows.row(*number) else {
+                        parcel.delete(key)?;
+                        continue;
+                    };
+                    layout.locate(row.as_bytes(), count, entry);
+                    layout.encode(row.as_bytes(), entry);
+                    parcel.put(key, &entry.value)?;
                 }
             }
         }
@@ -79,35 +98,65 @@ impl Writer {
 
     /// Adds the writes of `changes` to `batch`.
     pub(super) fn apply_changes(&mut self, changes: &Changes, batch: &mut Batch) {
+        if changes.is_empty() {
+            return;
+        }
         let (schema, state) = (self.schema.clone(), self.state.clone());
+        let (mut here, mut entries) = (Vec::new(), <[Entry; 2]>::default());
         for rows in changes.by_table(&state.catalog, |_| true) {
             for layout in schema.indexes_of(rows.table.id) {
-                let here = Vec::from_iter(self.rows_here(&rows, layout).map(|(_, row)| row));
-                rows.changes(here.into_iter())
-                    .for_each(|change| self.apply_change(layout, &change, batch));
+                here.extend(self.rows_here(&rows, layout));
+                for change in rows.changes(here.drain(..)) {
+                    let sides = [&change.before, &change.after];
+                    let sides = sides.map(|row| row.as_ref().map(|row| row.as_bytes()));
+                    self.apply_change(layout, sides, &mut entries, batch);
+                }
             }
         }
     }
 
-    fn apply_change(&mut self, layout: &Layout, change: &Change, batch: &mut Batch) {
-        let old = change.before.as_ref().and_then(|row| self.claim_key(layout, row));
-        let new = change.after.as_ref().and_then(|row| Some((self.claim_key(layout, row)?, row)));
-        if let Some(old) = old.filter(|old| new.as_ref().is_none_or(|(new, _)| old != new)) {
-            batch.push(Write::Delete(&old));
+    fn apply_change(
+        &mut self,
+        layout: &Layout,
+        [before, after]: [Option<&[u8]>; 2],
+        [old, new]: &mut [Entry; 2],
+        batch: &mut Batch,
+    ) {
+        let count = self.state.placement.shard_count();
+        let before = before.filter(|row| layout.locate(row, count, old));
+        let after = after.filter(|row| layout.locate(row, count, new));
+        let stays = before.is_some() && after.is_some() && old.key == new.key;
+        if before.is_some() && !stays {
+            self.write_entry(layout.index, old, false, batch);
         }
-        if let Some((key, row)) = new {
-            batch.push(Write::Put(&key, row.as_bytes()));
+        let Some(after) = after else { return };
+        layout.encode(after, new);
+        if let Some(before) = before.filter(|_| stays && layout.is_narrow()) {
+            layout.encode(before, old);
+            if old.value == new.value {
+                return;
+            }
+        }
+        self.write_entry(layout.index, new, true, batch);
+    }
+
+    /// Puts or deletes an entry, in those of its shards that are here.
+    fn write_entry(&mut self, index: IndexId, entry: &mut Entry, is_put: bool, batch: &mut Batch) {
+        for shard in entry.shards() {
+            if self.holdings.has(shard) {
+                entry.move_to(shard);
+                let Entry { key, value, .. } = entry;
+                self.note_written(index, shard, key);
+                batch.push(if is_put { Write::Put(key, value) } else { Write::Delete(key) });
+            }
         }
     }
 
-    /// The key of a row that the stream is about to write, if its shard is here.
-    fn claim_key(&mut self, layout: &Layout, row: &PackedRow) -> Option<Vec<u8>> {
-        let shard = layout.shard(row, self.state.placement.shard_count());
-        let key = self.holdings.has(shard).then(|| layout.key(shard, row))?;
+    /// Takes note that the stream is about to write `key`.
+    fn note_written(&mut self, index: IndexId, shard: weir_types::ShardId, key: &[u8]) {
         if let Some(overtaken) = self.overtaken.get_mut(&shard) {
-            overtaken.insert(key.clone());
+            overtaken.insert(key.to_vec());
         }
-        self.intake.note(layout.index, &key, self.position);
-        Some(key)
+        self.intake.note(index, key, self.position);
     }
 }

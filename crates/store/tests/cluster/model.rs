@@ -235,6 +235,7 @@ fn index(id: IndexId, column: usize, ready: bool) -> Edit {
         ready,
         implicit: false,
         partial: None,
+        held: None,
         heir_of: None,
         clauses: Default::default(),
         reordered: vec![],

@@ -364,8 +364,10 @@ impl Footprint {
 /// Whether `edits` alter `table` or its indexes, which must stay as they are while it is loaded.
 pub fn reshapes(edits: &[Edit], base: &Catalog, table: TableId) -> bool {
     let is_its = |object: &Object| match object {
-        Object::Table(other) => other.id == table,
-        Object::Index(index) => index.table == table,
+        Object::Table(other) => other.id == table || other.projects(table),
+        Object::Index(index) => {
+            index.table == table || base.table(index.table).is_some_and(|it| it.projects(table))
+        }
         Object::View(_) | Object::Sequence(_) | Object::Enum(_) => false,
     };
     edits.iter().any(|edit| match edit {

@@ -82,7 +82,8 @@ impl<'a> Declared<'a> {
 
     fn indexes(&mut self) {
         for index in self.target.indexes() {
-            if self.base.index(index.id).is_none() && self.base.table(index.table).is_some() {
+            let filled_from = self.target.projected(index).map_or(index.table, |it| it.0.id);
+            if self.base.index(index.id).is_none() && self.base.table(filled_from).is_some() {
                 let (unique, partial) = (false, None);
                 let hidden = Index { ready: false, unique, partial, ..Index::clone(index) };
                 self.edits.push(hidden.into());
@@ -112,7 +113,10 @@ impl<'a> Declared<'a> {
             let mut beneath =
                 self.target.beneath(table.id).into_iter().filter_map(|id| self.target.table(id));
             if !beneath.any(|source| source.derivation.is_none() && is_new(&source)) {
-                let indexes = self.target.indexes_of(table.id).iter().cloned().map(Object::Index);
+                // The computed ones are backfilled.
+                let indexes = self.target.indexes_of(table.id).iter();
+                let indexes = indexes.filter(|index| self.target.projected(index).is_none());
+                let indexes = indexes.cloned().map(Object::Index);
                 for object in [Object::Table(table.clone())].into_iter().chain(indexes) {
                     self.migration.undo.push(Edit::Remove(object.id()));
                     self.edits.push(Edit::Put(object));
