@@ -255,7 +255,9 @@ impl Batch<'_> {
     fn rederive(&self, submission: &mut Submission, is_amended: bool) -> Result<(), Position> {
         let Checker { state, latest, builds, recent, .. } = &*self.checker;
         let (catalog, snapshot) = (&*state.catalog, submission.snapshot);
-        let is_source = |change: &Change| !catalog.derived_from(change.table).is_empty();
+        let is_source = |change: &Change| {
+            !weir_plan::is_partial() && !catalog.derived_from(change.table).is_empty()
+        };
         let corrections = submission.derived.corrections.as_ref();
         let is_move = submission.derived.time.is_move();
         if corrections.is_none() && !is_move && !submission.changes.iter().any(is_source) {

@@ -8,10 +8,12 @@ mod cell;
 mod cells;
 mod limits;
 mod quantum;
+mod upquery;
 mod version;
 
 pub use crate::cache::{Cache, Weigh};
 pub use crate::cell::Version;
 pub use crate::cells::Cells;
 pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
+pub use crate::upquery::{Outcome, Scan, Upquerier, Upqueries};
 pub use crate::version::{Current, Dependency, Versions};

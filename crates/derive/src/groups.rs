@@ -7,20 +7,15 @@
 //!
 //! A `min` or a `max` has no state but its value. When a row with that value goes, the next is looked up.
 
-use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use weir_expr::{Accumulator, Aggregate, AggregateFunction, Context, evaluate};
+use weir_expr::{Aggregate, AggregateFunction, Context, evaluate};
 use weir_plan::{Fact, Group, Groups, Question, WindowTime};
 use weir_types::{Change, Key, Result, Row, Value};
 
 use crate::window::Edges;
 use crate::{Delta, Operator, unpack};
-
-/// The last column of a stored row: how many rows its group has, the accumulators of its linear
-/// aggregates, and the ways in which its key is spelled, if there is more than one.
-type State = (i64, Box<[Accumulator]>, Option<(Row, Box<[(Row, i64)]>)>);
 
 /// What some changes do to one group.
 struct Difference {
@@ -38,7 +33,7 @@ impl Operator<'_, '_> {
         corrections: &[Change],
         time: &WindowTime,
     ) -> Option<BTreeMap<Key, Delta>> {
-        let linear = accumulated(groups);
+        let linear = groups.accumulated();
         let mut differences = BTreeMap::new();
         let nothing = |key: Row| Difference {
             linear: Group::new(key, &linear),
@@ -110,8 +105,8 @@ impl Operator<'_, '_> {
         Difference { linear, extremes, is_correction }: Difference,
     ) -> Result<Option<Row>> {
         let mut group = match old {
-            Some(old) => group_of(groups, old),
-            None => Group::new(linear.columns.clone(), &accumulated(groups)),
+            Some(old) => groups.group_of(old),
+            None => Group::new(linear.columns.clone(), &groups.accumulated()),
         };
         group.merge(linear);
         let mut values = Vec::new();
@@ -135,7 +130,7 @@ impl Operator<'_, '_> {
                 }
             }));
         }
-        (!group.is_empty()).then(|| group_row(groups, &group, values)).transpose()
+        (!group.is_empty()).then(|| groups.row(&group, values)).transpose()
     }
 }
 
@@ -179,44 +174,10 @@ fn best<'a>(extreme: &Aggregate, a: &'a Value, b: &'a Value) -> &'a Value {
     if a.is_null() || (!b.is_null() && (b > a) == wants_greater) { b } else { a }
 }
 
-/// The aggregates that a stored group has accumulators for.
-pub fn accumulated(groups: &Groups) -> Cow<'_, [Aggregate]> {
-    if !groups.aggregates.iter().any(Groups::is_extreme) {
-        return Cow::Borrowed(&groups.aggregates);
-    }
-    groups.aggregates.iter().filter(|aggregate| !Groups::is_extreme(aggregate)).cloned().collect()
-}
-
-/// The stored row of a `group` of the [`accumulated`] aggregates, whose others have the values `extremes`.
-pub fn group_row(groups: &Groups, group: &Group, extremes: Vec<Value>) -> Result<Row> {
-    let (mut accumulators, mut extremes) = (group.accumulators.iter(), extremes.into_iter());
-    let mut row = group.least_spelling().to_vec();
-    for aggregate in &groups.aggregates {
-        row.push(match Groups::is_extreme(aggregate) {
-            true => extremes.next().expect("each extreme has a value"),
-            // During a build a group can have lost more rows than it has been seen to gain.
-            false if group.rows <= 0 => Value::Null,
-            false => accumulators.next().expect("and each other a state").finish(aggregate)?,
-        });
-    }
-    let spellings = (!group.spellings.is_empty()).then_some((&group.columns, &group.spellings));
-    let state = postcard::to_stdvec(&(group.rows, &group.accumulators, spellings));
-    row.push(Value::Bytes(state.expect("a group can be encoded").into()));
-    Ok(row.into())
-}
-
-fn group_of(groups: &Groups, row: &Row) -> Group {
-    let Some(Value::Bytes(state)) = row.last() else { unreachable!("a group ends with its state") };
-    let (rows, accumulators, spellings): State = postcard::from_bytes(state).expect("it is whole");
-    let (columns, spellings) =
-        spellings.unwrap_or_else(|| (row[..groups.key.len()].into(), Box::default()));
-    Group { columns, spellings, rows, accumulators }
-}
-
 /// What must be added to the group `found` to make it `right`, unless there is neither.
 fn error(groups: &Groups, found: Option<&Row>, right: Option<&Row>) -> Option<Group> {
-    let negated = found.map(|row| group_of(groups, row).negated());
-    let both = right.map(|row| group_of(groups, row)).into_iter().chain(negated);
+    let negated = found.map(|row| groups.group_of(row).negated());
+    let both = right.map(|row| groups.group_of(row)).into_iter().chain(negated);
     both.reduce(|mut sum, group| {
         sum.merge(group);
         sum

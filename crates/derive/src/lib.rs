@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_plan::{Catalog, Corrections, Derivation, Fact, Question, Table, WindowTime};
 use weir_types::{Change, HashMap, Key, PackedRow, Row, TableId, Value, fuel};
 
-pub use crate::groups::{accumulated, group_row, is_same_group};
+pub use crate::groups::is_same_group;
 pub use crate::join::{MAX_REFERRERS, join_row};
 pub use crate::window::crossing;
 

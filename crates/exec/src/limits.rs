@@ -67,6 +67,9 @@ pub const ITEM_BYTES: usize = 24;
 /// suspend none.
 pub const UNCHARGED_UPKEEP_BYTES: usize = 256 << 10;
 
+/// The most rows that are held back from a reader while a materialization might still prove unfit.
+pub const MAX_HELD_BACK_BYTES: usize = 8 << 20;
+
 /// Comparing ways to join can take exponential time, so it stops after this many operators.
 pub const MAX_OPERATORS_TRIED: usize = 5_000;
 /// An operator with `n` times so many tests counts as `n * n` more.

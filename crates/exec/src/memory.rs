@@ -12,7 +12,7 @@ use weir_types::{
     Change, IndexId, Key, PackedRow, Packer, Position, Result, Row, SequenceId, ShardId, TableId,
 };
 
-use crate::{Budget, Consequences, Page, Snapshot, Transaction};
+use crate::{Budget, Consequences, Materializations, Page, Snapshot, Sources, Transaction};
 
 const SHARDS: u16 = 4;
 /// Small, so that tests meet the ends of pages.
@@ -29,6 +29,8 @@ pub struct MemorySnapshot {
     window_time: i64,
     /// Makes the rows of system tables, which are otherwise empty.
     pub system_rows: Option<SystemRows>,
+    /// Computes its materializations.
+    pub materializations: Option<Arc<dyn Materializations>>,
 }
 
 /// Packed rows, by their sort keys.
@@ -124,12 +126,14 @@ impl MemorySnapshot {
                 }
         });
         let mut collector = lookup.selection.collector();
+        let mut scanned = 0;
         for (_, row) in entries.by_ref().take(PAGE_ROWS) {
+            scanned += 1;
             self.shared.rows_read.fetch_add(1, Ordering::Relaxed);
             collector.push_packed(row.as_bytes(), &missing);
         }
         let resume = entries.next().map(|(key, _)| Bytes::copy_from_slice(key.as_bytes()));
-        Page { found: collector.finish(), resume }
+        Page { found: collector.finish(), resume, scanned }
     }
 
     fn prefix(&self, range: &Range) -> Prefix {
@@ -204,16 +208,34 @@ impl Snapshot for MemorySnapshot {
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        self.shared.requests.fetch_add(1, Ordering::Relaxed);
-        Ok(ranges.iter().map(|range| self.prefix(range)).collect())
+        let sources =
+            Sources { catalog: &self.catalog, snapshot: self, budget: &Budget::new(usize::MAX) };
+        sources
+            .ranges(ranges, |ranges| async move {
+                self.shared.requests.fetch_add(1, Ordering::Relaxed);
+                Ok(ranges.iter().map(|range| self.prefix(range)).collect())
+            })
+            .await
+    }
+
+    fn materializations(&self) -> Option<&dyn Materializations> {
+        self.materializations.as_deref()
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
-        self.shared.requests.fetch_add(1, Ordering::Relaxed);
-        Ok(lookups
-            .iter()
-            .map(|(lookup, resume)| self.page(lookup, resume.as_deref().unwrap_or_default()))
-            .collect())
+        let sources =
+            Sources { catalog: &self.catalog, snapshot: self, budget: &Budget::new(usize::MAX) };
+        sources
+            .pages(lookups, |lookups| async move {
+                self.shared.requests.fetch_add(1, Ordering::Relaxed);
+                Ok(lookups
+                    .iter()
+                    .map(|(lookup, resume)| {
+                        self.page(lookup, resume.as_deref().unwrap_or_default())
+                    })
+                    .collect())
+            })
+            .await
     }
 
     async fn system_rows(

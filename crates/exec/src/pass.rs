@@ -8,16 +8,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_derive::{accumulated, group_row, is_same_group};
+use weir_derive::is_same_group;
 use weir_expr::Expr;
 use weir_plan::{Derivation, Group, Groups, Index, Lookup, Reduce, Selection, Table, Target};
 use weir_types::{Change, IndexId, Key, PackedRow, Result, Row, ShardId, TableId, Value};
 
 use crate::Transaction;
-use crate::cursor::in_turn;
 use crate::limits::{MERGE_BYTES, MERGE_PAGES};
 use crate::scope::{Pager, Shared};
 use crate::slices::pace;
+use weir_plan::in_turn;
 
 /// Where a key is in a shard: see [`Key::stored_order`].
 type Place = (u8, Key);
@@ -200,7 +200,7 @@ impl Pass {
         let right = match self.table.derivation.as_deref() {
             Some(Derivation::Groups(groups)) => {
                 let extremes = groups.aggregates.iter().filter(|a| Groups::is_extreme(a)).count();
-                let row = |group| group_row(groups, &group, vec![Value::Null; extremes]);
+                let row = |group| groups.row(&group, vec![Value::Null; extremes]);
                 let right = right.map(row).transpose()?;
                 // A `min` or a `max` is looked up when its row is corrected.
                 if let (0, Some(found), Some(right)) = (extremes, &found, &right)
@@ -225,7 +225,7 @@ fn size_of_both((row, group): &Both) -> usize {
 
 /// Has the store fold rows of the source into `groups`, with their linear aggregates, at this window `time`.
 fn counting(groups: &Groups, time: i64) -> Result<Selection> {
-    let linear = accumulated(groups);
+    let linear = groups.accumulated();
     let mut read = Vec::from_iter(linear.iter().flat_map(|aggregate| aggregate.columns()));
     read.sort_unstable();
     read.dedup();

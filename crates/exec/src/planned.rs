@@ -9,13 +9,16 @@ use futures::{FutureExt, SinkExt, StreamExt, stream};
 use sha2::{Digest, Sha256};
 use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, Plan, Query, is_system_table};
-use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, TableId, Value, fuel};
+use weir_types::{
+    Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, SqlState, TableId, Value, fuel,
+};
 
 use crate::basis::Basis;
 use crate::cursor::Evaluation;
 use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
 use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
 use crate::scope::{Scope, Shared};
+use crate::step::Step;
 use crate::{RowStream, Snapshot};
 
 /// A query of views, planned once for all values of its parameters. Its rows depend only on those, on
@@ -125,12 +128,34 @@ impl Program {
         (budget, max_bytes): (&Budget, usize),
         context: &Context<'_>,
     ) -> Result<Option<PackedRows>> {
+        let rows = self
+            .run_step(&self.compiled.step, snapshot.clone(), (budget, max_bytes), context)
+            .await;
+        match (rows, &self.compiled.plain) {
+            // Without its windows, nothing would end the answer when they moved.
+            (Err(error), Some(_)) if error.code == SqlState::UNFIT && self.reads_windows => {
+                Ok(None)
+            }
+            (Err(error), Some(plain)) if error.code == SqlState::UNFIT => {
+                Box::pin(self.run_step(plain, snapshot, (budget, max_bytes), context)).await
+            }
+            (rows, _) => rows,
+        }
+    }
+
+    async fn run_step(
+        &self,
+        step: &Step,
+        snapshot: Arc<dyn Snapshot>,
+        (budget, max_bytes): (&Budget, usize),
+        context: &Context<'_>,
+    ) -> Result<Option<PackedRows>> {
         let scope = Scope::new(Shared::new(snapshot, self.catalog.clone(), budget.clone(), false));
         // A constant that fails may be one that no row reaches, as in `$1 = '' OR id = $1::int`.
         let Ok((params, mut lease)) = scope.arguments(&self.compiled, context).await else {
             return Ok(None);
         };
-        let mut evaluation = Evaluation::new(&self.compiled.step, &scope, &params, context.now);
+        let mut evaluation = Evaluation::new(step, &scope, &params, context.now);
         let (mut packer, mut leased) = (Packer::with_capacity(TYPICAL_ANSWER_BYTES), 0);
         let pack = |packer: &mut Packer, row: &[Value]| {
             if packer.size().1 <= max_bytes {
@@ -220,19 +245,24 @@ impl Scope {
 
     pub(crate) async fn instance(
         &self,
-        compiled: Arc<Compiled>,
+        mut compiled: Arc<Compiled>,
         width: usize,
         context: &Context<'_>,
     ) -> Result<Planned> {
-        let (params, _constants) = self.arguments(&compiled, context).await?;
+        let (params, mut lease) = self.arguments(&compiled, context).await?;
+        let scope = self.for_reading(&compiled.step);
+        if compiled.plain.is_some() {
+            let settled = scope.settle(&compiled, (&params, context.now), &mut lease);
+            compiled = Arc::new(Box::pin(settled).await?);
+        }
         Ok(Planned {
             compiled,
             params,
             now: context.now,
-            _constants,
+            _constants: lease,
             _folded: None,
             _shared: None,
-            scope: self.clone(),
+            scope,
             width,
         })
     }

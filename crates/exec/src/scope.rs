@@ -28,9 +28,9 @@ pub(crate) struct Shared {
     /// Whether `reads` are wanted. They are not if no write can follow.
     pub records_reads: bool,
     pub reads: Arc<Mutex<Reads>>,
-    pub stock: Mutex<Stock>,
+    pub stock: Arc<Mutex<Stock>>,
     /// Whether the stock has noted anything as taken. It spares most rows the lock.
-    pub has_taken: AtomicBool,
+    pub has_taken: Arc<AtomicBool>,
     pub fuel_since_yield: AtomicU64,
 }
 
@@ -136,7 +136,8 @@ impl Scope {
             return true;
         }
         let Some(index) = self.shared.stored.index(access.index) else { return false };
-        if !self.records_reads {
+        // What is read of a materialization is recorded by its upquery.
+        if !self.records_reads || access.is_virtual {
             return true;
         }
         match key.is_empty() {
@@ -163,7 +164,7 @@ impl Scope {
         earlier: Option<KeyRange>,
     ) {
         let index = self.shared.stored.index(access.index).expect("it was planned with this");
-        if range.start < range.end {
+        if range.start < range.end && !access.is_virtual {
             self.shared.reads.lock().range(index, key, range, earlier);
         }
     }
@@ -205,6 +206,12 @@ impl Scope {
         let widths = |table: &Table| (table.published_width(), table.columns.len());
         self.shared.stored.table(table.id).is_some_and(|stored| widths(stored) == widths(table))
             && !self.overlay.touches(table.id)
+    }
+
+    /// Whether the transaction has written to `table`, or to one that it is derived from.
+    pub fn has_written_beneath(&self, table: TableId) -> bool {
+        !self.overlay.is_empty()
+            && self.catalog.beneath(table).into_iter().any(|table| self.overlay.touches(table))
     }
 
     /// Whether `index` is sure to find every row.

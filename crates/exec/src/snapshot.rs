@@ -26,6 +26,11 @@ pub trait Snapshot: Send + Sync {
     /// first, or the one that begins where an earlier page said.
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>>;
 
+    /// What computes its materializations, if it has any.
+    fn materializations(&self) -> Option<&dyn crate::Materializations> {
+        None
+    }
+
     /// Lets other work run, between two slices of a query's.
     async fn pause(&self) -> Result<()> {
         tokio::task::yield_now().await;
@@ -60,4 +65,6 @@ pub struct Page {
     pub found: Found,
     /// Where the next stretch begins, unless this was the last.
     pub resume: Option<Bytes>,
+    /// How many rows were read for it.
+    pub scanned: u64,
 }

@@ -65,6 +65,8 @@ pub(crate) enum Step {
 pub(crate) struct Access {
     pub table: TableId,
     pub index: IndexId,
+    /// Whether the table is a materialization.
+    pub is_virtual: bool,
     /// The value of each leading column, and whether NULL matches NULL there. With none, all rows.
     pub key: Vec<(Expr, bool)>,
 }

@@ -184,7 +184,7 @@ impl Transaction {
         // Those that still hold are noted again when they are redone.
         reads.lock().forget_revisions();
         let mut shared = Shared::new(snapshot, stored, budget.clone(), true);
-        (shared.reads, shared.stock) = (reads.clone(), take(&mut *stock.lock()).into());
+        (shared.reads, shared.stock) = (reads.clone(), Arc::new(take(&mut *stock.lock()).into()));
         self.scope.shared = Arc::new(shared);
         self.set_catalog(catalog);
     }

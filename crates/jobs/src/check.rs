@@ -234,7 +234,7 @@ impl Snapshot for Background {
         let mut pages = parts.shards.backfills().gently(read).await?.into_iter();
         let page = |(lookup, _): &(Lookup, _)| {
             let page = if self.is_hidden(lookup) { None } else { pages.next() }.unwrap_or_default();
-            Page { found: page.found, resume: page.resume }
+            Page { found: page.found, resume: page.resume, scanned: page.scanned }
         };
         Ok(lookups.iter().map(page).collect())
     }

@@ -223,7 +223,10 @@ impl Snapshot for Foreground {
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let shards = &self.migrations.0.shards;
         let pages = shards.pages(self.step.position, lookups, Priority::Write).await?;
-        Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
+        Ok(pages
+            .into_iter()
+            .map(|page| Page { found: page.found, resume: page.resume, scanned: page.scanned })
+            .collect())
     }
 
     fn clock(&self) -> i64 {

@@ -320,6 +320,7 @@ impl Catalog {
         }
         self.directory.update(objects);
         self.version += 1;
+        unbuilt.retain(|_| !crate::is_partial());
         self.stale.extend(unbuilt.into_iter().map(|id| (id, Staleness::Pending)));
         self.stale.retain(|&id| objects.contains_key(&ObjectId::Table(id)));
     }
@@ -328,6 +329,7 @@ impl Catalog {
     pub fn keep_up(&mut self, table: TableId, upkeep: Upkeep) {
         let version = self.version + 1;
         match (upkeep, self.stale.get(&table)) {
+            _ if crate::is_partial() => return,
             _ if self.table(table).is_none_or(|table| table.derivation.is_none()) => return,
             (Upkeep::Suspend, _) => self.stale.insert(table, Staleness::Suspended),
             (Upkeep::Rebuild, Some(Staleness::Pending | Staleness::Suspended)) => {
@@ -353,7 +355,8 @@ impl Catalog {
 
     /// Whether writers must keep a stored table in step with its sources.
     pub fn is_maintained(&self, table: TableId) -> bool {
-        matches!(self.stale.get(&table), None | Some(Staleness::Building(_)))
+        !crate::is_partial()
+            && matches!(self.stale.get(&table), None | Some(Staleness::Building(_)))
     }
 
     /// Whether a table can be read: neither it nor any table beneath it is stale.
@@ -364,6 +367,13 @@ impl Catalog {
     /// Whether a table is a materialization whose rows are computed by upquery, and are not in the store.
     pub fn is_virtual(&self, table: TableId) -> bool {
         crate::is_partial() && self.table(table).is_some_and(|table| table.derivation.is_some())
+    }
+
+    /// Whether computing the rows of a materialization could fail where a plan without it would not.
+    pub fn can_be_unfit(&self, table: TableId) -> bool {
+        let can_fail = |id| Some(self.table(id)?.derivation.as_ref()?.can_fail());
+        self.is_virtual(table)
+            && self.beneath(table).into_iter().any(|id| can_fail(id) == Some(true))
     }
 
     /// A table, and all that its rows are derived from.

@@ -99,6 +99,13 @@ impl Collector<'_> {
         self.begin_run(missing.len())
     }
 
+    /// Takes in a row that has a value for every column.
+    pub fn push(&mut self, row: &[Value]) {
+        self.end_run();
+        row.clone_into(&mut self.row);
+        self.take_in(1);
+    }
+
     /// Takes in the columns that have been picked, of a table that has `width`.
     fn begin_run(&mut self, width: usize) -> usize {
         self.end_run();

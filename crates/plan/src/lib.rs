@@ -14,6 +14,7 @@ mod constraint;
 mod display;
 mod enums;
 mod fill;
+mod groups;
 mod learned;
 mod lookup;
 mod namespace;
@@ -24,6 +25,7 @@ mod range;
 mod recursion;
 mod relations;
 mod role;
+mod route;
 mod row_lock;
 mod sequence;
 mod shared_map;
@@ -40,7 +42,9 @@ pub use column::{Column, Generated, Identity};
 pub use constraint::{Constraint, Requirement};
 pub use fill::{Fill, FillSource};
 pub use learned::LearnedRead;
-pub use lookup::{Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order};
+pub use lookup::{
+    Found, Group, Lookup, Reduce, Selection, Target, filter_project, in_turn, total_order,
+};
 pub use namespace::{
     Belonging, DefaultGrant, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers,
 };
@@ -54,12 +58,15 @@ pub use range::{KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
 pub use relations::{LockMode, Relations};
 pub use role::{Privilege, Role, RoleId, Roles};
+pub use route::{
+    Access, Anchor, Carried, Driver, Given, Joining, Need, Referring, Route, Walk, Way,
+};
 pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
 pub use stored::{
     Advice, Corrections, Derivation, Derived, Edge, Fact, Groups, Part, Question, Staleness,
-    StoredJoin, Upkeep, Window, WindowTime, is_partial,
+    StoredJoin, Upkeep, Window, WindowTime, is_partial, unfit,
 };
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use unique::is_unique;

@@ -270,3 +270,18 @@ impl Selection {
         filter_project(self.filter.as_ref(), self.project.as_deref(), row)
     }
 }
+
+/// One condition that passes what each of `tests` does in turn. An earlier test may be a view's, so a
+/// later one must not fail on a row that it drops, as it could under `AND` if the earlier were NULL.
+pub fn in_turn(tests: Vec<Expr>) -> Option<Expr> {
+    let mut plain = tests.clone();
+    if tests.len() <= 1 || Expr::keep_leakproof(&mut plain).is_empty() {
+        return (!tests.is_empty()).then(|| Expr::and(tests));
+    }
+    // As in a test of its own, a conjunct that is NULL outweighs one that fails.
+    let holds = |test: Expr| Expr::and(test.into_conjuncts().into_iter().map(Expr::is_true));
+    let branches = tests.into_iter().map(|test| (!holds(test), Expr::FALSE)).collect();
+    // The store narrows its range by the conjuncts that it can see.
+    plain.push(Expr::Case { branches, otherwise: Box::new(Expr::TRUE) });
+    Some(Expr::and(plain))
+}

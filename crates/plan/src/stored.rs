@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 use weir_expr::{Aggregate, AggregateFunction, Comparison, Context, Expr};
 use weir_types::{
-    Change, IndexId, Key, Notice, PackedRow, Position, Result, ShardId, TableId, Value,
+    Change, Error, IndexId, Key, Notice, PackedRow, Position, Result, ShardId, SqlState, TableId,
+    Value,
 };
 
 use crate::{Catalog, Object};
@@ -204,6 +205,25 @@ impl Derivation {
         exprs.into_iter().flat_map(Expr::columns).chain(timed).collect()
     }
 
+    /// Whether one of its expressions could fail for some row.
+    pub fn can_fail(&self) -> bool {
+        let mut exprs: Vec<Expr> = match self {
+            Derivation::Groups(groups) => {
+                let overflows = groups.aggregates.iter().any(|it| it.function.can_overflow());
+                if overflows || !Aggregate::are_leakproof(&groups.aggregates) {
+                    return true;
+                }
+                groups.filter.iter().chain(&groups.key).cloned().collect()
+            }
+            Derivation::Join(join) => {
+                let kept = join.parts.iter().flat_map(|it| it.filter.iter().chain(&it.columns));
+                kept.chain(&join.computed).cloned().collect()
+            }
+        };
+        exprs.retain(|expr| expr.as_column().is_none());
+        !Expr::keep_leakproof(&mut exprs).is_empty()
+    }
+
     /// Its window, if it has one, and the table whose rows that tests.
     pub fn window(&self) -> Option<(TableId, &Window)> {
         let Derivation::Groups(groups) = self else { return None };
@@ -307,4 +327,10 @@ pub fn is_partial() -> bool {
     static IS_PARTIAL: std::sync::LazyLock<bool> =
         std::sync::LazyLock::new(|| std::env::var_os("WEIR_PARTIAL").is_some_and(|it| it == "1"));
     *IS_PARTIAL
+}
+
+/// The error of a key of a materialization for which an expression fails. The row at fault may be one that the
+/// statement would never reach, or that a view hides, so the statement is then computed without materializations.
+pub fn unfit() -> Error {
+    Error::new(SqlState::UNFIT, "an expression of a materialized view has failed")
 }

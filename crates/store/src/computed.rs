@@ -180,6 +180,6 @@ impl Layout {
                 any_under(&[&keys::abbreviated(known.as_bytes()), &[Cause::TooCostly as u8]])?;
         }
         let message = "an indexed expression could not be computed for some row";
-        Ok(is_wanted.then(|| Error::new(SqlState::DATA_EXCEPTION, message)))
+        Ok(is_wanted.then(|| Error::new(SqlState::UNFIT, message)))
     }
 }

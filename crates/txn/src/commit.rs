@@ -206,11 +206,9 @@ impl Committing {
             !state.pending_constraints().any(|(_, c)| may_break(amendment, c))
         };
         submission.amendments.retain(is_free);
-        if submission
-            .changes
-            .iter()
-            .any(|change| !state.catalog.derived_from(change.table).is_empty())
-        {
+        if submission.changes.iter().any(|change| {
+            !weir_plan::is_partial() && !state.catalog.derived_from(change.table).is_empty()
+        }) {
             // The last attempt's rows are gone.
             self.consequences = None;
             let backfilled = state.backfilled();

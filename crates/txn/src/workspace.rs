@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use weir_cluster::Submission;
-use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
+use weir_exec::{Materializations, Page, RowStream, Snapshot, Sources, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Amendment, Catalog, Lookup, Plan, Prefix, Range, Read, Relations, Target};
@@ -425,6 +425,10 @@ impl StoreAt {
         Submission::new(self.worker.stream().next_id(), self.step.position)
     }
 
+    fn sources(&self) -> Sources<'_> {
+        Sources { catalog: &self.step.state.catalog, snapshot: self, budget: self.grant.budget() }
+    }
+
     fn priority(&self, lookup: Option<&Lookup>) -> Priority {
         match (lookup.map(|lookup| &lookup.target), self.purpose) {
             (Some(Target::Shard(_)), _) => Priority::Scan,
@@ -450,16 +454,28 @@ impl Snapshot for StoreAt {
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        match self.purpose {
-            Purpose::Reading => self.worker.views().fetch_cells(&self.step, &ranges).await,
-            // A load looks up each of its keys once, and would crowd out the cells that are in use.
-            Purpose::Writing => {
-                self.worker
-                    .shards()
-                    .ranges((self.step.position, &self.step.state), &ranges, Priority::Write)
-                    .await
-            }
-        }
+        self.sources()
+            .ranges(ranges, |ranges| async move {
+                match self.purpose {
+                    Purpose::Reading => self.worker.views().fetch_cells(&self.step, &ranges).await,
+                    // A load looks up each of its keys once, and would crowd out the cells that are in use.
+                    Purpose::Writing => {
+                        self.worker
+                            .shards()
+                            .ranges(
+                                (self.step.position, &self.step.state),
+                                &ranges,
+                                Priority::Write,
+                            )
+                            .await
+                    }
+                }
+            })
+            .await
+    }
+
+    fn materializations(&self) -> Option<&dyn Materializations> {
+        Some(self.worker.views().upqueries())
     }
 
     async fn pause(&self) -> Result<()> {
@@ -468,9 +484,21 @@ impl Snapshot for StoreAt {
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
-        let priority = self.priority(lookups.first().map(|(lookup, _)| lookup));
-        let pages = self.worker.shards().pages(self.step.position, lookups, priority).await?;
-        Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
+        self.sources()
+            .pages(lookups, |lookups| async move {
+                let priority = self.priority(lookups.first().map(|(lookup, _)| lookup));
+                let pages =
+                    self.worker.shards().pages(self.step.position, lookups, priority).await?;
+                Ok(pages
+                    .into_iter()
+                    .map(|page| Page {
+                        found: page.found,
+                        resume: page.resume,
+                        scanned: page.scanned,
+                    })
+                    .collect())
+            })
+            .await
     }
 
     async fn system_rows(

@@ -137,6 +137,7 @@ codes! {
     IO_ERROR = "58030",
     SNAPSHOT_TOO_OLD = "72000",
     INTERNAL_ERROR = "XX000",
+    UNFIT = "XXW01",
 }
 
 impl SqlState {

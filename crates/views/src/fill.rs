@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::timeout;
 use weir_dataflow::{Dependency, Version};
-use weir_exec::{Page, Snapshot};
+use weir_exec::{Materializations, Page, Snapshot, Sources};
 use weir_expr::Context;
 use weir_log::Step;
 use weir_plan::{Lookup, Prefix, Range, Target};
@@ -52,6 +52,54 @@ struct Recorder {
 }
 
 impl Recorder {
+    fn sources(&self) -> Sources<'_> {
+        Sources {
+            catalog: &self.step.state.catalog,
+            snapshot: self,
+            budget: &self.views.0.config.fills,
+        }
+    }
+
+    async fn ranges_on_disk(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        let versions = self.views.0.cells.fetch(&self.step, &ranges).await?;
+        let used = &mut *self.used.lock();
+        used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.len() as u64;
+        Ok(ranges
+            .iter()
+            .zip(versions)
+            .map(|(range, version)| used.add(range.index, version))
+            .collect())
+    }
+
+    async fn pages_on_disk(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
+        let (parts, mut priority) = (&self.views.0, Priority::Miss);
+        for (lookup, _) in lookups.iter().filter(|(_, resume)| resume.is_none()) {
+            let used = &mut *self.used.lock();
+            match &lookup.target {
+                Target::Key(key) => {
+                    _ = used.add(lookup.index, parts.cells.watch(lookup.index, key, &self.step))
+                }
+                _ => _ = used.whole.insert(lookup.index),
+            }
+        }
+        if lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_))) {
+            priority = Priority::Scan;
+            if self.missing_tables().next().is_some() {
+                self.scan_turn.get_or_try_init(|| self.wait_to_scan()).await?;
+            }
+        }
+        parts.cells.upqueries.inc_by(lookups.len() as u64);
+        let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
+        let used = &mut *self.used.lock();
+        used.rows += pages.iter().map(|page| page.found.rows.len()).sum::<usize>();
+        used.fuel +=
+            pages.iter().map(|page| FETCH_FUEL + FETCHED_ROW_FUEL * page.scanned).sum::<u64>();
+        Ok(pages
+            .into_iter()
+            .map(|page| Page { found: page.found, resume: page.resume, scanned: page.scanned })
+            .collect())
+    }
+
     /// The stored tables that its views would read, but are out of use.
     fn missing_tables(&self) -> impl Iterator<Item = TableId> {
         let catalog = &self.step.state.catalog;
@@ -139,40 +187,15 @@ impl Snapshot for Recorder {
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        let versions = self.views.0.cells.fetch(&self.step, &ranges).await?;
-        let used = &mut *self.used.lock();
-        used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.len() as u64;
-        Ok(ranges
-            .iter()
-            .zip(versions)
-            .map(|(range, version)| used.add(range.index, version))
-            .collect())
+        self.sources().ranges(ranges, |ranges| self.ranges_on_disk(ranges)).await
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
-        let (parts, mut priority) = (&self.views.0, Priority::Miss);
-        for (lookup, _) in lookups.iter().filter(|(_, resume)| resume.is_none()) {
-            let used = &mut *self.used.lock();
-            match &lookup.target {
-                Target::Key(key) => {
-                    _ = used.add(lookup.index, parts.cells.watch(lookup.index, key, &self.step))
-                }
-                _ => _ = used.whole.insert(lookup.index),
-            }
-        }
-        if lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_))) {
-            priority = Priority::Scan;
-            if self.missing_tables().next().is_some() {
-                self.scan_turn.get_or_try_init(|| self.wait_to_scan()).await?;
-            }
-        }
-        parts.cells.upqueries.inc_by(lookups.len() as u64);
-        let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
-        let used = &mut *self.used.lock();
-        used.rows += pages.iter().map(|page| page.found.rows.len()).sum::<usize>();
-        used.fuel +=
-            pages.iter().map(|page| FETCH_FUEL + FETCHED_ROW_FUEL * page.scanned).sum::<u64>();
-        Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
+        self.sources().pages(lookups, |lookups| self.pages_on_disk(lookups)).await
+    }
+
+    fn materializations(&self) -> Option<&dyn Materializations> {
+        Some(self.views.upqueries())
     }
 
     async fn pause(&self) -> Result<()> {

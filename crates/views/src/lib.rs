@@ -121,6 +121,7 @@ pub struct Views(Arc<Parts>);
 
 struct Parts {
     cells: Cells,
+    upqueries: weir_dataflow::Upqueries,
     answers: Cache<Name, Cached>,
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, watch::Sender<Option<Outcome>>>>,
@@ -145,6 +146,7 @@ impl Views {
                 (config.cell_bytes + config.view_memory, config.keeping.max_head_bytes()),
             ),
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
+            upqueries: weir_dataflow::Upqueries::default(),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
             scans: scans::Scans::new(config.threads),
@@ -269,6 +271,11 @@ impl Views {
     /// The first rows of `range` as they are `at` a position, if a cell has them.
     pub fn cell(&self, range: &Range, at: Position) -> Option<Prefix> {
         self.0.cells.get(range, at).map(|version| version.prefix)
+    }
+
+    /// What computes the holes of materializations.
+    pub fn upqueries(&self) -> &weir_dataflow::Upqueries {
+        &self.0.upqueries
     }
 
     /// The first rows of each range at `step`, from the store. Those that can be become cells.

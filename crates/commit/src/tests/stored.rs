@@ -248,12 +248,12 @@ impl Log {
                 both.entry(key.clone()).or_default().1 = Some(vote[..2].into());
                 continue;
             };
-            let linear = weir_derive::accumulated(groups);
+            let linear = groups.accumulated();
             let mut group = Group::new(vote[1..2].into(), &linear);
             for other in votes.values().filter(|other| other[1] == vote[1]) {
                 group.update(&[1], &linear, other, 1).unwrap();
             }
-            let right = weir_derive::group_row(groups, &group, vec![Value::Null]).unwrap();
+            let right = groups.row(&group, vec![Value::Null]).unwrap();
             both.entry(group.key()).or_default().1 = Some(right);
         }
         let pack = |row: Option<Row>| row.map(|row| PackedRow::pack(&row));

@@ -27,7 +27,6 @@ use weir_plan::TableFunction;
 use weir_types::{Error, Lease, Result, Row, Value};
 
 pub(crate) use self::evaluation::{Evaluation, Run, Ticket};
-pub(crate) use self::pushdown::in_turn;
 use crate::limits::BATCH_ROWS;
 use crate::step::Step;
 

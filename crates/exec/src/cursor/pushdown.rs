@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_expr::{Context, Expr, evaluate_into};
-use weir_plan::{Found, KeyRange, Lookup, Reduce, Selection, Target};
+use weir_plan::{Found, KeyRange, Lookup, Reduce, Selection, Target, in_turn};
 use weir_types::{Key, Lease, PackedRow, Result, Row, ShardId, Value, fuel};
 
 use super::scan::{key_of, span_of};
@@ -164,7 +164,7 @@ impl<'a> PushdownCursor<'a> {
         };
         let pages = Arc::into_inner(ticket).and_then(|pages| pages.into_inner());
         let (mut all, count) = (Found::default(), lookups.len());
-        for (lookup, Page { mut found, resume }) in
+        for (lookup, Page { mut found, resume, .. }) in
             lookups.into_iter().zip(pages.expect("ours alone"))
         {
             if let Some((error, _)) = found.errors.pop() {
@@ -236,19 +236,4 @@ fn closed(expr: &Expr, context: &Context) -> Expr {
         }
     });
     unfolded
-}
-
-/// One condition that passes what each of `tests` does in turn. An earlier test may be a view's, so a
-/// later one must not fail on a row that it drops, as it could under `AND` if the earlier were NULL.
-pub(crate) fn in_turn(tests: Vec<Expr>) -> Option<Expr> {
-    let mut plain = tests.clone();
-    if tests.len() <= 1 || Expr::keep_leakproof(&mut plain).is_empty() {
-        return (!tests.is_empty()).then(|| Expr::and(tests));
-    }
-    // As in a test of its own, a conjunct that is NULL outweighs one that fails.
-    let holds = |test: Expr| Expr::and(test.into_conjuncts().into_iter().map(Expr::is_true));
-    let branches = tests.into_iter().map(|test| (!holds(test), Expr::FALSE)).collect();
-    // The store narrows its range by the conjuncts that it can see.
-    plain.push(Expr::Case { branches, otherwise: Box::new(Expr::TRUE) });
-    Some(Expr::and(plain))
 }

@@ -80,12 +80,19 @@ impl Planner<'_> {
         tests.retain(|test| !as_pin(test).is_some_and(is_in_key));
         tests.extend(risky);
         let key = key.into_iter().map(|pin| (pin.value, pin.null_safe)).collect();
-        let access = Access { table: id, index: fit.index.id, key };
+        let is_virtual = self.catalog.is_virtual(id);
+        let access = Access { table: id, index: fit.index.id, is_virtual, key };
 
         // A view's lists are read whole rather than reduced, because then they can be cached.
         let is_reduced =
             want.is_reduced && !self.reads_views && self.is_pristine(id) && !fit.is_single;
-        let is_pushed = fit.ordered == 0 && (fit.key == 0 || is_reduced);
+        // A materialization has pages only for reads of all its rows, which do not see a transaction's writes.
+        let has_pages = !is_virtual
+            || fit.key == 0
+                && want.rows.is_none()
+                && fit.bounds.is_none()
+                && self.scope.is_none_or(|scope| !scope.has_written_beneath(id));
+        let is_pushed = has_pages && fit.ordered == 0 && (fit.key == 0 || is_reduced);
         let sent =
             tests.iter().take_while(|test| is_pushed && self.is_pristine(id) && can_send(test));
         let left = tests.split_off(sent.count());

@@ -92,7 +92,11 @@ fn advice_for(
     planner.advisor.as_mut().expect("set above").is_thorough = false;
     // A transaction that has written beneath a stored table must still be able to look the key up.
     planner.advisor.as_mut().expect("set above").advises_orders = false;
-    if !reader.key.is_empty() {
+    let mut read = steps.iter().flat_map(Step::all).filter_map(Step::access);
+    let needs_plain =
+        !weir_plan::is_partial() || read.any(|it| planner.catalog.can_be_unfit(it.table));
+    drop(read);
+    if !reader.key.is_empty() && needs_plain {
         planner.uses_stored = false;
         steps.push(planner.compile(read_of(view, reader, &[]), &[])?.step);
     }
@@ -104,6 +108,9 @@ fn advice_for(
     let tables =
         indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|index| index.table);
     let tables = BTreeSet::from_iter(tables.flat_map(|table| planner.catalog.beneath(table)));
+    if weir_plan::is_partial() {
+        indexes.extend(planner.provide_for_upqueries(&steps, &tables));
+    }
     for &id in &tables {
         let table = planner.table(id)?.clone();
         indexes.insert(table.primary);
@@ -177,6 +184,7 @@ fn upkeep_of(table: &Table, catalog: &Catalog) -> Vec<Plan> {
     };
     match table.derivation.as_deref() {
         None => Vec::new(),
+        _ if weir_plan::is_partial() => Vec::new(),
         Some(Derivation::Groups(groups)) => {
             let key = groups.key_columns();
             let extremes =

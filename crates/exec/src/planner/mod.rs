@@ -18,6 +18,7 @@ mod facts;
 mod indexed;
 mod join;
 mod narrow;
+mod needs;
 mod pages;
 mod pattern;
 mod recursion;
@@ -28,7 +29,7 @@ mod variants;
 mod views;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{Catalog, Index, Plan, Table, TableFunctionKind, is_system_table};
@@ -87,6 +88,8 @@ pub(crate) struct Constant {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Compiled {
     pub step: Step,
+    /// The same without materializations, if one of those could prove [unfit](weir_plan::unfit).
+    pub plain: Option<Step>,
     /// How many of the statement's parameters come before the constants.
     pub params: usize,
     pub constants: Vec<Constant>,
@@ -118,17 +121,23 @@ impl<'a> Planner<'a> {
     pub fn compile(&mut self, plan: Plan, order: &[SortKey]) -> Result<Compiled> {
         panics::contain(|| {
             let (compiled, is_keyed) = self.statement(plan.clone(), order)?;
-            let is_stored = |table| self.table(table).is_ok_and(|t| t.derivation.is_some());
-            let reads_stored =
-                || compiled.step.all().filter_map(Step::access).any(|a| is_stored(a.table));
-            if is_keyed || self.advisor.is_some() || !reads_stored() {
+            let read = compiled.step.accesses().into_iter().map(|access| access.table);
+            let is_stored = |&id: &TableId| self.table(id).is_ok_and(|it| it.derivation.is_some());
+            let stored = BTreeSet::from_iter(read.filter(is_stored));
+            let can_be_unfit = stored.iter().any(|&table| self.catalog.can_be_unfit(table));
+            if is_keyed && !can_be_unfit || self.advisor.is_some() || stored.is_empty() {
                 return Ok(compiled);
             }
-            // A stored table may be there only to feed another, which is still being built or is suspended.
-            // It then has no index for the read's key, and its sources do.
             self.uses_stored = false;
-            let (unstored, is_keyed) = self.statement(plan, order)?;
-            Ok(if is_keyed { unstored } else { compiled })
+            let (plain, is_plain_keyed) = self.statement(plan, order)?;
+            let values =
+                |it: &Compiled| Vec::from_iter(it.constants.iter().map(|it| it.expr.clone()));
+            // A materialization may be there only to feed another. It then has no index for the read's key, and
+            // its sources do.
+            if is_plain_keyed && !is_keyed || can_be_unfit && values(&plain) != values(&compiled) {
+                return Ok(plain);
+            }
+            Ok(Compiled { plain: can_be_unfit.then_some(plain.step), ..compiled })
         })
     }
 
@@ -157,7 +166,7 @@ impl<'a> Planner<'a> {
         let is_keyed = planned.is_keyed();
         let step = sorted(planned, Limit { order: want.order, ..Limit::default() }).step;
         let constants = std::mem::take(&mut self.constants);
-        Ok((Compiled { step, params: self.first_constant, constants }, is_keyed))
+        Ok((Compiled { step, plain: None, params: self.first_constant, constants }, is_keyed))
     }
 
     /// The rows of `plan` that pass `tests`, none of which can fail.

@@ -93,12 +93,19 @@ fn show(statement: &Statement, rows: &[Row]) -> Vec<String> {
     rows.iter().map(line).collect()
 }
 
-#[derive(Default)]
 pub struct Database {
     pub snapshot: MemorySnapshot,
     /// Whether stale stored tables are left so, rather than built after each commit.
     pub defers_builds: bool,
     open: Option<Open>,
+}
+
+impl Default for Database {
+    fn default() -> Database {
+        let mut snapshot = MemorySnapshot::default();
+        snapshot.materializations = Some(Arc::new(weir_dataflow::Upqueries::default()));
+        Database { snapshot, defers_builds: false, open: None }
+    }
 }
 
 impl Database {

@@ -83,7 +83,10 @@ impl<'a> Declared<'a> {
     fn indexes(&mut self) {
         for index in self.target.indexes() {
             let filled_from = self.target.projected(index).map_or(index.table, |it| it.0.id);
-            if self.base.index(index.id).is_none() && self.base.table(filled_from).is_some() {
+            if self.base.index(index.id).is_none()
+                && self.base.table(filled_from).is_some()
+                && self.target.is_on_disk(index)
+            {
                 let (unique, partial) = (false, None);
                 let hidden = Index { ready: false, unique, partial, ..Index::clone(index) };
                 self.edits.push(hidden.into());
@@ -112,7 +115,9 @@ impl<'a> Declared<'a> {
         for table in self.target.stored_tables().filter(is_new) {
             let mut beneath =
                 self.target.beneath(table.id).into_iter().filter_map(|id| self.target.table(id));
-            if !beneath.any(|source| source.derivation.is_none() && is_new(&source)) {
+            let is_on_disk =
+                self.target.indexes_of(table.id).iter().any(|it| self.target.is_on_disk(it));
+            if is_on_disk && !beneath.any(|source| source.derivation.is_none() && is_new(&source)) {
                 // The computed ones are backfilled.
                 let indexes = self.target.indexes_of(table.id).iter();
                 let indexes = indexes.filter(|index| self.target.projected(index).is_none());

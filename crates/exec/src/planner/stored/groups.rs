@@ -16,13 +16,13 @@ use weir_types::{Row, TableId, Value, fuel};
 
 use super::split::{is_all_stored, or_of_no_rows};
 use super::{Mapped, columns, is_storable, place};
-use crate::cursor::in_turn;
 use crate::limits::{MAX_JOINS_BELOW_AGGREGATE, MAX_PADDING_FUEL, MAX_STORED_NODES};
 use crate::planner::Planner;
 use crate::planner::block::{Block, members};
 use crate::planner::facts::{
     as_equality, carry, equality, has_params, is_unique, nodes, renumbered,
 };
+use weir_plan::in_turn;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Side {

@@ -13,6 +13,8 @@ mod repeats;
 mod split;
 mod windows;
 
+use std::sync::Arc;
+
 use weir_expr::Expr;
 use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
@@ -111,9 +113,13 @@ impl Planner<'_> {
         let is_unwritten = |scope: &crate::scope::Scope| {
             scope.shared.stored.table(id).is_some()
                 && scope.shared.stored.is_exact(id)
-                && !self.catalog.beneath(id).into_iter().any(|table| scope.overlay.touches(table))
+                && (!scope.has_written_beneath(id)
+                    || self.catalog.is_virtual(id)
+                        && Arc::ptr_eq(&scope.catalog, &scope.shared.stored))
         };
-        (self.uses_windows || !self.catalog.is_windowed(id))
+        // What is volatile cannot be run again without the materialization.
+        !(self.has_volatile && self.catalog.can_be_unfit(id))
+            && (self.uses_windows || !self.catalog.is_windowed(id))
             && (self.advisor.is_some()
                 || self.catalog.is_exact(id) && self.scope.is_none_or(is_unwritten))
     }

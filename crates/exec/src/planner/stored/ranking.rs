@@ -18,11 +18,11 @@ use weir_types::Result;
 
 use super::groups::links;
 use super::{Mapped, columns, is_storable, place};
-use crate::cursor::in_turn;
 use crate::planner::Planner;
 use crate::planner::block::{Block, Class, Sources, Test, members};
 use crate::planner::estimate::{Planned, Want};
 use crate::planner::facts::{as_equality, as_pin, equality, is_known, is_unique, renumbered};
+use weir_plan::in_turn;
 
 /// What a stored join would have to hold for one root.
 struct Ranking {

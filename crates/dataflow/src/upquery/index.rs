@@ -1,0 +1,201 @@
+//! The end of every route: lookups in an index on disk.
+//!
+//! A replica applies the selection, so a group is sent as its aggregates and never as its rows. That is done here
+//! instead if a cell has all the rows, or if a transaction has written to the table.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_exec::Uncommitted;
+use weir_expr::{Context, evaluate};
+use weir_plan::{
+    Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way, filter_project,
+};
+use weir_types::{Key, Lease, Result, Row, ShardId, aside};
+
+use super::limits::{FIRST_SHARDS, LOOKUP_COST, MAX_LOOKUPS, ROUND_BYTES};
+use super::replay::{Lane, Piece, Pieces, Probe, Replay, pinned, select, selection_of};
+
+pub(super) struct Lookups {
+    route: Arc<Route>,
+    /// The lookups whose rows a cell had, with those rows.
+    cached: Vec<(Unread, Vec<Row>)>,
+    unread: VecDeque<Unread>,
+    /// Whether the transaction has written to the table, and so needs whole rows.
+    is_written: bool,
+    at_once: usize,
+    lease: Lease,
+}
+
+struct Unread {
+    id: usize,
+    probe: usize,
+    owner: usize,
+    target: Target,
+    selection: Arc<Selection>,
+    resume: Option<Bytes>,
+}
+
+fn access_of(route: &Route) -> &Access {
+    let Way::Index(access) = &route.way else { unreachable!("it reads an index") };
+    access
+}
+
+impl Lookups {
+    pub fn new(route: Arc<Route>, probes: Vec<Probe>, replay: &Replay) -> Lookups {
+        let (access, snapshot) = (access_of(&route), replay.sources.snapshot);
+        let (selection, shards) = (selection_of(&route, replay.sources), snapshot.shard_count());
+        let (mut cached, mut unread) = (Vec::new(), VecDeque::with_capacity(probes.len()));
+        for (probe, Probe { owner, values, shard }) in probes.into_iter().enumerate() {
+            let key = access.key_for(&values);
+            replay.transaction.inspect(|transaction| transaction.record(access.index, &key));
+            let untested = access.untested.iter().map(|&pin| (&route.pins[pin], &values[pin]));
+            let selection = pinned(&selection, untested);
+            let lookup = |id, target| Unread {
+                id,
+                probe,
+                owner,
+                target,
+                selection: selection.clone(),
+                resume: None,
+            };
+            let is_wanted = |other: ShardId| shard.is_none_or(|shard| shard == other);
+            if key.is_empty() {
+                for shard in (0..shards).map(ShardId).filter(|&shard| is_wanted(shard)) {
+                    replay.charge(owner, LOOKUP_COST);
+                    unread.push_back(lookup(cached.len() + unread.len(), Target::Shard(shard)));
+                }
+                continue;
+            }
+            if shard.is_some() && !is_wanted(key.shard(shards)) {
+                continue;
+            }
+            let all = Range::head(access.index, key, usize::MAX);
+            let cell = snapshot.at_hand(&all).filter(|head| head.is_complete);
+            let lookup = lookup(cached.len() + unread.len(), Target::Key(all.key));
+            replay.charge(owner, cell.as_ref().map_or(LOOKUP_COST, |it| 1 + it.rows.len() as u64));
+            match cell {
+                Some(head) => cached
+                    .push((lookup, head.rows.iter().map(|row| route.table.unpack(row)).collect())),
+                None => unread.push_back(lookup),
+            }
+        }
+        let is_written =
+            replay.transaction.is_some_and(|it| it.has_written_beneath(route.table.id));
+        let at_once = if access.key.is_empty() { FIRST_SHARDS } else { MAX_LOOKUPS / 4 };
+        Lookups { route, cached, unread, is_written, at_once, lease: replay.sources.budget.lease() }
+    }
+
+    /// What the selection of `lookup` makes of its whole `rows`, and of the transaction's own if it `has_ended`.
+    fn select(&self, lookup: &Unread, rows: &[Row], has_ended: bool, replay: &Replay) -> Found {
+        let Some(transaction) = replay.transaction.filter(|_| self.is_written) else {
+            return select(&lookup.selection, rows.iter());
+        };
+        let own =
+            if has_ended { self.own_rows(lookup, transaction, replay) } else { Ok(Vec::new()) };
+        let own = match own {
+            Ok(own) => own,
+            Err(error) => return Found { errors: vec![(error, 1)], ..Found::default() },
+        };
+        let (catalog, table) = (replay.sources.catalog, &self.route.table);
+        // A projection has the primary key of its table.
+        let written = table.derivation.as_ref().map_or(table.id, |it| it.sources()[0]);
+        let primary = &catalog.primary_key(table).columns;
+        let is_shown = |row: &&Row| !transaction.has_written_row(written, row.key(primary));
+        select(&lookup.selection, rows.iter().filter(is_shown).chain(&own))
+    }
+
+    /// The transaction's own rows that `lookup` would find.
+    fn own_rows(
+        &self,
+        lookup: &Unread,
+        transaction: &Uncommitted,
+        replay: &Replay,
+    ) -> Result<Vec<Row>> {
+        let (catalog, shards) = (replay.sources.catalog, replay.sources.snapshot.shard_count());
+        let index = catalog.index(access_of(&self.route).index).expect("it was routed with this");
+        let key = if let Target::Key(key) = &lookup.target { key } else { &Key::EMPTY };
+        let mut rows = match self.route.table.derivation.as_deref() {
+            Some(Derivation::Join(join)) => {
+                let (root, mut rows) = (&join.parts[0], Vec::new());
+                let primary = catalog.table(root.table).expect("a source exists").primary;
+                for row in transaction.rows(primary, &Key::EMPTY)? {
+                    if let Some(kept) =
+                        filter_project(root.filter.as_ref(), Some(&root.columns), &row)?
+                    {
+                        let computed = evaluate(&join.computed, &kept, &Context::default())?;
+                        rows.push(kept.iter().chain(computed.iter()).cloned().collect());
+                    }
+                }
+                rows
+            }
+            _ => transaction.rows(index.id, key)?,
+        };
+        rows.retain(|row: &Row| match lookup.target {
+            Target::Shard(shard) => row.key(&index.columns[..1]).shard(shards) == shard,
+            _ => row.key(&index.columns[..key.columns().count()]) == *key,
+        });
+        Ok(rows)
+    }
+
+    fn piece(&self, lookup: &Unread, found: Found, replay: &Replay) -> Piece {
+        if !found.errors.is_empty() {
+            replay.fail(lookup.owner);
+        }
+        let lane =
+            Lane { id: lookup.id, has_ended: lookup.resume.is_none(), is_sorted: !self.is_written };
+        Piece { probe: lookup.probe, found, lane: Some(lane) }
+    }
+}
+
+#[async_trait]
+impl Pieces for Lookups {
+    async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<Piece>>> {
+        let mut pieces = Vec::new();
+        for (lookup, rows) in std::mem::take(&mut self.cached) {
+            let found = aside::if_long(|| self.select(&lookup, &rows, true, replay)).await;
+            pieces.push(self.piece(&lookup, found, replay));
+            replay.pace(1 + rows.len()).await?;
+        }
+        let mut round = Vec::new();
+        while round.len() < self.at_once
+            && let Some(lookup) = self.unread.pop_front()
+        {
+            round.extend(replay.may_go_on(lookup.owner).then_some(lookup));
+        }
+        if round.is_empty() {
+            return Ok(Some(pieces).filter(|pieces| !pieces.is_empty()));
+        }
+        let (index, whole) = (access_of(&self.route).index, self.is_written.then(Arc::default));
+        let ask = |lookup: &mut Unread| {
+            let selection = whole.as_ref().unwrap_or(&lookup.selection).clone();
+            (Lookup { index, target: lookup.target.clone(), selection }, lookup.resume.take())
+        };
+        self.lease.resize(0)?;
+        let pages = replay.sources.snapshot.pages(round.iter_mut().map(ask).collect()).await?;
+        let bytes = pages.iter().map(|page| page.found.heap_size()).sum();
+        self.lease.resize(bytes)?;
+        self.at_once = match bytes {
+            ..ROUND_BYTES => MAX_LOOKUPS.min(2 * self.at_once),
+            _ => (self.at_once / 2).max(1),
+        };
+        let mut rows = 0;
+        for (mut lookup, page) in round.into_iter().zip(pages) {
+            replay.charge(lookup.owner, page.scanned);
+            rows += 1 + page.found.rows.len() + page.found.groups.len();
+            lookup.resume = page.resume;
+            let (mut found, has_ended) = (page.found, lookup.resume.is_none());
+            if self.is_written && found.errors.is_empty() {
+                found =
+                    aside::if_long(|| self.select(&lookup, &found.rows, has_ended, replay)).await;
+            }
+            pieces.push(self.piece(&lookup, found, replay));
+            if !has_ended {
+                self.unread.push_front(lookup);
+            }
+        }
+        replay.pace(rows).await.map(|()| Some(pieces))
+    }
+}

@@ -1,0 +1,353 @@
+//! Upqueries: the rows of a materialization's holes, computed from its sources at one position.
+//!
+//! An upquery follows a [`Route`](weir_plan::Route) down to the indexes on disk, for many keys at once. It reads
+//! only through the [`Snapshot`](weir_exec::Snapshot) that it is given, so its rows are exact there. It takes what
+//! cells have on the way, and keeps nothing itself.
+//!
+//! Trouble is one key's. A key that costs more than its caller allows is [`Heavy`](Outcome::Heavy), one for which an
+//! expression fails has [`Failed`](Outcome::Failed), and the rest of the batch goes on.
+
+mod fan_out;
+mod groups;
+mod head;
+mod index;
+mod join;
+mod limits;
+mod replay;
+mod routes;
+mod select;
+mod transaction;
+mod whole;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+use weir_exec::{Materializations, Page, Snapshot, Sources, Uncommitted};
+use weir_expr::{AggregateFunction, Context};
+use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range, RowOrder, unfit};
+use weir_types::{Budget, Key, Result, Row, ShardId, TableId, Value};
+
+use self::limits::{EXTREME_ROWS, LOOKUP_COST, MAX_CATALOGS};
+use self::replay::{Pieces, Probe, Replay};
+use self::routes::Routes;
+
+/// What became of one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome<T> {
+    /// It was computed.
+    Done {
+        /// What was asked for.
+        value: T,
+        /// The rows that were read for it, with 16 more for each lookup.
+        cost: u64,
+    },
+    /// It would cost more than was allowed.
+    Heavy,
+    /// An expression failed, perhaps for a row that the key's reader is not to know of.
+    Failed,
+}
+
+impl<T> Outcome<T> {
+    /// The same, with another value.
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Outcome<U> {
+        match self {
+            Outcome::Done { value, cost } => Outcome::Done { value: change(value), cost },
+            Outcome::Heavy => Outcome::Heavy,
+            Outcome::Failed => Outcome::Failed,
+        }
+    }
+
+    /// The value, or the error on which a statement does without its materializations.
+    pub fn into_result(self) -> Result<T> {
+        match self {
+            Outcome::Done { value, .. } => Ok(value),
+            Outcome::Heavy | Outcome::Failed => Err(unfit()),
+        }
+    }
+}
+
+/// A worker's routes, for the latest few versions of the catalog that it has used.
+#[derive(Default)]
+pub struct Upqueries(RwLock<VecDeque<Arc<Routes>>>);
+
+impl Upqueries {
+    /// Prepares for upqueries of `snapshot`, whose catalog is `catalog`. Their rows are held on `budget`.
+    pub fn over<'a>(
+        &self,
+        catalog: &'a Arc<Catalog>,
+        snapshot: &'a dyn Snapshot,
+        budget: &'a Budget,
+    ) -> Upquerier<'a> {
+        let find = |known: &VecDeque<Arc<Routes>>| {
+            known.iter().find(|routes| Arc::ptr_eq(&routes.catalog, catalog)).cloned()
+        };
+        let known = find(&self.0.read());
+        let routes = known.unwrap_or_else(|| {
+            let mut known = self.0.write();
+            find(&known).unwrap_or_else(|| {
+                known.truncate(MAX_CATALOGS - 1);
+                known.push_front(Arc::new(Routes::new(catalog.clone())));
+                known[0].clone()
+            })
+        });
+        Upquerier { routes, sources: Sources { catalog, snapshot, budget } }
+    }
+}
+
+/// Makes upqueries of one snapshot. Each method takes the most that one key may cost, if there is a limit. It fails
+/// only if the snapshot does, or there is no memory.
+pub struct Upquerier<'a> {
+    routes: Arc<Routes>,
+    sources: Sources<'a>,
+}
+
+/// What the parts of one call share.
+#[derive(Clone, Copy)]
+struct Upquery<'a> {
+    routes: &'a Routes,
+    sources: Sources<'a>,
+    transaction: Option<&'a Uncommitted>,
+}
+
+impl<'a> Upquery<'a> {
+    fn replay(self, keys: usize, max_cost: Option<u64>) -> Replay<'a> {
+        Replay::new((self.sources, self.transaction), keys, max_cost)
+    }
+
+    async fn heads(self, ranges: &[Range], max_cost: Option<u64>) -> Result<Vec<Outcome<Prefix>>> {
+        let kind = |range: &Range| (range.index, range.key.columns().count());
+        by_kind(ranges, kind, |ranges| async move {
+            self.routes.heads(ranges[0]).compute(self, ranges, max_cost).await
+        })
+        .await
+    }
+}
+
+/// Answers all `questions` at once, those of each kind in one batch.
+async fn by_kind<'q, Q, K: Ord, A, F: Future<Output = Result<Vec<A>>>>(
+    questions: &'q [Q],
+    kind: impl Fn(&Q) -> K,
+    answer: impl Fn(Vec<&'q Q>) -> F,
+) -> Result<Vec<A>> {
+    let mut kinds = BTreeMap::<K, Vec<usize>>::new();
+    questions.iter().enumerate().for_each(|(at, it)| kinds.entry(kind(it)).or_default().push(at));
+    if kinds.len() == 1 {
+        return answer(questions.iter().collect()).await;
+    }
+    let mut batches = Vec::new();
+    for places in kinds.values() {
+        batches.push(answer(places.iter().map(|&at| &questions[at]).collect()));
+    }
+    let answers = try_join_all(batches).await?.into_iter().flatten();
+    let mut placed = Vec::from_iter(kinds.into_values().flatten().zip(answers));
+    placed.sort_unstable_by_key(|(at, _)| *at);
+    Ok(placed.into_iter().map(|(_, answer)| answer).collect())
+}
+
+impl<'a> Upquerier<'a> {
+    fn upquery(&self) -> Upquery<'_> {
+        Upquery { routes: &self.routes, sources: self.sources, transaction: None }
+    }
+
+    fn derivation(&self, table: TableId) -> Option<&'a Derivation> {
+        self.sources.catalog.table(table)?.derivation.as_deref()
+    }
+
+    /// The first rows of each of `ranges`, which are of materializations.
+    pub async fn heads(
+        &self,
+        ranges: &[Range],
+        max_cost: Option<u64>,
+    ) -> Result<Vec<Outcome<Prefix>>> {
+        self.upquery().heads(ranges, max_cost).await
+    }
+
+    /// For each of `keys`, all the rows of `table` that have it in `columns`, in no order.
+    pub async fn find(
+        &self,
+        (table, columns): (TableId, &[usize]),
+        keys: &[Key],
+        max_cost: Option<u64>,
+    ) -> Result<Vec<Outcome<Vec<Row>>>> {
+        let (replay, mut lease) =
+            (self.upquery().replay(keys.len(), max_cost), self.sources.budget.lease());
+        let probes =
+            keys.iter().enumerate().map(|(at, key)| Probe::new(at, key.values())).collect();
+        let mut found = replay.open(&self.routes.route(table, columns), probes);
+        let mut rows = vec![Vec::new(); keys.len()];
+        while let Some(pieces) = found.next(&replay).await? {
+            lease.grow(pieces.iter().map(|piece| piece.found.heap_size()).sum())?;
+            pieces
+                .into_iter()
+                .for_each(|mut piece| rows[piece.probe].append(&mut piece.found.rows));
+        }
+        Ok(rows.into_iter().enumerate().map(|(at, rows)| replay.outcome(at, rows)).collect())
+    }
+
+    /// The row of `table` with each primary key, if there is one.
+    pub async fn rows(
+        &self,
+        table: TableId,
+        keys: &[Key],
+        max_cost: Option<u64>,
+    ) -> Result<Vec<Outcome<Option<Row>>>> {
+        let catalog = self.sources.catalog;
+        let primary = catalog.primary_key(catalog.table(table).expect("it is read"));
+        let found = self.find((table, &primary.columns), keys, max_cost).await?;
+        Ok(found.into_iter().map(|rows| rows.map(|mut rows| rows.pop())).collect())
+    }
+
+    /// The rows of a join that refer to each of `keys` for their partner `nth`, whether or not that is there.
+    pub async fn referrers(
+        &self,
+        table: TableId,
+        nth: usize,
+        keys: &[Key],
+        max_cost: Option<u64>,
+    ) -> Result<Vec<Outcome<Vec<Row>>>> {
+        let Some(Derivation::Join(join)) = self.derivation(table) else {
+            unreachable!("it is a join")
+        };
+        let part = &join.parts[nth];
+        let may_match = |key: &Key| part.null_safe || !key.has_null();
+        let sought = Vec::from_iter(keys.iter().filter(|key| may_match(key)).cloned());
+        let mut found = self.find((table, &part.key), &sought, max_cost).await?.into_iter();
+        let none = || Outcome::Done { value: Vec::new(), cost: 0 };
+        Ok(keys
+            .iter()
+            .map(|key| may_match(key).then(|| found.next()).flatten().unwrap_or_else(none))
+            .collect())
+    }
+
+    /// The value of aggregate `nth`, a `min` or a `max`, for each of some groups. It is NULL if there is none.
+    ///
+    /// It is looked for in the head of an index of their source, which the snapshot is asked for. So the extreme of
+    /// a count costs what a ranking by it does. Only if that head has no row that counts is the group computed.
+    pub async fn extremes(
+        &self,
+        table: TableId,
+        nth: usize,
+        keys: &[Key],
+        max_cost: Option<u64>,
+    ) -> Result<Vec<Outcome<Value>>> {
+        let Some(Derivation::Groups(groups)) = self.derivation(table) else {
+            unreachable!("it has groups")
+        };
+        let Sources { catalog, snapshot, .. } = self.sources;
+        let (need, source) = (groups.need_of_extreme(nth, catalog), catalog.table(groups.source));
+        let mut indexes = catalog.indexes_of(groups.source).iter().filter(|index| index.ready);
+        let ranked = indexes.find_map(|index| Some((index, need.met_by(index, catalog)?)));
+        let mut outcomes = vec![Outcome::Heavy; keys.len()];
+        if let (Some((index, access)), Some(source), Some(column)) = (ranked, source, need.next) {
+            let is_max = groups.aggregates[nth].function == AggregateFunction::Max;
+            let next = RowOrder::of(index, catalog).columns.get(access.key.len()).copied();
+            let reverse = next.is_some_and(|next| next.descending != is_max);
+            let values = Vec::from_iter(keys.iter().map(Key::values));
+            let range = |values: &Vec<Value>| Range {
+                reverse,
+                ..Range::head(index.id, access.key_for(values), EXTREME_ROWS)
+            };
+            let mut heads = Vec::from_iter(values.iter().map(|it| snapshot.at_hand(&range(it))));
+            let missing = Vec::from_iter((0..keys.len()).filter(|&at| heads[at].is_none()));
+            match snapshot.ranges(missing.iter().map(|&at| range(&values[at])).collect()).await {
+                Ok(fetched) => {
+                    missing.into_iter().zip(fetched).for_each(|(at, it)| heads[at] = Some(it))
+                }
+                Err(error) if error.code == weir_types::SqlState::UNFIT => {}
+                Err(error) => return Err(error),
+            }
+            let (test, context) = (groups.test(), Context::at(snapshot.window_time()));
+            for ((head, values), outcome) in heads.iter().zip(&values).zip(&mut outcomes) {
+                let Some(head) = head else { continue };
+                let counted = head.rows.iter().map(|row| source.unpack(row)).filter_map(|row| {
+                    let mut pins = groups
+                        .key
+                        .iter()
+                        .zip(values)
+                        .filter_map(|(pin, it)| Some((pin.as_column()?, it)));
+                    (pins.all(|(at, value)| row[at].sql_cmp(value).is_eq())
+                        && !row[column].is_null())
+                    .then_some(())?;
+                    let counts = test.as_ref().map_or(Ok(true), |test| test.holds(&row, &context));
+                    counts.map(|counts| counts.then(|| row[column].clone())).transpose()
+                });
+                let Ok(counted) = counted.collect::<Result<Vec<_>>>() else { continue };
+                let best =
+                    if is_max { counted.into_iter().max() } else { counted.into_iter().min() };
+                if let Some(value) = best.or(head.is_complete.then_some(Value::Null)) {
+                    *outcome = Outcome::Done { value, cost: LOOKUP_COST };
+                }
+            }
+        }
+        let unknown = Vec::from_iter((0..keys.len()).filter(|&at| outcomes[at] == Outcome::Heavy));
+        let sought = Vec::from_iter(unknown.iter().map(|&at| keys[at].clone()));
+        for (at, row) in unknown.into_iter().zip(self.rows(table, &sought, max_cost).await?) {
+            outcomes[at] =
+                row.map(|row| row.map_or(Value::Null, |row| row[groups.key.len() + nth].clone()));
+        }
+        Ok(outcomes)
+    }
+
+    /// Begins to compute the rows of `table` that are one shard's share. The shares of all shards add up to it.
+    pub fn scan(&self, table: TableId, shard: ShardId) -> Scan<'_> {
+        let (replay, route) = (self.upquery().replay(1, None), self.routes.route(table, &[]));
+        let probe = Probe { shard: Some(shard), ..Probe::new(0, Vec::new()) };
+        Scan { found: replay.open_uncached(&route, vec![probe]), replay }
+    }
+}
+
+/// See [`Upquerier::scan`].
+pub struct Scan<'a> {
+    replay: Replay<'a>,
+    found: Box<dyn Pieces>,
+}
+
+impl Scan<'_> {
+    /// Some more rows, in no order, unless all have been given. Fails with [`unfit`] if an expression does.
+    pub async fn next(&mut self) -> Result<Option<Vec<Row>>> {
+        let pieces = self.found.next(&self.replay).await?;
+        let rows = pieces.map(|all| all.into_iter().flat_map(|piece| piece.found.rows).collect());
+        self.replay.outcome(0, rows).into_result()
+    }
+}
+
+#[async_trait]
+impl Materializations for Upqueries {
+    async fn ranges(
+        &self,
+        sources: Sources<'_>,
+        ranges: Vec<Range>,
+        transaction: Option<&Uncommitted>,
+    ) -> Result<Vec<Prefix>> {
+        let over = self.over(sources.catalog, sources.snapshot, sources.budget);
+        match transaction {
+            Some(transaction) => over.upquery().within(transaction, ranges).await,
+            None => {
+                over.heads(&ranges, None).await?.into_iter().map(Outcome::into_result).collect()
+            }
+        }
+    }
+
+    async fn pages(
+        &self,
+        sources: Sources<'_>,
+        lookups: Vec<(Lookup, Option<Bytes>)>,
+    ) -> Result<Vec<Page>> {
+        let over = self.over(sources.catalog, sources.snapshot, sources.budget);
+        let upquery = over.upquery();
+        by_kind(
+            &lookups,
+            |(lookup, _)| lookup.index,
+            |lookups| async move {
+                let index = sources.catalog.index(lookups[0].0.index).expect("it is read");
+                let table = sources.catalog.table(index.table).expect("an index has a table");
+                upquery.whole_pages(table, &lookups).await
+            },
+        )
+        .await
+    }
+}

@@ -1,0 +1,197 @@
+//! One batch of upqueries, as it follows a [`Route`]: what its operators share, and how they pass rows on.
+//!
+//! Each operator is opened with all its probes, and then asked for a round of rows at a time. So a level of a
+//! route takes one round trip however many keys are wanted, and holds little however many rows those have.
+//!
+//! Every probe has an *owner*, the key of the batch that it is for. An owner that proves heavy, or for which an
+//! expression fails, is given up alone. Operators then skip its probes, and whatever they have given for it means
+//! nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+
+use async_trait::async_trait;
+use weir_exec::{Sources, Uncommitted};
+use weir_expr::{Context, Expr};
+use weir_plan::{Carried, Found, Route, Selection, Way, in_turn};
+use weir_types::{Result, Row, ShardId, Value, fuel};
+
+use super::limits::{ROW_FUEL, SLICE_ROWS};
+use super::{Outcome, fan_out, groups, index, join, select};
+
+/// What the operators of one batch share.
+pub(super) struct Replay<'a> {
+    pub sources: Sources<'a>,
+    /// The transaction whose writes are seen, and whose reads are recorded.
+    pub transaction: Option<&'a Uncommitted>,
+    max_cost: u64,
+    owners: Box<[Owner]>,
+    rows_since_pause: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Owner {
+    cost: AtomicU64,
+    is_heavy: AtomicBool,
+    has_failed: AtomicBool,
+}
+
+/// One set of values for a route's pins.
+#[derive(Clone)]
+pub(super) struct Probe {
+    pub owner: usize,
+    pub values: Vec<Value>,
+    /// The share of the rows that is wanted, if not all. The shares of all shards add up to all rows.
+    pub shard: Option<ShardId>,
+}
+
+/// What a route's selection has made of some rows of one probe.
+pub(super) struct Piece {
+    pub probe: usize,
+    pub found: Found,
+    /// Where they came from, if that was an index.
+    pub lane: Option<Lane>,
+}
+
+/// One lookup in an index, whose pages come in order.
+#[derive(Clone, Copy)]
+pub(super) struct Lane {
+    pub id: usize,
+    pub has_ended: bool,
+    /// Whether its rows come in the index's order, which a transaction's own do not.
+    pub is_sorted: bool,
+}
+
+/// An operator that gives what a route's selection makes of its rows.
+#[async_trait]
+pub(super) trait Pieces: Send + Sync {
+    /// Some more, which may be none, unless it has ended.
+    async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<Piece>>>;
+}
+
+/// An operator that gives whole rows of a materialization, each with its probe. They may not have its values.
+#[async_trait]
+pub(super) trait Rows: Send + Sync {
+    async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<(usize, Row)>>>;
+}
+
+impl Probe {
+    pub fn new(owner: usize, values: Vec<Value>) -> Probe {
+        Probe { owner, values, shard: None }
+    }
+
+    /// The same for a route to a source.
+    pub fn carried(&self, to: &Carried) -> Probe {
+        Probe { values: to.places.iter().map(|&at| self.values[at].clone()).collect(), ..*self }
+    }
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(
+        (sources, transaction): (Sources<'a>, Option<&'a Uncommitted>),
+        owners: usize,
+        max_cost: Option<u64>,
+    ) -> Replay<'a> {
+        let owners = (0..owners).map(|_| Owner::default()).collect();
+        let max_cost = max_cost.unwrap_or(u64::MAX);
+        Replay { sources, transaction, max_cost, owners, rows_since_pause: 0.into() }
+    }
+
+    /// Begins to follow `route`. Rows of a materialization are taken from its cells where those have them.
+    pub fn open(&self, route: &Arc<Route>, probes: Vec<Probe>) -> Box<dyn Pieces> {
+        self.open_as(route, probes, self.transaction.is_none())
+    }
+
+    /// Likewise, for the rows that no cell has.
+    pub fn open_uncached(&self, route: &Arc<Route>, probes: Vec<Probe>) -> Box<dyn Pieces> {
+        self.open_as(route, probes, false)
+    }
+
+    fn open_as(&self, route: &Arc<Route>, probes: Vec<Probe>, uses_cells: bool) -> Box<dyn Pieces> {
+        let operator: select::Open = match route.way {
+            Way::Index(_) => return Box::new(index::Lookups::new(route.clone(), probes, self)),
+            Way::Referrers(_) | Way::Each(_) => return fan_out::open(route.clone(), probes, self),
+            Way::Groups(_) => groups::open,
+            Way::Join(_) => join::open,
+        };
+        Box::new(select::Selecting::new((route.clone(), operator), probes, uses_cells, self))
+    }
+
+    pub fn charge(&self, owner: usize, cost: u64) {
+        self.owners[owner].cost.fetch_add(cost, Relaxed);
+    }
+
+    /// Whether anything more may be looked up for `owner`. If that is because of its cost, it is heavy from now on.
+    pub fn may_go_on(&self, owner: usize) -> bool {
+        let account = &self.owners[owner];
+        if account.cost.load(Relaxed) > self.max_cost {
+            account.is_heavy.store(true, Relaxed);
+        }
+        self.is_live(owner)
+    }
+
+    pub fn is_live(&self, owner: usize) -> bool {
+        let Owner { is_heavy, has_failed, .. } = &self.owners[owner];
+        !is_heavy.load(Relaxed) && !has_failed.load(Relaxed)
+    }
+
+    pub fn fail(&self, owner: usize) {
+        self.owners[owner].has_failed.store(true, Relaxed);
+    }
+
+    /// What has become of `owner`, which has come to `value` unless it was given up.
+    pub fn outcome<T>(&self, owner: usize, value: T) -> Outcome<T> {
+        let Owner { cost, is_heavy, has_failed } = &self.owners[owner];
+        match (has_failed.load(Relaxed), is_heavy.load(Relaxed)) {
+            (true, _) => Outcome::Failed,
+            (_, true) => Outcome::Heavy,
+            _ => Outcome::Done { value, cost: cost.load(Relaxed) },
+        }
+    }
+
+    /// Counts the handling of so many `rows`, and lets other work run now and then.
+    pub async fn pace(&self, rows: usize) -> Result<()> {
+        fuel::count(rows as u64 * ROW_FUEL);
+        if self.rows_since_pause.fetch_add(rows, Relaxed) + rows < SLICE_ROWS {
+            return Ok(());
+        }
+        self.rows_since_pause.store(0, Relaxed);
+        self.sources.snapshot.pause().await
+    }
+}
+
+/// The selection of `route`, with the window time written in.
+pub(super) fn selection_of(route: &Route, sources: Sources) -> Arc<Selection> {
+    if !route.is_timed {
+        return route.selection.clone();
+    }
+    let context = Context::at(sources.snapshot.window_time());
+    let filter = route.selection.filter.as_ref().map(|filter| filter.bind(&context));
+    Arc::new(Selection { filter, ..Selection::clone(&route.selection) })
+}
+
+/// `selection`, for only the rows at which each of some pins has its value. A row of another key cannot fail it.
+pub(super) fn pinned<'p>(
+    selection: &Arc<Selection>,
+    pins: impl Iterator<Item = (&'p Expr, &'p Value)>,
+) -> Arc<Selection> {
+    let test =
+        |(pin, value): (&Expr, &Value)| pin.clone().not_distinct(Expr::Literal(value.clone()));
+    let mut tests = Vec::from_iter(pins.map(test));
+    if tests.is_empty() {
+        return selection.clone();
+    }
+    tests.sort_by_key(Expr::can_fail);
+    // The filter may be what keeps a computed pin from failing.
+    let guarded = tests.split_off(tests.partition_point(|test| !test.can_fail()));
+    tests.extend(selection.filter.iter().cloned().chain(guarded));
+    Arc::new(Selection { filter: in_turn(tests), ..Selection::clone(selection) })
+}
+
+/// What `selection` makes of `rows`, here rather than at a replica.
+pub(super) fn select<'r>(selection: &Selection, rows: impl Iterator<Item = &'r Row>) -> Found {
+    let mut collector = selection.collector();
+    rows.for_each(|row| collector.push(row));
+    collector.finish()
+}
