@@ -144,7 +144,7 @@ impl Session {
         Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
-            locks: locks::Locking::new(worker.stream()),
+            locks: locks::Locking::new(&worker),
             relation_locks: RelationLocks::new(&worker, 0),
             worker,
             settings: Settings::default(),

@@ -1,7 +1,7 @@
 //! A session's row locks and advisory locks, and when they end.
 
 use weir_exec::Locks;
-use weir_log::Stream;
+use weir_txn::Gateway;
 use weir_txn::contention::Contention;
 use weir_txn::locks::{Locker, SessionLocks, StatementLocks};
 use weir_types::Position;
@@ -23,8 +23,8 @@ pub(super) struct Locking {
 }
 
 impl Locking {
-    pub fn new(stream: &Stream) -> Locking {
-        let locker = Locker::new(stream);
+    pub fn new(gateway: &Gateway) -> Locking {
+        let locker = Locker::of_session(gateway);
         let (is_used, is_batch_locking, is_interactive, before_batch) = Default::default();
         let contention = Contention::new(locker.clone());
         Locking { locker, contention, is_used, is_batch_locking, is_interactive, before_batch }

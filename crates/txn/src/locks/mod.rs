@@ -22,8 +22,10 @@ use weir_log::{OnLoss, Refusal, Stream};
 use weir_plan::{LockStrength, Read};
 use weir_types::{Error, HashMap, Notice, Position, Result, SqlState};
 
+use crate::Gateway;
 use crate::activity::LockWait;
 use crate::interrupt::{Ending, Guard};
+use crate::relation_locks::until_session_is_victim;
 
 /// A request that takes longer than this is taken to be waiting for a lock.
 const ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -36,6 +38,8 @@ pub struct Locker(Arc<Shared>);
 
 struct Shared {
     stream: Stream,
+    /// The worker of a session, which may hold locks on relations while it waits here.
+    gateway: Option<Gateway>,
     state: Mutex<State>,
 }
 
@@ -119,7 +123,13 @@ impl State {
 impl Locker {
     /// One that has no locks.
     pub fn new(stream: &Stream) -> Locker {
-        Locker(Arc::new(Shared { stream: stream.clone(), state: Mutex::default() }))
+        Locker(Arc::new(Shared { stream: stream.clone(), gateway: None, state: Mutex::default() }))
+    }
+
+    /// The same, for a session.
+    pub fn of_session(gateway: &Gateway) -> Locker {
+        let (stream, gateway) = (gateway.stream().clone(), Some(gateway.clone()));
+        Locker(Arc::new(Shared { stream, gateway, state: Mutex::default() }))
     }
 
     /// Whether it has locks on which a commit would rely.
@@ -288,7 +298,11 @@ impl Locker {
             Some(_) if let Ok(prompt) = timeout(ROUND_TRIP, &mut outcome).await => prompt?,
             Some(kind) => {
                 let _waiting = guard.activity.waiting(kind);
-                guard.wait(since, outcome).await?
+                tokio::select! {
+                    biased;
+                    outcome = guard.wait(since, outcome) => outcome?,
+                    error = Box::pin(self.until_victim(guard)) => return Err(error),
+                }
             }
         };
         // Its earlier locks may have been lost just before the request was sent.
@@ -298,6 +312,14 @@ impl Locker {
             Outcome::Deadlock(pids) => Err(deadlock(&pids)),
             Outcome::Lost => Err(Refusal::lost_locks().into()),
             outcome => Ok(outcome),
+        }
+    }
+
+    /// Ends if its wait closes a cycle through a lock on a relation, which the leader cannot see, and it must give way.
+    async fn until_victim(&self, guard: &Guard) -> Error {
+        match &self.0.gateway {
+            Some(gateway) => until_session_is_victim(gateway, guard.activity.pid()).await,
+            None => std::future::pending().await,
         }
     }
 

@@ -6,11 +6,31 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tokio::time::sleep;
 use weir_cluster::{StrongLocks, SubmissionId};
 use weir_types::{Error, Position, SqlState};
 
+use super::DEADLOCK_TIMEOUT;
 use super::table::{Awaited, Holder, ListHolders, holders};
 use crate::Gateway;
+
+/// Ends when the transaction `id`, which is waiting, must give way in a deadlock.
+pub(super) async fn until_victim(gateway: &Gateway, id: SubmissionId) -> Error {
+    loop {
+        sleep(DEADLOCK_TIMEOUT).await;
+        if must_yield(gateway, id).await {
+            return detected();
+        }
+    }
+}
+
+/// The same, for a session that waits for a row or an advisory lock. It can be the victim only if it has strong locks.
+pub(crate) async fn until_session_is_victim(gateway: &Gateway, pid: i32) -> Error {
+    match gateway.lock_table().strong_holder(pid) {
+        Some(id) => until_victim(gateway, id).await,
+        None => std::future::pending().await,
+    }
+}
 
 /// Whether the transaction `id`, which is waiting, is the one that must give way in a deadlock.
 pub(super) async fn must_yield(gateway: &Gateway, id: SubmissionId) -> bool {

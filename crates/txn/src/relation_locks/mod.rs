@@ -17,11 +17,12 @@ mod tests;
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, SubmissionId};
 use weir_plan::{LockMode, Relations};
 use weir_types::{Error, Result, SqlState};
 
+pub(crate) use self::deadlock::until_session_is_victim;
 pub use self::drain::Patience;
 pub use self::rounds::FIRST_ROUND;
 pub use self::status::{RelationLock, list, waits};
@@ -149,18 +150,10 @@ impl RelationLocks {
     ) -> Result<T> {
         let _waiting = self.table().wait(self.id, awaited);
         self.gateway.metrics().relation_lock_waits.inc();
-        let deadlocked = async {
-            loop {
-                sleep(DEADLOCK_TIMEOUT).await;
-                if deadlock::must_yield(&self.gateway, self.id).await {
-                    return deadlock::detected();
-                }
-            }
-        };
         tokio::select! {
             biased;
             result = work => result,
-            error = Box::pin(deadlocked) => Err(error),
+            error = Box::pin(deadlock::until_victim(&self.gateway, self.id)) => Err(error),
         }
     }
 

@@ -141,6 +141,12 @@ impl LockTable {
         }
     }
 
+    /// The transaction of the session `pid`, if it has strong locks.
+    pub(super) fn strong_holder(&self, pid: i32) -> Option<SubmissionId> {
+        let holders = self.holders.lock();
+        holders.values().find(|it| it.pid == pid && !it.strong.is_empty()).map(|it| it.id)
+    }
+
     fn edit<T>(&self, id: SubmissionId, edit: impl FnOnce(&mut Holder) -> T) -> Option<T> {
         self.holders.lock().get_mut(&id).map(edit)
     }

@@ -17,6 +17,8 @@ use crate::pair::Row;
 const AS_IF_COMMIT: &str = "SET CONSTRAINTS ALL IMMEDIATE";
 /// Stands in for a statement that failed for a reason which PostgreSQL cannot repeat.
 const FAIL: &str = "SELECT 1 / 0";
+/// What the oracle gives for a statement that needs a lock which another session has.
+pub const WOULD_WAIT: &str = "55P03";
 /// Every history makes and drops tables, which would otherwise bloat the catalog.
 const VACUUM_EVERY_RESETS: usize = 20;
 
@@ -267,8 +269,11 @@ pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
     let has_two_faults = has_two_faults
         || (has_several(sql) && ours.starts_with("42"))
         || (sql.split(BATCH).any(has_several) && (ours, theirs) == ("42710", "23505"));
+    // Weir runs a statement before it locks, so it can meet an error where PostgreSQL would wait first.
+    let precedes_wait = theirs == WOULD_WAIT && (is_about_rows(ours) || ours.starts_with("42"));
     ours == theirs
         || has_two_faults
+        || precedes_wait
         || (!is_one_row && is_about_rows(ours) && is_about_rows(theirs))
 }
 

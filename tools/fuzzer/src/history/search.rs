@@ -17,7 +17,9 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use super::catalog;
-use super::oracle::{Mismatch, Oracle, agree, extra_rows, is_left_to_commit, same_error};
+use super::oracle::{
+    Mismatch, Oracle, WOULD_WAIT, agree, extra_rows, is_left_to_commit, same_error,
+};
 use super::record::{Transaction, is_refused};
 use super::reply::Reply;
 use super::script::{Kind, is_load};
@@ -321,6 +323,17 @@ impl Search<'_> {
         {
             let why = message.replace(char::is_numeric, "");
             *tally.undecided.entry(format!("PostgreSQL {why}")).or_default() += 1;
+            return;
+        }
+        // One that has waited read its rows before the holder ended, and got its locks after. No one place has both.
+        let ends_meanwhile = |other: &Transaction| {
+            other.session != transaction.session
+                && other.is_block()
+                && other.last().sent < ours.answered
+                && ours.sent < other.last().answered
+        };
+        if theirs.code() == Some(WOULD_WAIT) && self.transactions.iter().any(ends_meanwhile) {
+            *tally.undecided.entry("a statement waited for a lock".into()).or_default() += 1;
             return;
         }
         let mut detail = format!(

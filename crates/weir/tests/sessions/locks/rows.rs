@@ -305,7 +305,20 @@ fn a_deadlock_fails_one_transaction() {
          b: BEGIN; SELECT FROM t WHERE id = 1 FOR SHARE
          a: UPDATE t SET n = 1 WHERE id = 1  => waits
          b: UPDATE t SET n = 2 WHERE id = 1  => 40P01
-         a: => UPDATE 1",
+         a: => UPDATE 1
+
+         a: CREATE TABLE IF NOT EXISTS gate (id int)
+         a: BEGIN; LOCK gate
+         b: BEGIN; UPDATE t SET n = 1 WHERE id = 1
+         b: SELECT count(*) FROM gate              => waits
+         a: SELECT FROM t WHERE id = 1 FOR UPDATE  => 40P01
+         b: => (0)
+
+         a: BEGIN; LOCK gate
+         b: BEGIN; SELECT pg_advisory_xact_lock(1)
+         b: SELECT count(*) FROM gate        => waits
+         a: SELECT pg_advisory_xact_lock(1)  => 40P01
+         b: => (0)",
     );
 }
 
