@@ -21,9 +21,12 @@ use rust_rocksdb::event_listener::{
 };
 use rust_rocksdb::{DB, Options, Range, ReadOptions, WriteBatch, properties};
 use weir_store::engine::{EngineError, FORMAT, RECORDS, Snapshot, Space};
+use weir_types::HashSet;
 
 use super::ballast::{Ballast, LAST_RESORT_BYTES};
+use super::disk_watch::DiskWatch;
 use super::parcel::PARCELS;
+use super::resident::Resident;
 use super::{MAX_DELETED, MIB, RocksSnapshot, end_of, engine_error, manifest};
 
 const UNFINISHED: &str = "unfinished-";
@@ -82,6 +85,11 @@ struct Usage {
 
 pub struct Generation {
     pub db: DB,
+    /// Every change to the rows of `db` must go through this, from the first snapshot on.
+    pub resident: Resident,
+    /// The indexes, by the first bytes of their keys, whose rows are too large to be loaded unasked.
+    pub huge_indexes: RwLock<HashSet<Box<[u8]>>>,
+    pub disk: DiskWatch,
     /// Prefixes that may still take room, oldest first, each with the number of its deletion.
     pub deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
     /// The number of the last write that deleted anything.
@@ -554,6 +562,9 @@ impl Generation {
         directory.sync_root()?;
         let (deleted, parcel_files, compaction_pause, seal) = Default::default();
         let generation = Arc::new(Self {
+            resident: Resident::default(),
+            huge_indexes: RwLock::default(),
+            disk: DiskWatch::default(),
             last_tombstone: db.latest_sequence_number().into(),
             tombstones_compacted: Mutex::new((0, Instant::now())),
             db,
@@ -564,8 +575,7 @@ impl Generation {
             seal,
             directory,
         });
-        let snapshot =
-            RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
+        let snapshot = RocksSnapshot::of(generation.clone());
         snapshot.get(FORMAT)?;
         snapshot.scan(RECORDS, RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
         generation.seal_manifest();

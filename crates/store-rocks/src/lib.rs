@@ -4,17 +4,21 @@
 //! batches, so a crash leaves a prefix of the batches.
 
 mod ballast;
+mod disk_watch;
+mod files;
 mod generations;
 mod manifest;
 mod parcel;
+mod resident;
 mod snapshot;
 mod tombstones;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions,
@@ -85,6 +89,8 @@ pub struct RocksEngine {
     max_batch_bytes: usize,
     /// A value that fills half a memtable is very large.
     large_value_bytes: usize,
+    /// The one whose chunks have been given room.
+    cached: Mutex<Weak<Generation>>,
 }
 
 impl RocksEngine {
@@ -97,7 +103,14 @@ impl RocksEngine {
         let generations = Arc::new(Generations::open(root, options.clone())?);
         let max_batch_bytes = sizes.memtable_bytes.clamp(4 * MIB, 16 * MIB) as usize;
         let large_value_bytes = memtable_bytes(memory_bytes) as usize / 2;
-        Ok(Self { options, sizes, generations, max_batch_bytes, large_value_bytes })
+        Ok(Self {
+            options,
+            sizes,
+            generations,
+            max_batch_bytes,
+            large_value_bytes,
+            cached: Mutex::default(),
+        })
     }
 
     fn generation(&self) -> Arc<Generation> {
@@ -225,7 +238,8 @@ fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
     }
     let deletes = batch.iter().any(|write| !matches!(write, Write::Put(..)));
     move |generation| {
-        generation.db.write_without_wal(&writes).map_err(engine_error)?;
+        let write = || generation.db.write_without_wal(&writes).map_err(engine_error);
+        generation.resident.change((batch, &[]), write)?;
         if deletes {
             generation.note_tombstones();
         }
@@ -308,6 +322,15 @@ impl Engine for RocksEngine {
     fn tend(&self) {
         self.generations.pace_compactions();
         self.generations.hold_room();
+    }
+
+    fn resize_cache(&self, bytes: usize) -> Option<usize> {
+        let generation = self.generation();
+        let earlier = std::mem::replace(&mut *self.cached.lock(), Arc::downgrade(&generation));
+        if let Some(replaced) = earlier.upgrade().filter(|it| !Arc::ptr_eq(it, &generation)) {
+            replaced.resident.resize(0);
+        }
+        Some(generation.resident.resize(bytes))
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
 use weir_store::engine::{Batch, EngineError, Parcel, Write};
 
+use super::resident::{Header, header_of};
 use super::{Generation, Generations, LEVELS, end_of, engine_error};
 
 /// The folder for the files, inside the database's. It is emptied at every start.
@@ -36,6 +37,8 @@ pub struct RocksParcel {
     file_bytes: u64,
     large_value_bytes: usize,
     has_large_value: bool,
+    /// The segments that its keys are in.
+    segments: Vec<Header>,
 }
 
 impl RocksParcel {
@@ -55,6 +58,7 @@ impl RocksParcel {
             file_bytes,
             large_value_bytes,
             has_large_value: false,
+            segments: Vec::new(),
         }
     }
 
@@ -116,7 +120,9 @@ impl RocksParcel {
             let mut options = IngestExternalFileOptions::default();
             options.set_link_files(by_link);
             let files = [first, &self.files, &rest.files].concat();
-            generation.db.ingest_external_file_opts(&options, files).map_err(engine_error)
+            let add =
+                || generation.db.ingest_external_file_opts(&options, files).map_err(engine_error);
+            generation.resident.change((batch, &self.segments), add)
         };
         // The files are durable at once, and a crash must leave a prefix of the batches.
         generation.db.flush().map_err(engine_error)?;
@@ -135,6 +141,11 @@ impl RocksParcel {
             }
         }
         Ok(())
+    }
+
+    fn note(&mut self, key: &[u8]) {
+        let header = header_of(key).filter(|header| self.segments.last() != Some(header));
+        self.segments.extend(header);
     }
 
     fn next_path(&mut self) -> Result<PathBuf, EngineError> {
@@ -164,6 +175,7 @@ impl RocksParcel {
 
 impl Parcel for RocksParcel {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError> {
+        self.note(key);
         self.has_large_value |= value.len() > self.large_value_bytes;
         if self.write(|file| file.put(key, value))? < self.file_bytes {
             Ok(())
@@ -173,6 +185,7 @@ impl Parcel for RocksParcel {
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), EngineError> {
+        self.note(key);
         if self.write(|file| file.delete(key))? < self.file_bytes { Ok(()) } else { self.seal() }
     }
 

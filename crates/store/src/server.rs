@@ -2,7 +2,7 @@
 //!
 //! Most reads are a few rows that are in memory, and cost less than a hop to another thread, so a
 //! small urgent request starts on the thread that brought it. Whatever is left after a small
-//! budget waits its turn for a blocking thread, as does everything while the disk is slow.
+//! budget waits its turn for a blocking thread, as does a read that would wait for the disk.
 //!
 //! A request is one page, and a statement that has been cancelled asks for no more. If its last
 //! request is still waiting for a thread, the asker withdraws it.
@@ -13,7 +13,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 use weir_net::{Host, ThreadGroup};
 use weir_plan::Target;
 use weir_types::{Account, HashMap, Position, fuel};
@@ -35,28 +34,37 @@ const QUEUED: Budget = Budget::new(16 << 10, 512 << 10, fuel::PAGE);
 /// These pages hold up a follower while they are written.
 pub const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
 
-/// An inline read that takes longer has waited for the disk, or else for a busy processor. Sending
-/// reads to other threads would only make that busier, so it takes two in close succession.
-const SLOW_READ: Duration = Duration::from_millis(10);
-const SUCCESSION: Duration = Duration::from_millis(50);
-const SLOW_DISK_MEMORY: Duration = Duration::from_millis(500);
+/// How many lookups may wait for the disk at once. It takes many to keep an SSD busy.
+const DISK_THREADS: usize = 16;
 
 pub struct Server {
-    threads: ThreadGroup,
     pub history: Arc<History>,
-    admission: Admission,
+    /// For reads that keep a core busy, and for lookups that wait for the disk.
+    threads: Threads,
+    disk_threads: Threads,
     /// For the large values that selections compute, and for the pages that this worker's calls gather.
     pub memory: weir_types::Budget,
     /// The peers' requests that are waiting. Dropping a sender ends its request.
     waiting: Mutex<HashMap<RequestId, oneshot::Sender<()>>>,
-    no_inline_until: Mutex<Instant>,
-    last_slow_read: Mutex<Option<Instant>>,
     /// The last sign of corruption, until the writer hears of it.
     corruption: Mutex<Option<EngineError>>,
     lookups: Counter,
     rows_scanned: Counter,
     rows_pulled: Counter,
     shed: Counter,
+}
+
+/// Some blocking threads, and the queues for them.
+struct Threads {
+    group: ThreadGroup,
+    admission: Admission,
+}
+
+impl Threads {
+    fn new(host: &Host, at_once: usize) -> Self {
+        let admission = Admission::new(at_once);
+        Self { group: ThreadGroup::new(host, admission.free_turns()), admission }
+    }
 }
 
 impl Server {
@@ -66,15 +74,12 @@ impl Server {
         threads: usize,
         memory: weir_types::Budget,
     ) -> Self {
-        let admission = Admission::new(threads + 1);
         Self {
             history,
-            threads: ThreadGroup::new(&host, admission.free_turns()),
-            admission,
+            threads: Threads::new(&host, threads + 1),
+            disk_threads: Threads::new(&host, DISK_THREADS),
             memory,
             waiting: Mutex::default(),
-            no_inline_until: Mutex::new(Instant::now()),
-            last_slow_read: Mutex::default(),
             corruption: Mutex::default(),
             lookups: host
                 .metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
@@ -110,36 +115,12 @@ impl Server {
         questions: &[Question],
         allowance: Allowance,
     ) -> Vec<Result<Page, Declined>> {
-        let is_small = |(lookup, resume): &Question| match &lookup.target {
-            Target::Key(_) => resume.is_none(),
-            Target::Range(_, range) => !range.key.is_empty(),
-            Target::Shard(_) => false,
-        };
-        if priority == Priority::Backfill
-            || !INLINE.covers(questions.len())
-            || !questions.iter().all(is_small)
-        {
+        if !are_small(priority, questions) {
             return Vec::new();
         }
         // The budget ends a page between rows. This ends it within a costly one, with no answer.
         let read = || self.read(version, questions, INLINE, allowance);
-        self.inline(|| fuel::attempt(2 * fuel::SLICE, read)).flatten().unwrap_or_default()
-    }
-
-    /// Does a small read on this thread, unless the disk has lately been slow.
-    fn inline<T>(&self, read: impl FnOnce() -> T) -> Option<T> {
-        let start = Instant::now();
-        if start < *self.no_inline_until.lock() {
-            return None;
-        }
-        let answers = read();
-        let end = Instant::now();
-        if end - start > SLOW_READ
-            && self.last_slow_read.lock().replace(end).is_some_and(|last| start < last + SUCCESSION)
-        {
-            *self.no_inline_until.lock() = end + SLOW_DISK_MEMORY;
-        }
-        Some(answers)
+        fuel::attempt(2 * fuel::SLICE, read).unwrap_or_default()
     }
 
     /// Answers at least the first question.
@@ -155,11 +136,17 @@ impl Server {
         if !answers.is_empty() {
             return Ok(answers);
         }
-        let budget = if priority == Priority::Backfill { BACKGROUND } else { QUEUED };
+        let (threads, budget) = match priority {
+            Priority::Backfill => (&self.threads, BACKGROUND),
+            _ if are_small(priority, &questions) && version.rows.waits_for_disk() => {
+                (&self.disk_threads, INLINE)
+            }
+            _ => (&self.threads, QUEUED),
+        };
         let read = move |server: &Self| {
             server.on_lease(|| server.read(&version, &questions, budget, allowance))
         };
-        self.in_turn(priority, read).await?
+        self.in_turn((threads, priority), read).await?
     }
 
     /// Answers a peer's request, unless that is [withdrawn](Self::withdraw) first.
@@ -211,7 +198,7 @@ impl Server {
                 _ => Ok(page),
             }
         };
-        self.in_turn(Priority::Backfill, read).await?
+        self.in_turn((&self.threads, Priority::Backfill), read).await?
     }
 
     /// Reads a page for a backfill at the last position: for every shard, or for the asker's.
@@ -227,7 +214,7 @@ impl Server {
             server.rows_pulled.inc_by(rows.scanned);
             Ok(rows)
         };
-        self.in_turn(Priority::Backfill, read).await?
+        self.in_turn((&self.threads, Priority::Backfill), read).await?
     }
 
     async fn version(&self, at: Position) -> Result<Arc<Version>, Declined> {
@@ -239,21 +226,21 @@ impl Server {
     }
 
     async fn in_turn<T: Send + 'static>(
-        self: Arc<Self>,
-        priority: Priority,
+        self: &Arc<Self>,
+        (threads, priority): (&Threads, Priority),
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Result<T, Declined> {
-        let Some(turn) = self.admission.turn(priority).await else {
+        let Some(turn) = threads.admission.turn(priority).await else {
             self.shed.inc();
             return Err(Declined::Overloaded);
         };
-        let threads = self.threads.clone();
+        let server = self.clone();
         // The turn goes with the work, which runs on even if the caller stops waiting.
         let work = move || {
             let _turn = turn;
-            work(&self)
+            work(&server)
         };
-        Ok(threads.run(work).await)
+        Ok(threads.group.run(work).await)
     }
 
     fn read(
@@ -298,6 +285,18 @@ impl Server {
             }
         }
     }
+}
+
+/// Whether a request is likely to read only a few rows.
+fn are_small(priority: Priority, questions: &[Question]) -> bool {
+    let is_small = |(lookup, resume): &Question| match &lookup.target {
+        Target::Key(_) => resume.is_none(),
+        Target::Range(_, range) => !range.key.is_empty(),
+        Target::Shard(_) => false,
+    };
+    priority != Priority::Backfill
+        && INLINE.covers(questions.len())
+        && questions.iter().all(is_small)
 }
 
 #[tokio::test]

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::ClusterState;
 use weir_log::{Follower, Step, Stream};
 use weir_net::{Endpoint, Host};
-use weir_types::Position;
+use weir_types::{Memory, Position};
 
 use crate::engine::{Engine, EngineError};
 use crate::history::History;
@@ -26,6 +27,11 @@ use crate::{Backfills, Shards, repair};
 /// The history's old schemas may take one part in this many of what reads may lease: about a sixteenth of a worker.
 const SCHEMAS_SHARE: usize = 4;
 const MIN_SCHEMA_BYTES: usize = 4 << 20;
+
+/// The engine's cache is sure of this many parts of the room for caches, beside the views' three.
+const CACHE_PARTS: usize = 1;
+/// It leaves this much of its room alone, so a small worker keeps all for statements, which a cache yields to only slowly.
+const UNCACHED_BYTES: usize = 64 << 20;
 
 /// A restart replays about this much of the log. Flushing more often would make many small files.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
@@ -79,6 +85,7 @@ impl Store {
         let follower = stream.follower();
         let history = Arc::new(History::default());
         let schema_bytes = (memory.limit() / SCHEMAS_SHARE).max(MIN_SCHEMA_BYTES);
+        tokio::spawn(size_cache(host.clone(), self.engine.clone(), memory.pool().clone()));
         let server = Arc::new(Server::new(host.clone(), history.clone(), threads, memory));
         let writer = Writer::new(
             self.engine.clone(),
@@ -117,6 +124,26 @@ impl Store {
         Depot::start(replica.clone(), backfills.clone());
         tokio::spawn(repair::run(replica, server.clone(), backfills.clone()));
         Shards::new(&host, endpoint, stream, server, backfills)
+    }
+}
+
+/// Gives the engine's cache the room that statements and views leave, for ever.
+async fn size_cache(host: Host, engine: Arc<dyn Engine>, pool: Memory) {
+    if engine.resize_cache(0).is_none() {
+        return;
+    }
+    let crowded = Arc::new(Notify::new());
+    let waker = crowded.clone();
+    let mut share = pool.cache(CACHE_PARTS, move || waker.notify_one());
+    let taken: Gauge =
+        host.metric("store_resident_bytes", "Memory of the rows that the store keeps resident");
+    loop {
+        let (engine, room) = (engine.clone(), share.room().saturating_sub(UNCACHED_BYTES));
+        let bytes = host.blocking(move || engine.resize_cache(room)).await.unwrap_or_default();
+        share.report(bytes);
+        taken.set(bytes as i64);
+        sleep(UPKEEP_INTERVAL / 10).await;
+        let _ = timeout(UPKEEP_INTERVAL, crowded.notified()).await;
     }
 }
 

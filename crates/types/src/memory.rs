@@ -59,6 +59,8 @@ struct Pool {
     most_cached: AtomicUsize,
     /// What caches may have, whatever else is wanted.
     cache_floor: AtomicUsize,
+    /// The sum of the caches' parts.
+    cache_parts: AtomicUsize,
     caches: RwLock<Vec<Box<dyn Fn() + Send + Sync>>>,
 }
 
@@ -85,10 +87,11 @@ impl Memory {
         Budget { allowance, tab: None }
     }
 
-    /// Adds a cache, for good. `wake` is called, on any thread, when it should look at its room.
-    pub fn cache(&self, wake: impl Fn() + Send + Sync + 'static) -> Cache {
+    /// Adds a cache, for good, which is sure of so many `parts` of the room for caches. `wake` is called, on any thread, when it should look at its room.
+    pub fn cache(&self, parts: usize, wake: impl Fn() + Send + Sync + 'static) -> Cache {
         self.0.caches.write().expect("no panic").push(Box::new(wake));
-        Cache { memory: self.clone(), bytes: 0 }
+        self.0.cache_parts.fetch_add(parts, Relaxed);
+        Cache { memory: self.clone(), parts, bytes: 0 }
     }
 
     /// Takes in a measurement of the process.
@@ -137,13 +140,17 @@ impl Memory {
 /// State that can be dropped at any time.
 pub struct Cache {
     memory: Memory,
+    parts: usize,
     bytes: usize,
 }
 
 impl Cache {
-    /// How much it may hold now. All caches have equal shares.
+    /// How much it may hold now: its own parts, or else all that the others do not hold.
     pub fn room(&self) -> usize {
-        self.memory.room_for_caches() / self.memory.0.caches.read().expect("no panic").len()
+        let (all, Pool { cached, cache_parts, .. }) =
+            (self.memory.room_for_caches(), &*self.memory.0);
+        let others = cached.load(Relaxed).saturating_sub(self.bytes);
+        (all / cache_parts.load(Relaxed) * self.parts).max(all.saturating_sub(others))
     }
 
     /// Says how much it holds.
@@ -197,6 +204,11 @@ impl Budget {
     /// All of a pool of `bytes`.
     pub fn new(bytes: usize) -> Budget {
         Memory::new(bytes).budget(bytes)
+    }
+
+    /// The pool that it is a part of.
+    pub fn pool(&self) -> &Memory {
+        &self.allowance.memory
     }
 
     /// The most that its leases can ever take.
@@ -333,7 +345,7 @@ mod tests {
     #[test]
     fn a_cache_keeps_its_size_beside_an_engine_whose_buffers_come_and_go() {
         let memory = Memory::new(100 * MIB);
-        let (mut cache, mut peak, mut sizes) = (memory.cache(|| {}), 0, Vec::new());
+        let (mut cache, mut peak, mut sizes) = (memory.cache(1, || {}), 0, Vec::new());
         for engine in [0, 0, 4, 8, 8, 8, 0, 4, 8, 8] {
             let left = 80 - engine - peak;
             memory.observe(headroom([left - 10, left, left]));
@@ -348,7 +360,7 @@ mod tests {
     fn a_cache_yields_to_leases_and_to_what_is_measured_but_keeps_a_floor() {
         let (memory, wakes) = (Memory::new(64 * MIB), Arc::new(AtomicUsize::new(0)));
         let counter = wakes.clone();
-        let mut cache = memory.cache(move || _ = counter.fetch_add(1, Relaxed));
+        let mut cache = memory.cache(1, move || _ = counter.fetch_add(1, Relaxed));
         cache.report(60 * MIB);
         let mut lease = memory.budget(32 * MIB).lease();
         lease.grow(4 * MIB).unwrap();
@@ -370,7 +382,7 @@ mod tests {
     #[test]
     fn a_cache_loses_its_floor_to_a_lasting_excess_but_not_to_a_burst() {
         let memory = Memory::new(64 * MIB);
-        let cache = memory.cache(|| {});
+        let cache = memory.cache(1, || {});
         for (left, looks, kept_kib) in
             [(1, 100, 8192), (-9, 50, 7992), (-1, 2000, 1024), (1, 256, 2048), (1, 2000, 8192)]
         {

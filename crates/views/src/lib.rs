@@ -48,7 +48,7 @@ pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
 pub use crate::limits::MAX_ANSWER_BYTES;
 use crate::limits::{
-    ANSWERS_SHARE, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_UNREAD_REFRESH, REGROWTH_DELAY,
+    ANSWERS_SHARE, CACHE_PARTS, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_UNREAD_REFRESH, REGROWTH_DELAY,
     RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
@@ -377,7 +377,7 @@ impl Views {
         let Parts { cells, answers, metrics, config, .. } = &*self.0;
         let crowded = Arc::new(Notify::new());
         let waker = crowded.clone();
-        let mut share = config.pool.cache(move || waker.notify_one());
+        let mut share = config.pool.cache(CACHE_PARTS, move || waker.notify_one());
         let (mut room, mut grows_at) = (0, Instant::now());
         loop {
             let (offered, now) = (share.room().min(config.view_memory), Instant::now());

@@ -92,6 +92,11 @@ pub trait Engine: Send + Sync {
     /// Keeps the engine's own work from failing again and again, and writes from waiting for that.
     /// Call it several times a second. It may block.
     fn tend(&self) {}
+    /// Gives its cache of rows so many `bytes`, and says how many that takes, if it has such a cache. Call it
+    /// several times a second. It may block.
+    fn resize_cache(&self, _bytes: usize) -> Option<usize> {
+        None
+    }
     /// What has been written so far, unaffected by anything later.
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.
@@ -155,6 +160,10 @@ pub trait Snapshot: Send + Sync {
         reverse: bool,
         visit: Visitor,
     ) -> Result<(), EngineError>;
+    /// Whether reads have lately had to wait for the disk, so that more of them could usefully run at once than there are cores.
+    fn waits_for_disk(&self) -> bool {
+        false
+    }
     /// The most rows in a page, whatever its budget. With few, a small simulation turns many pages.
     fn rows_per_page(&self) -> usize {
         usize::MAX

@@ -161,7 +161,7 @@ fn vote(id: i64, stories: i64, position: Position) -> Change {
 }
 
 fn rate(mut work: impl FnMut()) -> f64 {
-    const TIMES: u32 = 200_000;
+    const TIMES: u32 = 100_000;
     let start = Instant::now();
     (0..TIMES).for_each(|_| work());
     f64::from(TIMES) / start.elapsed().as_secs_f64()
@@ -222,7 +222,7 @@ pub fn looking_up(open: Open) {
     }
 }
 
-/// Prints what each kind of read costs, over lists of 64 rows, with the data larger and smaller than the engine's cache.
+/// Prints what each kind of read costs, over lists of 64 rows, with room for none, some and all of them to be resident.
 pub fn reading(open: Open) {
     const LISTS: i64 = ROWS / 64;
     let aggregate = |filter, aggregates| {
@@ -233,14 +233,15 @@ pub fn reading(open: Open) {
     let is_late = Expr::Column(0).compare(Comparison::Gt, Expr::literal(ROWS / 2));
     let sum = Aggregate::new(AggregateFunction::Sum(Type::Int8), vec![Expr::Column(0)]);
     let sum = aggregate(Some(is_late), vec![sum]);
-    for memory_mib in [42, 1024] {
-        let mut bench = Bench::new(open, memory_mib, 32);
-        let mut ids = (0..).map(|n| n * 1_000_003 % ROWS);
-        bench.stories = LISTS;
-        bench.write(ROWS / 50, 50, false, || ids.next().unwrap());
-        bench.engine.flush().unwrap();
-        bench.write(1000, 50, false, || ids.next().unwrap());
-        std::thread::sleep(std::time::Duration::from_secs(2));
+    let mut bench = Bench::new(open, 160, 32);
+    let mut ids = (0..).map(|n| n * 1_000_003 % ROWS);
+    bench.stories = LISTS;
+    bench.write(ROWS / 50, 50, false, || ids.next().unwrap());
+    bench.engine.flush().unwrap();
+    bench.write(1000, 50, false, || ids.next().unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    for memory_mib in [0, 32, 512] {
+        bench.engine.resize_cache(memory_mib << 20);
         let (version, mut random) = (bench.history.latest().1, StdRng::seed_from_u64(1));
         let head = |index, key: Key, reverse, rows| {
             let target = |key: Key| {
@@ -264,13 +265,14 @@ pub fn reading(open: Open) {
             ("a filtered sum of 64", 0..LISTS, &|key| of_list(key, &sum)),
         ];
         for (what, values, lookup) in cases {
-            let rate = rate(|| {
+            let mut read = || {
                 let lookup = lookup(Key::of([Value::Int(random.random_range(values.clone()))]));
                 let read =
                     || version.page(&lookup, None, &mut Budget::new(1024, 1 << 20, u64::MAX));
                 fuel::attempt(fuel::SLICE, read).unwrap_or_else(read).unwrap();
-            });
-            println!("{memory_mib:>4} MiB, {what:<32} {:>6.2} µs", 1e6 / rate);
+            };
+            let [first, then] = [(); 2].map(|()| 1e6 / rate(&mut read));
+            println!("{memory_mib:>4} MiB, {what:<32} {first:>6.2} µs, then {then:>6.2}");
         }
         for (what, selection) in [("a count of all, a row", &count), ("a sum of all, a row", &sum)]
         {

@@ -1,0 +1,195 @@
+//! Reads RocksDB as it was at one moment.
+//!
+//! An [attempt](fuel::attempt) is made by a serving thread. It gives up among very many deleted rows, and
+//! at a block that is not in RocksDB's cache while reads are [waiting for the disk](crate::disk_watch).
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use rust_rocksdb::{
+    DB, DBRawIteratorWithThreadMode, ErrorKind, ReadOptions, ReadTier, SnapshotWithThreadMode,
+};
+use weir_store::engine::{EngineError, Visitor, through_first_column};
+use weir_types::fuel;
+
+use crate::generations::Generation;
+use crate::{end_of, engine_error};
+
+/// How many of its first rows a backward scan reads forwards, unless so many deleted ones are in the way.
+const ROWS_READ_FORWARDS: usize = 4;
+const MAX_SKIPPED_FORWARDS: u64 = 64;
+/// How many deleted rows in a row an [attempt](fuel::attempt) steps over. There may be millions.
+const MAX_SKIPPED_IN_ATTEMPT: u64 = 1024;
+
+type Borrowed<'a> = SnapshotWithThreadMode<'a, DB>;
+
+type Iterator<'a> = DBRawIteratorWithThreadMode<'a, DB>;
+
+self_cell::self_cell!(
+    pub struct Files {
+        owner: Arc<Generation>,
+        #[covariant]
+        dependent: Borrowed,
+    }
+);
+
+impl Files {
+    pub fn of(generation: Arc<Generation>) -> Self {
+        Self::new(generation, |generation| generation.db.snapshot())
+    }
+
+    pub fn generation(&self) -> &Generation {
+        self.borrow_owner()
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
+        let get = || self.borrow_dependent().get_opt(key, self.options());
+        self.generation().disk.time(get).or_else(|error| end_read(Err(error)).map(|()| None))
+    }
+
+    /// Visits the keys that start with `prefix`, from the key `from` on.
+    pub fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
+        let mut options = self.options();
+        options.set_iterate_upper_bound(end_of(prefix));
+        if through_first_column(prefix).is_none() {
+            // The bloom filters cannot help a scan of a whole shard, and the cache should not.
+            options.set_total_order_seek(true);
+            options.fill_cache(false);
+        }
+        end_read(self.visit(options, from, visit).status())
+    }
+
+    pub fn forwards(
+        &self,
+        (start, end): (&[u8], &[u8]),
+        visit: Visitor,
+    ) -> Result<(), EngineError> {
+        end_read(self.visit(self.between(start, end), start, visit).status())
+    }
+
+    /// Like [`forwards`](Self::forwards), for rows that nobody waits for, so it stops at any trouble. Says whether it
+    /// has visited them all.
+    pub fn load(&self, (start, end): (&[u8], &[u8]), is_cached: bool, visit: Visitor) -> bool {
+        let mut options = self.between(start, end);
+        options.set_max_skippable_internal_keys(MAX_SKIPPED_IN_ATTEMPT);
+        options.fill_cache(is_cached);
+        let rows = self.visit(options, start, visit);
+        !rows.valid() && rows.status().is_ok()
+    }
+
+    /// RocksDB looks one key ahead, and going backwards it ignores the bound until it has found one. So a
+    /// scan that got to its first key could go on through every row of a dropped index. This one reads
+    /// its first few keys forwards, and never gets there.
+    pub fn backwards(
+        &self,
+        (start, end): (&[u8], &[u8]),
+        visit: Visitor,
+    ) -> Result<(), EngineError> {
+        let (mut options, mut first) = (self.between(start, end), Vec::new());
+        options.set_max_skippable_internal_keys(MAX_SKIPPED_FORWARDS);
+        let rows = self.visit(options, start, &mut |key, value| {
+            if first.len() == ROWS_READ_FORWARDS {
+                return ControlFlow::Break(());
+            }
+            first.push((key.to_vec(), value.to_vec()));
+            ControlFlow::Continue(())
+        });
+        let has_more = match rows.status() {
+            Err(error) if error.kind() == ErrorKind::Incomplete => true,
+            status => status.map(|()| rows.valid()).map_err(engine_error)?,
+        };
+        if has_more {
+            let is_unread = |key: &[u8]| first.last().is_none_or(|(last, _)| key > &last[..]);
+            let mut rows = self.borrow_dependent().raw_iterator_opt(self.between(start, end));
+            self.generation().disk.time(|| rows.seek_for_prev(end));
+            while let Some((key, value)) = rows.item().filter(|(key, _)| is_unread(key)) {
+                if key != end && visit(key, value).is_break() {
+                    return Ok(());
+                }
+                rows.prev();
+            }
+            end_read(rows.status())?;
+        }
+        let _ = first.iter().rev().try_for_each(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    /// Visits the keys from `start` on, and gives the iterator where it has stopped.
+    fn visit(&self, options: ReadOptions, start: &[u8], visit: Visitor) -> Iterator<'_> {
+        let mut rows = self.borrow_dependent().raw_iterator_opt(options);
+        self.generation().disk.time(|| rows.seek(start));
+        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+            rows.next();
+        }
+        rows
+    }
+
+    fn options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        if fuel::is_attempt() {
+            options.set_max_skippable_internal_keys(MAX_SKIPPED_IN_ATTEMPT);
+            if self.generation().disk.is_waiting() {
+                options.set_read_tier(ReadTier::BlockCache);
+            }
+        }
+        options
+    }
+
+    /// How to read the keys from `start` and below `end`.
+    fn between(&self, start: &[u8], end: &[u8]) -> ReadOptions {
+        let mut options = self.options();
+        options.set_iterate_lower_bound(start);
+        options.set_iterate_upper_bound(end);
+        // The bloom filters can help only if all the keys have one first column.
+        let first_column = through_first_column(start);
+        options.set_total_order_seek(
+            first_column.is_none() || first_column != through_first_column(end),
+        );
+        options
+    }
+}
+
+/// A read that gave up has missed some rows, so it uses up its attempt's fuel, and whatever was made of it is thrown away.
+fn end_read(status: Result<(), rust_rocksdb::Error>) -> Result<(), EngineError> {
+    match status {
+        Err(error) if error.kind() == ErrorKind::Incomplete && fuel::is_attempt() => {
+            fuel::spend(u64::MAX).expect_err("no attempt has that much");
+            Ok(())
+        }
+        status => status.map_err(engine_error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+    use weir_store::engine::{Batch, Engine, Write};
+
+    use super::*;
+    use crate::RocksEngine;
+
+    #[test]
+    fn a_backward_scan_does_not_walk_the_dropped_index_before_it() {
+        for rows in [0, 1, ROWS_READ_FORWARDS as u8, ROWS_READ_FORWARDS as u8 + 1, 20] {
+            let folder = tempfile::tempdir().unwrap();
+            let engine = RocksEngine::open(folder.path(), 64 << 20).unwrap();
+            let write = |write: Write| engine.write(&Batch::from_iter([write])).unwrap();
+            (0..10_000_u16)
+                .for_each(|n| write(Write::Put(&[&[7][..], &n.to_be_bytes()].concat(), b"")));
+            write(Write::DeletePrefix(&[7]));
+            (0..rows).for_each(|n| write(Write::Put(&[8, n], b"")));
+
+            set_perf_stats(PerfStatsLevel::EnableCount);
+            let (mut counts, mut seen) = (PerfContext::default(), Vec::new());
+            counts.reset();
+            let mut visit = |key: &[u8], _: &[u8]| {
+                seen.push(key[1]);
+                ControlFlow::Continue(())
+            };
+            engine.snapshot().scan_between((&[8], &[9]), true, &mut visit).unwrap();
+            assert_eq!(seen, Vec::from_iter((0..rows).rev()));
+            let compared = counts.metric(PerfMetric::UserKeyComparisonCount);
+            assert!((1..1000).contains(&compared), "{compared} comparisons for {rows} rows");
+        }
+    }
+}

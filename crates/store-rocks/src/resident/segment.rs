@@ -1,0 +1,184 @@
+//! The chunks that are resident of one shard of one index. They are in order, and do not overlap.
+
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::chunk::{Chunk, fits};
+use super::{HEADER, Tick};
+
+/// A read gives a chunk this much credit, and each patch takes one: so many cost about as much as loading it again.
+const FULL_CREDIT: u8 = 32;
+/// What a sweep takes. A chunk that has never been read has only this.
+const SWEPT_CREDIT: u8 = FULL_CREDIT / 2;
+/// The most replaced chunks that are kept for older snapshots.
+const MAX_RETIRED: usize = 16;
+/// What a chunk takes besides its bytes: its slot, and the allocator's rounding.
+const OVERHEAD_BYTES: usize = 64;
+const ROUNDING_DIVISOR: usize = 8;
+
+pub struct Segment {
+    /// No later write has touched any of its keys, resident or not.
+    pub last_write: Tick,
+    /// The [`head`] of each slot's start, so that a search seldom looks at a chunk.
+    heads: Vec<u64>,
+    slots: Vec<Slot>,
+    /// Chunks that a write has replaced, oldest first, each with the ticks at which it was true.
+    retired: Vec<(Chunk, std::ops::Range<Tick>)>,
+    /// The memory that it takes.
+    pub bytes: usize,
+}
+
+struct Slot {
+    chunk: Chunk,
+    since: Tick,
+    credit: AtomicU8,
+}
+
+/// What a segment has at some key.
+pub enum Found<'a> {
+    Chunk(&'a Chunk),
+    /// A chunk, but of a later tick.
+    Newer,
+    /// No chunk, between the end of one and the start of the next, if there are such.
+    Gap(Option<&'a Chunk>, Option<&'a Chunk>),
+}
+
+/// The first bytes of a key after its header. These are in the order of the keys.
+fn head(key: &[u8]) -> u64 {
+    let (rest, mut head) = (&key[HEADER..], [0; 8]);
+    let length = rest.len().min(head.len());
+    head[..length].copy_from_slice(&rest[..length]);
+    u64::from_be_bytes(head)
+}
+
+fn weight(chunk: &Chunk) -> usize {
+    chunk.size() + chunk.size() / ROUNDING_DIVISOR + OVERHEAD_BYTES
+}
+
+impl Segment {
+    pub fn new(last_write: Tick) -> Segment {
+        let (heads, slots, retired) = Default::default();
+        Segment { last_write, heads, slots, retired, bytes: 2 * size_of::<Segment>() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub fn has_retired(&self) -> bool {
+        !self.retired.is_empty()
+    }
+
+    /// How many chunks start below `key`, or at it too unless `is_below`.
+    fn count_starting(&self, key: &[u8], is_below: bool) -> usize {
+        let head = head(key);
+        let most = self.heads.partition_point(|&other| other <= head);
+        if most == 0 || self.heads[most - 1] < head {
+            return most;
+        }
+        let least = self.heads[..most].partition_point(|&other| other < head);
+        let starts = |slot: &Slot| match is_below {
+            true => slot.chunk.rows().start < key,
+            false => slot.chunk.rows().start <= key,
+        };
+        least + self.slots[least..most].partition_point(starts)
+    }
+
+    /// What it has at `key` for a snapshot of `tick`, or else just below `key`, which may then be the segment's end.
+    pub fn find(&self, key: &[u8], (is_below, is_end): (bool, bool), tick: Tick) -> Found<'_> {
+        let has = |chunk: &Chunk| {
+            let rows = chunk.rows();
+            if is_below {
+                rows.start < key && key <= rows.end
+            } else {
+                (rows.start..rows.end).contains(&key)
+            }
+        };
+        let count = if is_end { self.slots.len() } else { self.count_starting(key, is_below) };
+        let before = count.checked_sub(1).map(|at| &self.slots[at]);
+        let Some(slot) = before.filter(|slot| has(&slot.chunk)) else {
+            let after = self.slots.get(count);
+            return Found::Gap(before.map(|slot| &slot.chunk), after.map(|slot| &slot.chunk));
+        };
+        // Many threads read a hot slot, so it is written only if it must be.
+        if slot.credit.load(Relaxed) < FULL_CREDIT {
+            slot.credit.store(FULL_CREDIT, Relaxed);
+        }
+        if slot.since <= tick {
+            return Found::Chunk(&slot.chunk);
+        }
+        let older = self.retired.iter().find(|(chunk, ticks)| ticks.contains(&tick) && has(chunk));
+        older.map_or(Found::Newer, |(chunk, _)| Found::Chunk(chunk))
+    }
+
+    /// Adds a chunk that has been true since the last write, unless another has some of its keys.
+    pub fn install(&mut self, chunk: Chunk) {
+        let rows = chunk.rows();
+        let at = self.count_starting(rows.start, false);
+        let follows = at == 0 || self.slots[at - 1].chunk.rows().end <= rows.start;
+        if follows && self.slots.get(at).is_none_or(|next| rows.end <= next.chunk.rows().start) {
+            self.insert(at, chunk, self.last_write, SWEPT_CREDIT);
+        }
+    }
+
+    fn insert(&mut self, at: usize, chunk: Chunk, since: Tick, credit: u8) {
+        self.bytes += weight(&chunk);
+        self.heads.insert(at, head(chunk.rows().start));
+        self.slots.insert(at, Slot { chunk, since, credit: credit.into() });
+    }
+
+    /// Follows the write of `tick`, which has given `key` a `value` or taken it away.
+    pub fn patch(&mut self, key: &[u8], value: Option<&[u8]>, tick: Tick) {
+        self.last_write = self.last_write.max(tick);
+        let Some(at) = self.count_starting(key, false).checked_sub(1) else { return };
+        let slot = &mut self.slots[at];
+        if key >= slot.chunk.rows().end {
+            return;
+        }
+        let credit = slot.credit.get_mut().saturating_sub(1);
+        if credit == 0 || !fits(key, value.unwrap_or_default()) {
+            self.heads.remove(at);
+            self.bytes -= weight(&self.slots.remove(at).chunk);
+            return;
+        }
+        let ((first, second), since) = (slot.chunk.patched(key, value), slot.since.max(tick));
+        self.bytes += weight(&first);
+        let old = std::mem::replace(slot, Slot { chunk: first, since, credit: credit.into() });
+        second.into_iter().for_each(|second| self.insert(at + 1, second, since, credit));
+        if old.since == since {
+            self.bytes -= weight(&old.chunk);
+            return;
+        }
+        if self.retired.len() == MAX_RETIRED {
+            self.bytes -= weight(&self.retired.remove(0).0);
+        }
+        self.retired.push((old.chunk, old.since..since));
+    }
+
+    /// Lets go of the chunks that were replaced by `tick`.
+    pub fn forget(&mut self, tick: Tick) {
+        let old = self.retired.extract_if(.., |(_, ticks)| ticks.end <= tick);
+        self.bytes -= old.map(|(chunk, _)| weight(&chunk)).sum::<usize>();
+        if self.retired.is_empty() {
+            self.retired.shrink_to_fit();
+        }
+    }
+
+    /// Evicts the chunks that have not been read since the sweep before last.
+    pub fn sweep(&mut self) {
+        let mut kept = 0;
+        for at in 0..self.slots.len() {
+            let credit = self.slots[at].credit.get_mut();
+            *credit = credit.saturating_sub(SWEPT_CREDIT);
+            if *credit > 0 {
+                self.slots.swap(kept, at);
+                self.heads.swap(kept, at);
+                kept += 1;
+            }
+        }
+        self.bytes -= self.slots.drain(kept..).map(|slot| weight(&slot.chunk)).sum::<usize>();
+        self.heads.truncate(kept);
+        self.slots.shrink_to(2 * kept);
+        self.heads.shrink_to(2 * kept);
+    }
+}

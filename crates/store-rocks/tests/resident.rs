@@ -1,0 +1,149 @@
+//! Resident chunks change no answer, and spare RocksDB its work.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::Mutex;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+use weir_store::engine::{Batch, Snapshot, Write};
+use weir_store::{Engine, MemoryEngine};
+use weir_store_rocks::RocksEngine;
+
+const MEMORY: u64 = 8 << 20;
+
+/// An index, a shard, a first column, and a second that is sometimes too long for a chunk.
+fn random_key(random: &mut StdRng) -> Vec<u8> {
+    let (shard, list) = ([0, 255][random.random_range(0..2)], random.random_range(0..24) * 11);
+    let mut key = vec![0, 0, 1, random.random_range(0..2), 0, shard, 1, list, 0, 0, 0, 0, 0, 0];
+    key.push(random.random_range(0..40));
+    key.resize(if random.random_bool(0.001) { 300 } else { key.len() }, 7);
+    key
+}
+
+fn random_value(random: &mut StdRng) -> Vec<u8> {
+    let most = if random.random_bool(0.005) { 10_000 } else { 100 };
+    vec![random.random(); random.random_range(0..most)]
+}
+
+/// Does the same to each engine.
+fn write_at_random(engines: [&dyn Engine; 2], random: &mut StdRng) {
+    let mut batch = Batch::default();
+    for _ in 0..random.random_range(1..12) {
+        let key = random_key(random);
+        match random.random_range(0..4000) {
+            0 => batch.push(Write::DeletePrefix(&key[..[4, 6, 8][random.random_range(0..3)]])),
+            ..1000 => batch.push(Write::Delete(&key)),
+            _ => batch.push(Write::Put(&key, &random_value(random))),
+        }
+    }
+    let parcelled = random.random_bool(0.003).then(|| (random_key(random), random_value(random)));
+    for engine in engines {
+        let Some((key, value)) = &parcelled else {
+            engine.write(&batch).unwrap();
+            continue;
+        };
+        let mut parcel = engine.parcel();
+        parcel.put(key, value).unwrap();
+        parcel.deliver(&Batch::from_iter([Write::Delete(&key[..9])])).unwrap();
+    }
+}
+
+/// What some read that follows from `seed` finds.
+fn read_at_random(snapshot: &dyn Snapshot, seed: u64) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let (key, mut other, mut found) = (random_key(random), random_key(random), Vec::new());
+    let (most, shared) =
+        ([1, 30, 2000][random.random_range(0..3)], [6, 8][random.random_range(0..2)]);
+    other[..shared].copy_from_slice(&key[..shared]);
+    let mut visit = |key: &[u8], value: &[u8]| {
+        found.push((key.to_vec(), value.to_vec()));
+        if found.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    };
+    let segment_end =
+        if key[5] == 0 { [&key[..5], &[1]].concat() } else { [&key[..4], &[1]].concat() };
+    match random.random_range(0..5) {
+        0 => snapshot.get(&key).map(|value| value.iter().for_each(|it| _ = visit(&key, it))),
+        1 => snapshot.scan(
+            &key[..shared],
+            &key[..[shared, 15][random.random_range(0..2)]],
+            &mut visit,
+        ),
+        2 => snapshot.scan_between((&key[..shared], &segment_end), random.random(), &mut visit),
+        _ => snapshot.scan_between((&key, &other), random.random(), &mut visit),
+    }
+    .unwrap();
+    found
+}
+
+/// One thread writes, and the others read recent snapshots, load chunks and evict them.
+#[test]
+fn any_read_of_any_snapshot_is_as_without_chunks() {
+    let root = tempfile::tempdir().unwrap();
+    let (engine, model) =
+        (RocksEngine::open(root.path(), MEMORY).unwrap(), MemoryEngine::default());
+    let recent = Mutex::new(VecDeque::new());
+    let read = |random: &mut StdRng| {
+        let pair: Option<std::sync::Arc<[Box<dyn Snapshot>; 2]>> = {
+            let recent = recent.lock().unwrap();
+            recent.get(random.random_range(0..8_usize).saturating_sub(4)).cloned()
+        };
+        let seed = random.random();
+        pair.inspect(|pair| {
+            assert!(read_at_random(&*pair[0], seed) == read_at_random(&*pair[1], seed))
+        });
+        if random.random_bool(0.01) {
+            engine.resize_cache([20 << 10, 100 << 10, 1 << 20, 1 << 20][random.random_range(0..4)]);
+        }
+    };
+    let write = || {
+        let (mut random, mut most_bytes) = (StdRng::seed_from_u64(0), 0);
+        for _ in 0..4000 {
+            write_at_random([&engine, &model], &mut random);
+            let mut snapshots = recent.lock().unwrap();
+            snapshots.push_front([engine.snapshot(), model.snapshot()].into());
+            snapshots.truncate(4);
+            drop(snapshots);
+            (0..6).for_each(|_| read(&mut random));
+            if random.random_bool(0.01) {
+                most_bytes = most_bytes.max(engine.resize_cache(1 << 20).unwrap());
+            }
+        }
+        assert!(most_bytes > 50 << 10, "only {most_bytes} bytes were ever resident");
+    };
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(write);
+        let mut random = StdRng::seed_from_u64(1);
+        while !writer.is_finished() {
+            read(&mut random);
+        }
+    });
+    assert_eq!(engine.resize_cache(0), Some(0));
+}
+
+#[test]
+fn rows_that_have_been_read_are_not_sought_in_rocksdb_even_after_writes() {
+    let root = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+    let key = |number: u16| [&[0, 0, 1, 0, 0, 0, 2][..], &number.to_be_bytes()].concat();
+    let put =
+        |number, value| engine.write(&Batch::from_iter([Write::Put(&key(number), value)])).unwrap();
+    (0..5000).for_each(|number| put(2 * number, b"old"));
+    engine.resize_cache(1 << 20);
+    let before = engine.snapshot();
+    before.scan(&key(0)[..6], &key(0)[..6], &mut |_, _| ControlFlow::Continue(())).unwrap();
+    put(7, b"new");
+    let after = engine.snapshot();
+
+    set_perf_stats(PerfStatsLevel::EnableCount);
+    let mut counts = PerfContext::default();
+    counts.reset();
+    for number in 0..10_000 {
+        let old = (number % 2 == 0).then(|| b"old".to_vec());
+        assert_eq!(before.get(&key(number)).unwrap(), old);
+        assert_eq!(after.get(&key(number)).unwrap(), old.or((number == 7).then(|| b"new".into())));
+    }
+    assert_eq!(counts.metric(PerfMetric::UserKeyComparisonCount), 0);
+    assert!(engine.resize_cache(10 << 10) <= Some(10 << 10));
+}
