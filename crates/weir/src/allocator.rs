@@ -11,7 +11,11 @@ use std::ptr::null_mut;
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// With one arena, any thread can use what another has freed. Free ranges of 4 MiB go back to the system
-/// at once, or a few large entries, one after another, would all be resident together.
+/// at once, or a few large entries, one after another, would all be resident together. The heap asks for huge pages,
+/// and gets them while they are [allowed](allow_huge_pages).
+#[cfg(target_os = "linux")]
+const SETTINGS: &CStr = c"narenas:1,oversize_threshold:4194304,thp:always,metadata_thp:auto";
+#[cfg(not(target_os = "linux"))]
 const SETTINGS: &CStr = c"narenas:1,oversize_threshold:4194304";
 
 #[expect(unsafe_code, reason = "jemalloc reads its settings from this symbol, before `main`")]
@@ -19,10 +23,13 @@ const SETTINGS: &CStr = c"narenas:1,oversize_threshold:4194304";
 // SAFETY: the pointer is to a static string, which is never written.
 static SETTINGS_SYMBOL: &c_char = unsafe { &*SETTINGS.as_ptr() };
 
-/// Huge pages would keep 2 MiB resident for one live block, and the system fills their gaps in again.
-pub fn refuse_huge_pages() {
+/// Says whether the system may give the process more huge pages. Those that it has stay.
+///
+/// They make a read of a large cache a fifth cheaper. But each keeps 2 MiB resident for one live block, and the system
+/// fills the gaps in them again, so they are only for a process with room to spare. See `journal/huge-pages.md`.
+pub fn allow_huge_pages(are_allowed: bool) {
     #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
+    let _ = rustix::thread::disable_transparent_huge_pages(!are_allowed);
 }
 
 /// Gives all free pages back to the system. Left to itself, the allocator takes ten seconds.

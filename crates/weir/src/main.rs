@@ -71,6 +71,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::allow_huge_pages(false);
     let command = Command::parse();
     // With `--threads 1` everything runs on this thread, and the main one's stack is too small.
     let thread = std::thread::Builder::new().name("weir".into()).stack_size(STACK_BYTES);

@@ -289,10 +289,8 @@ fn forced_keeping() -> Result<weir_worker::Keeping> {
     name.map_or(Ok(Default::default()), |name| name.parse().map_err(anyhow::Error::msg))
 }
 
-/// Sets up what belongs to the whole process: its allocator, ways to end and open files.
+/// Sets up what belongs to the whole process: its ways to end and open files.
 fn prepare_process() {
-    crate::allocator::refuse_huge_pages();
-
     if std::env::var_os(EXIT_WITH_STDIN).is_some() {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());

@@ -24,6 +24,10 @@ const BURST_BYTES: u64 = 24 * MIB;
 /// Caches stop growing an eighth of the memory before the target, or this much. It is for the engine's memtables
 /// and compactions, which come and go.
 const MAX_SLACK_BYTES: u64 = 320 * MIB;
+/// A process has room to spare while its caches could still grow by this much, and by one part in this many of
+/// its memory. Only then does it take huge pages, and keep free ones for its next allocations.
+const SPARE_BYTES: u64 = 96 * MIB;
+const SPARE_SHARE: u64 = 64;
 /// The SQL port has one unproven connection for this much memory. Each holds 20 to 50 KiB.
 const MEMORY_PER_PENDING: u64 = 128 << 10;
 /// The descriptors that sessions cannot take, unless that is over half of them.
@@ -129,9 +133,18 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     let margin = (BURST_BYTES / 2 + (total - LEAST_MEMORY) / 32) as isize;
     let slack = (total / 8).min(MAX_SLACK_BYTES) as isize;
     let mut statm = File::open("/proc/self/statm")?;
+    let spare = slack + (SPARE_BYTES + total / SPARE_SHARE) as isize;
+    let mut had_spare = false;
     let mut headroom = move || {
-        allocator::return_free_pages();
-        resident_bytes(&mut statm).map(|resident| target - resident)
+        let mut headroom = target - resident_bytes(&mut statm)?;
+        if headroom < spare {
+            allocator::return_free_pages();
+            headroom = target - resident_bytes(&mut statm)?;
+        }
+        if std::mem::replace(&mut had_spare, headroom >= spare) != had_spare {
+            allocator::allow_huge_pages(had_spare);
+        }
+        Some(headroom)
     };
     std::thread::Builder::new().name("memory".to_owned()).spawn(move || {
         while let Some(headroom) = headroom() {
