@@ -20,7 +20,7 @@ use crate::copy::Copied;
 use crate::ending::{is_termination, terminated};
 use crate::extended::{Header, Unconfirmed};
 use crate::frontend::{Message, violation};
-use crate::hit::Hit;
+use crate::hit::{Hit, Miss};
 use crate::implicit::Transcript;
 use crate::interval;
 use crate::reply::Reply;
@@ -49,8 +49,6 @@ pub(crate) struct Connection {
     is_ending: bool,
     /// Whether `pg_stat_activity` shows it as idle.
     is_idle: bool,
-    /// Whether the client has ever sent one read before it had the answer to another.
-    pub pipelines: bool,
     /// How many reads were ahead when the input was last searched for more.
     pub last_ahead: usize,
 }
@@ -122,7 +120,6 @@ impl Connection {
             skipping: false,
             is_ending: false,
             is_idle: true,
-            pipelines: false,
             last_ahead: 0,
         };
         connection.wire.attach(&connection.session);
@@ -176,39 +173,24 @@ impl Connection {
             if self.is_ending {
                 return Err(terminated());
             }
-            if !self.skipping
-                && self.tentative.is_none()
-                && self.unconfirmed.is_none()
-                && let Some(hit) = self.take_hit()
-            {
-                let Hit { statement, params, formats, rows, is_last } = hit;
-                let (statement, params, formats) = (&statement, &params[..], &formats);
-                let request = Request { statement, params, formats, describes: false };
-                // Those in the middle of a pipeline are over before anyone could look.
-                if std::mem::take(&mut self.is_idle) || self.wire.input.is_empty() {
-                    self.session.show_running(statement.text());
-                }
-                // It has taken the place of the unnamed portal.
-                self.session.close_portal("");
-                let sent = match rows {
-                    Ok(mut rows) if is_last => {
-                        let reply = &mut Reply::new(&self.wire);
-                        self.send_rows(request, &mut rows, None, reply).await.map(drop)
-                    }
-                    Ok(rows) => self.reply(request, Outcome::Rows(rows), None).await.map(drop),
-                    Err(refusal) => Err(refusal),
-                };
-                match sent {
-                    Ok(()) => {}
+            let is_clear = !self.skipping && self.tentative.is_none() && self.unconfirmed.is_none();
+            let mut hit = if is_clear { self.take_hit(None) } else { Err(Miss::Other) };
+            if let Err(Miss::Waiting(bytes)) = hit {
+                self.is_idle = false;
+                let stopped = match self.await_read(bytes).await {
                     Err(error) if self.is_fatal(&error) => return Err(error),
-                    Err(error) => self.fail(b'E', error),
+                    awaited => awaited.err(),
+                };
+                hit = self.take_hit(stopped.as_ref());
+                // A change of the schema may have made its messages unknown to that path.
+                if let (Err(_), Some(error)) = (&hit, stopped) {
+                    let first = self.wire.take_frame()?.expect("the read has arrived");
+                    self.refuse(Header::of(&first), error);
+                    continue;
                 }
-                if is_last {
-                    self.ready();
-                }
-                if self.wire.is_full() && !self.holds_back() {
-                    self.flush().await?;
-                }
+            }
+            if let Ok(hit) = hit {
+                self.send_hit(hit).await?;
                 continue;
             }
             let Some(frame) = self.wire.take_frame()? else {
@@ -251,6 +233,39 @@ impl Connection {
                 Err(error) => self.refuse(Header::of(&frame), error),
             }
         }
+    }
+
+    /// Ends the reply to a read that has been taken whole. An error ends the connection.
+    async fn send_hit(&mut self, hit: Hit) -> Result<()> {
+        let Hit { statement, params, formats, rows, is_last } = hit;
+        let (statement, params, formats) = (&statement, &params[..], &formats);
+        let request = Request { statement, params, formats, describes: false };
+        // Those in the middle of a pipeline are over before anyone could look.
+        if std::mem::take(&mut self.is_idle) || self.wire.input.is_empty() {
+            self.session.show_running(statement.text());
+        }
+        // It has taken the place of the unnamed portal.
+        self.session.close_portal("");
+        let sent = match rows {
+            Ok(mut rows) if is_last => {
+                let reply = &mut Reply::new(&self.wire);
+                self.send_rows(request, &mut rows, None, reply).await.map(drop)
+            }
+            Ok(rows) => self.reply(request, Outcome::Rows(rows), None).await.map(drop),
+            Err(refusal) => Err(refusal),
+        };
+        match sent {
+            Ok(()) => {}
+            Err(error) if self.is_fatal(&error) => return Err(error),
+            Err(error) => self.fail(b'E', error),
+        }
+        if is_last {
+            self.ready();
+        }
+        if self.wire.is_full() && !self.holds_back() {
+            self.flush().await?;
+        }
+        Ok(())
     }
 
     fn is_fatal(&self, error: &Error) -> bool {

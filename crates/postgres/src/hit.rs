@@ -1,14 +1,15 @@
-//! Hits: reads whose answers are in this worker's memory, taken from the input whole.
+//! Reads of views, taken from the input whole.
 //!
 //! A driver sends a read as several messages, and most of its cost would be in keeping a portal between
 //! them. Here they are recognised together, in the shapes that drivers use. Nothing is consumed or sent
-//! unless the answer is at hand, so all else, errors included, is left to be handled message by message.
-//! The one exception is a read that has been shed: to be of any use, refusing must be as cheap as a hit.
+//! unless the answer is at hand. A read that must wait for it is left in the input, and looked at once more afterwards.
+//! All else is left to be handled message by message, errors included, but for those that end a wait:
+//! to be of any use, refusing a read must be as cheap as a hit.
 
 use std::sync::Arc;
 
 use weir_session::{Company, Formats, Params, Prepared, Rows};
-use weir_types::Result;
+use weir_types::{Error, Result, Value};
 
 use crate::backend::Signal;
 use crate::connection::Connection;
@@ -29,6 +30,14 @@ pub(crate) struct Hit {
     pub rows: Result<Rows>,
     /// Whether it ends its batch.
     pub is_last: bool,
+}
+
+/// Why no read was taken.
+pub(crate) enum Miss {
+    /// The input starts with something else, or with a read that this path cannot answer.
+    Other,
+    /// It starts with a read that is waiting, whose messages up to its Sync take so many bytes.
+    Waiting(usize),
 }
 
 /// Takes the frame that `input` starts with, if it has this tag and is whole.
@@ -62,21 +71,45 @@ impl Connection {
         input.starts_with(SYNC)
     }
 
-    pub(crate) fn take_hit(&mut self) -> Option<Hit> {
-        match self.wire.input.first()? {
-            b'B' | b'P' => self.take_extended_hit(),
-            b'Q' => self.take_simple_hit(),
+    /// Takes the read that the input starts with. If its wait has been `stopped`, that is its error.
+    pub(crate) fn take_hit(&mut self, stopped: Option<&Error>) -> Result<Hit, Miss> {
+        let hit = match self.wire.input.first() {
+            Some(b'B' | b'P') => self.take_extended_hit(stopped),
+            Some(b'Q') => self.take_simple_hit(stopped),
             _ => None,
-        }
+        };
+        hit.unwrap_or(Err(Miss::Other))
     }
 
-    fn take_extended_hit(&mut self) -> Option<Hit> {
+    /// The rows of a read whose messages take so many `bytes`, or the error that refuses it.
+    #[inline]
+    fn answer(
+        &mut self,
+        (statement, params, company): (&Prepared, &[Value], Company),
+        bytes: usize,
+        stopped: Option<&Error>,
+    ) -> Result<Result<Rows>, Miss> {
+        if let Some(error) = stopped {
+            return Ok(Err(error.clone()));
+        }
+        if let Some(rows) = self.session.try_execute(statement, params, company) {
+            return Ok(Ok(rows));
+        }
+        if self.session.is_read_waiting() && statement.is_query() {
+            self.session.show_running(statement.text());
+            return Err(Miss::Waiting(bytes));
+        }
+        self.session.try_refuse(statement, params, company).map(Err).ok_or(Miss::Other)
+    }
+
+    fn take_extended_hit(&mut self, stopped: Option<&Error>) -> Option<Result<Hit, Miss>> {
         let mut rest = &self.wire.input[..];
         let parse = frame(&mut rest, b'P');
         let bind = frame(&mut rest, b'B')?;
         let describes_statement = skip(&mut rest, DESCRIBE_STATEMENT);
         let describes_portal = skip(&mut rest, DESCRIBE_PORTAL);
         skip(&mut rest, EXECUTE_ALL).then_some(())?;
+        let bytes = self.wire.input.len() - rest.len();
         // Either way, nobody can tell that there never was a portal.
         let is_last = skip(&mut rest, SYNC);
         (is_last || replaces_portal(rest)).then_some(())?;
@@ -95,13 +128,13 @@ impl Connection {
         statement.columns()?;
         let params = decode_params(&bind, &statement, &self.session)?.ok()?;
         let company = if is_last { Company::Alone } else { Company::Pipeline };
-        let rows = match self.session.try_execute(&statement, &params, company) {
-            Some(rows) => Ok(rows),
-            None => Err(self.session.try_refuse(&statement, &params, company)?),
+        let (formats, is_parsed) = (bind.result_formats, parse.is_some());
+        let rows = match self.answer((&statement, &params, company), bytes, stopped) {
+            Ok(rows) => rows,
+            Err(miss) => return Some(Err(miss)),
         };
 
-        let (formats, is_parsed) = (bind.result_formats, parse.is_some());
-        self.wire.consume(self.wire.input.len() - rest.len());
+        self.wire.consume(bytes + if is_last { SYNC.len() } else { 0 });
         // One that ends its batch is never run again, and has no time to be noted.
         if is_parsed {
             self.session.keep_unnamed(statement.clone());
@@ -119,23 +152,20 @@ impl Connection {
             true => self.describe_rows(&statement, &formats),
             false => {}
         }
-        Some(Hit { statement, params, formats, rows, is_last })
+        Some(Ok(Hit { statement, params, formats, rows, is_last }))
     }
 
-    fn take_simple_hit(&mut self) -> Option<Hit> {
+    fn take_simple_hit(&mut self, stopped: Option<&Error>) -> Option<Result<Hit, Miss>> {
         let query = frame(&mut &self.wire.input[..], b'Q')?;
         let Ok(Message::Query(text)) = Message::decode(query) else { return None };
-        let (statement, params) = self.session.recall_with_literals(text)?;
-        let rows = self.session.try_execute(&statement, &params, Company::Alone)?;
-        self.session.close_statement("");
-        self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
-        self.wire.consume(query.len());
-        Some(Hit {
-            statement,
-            params: Params::new(),
-            formats: Formats::TEXT,
-            rows: Ok(rows),
-            is_last: true,
-        })
+        let ((statement, params), bytes) = (self.session.recall_with_literals(text)?, query.len());
+        Some(self.answer((&statement, &params, Company::Alone), bytes, stopped).map(|rows| {
+            self.session.close_statement("");
+            if rows.is_ok() {
+                self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
+            }
+            self.wire.consume(bytes);
+            Hit { statement, params: Params::new(), formats: Formats::TEXT, rows, is_last: true }
+        }))
     }
 }

@@ -31,12 +31,8 @@ impl Connection {
             if self.session.batch_lags_behind(request.statement) {
                 Box::pin(self.refresh_batch()).await?;
             }
-            // A search goes over all that have started, so one for each read would be quadratic.
-            if self.session.reads_ahead() <= self.last_ahead / 2 {
-                self.read_ahead(request);
-            }
             if self.session.reads_ahead() > 0 {
-                Box::pin(self.keep_reading_ahead(request)).await?;
+                Box::pin(self.await_read(0)).await?;
             }
             return self.run(request, self.company_of_read()).await;
         }
@@ -115,9 +111,16 @@ impl Connection {
         }
     }
 
-    /// While `first` waits, takes in the reads that arrive and starts them. Otherwise a pipeline would
+    /// Waits for the first of the reads that are under way. The input may still start with its messages, which
+    /// take so many `bytes`.
+    ///
+    /// Meanwhile it starts the reads behind it, also as they arrive. Otherwise a pipeline would
     /// move a buffer at a time, each at the pace of its slowest read.
-    async fn keep_reading_ahead(&mut self, first: Request<'_>) -> Result<()> {
+    pub(crate) async fn await_read(&mut self, bytes: usize) -> Result<()> {
+        // A search goes over all that have started, so one for each read would be quadratic.
+        if self.session.reads_ahead() <= (self.last_ahead / 2).max(1) {
+            self.read_ahead(bytes);
+        }
         let began = Instant::now();
         if let Some(result) = self.session.await_next_read(began).now_or_never() {
             return result;
@@ -131,7 +134,7 @@ impl Connection {
                 () = &mut unwatched => break,
                 () = self.wire.receive_early() => self.session.input_arrived_early(),
             }
-            self.read_ahead(first);
+            self.read_ahead(bytes);
         }
         // From here on it ends if its client leaves, and so do those behind it.
         let interrupt = self.session.interrupt().clone();
@@ -139,27 +142,19 @@ impl Connection {
         self.after_watch(watched)
     }
 
-    /// Starts `first` and the reads that have arrived behind it, so that their waits overlap. This
+    /// Starts the reads that have arrived behind the first, which ends at `offset`, so that their waits overlap. This
     /// is only a guess at what will be asked; anything amiss is reported when its turn comes.
-    fn read_ahead(&mut self, first: Request) {
-        self.start_reads(first);
+    fn read_ahead(&mut self, offset: usize) {
+        self.start_reads(offset);
         self.last_ahead = self.session.reads_ahead();
     }
 
-    fn start_reads(&mut self, first: Request) {
-        if self.session.reads_ahead() == 0 {
-            let is_bind = |message: Message| matches!(message, Message::Bind(_));
-            self.pipelines |= frontend::arrived(&self.wire.input).any(is_bind);
-            let is_alone = self.session.is_alone(self.company_of_read());
-            if !self.pipelines || !self.session.read_ahead(first.statement, first.params, is_alone)
-            {
-                return;
-            }
-        }
-        let mut started = self.session.reads_ahead() - 1;
+    fn start_reads(&mut self, offset: usize) {
+        let mut started = self.session.reads_ahead().saturating_sub(1);
         // The statements that a Parse on the way makes or replaces.
         let mut parsed = BTreeMap::new();
-        let (mut messages, mut starts_batch) = (frontend::arrived(&self.wire.input), false);
+        let mut messages = frontend::arrived(&self.wire.input[offset..]);
+        let mut starts_batch = false;
         while let Some(message) = messages.next() {
             match message {
                 Message::Parse { name, text, type_oids } => {

@@ -1,4 +1,5 @@
-//! Pipelined reads that are started before their turn, so that their waits overlap.
+//! Reads that are under way: one that has had to wait, and those behind it in a pipeline, which are started before
+//! their turn so that their waits overlap.
 //!
 //! Nothing rests on these being the reads that are really asked for. An answer is used only for the
 //! same query and parameters, and only if it is true at or after the floor that holds when its turn comes.
@@ -16,7 +17,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, timeout, timeout_at};
 use weir_txn::statement::Prepared;
 use weir_types::{Error, Lease, Position, Value};
-use weir_views::{Answer, ReadError, ViewQuery, Views};
+use weir_views::{Answer, ReadError, ViewQuery, Views, Wait};
 
 use super::{Company, Session};
 
@@ -30,6 +31,8 @@ const READ_BYTES: usize = 1 << 10;
 /// Reads are given up behind one that has waited this long. They may be as slow, and each holds one of its
 /// view's places for fills, all of which a single connection could otherwise keep for ever.
 const MAX_HOLDUP: Duration = Duration::from_secs(3);
+
+type Begun = Result<Result<Answer, ReadError>, Wait>;
 
 /// The reads that have been started, in the order of their turns.
 #[derive(Default)]
@@ -83,8 +86,17 @@ impl Session {
     /// Starts a read that is expected to be run after those already started, [alone](Self::is_alone) or not.
     /// Says whether it did; if not, there is no use in offering the ones behind it.
     pub fn read_ahead(&mut self, statement: &Prepared, params: &[Value], is_alone: bool) -> bool {
-        let binding = statement.binding.lock();
+        let binding = self.binding_at_hand(statement);
         let Some((query, floor)) = self.wanted(binding.form(is_alone)) else { return false };
+        let has_room = self.enqueue(query, params);
+        if has_room {
+            self.ahead.start(self.ahead.queue.len() - 1, self.worker.views(), floor);
+        }
+        has_room
+    }
+
+    /// Gives a read the last place, if there is room.
+    fn enqueue(&mut self, query: &Arc<ViewQuery>, params: &[Value]) -> bool {
         let ahead = &mut self.ahead;
         let params_bytes = params.iter().map(Value::heap_size).sum::<usize>();
         let lease = ahead.lease.get_or_insert_with(|| self.worker.shares().reads_ahead.lease());
@@ -100,8 +112,34 @@ impl Session {
             state: State::Dropped,
             bytes: READ_BYTES + params_bytes,
         });
-        ahead.start(ahead.queue.len() - 1, self.worker.views(), floor);
         true
+    }
+
+    /// The answer to the read whose turn it is, if that takes no waiting, and is true somewhere from `floor` to
+    /// `ceiling`. Otherwise the read is left at the head of the queue, if there is room.
+    #[inline]
+    pub(super) fn answer_now(
+        &mut self,
+        (query, params): (&Arc<ViewQuery>, &[Value]),
+        (floor, ceiling): (Position, Position),
+    ) -> Option<Answer> {
+        if !self.ahead.is_empty() {
+            return self.ahead.ready(self.worker.views(), (query, params), (floor, ceiling));
+        }
+        match self.worker.views().begin_read(query, params, floor) {
+            Ok(Ok(answer)) if answer.since <= ceiling && answer.rows.is_ok() => Some(answer),
+            begun => {
+                if self.enqueue(query, params) {
+                    self.ahead.go_on(0, begun, self.worker.views(), floor);
+                }
+                None
+            }
+        }
+    }
+
+    /// Whether the next read has been started, and has yet to be answered.
+    pub fn is_read_waiting(&self) -> bool {
+        matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting(_), .. }))
     }
 
     /// The error for a read, if it is next and was shed. It costs about what a hit does.
@@ -128,7 +166,7 @@ impl Session {
     /// Drives those until the next, whose turn came at `since`, is done, or is stopped as any
     /// statement would be. Safe to cancel.
     pub async fn await_next_read(&mut self, since: Instant) -> Result<(), Error> {
-        if matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting(_), .. })) {
+        if self.is_read_waiting() {
             self.guard.deadline = self.settings.current.statement_timeout.map(|t| since + t);
             let wait = async {
                 if timeout_at(since + MAX_HOLDUP, self.ahead.wait_for_next()).await.is_err() {
@@ -186,18 +224,32 @@ impl ReadsAhead {
     }
 
     /// The answer to this read, if it is next, has come, and is true somewhere from `floor` to `ceiling`.
-    pub(super) fn ready(
+    fn ready(
         &mut self,
-        query: &Arc<ViewQuery>,
-        params: &[Value],
+        views: &Views,
+        (query, params): (&Arc<ViewQuery>, &[Value]),
         (floor, ceiling): (Position, Position),
     ) -> Option<Answer> {
-        let next = self.queue.front().filter(|next| next.is_for(query, params))?;
-        let fits = |answer: &Answer| answer.upto >= floor && answer.since <= ceiling;
-        if !matches!(&next.state, State::Done(Ok(answer)) if fits(answer)) {
+        self.queue.front().filter(|next| next.is_for(query, params))?;
+        self.keep_up_with(floor, views);
+        let fits = |answer: &Answer| answer.rows.is_ok() && answer.since <= ceiling;
+        if !matches!(&self.queue[0].state, State::Done(Ok(answer)) if fits(answer)) {
             return None;
         }
         self.pop()?.ok()
+    }
+
+    /// Asks again for the next read, if an earlier one has raised the floor past its answer. That is mostly a hit.
+    /// If it must wait, all that have been overtaken do so together.
+    fn keep_up_with(&mut self, floor: Position, views: &Views) {
+        for index in 0..self.queue.len() {
+            if self.queue[index].state.is_behind(floor) {
+                self.start(index, views, floor);
+            }
+            if !matches!(self.queue[0].state, State::Waiting(_)) {
+                return;
+            }
+        }
     }
 
     /// Waits for the answer to this read, if it is next and its answer is not too large to be kept.
@@ -213,27 +265,28 @@ impl ReadsAhead {
             return None;
         }
         self.wait_for_next().await;
-        // An earlier read has raised the floor. All that it has overtaken are asked again together.
-        if self.queue[0].state.is_behind(floor) {
-            for index in 0..self.queue.len() {
-                if self.queue[index].state.is_behind(floor) {
-                    self.start(index, views, floor);
-                }
-            }
-            self.wait_for_next().await;
-        }
+        self.keep_up_with(floor, views);
+        self.wait_for_next().await;
         self.pop()
     }
 
     /// Starts the read at `index` of the queue, which is not running.
     fn start(&mut self, index: usize, views: &Views, floor: Position) {
+        let Started { query, params, .. } = &self.queue[index];
+        self.go_on(index, views.begin_read(query, params, floor), views, floor);
+    }
+
+    /// Keeps the answer of the read at `index`, which has `begun`, or has it wait.
+    fn go_on(&mut self, index: usize, begun: Begun, views: &Views, floor: Position) {
+        let wait = match begun {
+            Ok(outcome) => return self.finish(index, State::Done(outcome)),
+            Err(wait) => wait,
+        };
         let Started { query, params, state, .. } = &mut self.queue[index];
-        if let Some(answer) = views.try_read(query, params, floor) {
-            return self.finish(index, State::Done(Ok(answer)));
-        }
         let (views, query, params, number) =
             (views.clone(), query.clone(), params.clone(), self.served + index);
-        let (read, handle) = abortable(async move { views.read(&query, &params, floor).await });
+        let (read, handle) =
+            abortable(async move { views.finish_read(&query, &params, floor, wait).await });
         *state = State::Waiting(handle);
         self.running
             .push(read.map(move |read| (number, read.map_or(State::Dropped, State::Done))).boxed());

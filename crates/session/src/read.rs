@@ -14,6 +14,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use parking_lot::MutexGuard;
 use tokio::time::Instant;
 use weir_expr::{Context, Expr};
 use weir_log::Step;
@@ -55,25 +56,22 @@ impl Horizon {
 }
 
 impl Session {
-    /// Runs a read of a view whose answer is in this worker's memory. This is the path that most
-    /// statements take: it never waits. Anything else, errors included, is left to
-    /// [`execute`](Self::execute).
+    /// Runs a read of a view whose answer is in this worker's memory, or can be computed from what is. This is the
+    /// path that most statements take: it never waits. A read that must is left [under way](Self::is_read_waiting).
+    /// Anything else, errors included, is left to [`execute`](Self::execute).
     pub fn try_execute(
         &mut self,
         statement: &Prepared,
         params: &[Value],
         company: Company,
     ) -> Option<Rows> {
-        let bound = statement.binding.lock();
+        let bound = self.binding_at_hand(statement);
         let binding = bound.form(self.is_alone(company));
         if company == Company::Batch || !self.batch_admits(binding, company) {
             return None;
         }
         let ((read, floor), ceiling) = (self.wanted(binding)?, self.ceiling());
-        let answer = match self.ahead.is_empty() {
-            true => self.worker.views().try_read(read, params, floor)?,
-            false => self.ahead.ready(read, params, (floor, ceiling))?,
-        };
+        let answer = self.answer_now((read, params), (floor, ceiling))?;
         let (position, room) = (floor.max(answer.since), self.room_for(&answer, None).ok()?);
         if position > ceiling || !self.accept(binding, position) {
             return None;
@@ -87,6 +85,32 @@ impl Session {
         self.uncounted_reads += 1;
         self.sampler.note(self.worker.views().meter(), read.reader, || read.key(params));
         Some(rows)
+    }
+
+    /// The statement's binding. After a change of the schema, that is the new one if another session has made it.
+    #[inline]
+    pub(super) fn binding_at_hand<'a>(
+        &mut self,
+        statement: &'a Prepared,
+    ) -> MutexGuard<'a, Arc<Binding>> {
+        let bound = statement.binding.lock();
+        if !bound.reads_data || self.find_horizon().is_none() {
+            return bound;
+        }
+        let catalog = self.horizon.as_ref().expect("it was found").catalog();
+        if Arc::ptr_eq(&bound.catalog, catalog) {
+            return bound;
+        }
+        drop(bound);
+        if statement.zone_other_than(self.zone()).is_none()
+            && let Some(binding) = statement.source.bound_to(catalog, self.zone(), self.path())
+            && binding.params == statement.params()
+            && binding.needs.check(self.role(), catalog).is_ok()
+        {
+            // If its columns have changed it stays as it is, to be refused when it is run.
+            _ = statement.rebind(binding);
+        }
+        statement.binding.lock()
     }
 
     /// Whether the statement that is about to run in this `company` is a transaction of its own.

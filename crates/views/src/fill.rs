@@ -1,20 +1,16 @@
 //! Computes an answer from cells, and notes which versions of them it used.
-//!
-//! Most fills find their cells at hand, and end the first time that they are polled. One that has to wait
-//! goes on in a task of its own, and other reads of the same answer wait for that.
 
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use weir_dataflow::{Dependency, Version};
 use weir_exec::{Materializations, Page, Snapshot, Sources};
@@ -24,19 +20,15 @@ use weir_plan::{Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
 use weir_types::{
-    Error, IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, TableId, Value,
-    aside,
+    Error, IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, TableId, aside,
 };
 
 use crate::answers::{Cached, Name};
-use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, KEEP_INTERVAL, MAX_FLIGHTS};
+use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, KEEP_INTERVAL};
 use crate::scans::ScanTurn;
 use crate::{Answer, Config, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
-
-/// Where the outcome of a fill that is under way will be.
-pub type Flight = watch::Receiver<Option<Outcome>>;
 
 /// The rows of an answer, unless they are too many to cache, and what was used for them.
 type Computed = (Result<Option<PackedRows>>, Used);
@@ -214,46 +206,8 @@ impl Snapshot for Recorder {
 }
 
 impl Views {
-    /// Starts to compute an answer at the latest position of the cells. Gives its outcome if that takes no
-    /// waiting. Otherwise it goes on for as long as anyone has its flight.
-    pub(crate) async fn start_fill(
-        &self,
-        query: &Arc<ViewQuery>,
-        params: &[Value],
-        name: Name,
-    ) -> Result<Outcome, Flight> {
-        if let Some(flight) = self.0.flights.lock().get(&name) {
-            return Err(flight.subscribe());
-        }
-        let fill = self.clone().fill(query.clone(), params.into(), name.clone()).boxed();
-        let mut fill = self.0.config.aside.movable(Some(query.reader), fill);
-        if let Poll::Ready(outcome) = futures::poll!(&mut fill) {
-            return Ok(outcome);
-        }
-        let ((sender, flight), views) = (watch::channel(None), self.clone());
-        self.0.flights.lock().insert(name.clone(), sender.clone());
-        let in_flight = self.0.scheduler.begin_flight(query.reader);
-        tokio::spawn(async move {
-            let _in_flight = in_flight;
-            let outcome = tokio::select! {
-                biased;
-                outcome = fill => Some(outcome),
-                () = sender.closed() => None,
-            };
-            let mut flights = views.0.flights.lock();
-            if flights.get(&name).is_some_and(|listed| listed.same_channel(&sender)) {
-                flights.remove(&name);
-            }
-            if flights.is_empty() {
-                flights.shrink_to(MAX_FLIGHTS);
-            }
-            drop(flights);
-            sender.send_replace(outcome);
-        });
-        Err(flight)
-    }
-
-    async fn fill(self, query: Arc<ViewQuery>, params: Row, name: Name) -> Outcome {
+    /// Computes an answer at the latest position of the cells, and caches it.
+    pub(crate) async fn fill(self, query: Arc<ViewQuery>, params: Row, name: Name) -> Outcome {
         let parts = &*self.0;
         let step = parts.cells.reach(Position(0)).await;
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {

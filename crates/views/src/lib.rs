@@ -18,14 +18,13 @@ mod lessons;
 mod limits;
 mod metrics;
 mod query;
+mod read;
 mod scans;
 mod scheduler;
 mod usage;
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -37,10 +36,10 @@ use weir_net::Host;
 use weir_plan::{Prefix, Range};
 use weir_store::Shards;
 use weir_types::{
-    Budget, Error, HashMap, Memory, PackedRows, Position, ReaderId, Result, SqlState, Value, fuel,
+    Budget, Error, HashMap, Memory, PackedRows, Position, ReaderId, Result, SqlState, fuel,
 };
 
-use crate::answers::{Cached, Name, Verdict};
+use crate::answers::{Cached, Name};
 pub use crate::aside::{AsideThreads, Movable};
 use crate::fill::Outcome;
 pub use crate::keeping::Keeping;
@@ -48,11 +47,11 @@ pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
 pub use crate::limits::MAX_ANSWER_BYTES;
 use crate::limits::{
-    ANSWERS_SHARE, CACHE_PARTS, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_UNREAD_REFRESH, REGROWTH_DELAY,
-    RESIZE_INTERVAL,
+    ANSWERS_SHARE, CACHE_PARTS, MAX_ANSWERS_COUNTED, REGROWTH_DELAY, RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
+pub use crate::read::Wait;
 use crate::scheduler::{Scheduler, Work};
 pub use crate::usage::{Meter, Sampler, Usage};
 
@@ -162,112 +161,6 @@ impl Views {
         views
     }
 
-    /// The answer, if it is cached. It never waits.
-    pub fn try_read(
-        &self,
-        query: &Arc<ViewQuery>,
-        params: &[Value],
-        floor: Position,
-    ) -> Option<Answer> {
-        thread_local!(static NAME: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
-        let verdict = NAME.with_borrow_mut(|name| {
-            name.clear();
-            name.shrink_to(ENTRY_BYTES);
-            query.name(params, name);
-            self.judge(name, floor)
-        });
-        self.accept(verdict, query, params)?.ok()
-    }
-
-    /// The answer, computed if need be.
-    pub async fn read(&self, query: &Arc<ViewQuery>, params: &[Value], floor: Position) -> Outcome {
-        if self.0.cells.now().0 < floor
-            && timeout(MAX_LAG, self.0.cells.reach(floor)).await.is_err()
-        {
-            return Err(ReadError::Unavailable(refusal("this worker is behind the log")));
-        }
-        let mut name = Vec::new();
-        query.name(params, &mut name);
-        let mut has_turn = false;
-        // Only a fill that had begun before the call can be too early.
-        loop {
-            if let Some(outcome) = self.accept(self.judge(&name, floor), query, params) {
-                return outcome;
-            }
-            if !std::mem::replace(&mut has_turn, true) && self.wait_for_turn(query, &name).await? {
-                continue;
-            }
-            let outcome = match self.start_fill(query, params, name[..].into()).await {
-                Ok(outcome) => Some(outcome),
-                Err(mut flight) => {
-                    flight.changed().await.ok().and_then(|()| flight.borrow().clone())
-                }
-            };
-            if let Some(outcome) = outcome.filter(|outcome| {
-                outcome.as_ref().is_err() || outcome.as_ref().is_ok_and(|a| a.upto >= floor)
-            }) {
-                return outcome;
-            }
-        }
-    }
-
-    /// Waits for a turn to compute an answer, unless that is being done. Says whether it had to wait.
-    async fn wait_for_turn(&self, query: &ViewQuery, name: &[u8]) -> Result<bool, ReadError> {
-        if self.0.flights.lock().contains_key(name) {
-            return Ok(false);
-        }
-        let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
-        let Some((turn, place)) = self.0.scheduler.ask(work, fuel) else { return Ok(false) };
-        if scheduler::comes_in_time(turn, place, || self.0.shards.held_by_writes()).await {
-            return Ok(true);
-        }
-        self.0.metrics.shed.inc();
-        Err(ReadError::Shed)
-    }
-
-    fn judge(&self, name: &[u8], floor: Position) -> Verdict {
-        let (now, mut section) = (self.0.cells.now(), self.0.answers.section(name));
-        let cached = section.get_mut(name);
-        cached.map_or(Verdict::Miss, |mut cached| cached.read(floor, now, &self.0.cells.versions))
-    }
-
-    fn accept(
-        &self,
-        verdict: Verdict,
-        query: &Arc<ViewQuery>,
-        params: &[Value],
-    ) -> Option<Outcome> {
-        let answer = match verdict {
-            Verdict::Miss => return None,
-            Verdict::TooLarge => return Some(Err(ReadError::TooLarge)),
-            Verdict::Hit(answer) => answer,
-            Verdict::Aging(answer) => {
-                self.refresh(query, params);
-                answer
-            }
-        };
-        self.0.metrics.hits.inc();
-        Some(Ok(answer))
-    }
-
-    /// Computes an answer again in the background, or joins the fill that does.
-    ///
-    /// No cancel or timeout reaches that, and a changed row may have made it endless. So it waits only for a while,
-    /// and the fill lasts for as long as the answer keeps being read.
-    #[cold]
-    fn refresh(&self, query: &Arc<ViewQuery>, params: &[Value]) {
-        let mut name = Vec::new();
-        query.name(params, &mut name);
-        let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
-        tokio::spawn(async move {
-            if views.wait_for_turn(&query, &name).await.is_ok()
-                && let Err(mut flight) = views.start_fill(&query, &params, name.into()).await
-            {
-                let _ = timeout(MAX_UNREAD_REFRESH, flight.changed()).await;
-            }
-        });
-    }
-
     /// The first rows of `range` as they are `at` a position, if a cell has them.
     pub fn cell(&self, range: &Range, at: Position) -> Option<Prefix> {
         self.0.cells.get(range, at).map(|version| version.prefix)
@@ -301,8 +194,8 @@ impl Views {
     /// Waits between two slices of a long computation, which is for `reader` or else a one-off query.
     /// However many of those there are, other tasks get to run after each slice.
     pub async fn pause(&self, reader: Option<ReaderId>) {
-        if let Some((turn, _)) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
-            let _ = turn.await;
+        if let Some(turn) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
+            let _ = turn.signal.await;
         }
     }
 

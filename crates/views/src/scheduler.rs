@@ -136,6 +136,12 @@ pub struct Scheduler {
     wanted: Notify,
 }
 
+/// A place in a queue. It is ready when its turn has come.
+pub struct Turn {
+    pub signal: oneshot::Receiver<()>,
+    place: usize,
+}
+
 /// Counts a fill against its view's share, until it is dropped.
 pub struct InFlight(Arc<Scheduler>, ReaderId);
 
@@ -148,18 +154,23 @@ impl Scheduler {
         scheduler
     }
 
-    /// Asks for a turn at `work`, which will spend about so much `fuel`. Gives what to wait for, if anything,
-    /// and its place in the queue.
-    pub fn ask(&self, work: Work, fuel: u64) -> Option<(oneshot::Receiver<()>, usize)> {
+    /// Asks for a turn at `work`, which will spend about so much `fuel`. Gives what to wait for, if anything.
+    pub fn ask(&self, work: Work, fuel: u64) -> Option<Turn> {
         let mut queue = self.queue.lock();
+        let had_plenty = queue.credit > ROUND_FUEL / 2;
         if queue.try_start(work, fuel) {
+            // On a worker with time to spare the next round begins before this one runs out, and nobody waits.
+            if had_plenty && queue.credit <= ROUND_FUEL / 2 {
+                drop(queue);
+                self.wanted.notify_one();
+            }
             return None;
         }
-        let (sender, receiver) = oneshot::channel();
+        let (sender, signal) = oneshot::channel();
         let place = queue.wait(work, fuel, sender);
         drop(queue);
         self.wanted.notify_one();
-        Some((receiver, place))
+        Some(Turn { signal, place })
     }
 
     /// Notes that a fill of `view` has outlasted its turn.
@@ -181,18 +192,17 @@ impl Scheduler {
     }
 }
 
-/// Waits for `turn`, at this `place` in its queue, and gives up after a period in which `held_by_writes` has not risen.
+/// Waits for a turn, and gives up after a period in which `held_by_writes` has not risen.
 /// A queue that stands still behind a large write is no sign of too many reads.
 pub async fn comes_in_time(
-    mut turn: oneshot::Receiver<()>,
-    place: usize,
+    Turn { mut signal, place }: Turn,
     held_by_writes: impl Fn() -> u64,
 ) -> bool {
     // A pool of connections can only wait, and refusing it would not help. A storm makes a long queue.
     let patience = if place > SHORT_QUEUE { MAX_QUEUE_AGE } else { MAX_SHORT_QUEUE_AGE };
     loop {
         let before = held_by_writes();
-        if timeout(patience, &mut turn).await.is_ok() {
+        if timeout(patience, &mut signal).await.is_ok() {
             return true;
         }
         if held_by_writes() == before {
@@ -241,8 +251,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_read_is_not_shed_until_a_large_write_has_been_applied() {
         let (began, second) = (tokio::time::Instant::now(), Duration::from_secs(1));
-        let (_sender, turn) = oneshot::channel();
-        assert!(!comes_in_time(turn, SHORT_QUEUE + 1, || began.elapsed().as_secs().min(5)).await);
+        let (_sender, signal) = oneshot::channel();
+        let turn = Turn { signal, place: SHORT_QUEUE + 1 };
+        assert!(!comes_in_time(turn, || began.elapsed().as_secs().min(5)).await);
         assert_eq!(began.elapsed(), 6 * second);
     }
 
@@ -252,8 +263,8 @@ mod tests {
         let flights =
             Vec::from_iter((0..MAX_FLIGHTS_PER_VIEW).map(|_| scheduler.begin_flight(BUSY)));
         let waits = Vec::from_iter((0..reads).map(|_| {
-            let (turn, place) = scheduler.ask(Work::Fill(BUSY), 1).expect("the view has no room");
-            tokio::spawn(comes_in_time(turn, place, || 0))
+            let turn = scheduler.ask(Work::Fill(BUSY), 1).expect("the view has no room");
+            tokio::spawn(comes_in_time(turn, || 0))
         }));
         assert!(scheduler.ask(Work::Fill(QUIET), 1).is_none(), "another view is held up");
         tokio::time::sleep(stall).await;
@@ -263,6 +274,15 @@ mod tests {
             shed.extend((!wait.await.unwrap()).then_some(read));
         }
         shed
+    }
+
+    #[tokio::test]
+    async fn no_fill_waits_on_a_worker_that_rests_between_them() {
+        let scheduler = Scheduler::start(1);
+        for _ in 0..100 {
+            assert!(scheduler.ask(Work::Fill(BUSY), ROUND_FUEL / 8).is_none());
+            tokio::task::yield_now().await;
+        }
     }
 
     #[tokio::test(start_paused = true)]

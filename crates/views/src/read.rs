@@ -1,0 +1,205 @@
+//! The way of a read: one look among the answers, and if that misses, a fill there and then.
+//!
+//! Most fills find their cells at hand, and end before [`Views::begin_read`] returns. One that has to wait goes on in
+//! a task of its own, a *flight*, and other reads of the same answer wait for that.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker};
+
+use futures::FutureExt;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use weir_dataflow::ENTRY_BYTES;
+use weir_types::{Position, Value};
+
+use crate::answers::{Name, Verdict};
+use crate::fill::Outcome;
+use crate::limits::{MAX_FLIGHTS, MAX_LAG, MAX_UNREAD_REFRESH};
+use crate::scheduler::{self, Turn, Work};
+use crate::{ReadError, ViewQuery, Views, refusal};
+
+/// Where the outcome of a fill that is under way will be. The fill lasts for as long as anyone has this.
+type Flight = watch::Receiver<Option<Outcome>>;
+
+/// What a read that has begun is waiting for. [`Views::finish_read`] goes on from it.
+pub struct Wait(Obstacle);
+
+enum Obstacle {
+    /// The cells are behind its floor.
+    Lag,
+    Turn(Turn),
+    Flight(Flight),
+}
+
+impl Views {
+    /// The answer, if it is cached or can be computed without waiting.
+    #[inline]
+    pub fn begin_read(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> Result<Outcome, Wait> {
+        self.attempt(query, params, floor, false).map_err(Wait)
+    }
+
+    /// The answer, computed if need be.
+    pub async fn read(&self, query: &Arc<ViewQuery>, params: &[Value], floor: Position) -> Outcome {
+        match self.begin_read(query, params, floor) {
+            Ok(outcome) => outcome,
+            Err(wait) => self.finish_read(query, params, floor, wait).await,
+        }
+    }
+
+    /// The answer to a read that has had to wait.
+    pub async fn finish_read(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+        Wait(mut obstacle): Wait,
+    ) -> Outcome {
+        let mut has_turn = false;
+        loop {
+            match obstacle {
+                Obstacle::Lag => {
+                    if timeout(MAX_LAG, self.0.cells.reach(floor)).await.is_err() {
+                        let why = "this worker is behind the log";
+                        return Err(ReadError::Unavailable(refusal(why)));
+                    }
+                }
+                Obstacle::Turn(turn) => {
+                    self.await_turn(turn).await?;
+                    has_turn = true;
+                }
+                Obstacle::Flight(mut flight) => {
+                    let outcome =
+                        flight.changed().await.ok().and_then(|()| flight.borrow().clone());
+                    match outcome {
+                        // Only a fill that had begun before the read can be too early.
+                        Some(Ok(answer)) if answer.upto < floor => has_turn = true,
+                        Some(outcome) => return outcome,
+                        None => has_turn = true,
+                    }
+                }
+            }
+            obstacle = match self.attempt(query, params, floor, has_turn) {
+                Ok(outcome) => return outcome,
+                Err(obstacle) => obstacle,
+            };
+        }
+    }
+
+    #[inline]
+    fn attempt(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+        has_turn: bool,
+    ) -> Result<Outcome, Obstacle> {
+        thread_local!(static NAME: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+        let missed = NAME.with_borrow_mut(|name| {
+            name.clear();
+            name.shrink_to(ENTRY_BYTES);
+            query.name(params, name);
+            let answer = match self.judge(name, floor) {
+                Verdict::Miss => return Err(Name::from(&name[..])),
+                Verdict::TooLarge => return Ok(Err(ReadError::TooLarge)),
+                Verdict::Hit(answer) => answer,
+                Verdict::Aging(answer) => {
+                    self.refresh(query, params, name[..].into());
+                    answer
+                }
+            };
+            self.0.metrics.hits.inc();
+            Ok(Ok(answer))
+        });
+        missed.or_else(|name| match self.0.cells.now().0 < floor {
+            true => Err(Obstacle::Lag),
+            false => self.start_fill(query, params, name, has_turn),
+        })
+    }
+
+    #[inline]
+    fn judge(&self, name: &[u8], floor: Position) -> Verdict {
+        let (now, mut section) = (self.0.cells.now(), self.0.answers.section(name));
+        let cached = section.get_mut(name);
+        cached.map_or(Verdict::Miss, |mut cached| cached.read(floor, now, &self.0.cells.versions))
+    }
+
+    async fn await_turn(&self, turn: Turn) -> Result<(), ReadError> {
+        if scheduler::comes_in_time(turn, || self.0.shards.held_by_writes()).await {
+            return Ok(());
+        }
+        self.0.metrics.shed.inc();
+        Err(ReadError::Shed)
+    }
+
+    /// Computes an answer at the latest position of the cells, unless that is being done or must wait its turn.
+    fn start_fill(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        name: Name,
+        has_turn: bool,
+    ) -> Result<Outcome, Obstacle> {
+        if let Some(flight) = self.0.flights.lock().get(&name) {
+            return Err(Obstacle::Flight(flight.subscribe()));
+        }
+        let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
+        if !has_turn && let Some(turn) = self.0.scheduler.ask(work, fuel) {
+            return Err(Obstacle::Turn(turn));
+        }
+        let fill = self.clone().fill(query.clone(), params.into(), name).boxed();
+        let mut fill = self.0.config.aside.movable(Some(query.reader), fill);
+        // If it must wait, its task polls it again.
+        if let Poll::Ready(outcome) = fill.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+            return Ok(outcome);
+        }
+        let mut name = Vec::new();
+        query.name(params, &mut name);
+        let ((sender, flight), views) = (watch::channel(None), self.clone());
+        self.0.flights.lock().insert(name[..].into(), sender.clone());
+        let in_flight = self.0.scheduler.begin_flight(query.reader);
+        tokio::spawn(async move {
+            let _in_flight = in_flight;
+            let outcome = tokio::select! {
+                biased;
+                outcome = fill => Some(outcome),
+                () = sender.closed() => None,
+            };
+            let mut flights = views.0.flights.lock();
+            if flights.get(&name[..]).is_some_and(|listed| listed.same_channel(&sender)) {
+                flights.remove(&name[..]);
+            }
+            if flights.is_empty() {
+                flights.shrink_to(MAX_FLIGHTS);
+            }
+            drop(flights);
+            sender.send_replace(outcome);
+        });
+        Err(Obstacle::Flight(flight))
+    }
+
+    /// Computes an answer again in the background, or joins the fill that does.
+    ///
+    /// No cancel or timeout reaches that, and a changed row may have made it endless. So it waits only for a while,
+    /// and the fill lasts for as long as the answer keeps being read.
+    #[cold]
+    fn refresh(&self, query: &Arc<ViewQuery>, params: &[Value], name: Name) {
+        let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
+        tokio::spawn(async move {
+            let mut begun = views.start_fill(&query, &params, name.clone(), false);
+            if let Err(Obstacle::Turn(turn)) = begun {
+                let Ok(()) = views.await_turn(turn).await else { return };
+                begun = views.start_fill(&query, &params, name, true);
+            }
+            if let Err(Obstacle::Flight(mut flight)) = begun {
+                let _ = timeout(MAX_UNREAD_REFRESH, flight.changed()).await;
+            }
+        });
+    }
+}
