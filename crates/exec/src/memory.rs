@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use weir_plan::{Catalog, Corrections, Lookup, Prefix, Range, RowOrder, Target, Upkeep};
 use weir_types::{
-    Change, IndexId, Key, PackedRow, Packer, Position, Result, Row, SequenceId, ShardId, TableId,
+    Change, IndexId, Key, PackedRow, Position, Result, Row, SequenceId, ShardId, TableId,
 };
 
 use crate::{Budget, Consequences, Materializations, Page, Snapshot, Sources, Transaction};
@@ -24,7 +24,7 @@ pub struct MemorySnapshot {
     catalog: Arc<Catalog>,
     rows: Arc<BTreeMap<(TableId, Key), Row>>,
     /// The rows of each index that has been read since its table last changed.
-    sorted: Arc<Mutex<BTreeMap<IndexId, Arc<Entries>>>>,
+    sorted: Arc<Mutex<BTreeMap<IndexId, Result<Arc<Entries>>>>>,
     shared: Arc<Counters>,
     window_time: i64,
     /// Makes the rows of system tables, which are otherwise empty.
@@ -44,6 +44,7 @@ struct Counters {
     random: AtomicU64,
     requests: AtomicUsize,
     rows_read: AtomicUsize,
+    upqueries: std::sync::OnceLock<Arc<Counters>>,
 }
 
 impl MemorySnapshot {
@@ -73,7 +74,7 @@ impl MemorySnapshot {
     pub fn apply(&mut self, changes: &[Change]) {
         let (changed, mut sorted) =
             (BTreeSet::from_iter(changes.iter().map(|c| c.table)), self.sorted.lock().clone());
-        sorted.retain(|&id, _| self.catalog.index(id).is_some_and(|i| !changed.contains(&i.table)));
+        sorted.retain(|&id, _| self.catalog.index(id).is_some_and(|i| changed.is_disjoint(&self.catalog.beneath(i.table))));
         self.sorted = Arc::new(sorted.into());
         let rows = Arc::make_mut(&mut self.rows);
         for Change { table, before, after } in changes {
@@ -96,24 +97,50 @@ impl MemorySnapshot {
         (take(&self.shared.requests), take(&self.shared.rows_read))
     }
 
-    fn entries(&self, index: IndexId) -> Arc<Entries> {
-        self.sorted.lock().entry(index).or_insert_with(|| Arc::new(self.sort(index))).clone()
+    /// Those of a computed index are unfit if an expression fails for any row.
+    fn entries(&self, index: IndexId) -> Result<Arc<Entries>> {
+        self.sorted.lock().entry(index).or_insert_with(|| self.sort(index).map(Arc::new)).clone()
     }
 
-    fn sort(&self, index: IndexId) -> Entries {
+    fn sort(&self, index: IndexId) -> Result<Entries> {
         let index = self.catalog.index(index).expect("a read is of an index");
-        let (order, rows) =
-            (RowOrder::of(index, &self.catalog), self.rows.range((index.table, Key::EMPTY)..));
-        let rows =
-            rows.take_while(|((id, _), _)| *id == index.table).map(|(_, row)| PackedRow::pack(row));
-        rows.map(|row| (order.key(row.as_bytes()), row)).collect()
+        let (order, projected) = (RowOrder::of(index, &self.catalog), self.catalog.projected(index));
+        let table = projected.map_or(index.table, |(source, _)| source.id);
+        let rows = self.rows.range((table, Key::EMPTY)..).take_while(|((id, _), _)| *id == table);
+        let rows = rows.map(|(_, row)| PackedRow::pack(row)).filter_map(|row| match projected {
+            None => Some(Ok(row)),
+            Some((source, join)) => {
+                let row = join.project(&source.unpack(row.as_bytes())).transpose()?;
+                Some(row.map(|row| PackedRow::pack(&row)).map_err(|_| weir_plan::unfit()))
+            }
+        });
+        rows.map(|row| row.map(|row| (order.key(row.as_bytes()), row))).collect()
+    }
+
+    /// The first of some `rows` that `range` has, as many as a store would give. It has others unless it `is_complete`.
+    fn first_of(&self, rows: Vec<&[u8]>, is_complete: bool, range: &Range) -> Prefix {
+        let count = rows.len().min(range.rows).min(PAGE_ROWS);
+        self.shared.rows_read.fetch_add(count, Ordering::Relaxed);
+        Prefix { rows: rows[..count].iter().copied().collect(), is_complete: is_complete && count == rows.len() }
+    }
+
+    /// The same rows, for an upquery, whose cost is counted apart.
+    fn for_upquery(&self) -> MemorySnapshot {
+        let counters = self.shared.upqueries.get_or_init(Arc::default);
+        MemorySnapshot { shared: counters.clone(), ..self.clone() }
+    }
+
+    /// The requests answered and the rows read for upqueries since this was last asked, which
+    /// [`take_cost`](Self::take_cost) leaves out. That takes every key of a materialization to be kept.
+    pub fn take_upquery_cost(&self) -> (usize, usize) {
+        self.for_upquery().take_cost()
     }
 
     /// One page of the answer, from `resume` on.
-    fn page(&self, lookup: &Lookup, resume: &[u8]) -> Page {
+    fn page(&self, lookup: &Lookup, resume: &[u8]) -> Result<Page> {
         let index = self.catalog.index(lookup.index).expect("a read is of an index");
         let missing = RowOrder::of(index, &self.catalog).missing;
-        let entries = self.entries(lookup.index);
+        let entries = self.entries(lookup.index)?;
         let entries = match &lookup.target {
             Target::Key(prefix) => entries.range(prefix.clone()..prefix.clone().past()),
             _ => entries.range::<Key, _>(..),
@@ -133,20 +160,17 @@ impl MemorySnapshot {
             collector.push_packed(row.as_bytes(), &missing);
         }
         let resume = entries.next().map(|(key, _)| Bytes::copy_from_slice(key.as_bytes()));
-        Page { found: collector.finish(), resume, scanned }
+        Ok(Page { found: collector.finish(), resume, scanned })
     }
 
-    fn prefix(&self, range: &Range) -> Prefix {
-        let (start, end) = range.span();
-        let entries = self.entries(range.index);
-        let mut rows = Vec::from_iter(entries.range(start.clone()..end.max(start)));
-        if range.reverse {
-            rows.reverse();
-        }
-        let (mut packer, count) = (Packer::default(), rows.len().min(range.rows).min(PAGE_ROWS));
-        rows[..count].iter().for_each(|(_, row)| packer.push(row.as_bytes()));
-        self.shared.rows_read.fetch_add(count, Ordering::Relaxed);
-        Prefix { rows: packer.finish(), is_complete: count == rows.len() }
+    fn prefix(&self, range: &Range) -> Result<Prefix> {
+        let ((start, end), entries) = (range.span(), self.entries(range.index)?);
+        let rows = entries.range(start.clone()..end.max(start)).map(|(_, row)| row.as_bytes());
+        Ok(self.first_of(if range.reverse { rows.rev().collect() } else { rows.collect() }, true, range))
+    }
+
+    fn is_computed(&self, index: IndexId) -> bool {
+        self.catalog.index(index).is_some_and(|index| !self.catalog.is_on_disk(index))
     }
 
     /// Commits a transaction's `changes`, with what follows from them for the stored tables.
@@ -208,14 +232,16 @@ impl Snapshot for MemorySnapshot {
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        let sources =
-            Sources { catalog: &self.catalog, snapshot: self, budget: &Budget::new(usize::MAX) };
-        sources
-            .ranges(ranges, |ranges| async move {
-                self.shared.requests.fetch_add(1, Ordering::Relaxed);
-                Ok(ranges.iter().map(|range| self.prefix(range)).collect())
-            })
-            .await
+        self.shared.requests.fetch_add(1, Ordering::Relaxed);
+        let (snapshot, budget) = (&self.for_upquery(), &Budget::new(usize::MAX));
+        let sources = Sources { catalog: &self.catalog, snapshot, budget };
+        let on_disk = |ranges: Vec<Range>| async move { ranges.iter().map(|range| self.prefix(range)).collect() };
+        let prefixes = sources.ranges(ranges.clone(), on_disk).await?;
+        let kept = |(range, prefix): (&Range, Prefix)| match self.is_computed(range.index) {
+            true => self.first_of(prefix.rows.iter().collect(), prefix.is_complete, range),
+            false => prefix,
+        };
+        Ok(ranges.iter().zip(prefixes).map(kept).collect())
     }
 
     fn materializations(&self) -> Option<&dyn Materializations> {
@@ -223,19 +249,10 @@ impl Snapshot for MemorySnapshot {
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
-        let sources =
-            Sources { catalog: &self.catalog, snapshot: self, budget: &Budget::new(usize::MAX) };
-        sources
-            .pages(lookups, |lookups| async move {
-                self.shared.requests.fetch_add(1, Ordering::Relaxed);
-                Ok(lookups
-                    .iter()
-                    .map(|(lookup, resume)| {
-                        self.page(lookup, resume.as_deref().unwrap_or_default())
-                    })
-                    .collect())
-            })
-            .await
+        self.shared.requests.fetch_add(1, Ordering::Relaxed);
+        let sources = Sources { catalog: &self.catalog, snapshot: self, budget: &Budget::new(usize::MAX) };
+        let page = |(lookup, resume): &(Lookup, Option<Bytes>)| self.page(lookup, resume.as_deref().unwrap_or_default());
+        sources.pages(lookups, |lookups| async move { lookups.iter().map(page).collect() }).await
     }
 
     async fn system_rows(

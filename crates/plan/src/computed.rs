@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
-use weir_types::TableId;
+use weir_expr::{Context, evaluate};
+use weir_types::{Result, Row, TableId, Value};
 
-use crate::{Catalog, Derivation, Index, StoredJoin, Table};
+use crate::{Catalog, Derivation, Index, StoredJoin, Table, filter_project};
 
 impl Table {
     /// Its derivation, if that is a join of one part.
@@ -20,6 +21,16 @@ impl Table {
     /// Whether it has a row for each row of `source` that passes a filter.
     pub fn projects(&self, source: TableId) -> bool {
         crate::is_partial() && self.projection().is_some_and(|it| it.parts[0].table == source)
+    }
+}
+
+impl StoredJoin {
+    /// The row that a projection has for a `row` of its table, if it has one.
+    pub fn project(&self, row: &[Value]) -> Result<Option<Row>> {
+        let root = &self.parts[0];
+        let Some(kept) = filter_project(root.filter.as_ref(), Some(&root.columns), row)? else { return Ok(None) };
+        let computed = evaluate(&self.computed, &kept, &Context::default())?;
+        Ok(Some(kept.iter().chain(computed.iter()).cloned().collect()))
     }
 }
 

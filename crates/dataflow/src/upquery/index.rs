@@ -9,9 +9,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_exec::Uncommitted;
-use weir_expr::{Context, evaluate};
 use weir_plan::{
-    Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way, filter_project,
+    Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way,
 };
 use weir_types::{Key, Lease, Result, Row, ShardId, aside};
 
@@ -119,17 +118,9 @@ impl Lookups {
         let key = if let Target::Key(key) = &lookup.target { key } else { &Key::EMPTY };
         let mut rows = match self.route.table.derivation.as_deref() {
             Some(Derivation::Join(join)) => {
-                let (root, mut rows) = (&join.parts[0], Vec::new());
-                let primary = catalog.table(root.table).expect("a source exists").primary;
-                for row in transaction.rows(primary, &Key::EMPTY)? {
-                    if let Some(kept) =
-                        filter_project(root.filter.as_ref(), Some(&root.columns), &row)?
-                    {
-                        let computed = evaluate(&join.computed, &kept, &Context::default())?;
-                        rows.push(kept.iter().chain(computed.iter()).cloned().collect());
-                    }
-                }
-                rows
+                let primary = catalog.table(join.parts[0].table).expect("a source exists").primary;
+                let rows = transaction.rows(primary, &Key::EMPTY)?;
+                rows.iter().filter_map(|row| join.project(row).transpose()).collect::<Result<_>>()?
             }
             _ => transaction.rows(index.id, key)?,
         };

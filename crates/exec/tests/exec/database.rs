@@ -144,6 +144,9 @@ impl Database {
             (_, Some(open)) => return open.run(sql),
             (_, None) => {
                 let mut open = self.begin();
+                if sql.starts_with("SELECT") {
+                    open.transaction.will_not_write();
+                }
                 let lines = open.run(sql)?;
                 self.commit(open);
                 return Ok(lines);
