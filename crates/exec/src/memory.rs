@@ -25,6 +25,8 @@ pub struct MemorySnapshot {
     rows: Arc<BTreeMap<(TableId, Key), Row>>,
     /// The rows of each index that has been read since its table last changed.
     sorted: Arc<Mutex<BTreeMap<IndexId, Result<Arc<Entries>>>>>,
+    /// The keys of materializations that have been computed in full since anything changed.
+    kept: Arc<Mutex<Heads>>,
     shared: Arc<Counters>,
     window_time: i64,
     /// Makes the rows of system tables, which are otherwise empty.
@@ -35,6 +37,9 @@ pub struct MemorySnapshot {
 
 /// Packed rows, by their sort keys.
 type Entries = BTreeMap<Key, PackedRow>;
+
+/// By index, key and whether they are reversed.
+type Heads = BTreeMap<(IndexId, Key, bool), Prefix>;
 
 type SystemRows = fn(&weir_plan::SystemRead, &Catalog) -> Vec<Row>;
 
@@ -56,7 +61,7 @@ impl MemorySnapshot {
     /// Replaces the catalog. Every index holds every row at once.
     pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
         if !Arc::ptr_eq(&self.catalog, &catalog) {
-            (self.catalog, self.sorted) = (catalog, Arc::default());
+            (self.catalog, (self.sorted, self.kept)) = (catalog, Default::default());
         }
     }
 
@@ -74,8 +79,12 @@ impl MemorySnapshot {
     pub fn apply(&mut self, changes: &[Change]) {
         let (changed, mut sorted) =
             (BTreeSet::from_iter(changes.iter().map(|c| c.table)), self.sorted.lock().clone());
-        sorted.retain(|&id, _| self.catalog.index(id).is_some_and(|i| changed.is_disjoint(&self.catalog.beneath(i.table))));
-        self.sorted = Arc::new(sorted.into());
+        sorted.retain(|&id, _| {
+            self.catalog
+                .index(id)
+                .is_some_and(|i| changed.is_disjoint(&self.catalog.beneath(i.table)))
+        });
+        (self.sorted, self.kept) = (Arc::new(sorted.into()), Arc::default());
         let rows = Arc::make_mut(&mut self.rows);
         for Change { table, before, after } in changes {
             let table = self.catalog.table(*table).expect("a change is to a table");
@@ -104,7 +113,8 @@ impl MemorySnapshot {
 
     fn sort(&self, index: IndexId) -> Result<Entries> {
         let index = self.catalog.index(index).expect("a read is of an index");
-        let (order, projected) = (RowOrder::of(index, &self.catalog), self.catalog.projected(index));
+        let (order, projected) =
+            (RowOrder::of(index, &self.catalog), self.catalog.projected(index));
         let table = projected.map_or(index.table, |(source, _)| source.id);
         let rows = self.rows.range((table, Key::EMPTY)..).take_while(|((id, _), _)| *id == table);
         let rows = rows.map(|(_, row)| PackedRow::pack(row)).filter_map(|row| match projected {
@@ -121,7 +131,10 @@ impl MemorySnapshot {
     fn first_of(&self, rows: Vec<&[u8]>, is_complete: bool, range: &Range) -> Prefix {
         let count = rows.len().min(range.rows).min(PAGE_ROWS);
         self.shared.rows_read.fetch_add(count, Ordering::Relaxed);
-        Prefix { rows: rows[..count].iter().copied().collect(), is_complete: is_complete && count == rows.len() }
+        Prefix {
+            rows: rows[..count].iter().copied().collect(),
+            is_complete: is_complete && count == rows.len(),
+        }
     }
 
     /// The same rows, for an upquery, whose cost is counted apart.
@@ -166,7 +179,11 @@ impl MemorySnapshot {
     fn prefix(&self, range: &Range) -> Result<Prefix> {
         let ((start, end), entries) = (range.span(), self.entries(range.index)?);
         let rows = entries.range(start.clone()..end.max(start)).map(|(_, row)| row.as_bytes());
-        Ok(self.first_of(if range.reverse { rows.rev().collect() } else { rows.collect() }, true, range))
+        Ok(self.first_of(
+            if range.reverse { rows.rev().collect() } else { rows.collect() },
+            true,
+            range,
+        ))
     }
 
     fn is_computed(&self, index: IndexId) -> bool {
@@ -231,14 +248,29 @@ impl Snapshot for MemorySnapshot {
         self.window_time
     }
 
+    fn at_hand(&self, range: &Range) -> Option<Prefix> {
+        range.bounds.is_none().then_some(())?;
+        let all = self.kept.lock().get(&(range.index, range.key.clone(), range.reverse))?.clone();
+        Some(self.first_of(all.rows.iter().collect(), true, range))
+    }
+
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
         self.shared.requests.fetch_add(1, Ordering::Relaxed);
         let (snapshot, budget) = (&self.for_upquery(), &Budget::new(usize::MAX));
         let sources = Sources { catalog: &self.catalog, snapshot, budget };
-        let on_disk = |ranges: Vec<Range>| async move { ranges.iter().map(|range| self.prefix(range)).collect() };
+        let on_disk = |ranges: Vec<Range>| async move {
+            ranges.iter().map(|range| self.prefix(range)).collect()
+        };
         let prefixes = sources.ranges(ranges.clone(), on_disk).await?;
         let kept = |(range, prefix): (&Range, Prefix)| match self.is_computed(range.index) {
-            true => self.first_of(prefix.rows.iter().collect(), prefix.is_complete, range),
+            true => {
+                if prefix.is_complete && range.bounds.is_none() {
+                    self.kept
+                        .lock()
+                        .insert((range.index, range.key.clone(), range.reverse), prefix.clone());
+                }
+                self.first_of(prefix.rows.iter().collect(), prefix.is_complete, range)
+            }
             false => prefix,
         };
         Ok(ranges.iter().zip(prefixes).map(kept).collect())
@@ -250,8 +282,11 @@ impl Snapshot for MemorySnapshot {
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         self.shared.requests.fetch_add(1, Ordering::Relaxed);
-        let sources = Sources { catalog: &self.catalog, snapshot: self, budget: &Budget::new(usize::MAX) };
-        let page = |(lookup, resume): &(Lookup, Option<Bytes>)| self.page(lookup, resume.as_deref().unwrap_or_default());
+        let sources =
+            Sources { catalog: &self.catalog, snapshot: self, budget: &Budget::new(usize::MAX) };
+        let page = |(lookup, resume): &(Lookup, Option<Bytes>)| {
+            self.page(lookup, resume.as_deref().unwrap_or_default())
+        };
         sources.pages(lookups, |lookups| async move { lookups.iter().map(page).collect() }).await
     }
 

@@ -327,7 +327,7 @@ impl Expr {
     }
 
     /// Whether its form alone shows that it is a boolean.
-    fn is_boolean(&self) -> bool {
+    pub fn is_boolean(&self) -> bool {
         match self {
             Self::Literal(value) => matches!(value, Value::Bool(_)),
             Self::Case { otherwise, .. } => otherwise.is_boolean(),

@@ -28,7 +28,9 @@ impl StoredJoin {
     /// The row that a projection has for a `row` of its table, if it has one.
     pub fn project(&self, row: &[Value]) -> Result<Option<Row>> {
         let root = &self.parts[0];
-        let Some(kept) = filter_project(root.filter.as_ref(), Some(&root.columns), row)? else { return Ok(None) };
+        let Some(kept) = filter_project(root.filter.as_ref(), Some(&root.columns), row)? else {
+            return Ok(None);
+        };
         let computed = evaluate(&self.computed, &kept, &Context::default())?;
         Ok(Some(kept.iter().chain(computed.iter()).cloned().collect()))
     }

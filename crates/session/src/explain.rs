@@ -115,13 +115,14 @@ async fn describe(
         let is_open =
             |id| catalog.table(id).is_some_and(|t| t.derivation.is_some() || may_read(id));
         let indexes = catalog.indexes_of(table.id).len();
-        let size = match catalog.beneath(table.id).into_iter().all(is_open) {
-            true => format!(
-                "{} in each of {indexes} indexes",
-                size_of_stored(table, worker, head).await?
-            ),
-            false => format!("in {indexes} indexes"),
-        };
+        let size =
+            match !weir_plan::is_partial() && catalog.beneath(table.id).into_iter().all(is_open) {
+                true => format!(
+                    "{} in each of {indexes} indexes",
+                    size_of_stored(table, worker, head).await?
+                ),
+                false => format!("in {indexes} indexes"),
+            };
         section(
             &mut text,
             &format!("Kept by every write in {}", describe_stored(table, catalog)),

@@ -9,9 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_exec::Uncommitted;
-use weir_plan::{
-    Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way,
-};
+use weir_plan::{Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way};
 use weir_types::{Key, Lease, Result, Row, ShardId, aside};
 
 use super::limits::{FIRST_SHARDS, LOOKUP_COST, MAX_LOOKUPS, ROUND_BYTES};
@@ -120,7 +118,9 @@ impl Lookups {
             Some(Derivation::Join(join)) => {
                 let primary = catalog.table(join.parts[0].table).expect("a source exists").primary;
                 let rows = transaction.rows(primary, &Key::EMPTY)?;
-                rows.iter().filter_map(|row| join.project(row).transpose()).collect::<Result<_>>()?
+                rows.iter()
+                    .filter_map(|row| join.project(row).transpose())
+                    .collect::<Result<_>>()?
             }
             _ => transaction.rows(index.id, key)?,
         };

@@ -107,9 +107,11 @@ fn advice_for(
     let mut indexes = BTreeSet::from_iter(steps.iter().flat_map(used));
     let tables =
         indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|index| index.table);
-    let tables = BTreeSet::from_iter(tables.flat_map(|table| planner.catalog.beneath(table)));
+    let mut tables = BTreeSet::from_iter(tables.flat_map(|table| planner.catalog.beneath(table)));
     if weir_plan::is_partial() {
         indexes.extend(planner.provide_for_upqueries(&steps, &tables));
+        tables
+            .extend(indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|it| it.table));
     }
     for &id in &tables {
         let table = planner.table(id)?.clone();

@@ -6,10 +6,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use weir_expr::SortKey;
-use weir_plan::{Catalog, Derivation, Groups, Need, Route, Selection};
+use weir_plan::{Catalog, Derivation, Driver, Groups, Need, Route, StoredJoin};
 use weir_types::{IndexId, TableId};
 
 use super::Planner;
@@ -30,12 +31,46 @@ impl Planner<'_> {
             indexes.insert(index);
             read.insert((index, key));
         }
-        let of_reads =
-            read.into_iter().flat_map(|(index, key)| needs_of_read(index, key, &self.catalog));
-        let of_followers = tables.iter().flat_map(|&table| needs_of_follower(table, &self.catalog));
-        let needs = of_reads.chain(of_followers).collect();
+        // An expression gets a computed index first, which the routes then take.
+        for (route, is_read) in self.routes(&read, tables) {
+            for leaf in route.leaves(false) {
+                let is_wanted = is_read || route.needs(&self.catalog).is_empty();
+                if let Some((projection, key)) =
+                    leaf.wanted_projection(&self.catalog).filter(|_| is_wanted)
+                {
+                    self.add_computed_index(projection, &key);
+                }
+            }
+        }
+        let routes = self.routes(&read, tables).into_iter();
+        let of_windows = tables.iter().filter_map(|&table| need_of_window(table, &self.catalog));
+        let needs =
+            routes.flat_map(|(route, _)| route.needs(&self.catalog)).chain(of_windows).collect();
         indexes.extend(self.meet(needs).into_iter().map(|(index, _)| index));
         indexes
+    }
+
+    /// Those of the keys that are `read`, each an index and a length, and then those that followers take.
+    fn routes(
+        &self,
+        read: &BTreeSet<(IndexId, usize)>,
+        tables: &BTreeSet<TableId>,
+    ) -> Vec<(Arc<Route>, bool)> {
+        let of_reads =
+            read.iter().filter_map(|&(index, key)| route_of_read(index, key, &self.catalog));
+        let of_followers =
+            tables.iter().flat_map(|&table| routes_of_follower(table, &self.catalog));
+        of_reads
+            .map(|route| (route, true))
+            .chain(of_followers.map(|route| (route, false)))
+            .collect()
+    }
+
+    fn add_computed_index(&mut self, projection: StoredJoin, key: &[usize]) {
+        let table = self.find_or_add_join(projection).expect("there is an advisor");
+        if !self.catalog.indexes_of(table).iter().any(|index| index.leads_with(key)) {
+            self.add_index(table, &key.iter().copied().map(SortKey::ascending).collect_vec());
+        }
     }
 
     /// An index for each need, with how many of its columns will be given.
@@ -67,18 +102,15 @@ impl Planner<'_> {
     }
 }
 
-/// For the upquery of a key with so many columns of `index`, if that is of a materialization.
-fn needs_of_read(index: IndexId, key: usize, catalog: &Catalog) -> Vec<Need> {
-    let index = catalog.index(index).expect("it was planned with this");
-    if catalog.is_on_disk(index) {
-        return Vec::new();
-    }
-    if key > 0 {
-        return Route::new(catalog, index.table, &index.columns[..key]).needs(catalog);
-    }
+/// That of a key with so many columns of `index`, if that is of a materialization.
+fn route_of_read(index: IndexId, key: usize, catalog: &Catalog) -> Option<Arc<Route>> {
+    let index = catalog.index(index).filter(|index| !catalog.is_on_disk(index))?;
+    let route = Route::new(catalog, index.table, &index.columns[..key.max(1)]);
     // The first rows of all can be walked to, if they are in the order of a column of the root.
-    let by_first = Route::new(catalog, index.table, &index.columns[..1]);
-    if by_first.driver().is_root { by_first.needs(catalog) } else { Vec::new() }
+    let can_walk = |driver: Driver| {
+        driver.is_root && driver.route.pins.iter().all(|it| it.as_column().is_some())
+    };
+    (key > 0 || can_walk(route.driver())).then_some(route)
 }
 
 /// The orders of the source in which the next `min` or `max` of a group is found.
@@ -89,27 +121,26 @@ fn rankings_of(table: TableId, catalog: &Catalog) -> Vec<Need> {
 }
 
 /// For a group's old row, the rows that cross the edge of a window, and the rows that refer to a partner.
-fn needs_of_follower(table: TableId, catalog: &Catalog) -> Vec<Need> {
+fn routes_of_follower(table: TableId, catalog: &Catalog) -> Vec<Arc<Route>> {
     match derivation_of(table, catalog) {
         None => Vec::new(),
         Some(Derivation::Groups(groups)) => {
-            let mut needs =
-                Route::new(catalog, table, &(0..groups.key.len()).collect_vec()).needs(catalog);
-            if let Some(window) = &groups.window {
-                let source = catalog.table(groups.source).expect("a source exists");
-                let column = Some(window.column);
-                let whole = Selection { filter: None, ..groups.selection() };
-                needs.push(Need::new(catalog, source, Vec::new(), &whole, column));
-                needs.extend(Route::new(catalog, source.id, &[window.column]).needs(catalog));
-            }
-            needs
+            let old = Route::new(catalog, table, &(0..groups.key.len()).collect_vec());
+            let crossing =
+                groups.window.iter().map(|it| Route::new(catalog, groups.source, &[it.column]));
+            crossing.chain([old]).collect()
         }
         Some(Derivation::Join(join)) => {
-            let referrers =
-                join.parts[1..].iter().map(|part| Route::new(catalog, table, &part.key));
-            referrers.flat_map(|route| route.needs(catalog)).collect()
+            join.parts[1..].iter().map(|part| Route::new(catalog, table, &part.key)).collect()
         }
     }
+}
+
+/// The order of the source in which rows cross the edge of a window.
+fn need_of_window(table: TableId, catalog: &Catalog) -> Option<Need> {
+    let Derivation::Groups(groups) = derivation_of(table, catalog)? else { return None };
+    let (source, column) = (catalog.table(groups.source)?, groups.window.as_ref()?.column);
+    Some(Need::new(catalog, source, Vec::new(), &groups.selection(), Some(column)))
 }
 
 fn derivation_of(table: TableId, catalog: &Catalog) -> Option<&Derivation> {

@@ -108,6 +108,11 @@ impl Access {
         index.unique && self.key.len() == index.columns.len()
     }
 
+    /// Whether it finds one row at most.
+    pub(super) fn is_single_in(&self, catalog: &Catalog) -> bool {
+        catalog.index(self.index).is_some_and(|index| self.is_single(index))
+    }
+
     /// How many columns of the key come from the probe.
     pub fn pins_in_key(&self) -> usize {
         self.key.iter().filter(|given| matches!(given, Given::Pin(_))).count()
@@ -187,20 +192,18 @@ pub(super) fn selectivity(catalog: &Catalog, table: &Table, pin: &Expr) -> u8 {
     let below = |source: TableId, pin: &Expr| {
         selectivity(catalog, catalog.table(source).expect("a source exists"), pin)
     };
-    let Some(column) = pin.as_column() else { return 0 };
+    let Some(column) = pin.as_column() else {
+        return u8::from(table.derivation.is_none() && super::computed::is_indexable(pin));
+    };
     match table.derivation.as_deref() {
         Some(Derivation::Groups(groups)) => {
             groups.carried(pin).map_or(0, |pin| below(groups.source, &pin))
         }
         Some(Derivation::Join(join)) => {
-            let is_first = |index: &Index| index.columns[0] == column && catalog.is_on_disk(index);
             let weight =
                 join.carried(pin).map_or(0, |(nth, pin)| below(join.parts[nth].table, &pin));
-            match weight {
-                0 => catalog.indexes_of(table.id).iter().any(|index| is_first(index)).into(),
-                _ if join.parts.iter().any(|part| part.key.contains(&column)) => IDENTIFIER,
-                weight => weight,
-            }
+            let is_key = join.parts.iter().any(|part| part.key.contains(&column));
+            if weight > 0 && is_key { IDENTIFIER } else { weight }
         }
         None if matches!(table.columns[column].ty, Type::Bool) => 0,
         None => {

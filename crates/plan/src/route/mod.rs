@@ -6,6 +6,7 @@
 //! to be cheap, and the advisor makes those.
 
 mod access;
+mod computed;
 
 use std::sync::Arc;
 
@@ -209,7 +210,14 @@ impl Router<'_> {
     fn route(self, table: TableId, pins: Vec<Expr>, selection: Arc<Selection>) -> Arc<Route> {
         let (table, leading) = (self.table(table), pins.len());
         let way = match (Access::on_disk(self.0, &table, &pins, &selection), &table.derivation) {
-            (Some(access), _) => Way::Index(access),
+            (Some(access), _) => {
+                let computed =
+                    computed::through_projection(self.0, (&table, &access), &pins, &selection);
+                let Some(computed) = computed.filter(|_| table.derivation.is_none()) else {
+                    return finished(table, pins, selection, Way::Index(access));
+                };
+                return computed;
+            }
             (None, derivation) => match derivation.as_deref().expect("a table is on disk") {
                 Derivation::Groups(groups) => self.groups(&table, groups, &pins, &selection),
                 Derivation::Join(_) => return self.join(table, (pins, leading), selection, &[]),

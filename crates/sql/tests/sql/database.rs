@@ -23,10 +23,17 @@ pub struct Outcome {
     pub count: u64,
 }
 
-#[derive(Default)]
 pub struct Database {
     snapshot: MemorySnapshot,
     pub notices: Vec<Notice>,
+}
+
+impl Default for Database {
+    fn default() -> Database {
+        let mut snapshot = MemorySnapshot::default();
+        snapshot.materializations = Some(std::sync::Arc::new(weir_dataflow::Upqueries::default()));
+        Database { snapshot, notices: Vec::new() }
+    }
 }
 
 impl Environment for Database {

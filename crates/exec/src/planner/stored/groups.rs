@@ -357,7 +357,7 @@ impl Planner<'_> {
         Some(self.stored_rows(passing.table).project(passing.columns))
     }
 
-    fn find_or_add_join(&mut self, join: StoredJoin) -> Option<TableId> {
+    pub(in crate::planner) fn find_or_add_join(&mut self, join: StoredJoin) -> Option<TableId> {
         let found = self.find_join(join.parts[0].table, |known| *known == join);
         found.or_else(|| self.add_stored(Derivation::Join(join)))
     }

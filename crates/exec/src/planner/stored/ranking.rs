@@ -234,10 +234,14 @@ impl Planner<'_> {
             }
         }
         // There is nothing to gain if the root has it all.
-        let tests = storable_tests(block, root);
+        let mut tests = storable_tests(block, root);
         let is_own = |expr: &Expr| expr.as_column().is_some();
         if partners.is_empty() && exprs.iter().all(is_own) && (tests.is_empty() || !is_thorough) {
             return None;
+        }
+
+        if exprs.iter().any(Expr::can_fail) {
+            tests.extend(guards(block, root));
         }
 
         let looked_up = block.classes.iter().flat_map(|class| class.columns.iter().copied());
@@ -252,7 +256,8 @@ impl Planner<'_> {
             partners.iter().flat_map(|partner| &partner.key).filter(|expr| expr.is_constant());
         constants.for_each(|constant| _ = place(&mut kept, constant.clone()));
         layout.resize(kept.len(), None);
-        let filter = in_turn(tests.clone());
+        // A test that is false outweighs one that fails, so their order does not matter.
+        let filter = (!tests.is_empty()).then(|| Expr::and(tests.clone()));
         let mut parts =
             vec![Part { table: *id, key: Vec::new(), null_safe: false, filter, columns: kept }];
         for partner in &partners {
@@ -336,6 +341,20 @@ fn storable_tests(block: &Block, root: usize) -> Vec<Expr> {
     let own = block.tests.iter().filter(|test| is_plain(test) && test.after == 1 << root);
     let storable = own.filter(|test| is_storable(&test.expr));
     storable.map(|test| test.expr.map_columns(|c| c - start)).collect()
+}
+
+/// The other tests of source `root` alone, which may be all that keeps an expression of its rows from failing.
+fn guards(block: &Block, root: usize) -> Vec<Expr> {
+    let own = &block.sources[root].columns;
+    let risky = block.tests.iter().filter(|test| test.owner.is_none() && !test.is_leakproof);
+    let risky =
+        risky.flat_map(|test| test.expr.conjuncts()).filter(|it| block.sources_of(it) == 1 << root);
+    let pinned = block.classes.iter().filter_map(|class| {
+        let column = class.columns.iter().find(|column| own.contains(column))?;
+        Some(equality(Expr::Column(*column), class.value.clone()?, class.null_safe))
+    });
+    let guards = pinned.chain(risky.cloned()).filter(is_storable);
+    guards.map(|test| test.map_columns(|c| c - own.start)).collect()
 }
 
 /// An expression over a block's columns as one over those of the parts of `join`, if they have them all.
