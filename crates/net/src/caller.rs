@@ -97,12 +97,13 @@ impl Caller {
         self.called.notify_one();
         let _abandon = Abandon(self, call);
         let header = Header::Request { call, method: method_id::<R>(), to };
+        let is_quick = request.is_quick();
         let frame = frame::encode(&header, &Versioned::of(request));
         if frame.len() > MAX_FRAME_BYTES {
             return Err(CallError::Unsent("the request is too large".into()));
         }
         traffic.sent(R::METHOD, frame::body_bytes(&frame));
-        self.outbox.push(frame);
+        self.outbox.push_as(frame, is_quick);
         if self.calls.lock().closed {
             self.outbox.clear();
         }
@@ -148,6 +149,7 @@ impl Caller {
         loop {
             frames.fill(&mut socket).await?;
             self.calls.lock().heard(frames.take_transit());
+            self.outbox.note_reply();
             while let Some((header, body)) = frames.next()? {
                 let (call, outcome) = match header {
                     Header::Reply { call } => (call, Ok(body)),

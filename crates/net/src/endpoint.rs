@@ -30,6 +30,12 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     const ANY_NODE: bool = false;
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Whether it is of a kind that is answered at once, and is often one of many. While a batch of such requests is
+    /// unanswered, the next gathers.
+    fn is_quick(&self) -> bool {
+        false
+    }
 }
 
 /// Asks any node for the newest version of the formats that its build can read.

@@ -4,6 +4,9 @@
 //! the next replica, and the first page to come wins: at one position they are all the same. So a
 //! dead, paused or lagging replica costs a little time and nothing else.
 //!
+//! Once lookups prove to be more work than a request may do, the call is *in bulk*. It then spreads them over all their
+//! replicas, and keeps each one's threads busy.
+//!
 //! Each unfinished lookup has exactly one live [`Token`], which is ready, resting, queued for a
 //! worker, or in a request that has not been hedged. No replica is asked twice at once for a page.
 //!
@@ -50,6 +53,9 @@ const BACKOFF: Duration = Duration::from_millis(50);
 /// Larger batches are split, so that none is sent again and again as budgets run out.
 const MAX_BATCH: usize = 512;
 
+/// A request that reads so many rows is far more work than sending it is.
+const BULK_ROWS: u64 = 4096;
+
 /// A call gathers one part in this many of the memory for reads, or the least, before it stops or can be refused.
 const GATHERED_DIVISOR: usize = 16;
 const MIN_GATHERED_BYTES: usize = 1 << 20;
@@ -84,11 +90,12 @@ struct Token {
     item: usize,
 }
 
-/// What is to be asked of one worker, a batch at a time.
+/// What is to be asked of one worker.
 struct Lane {
     address: Address,
     queue: VecDeque<Token>,
-    busy: bool,
+    /// How many batches it has that have not been hedged.
+    busy: usize,
 }
 
 struct Batch {
@@ -118,6 +125,8 @@ pub struct Fetch<'a> {
     lanes: BTreeMap<WorkerId, Lane>,
     events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
     unfinished: usize,
+    /// If it is in bulk, about how many lookups a request can answer.
+    bulk_batch: Option<usize>,
     last_progress: Instant,
     gathered_bytes: usize,
     lease: Lease,
@@ -139,8 +148,12 @@ impl<'a> Fetch<'a> {
             let answer = Page { resume, ..Page::default() };
             Item { lookup, answer, is_answered: false, round: Round::default() }
         };
+        let is_long = |(_, resume): &Question| resume.as_ref().is_some_and(|it| !it.is_empty());
+        let is_bulk =
+            priority != Priority::Backfill && questions.iter().filter(|it| is_long(it)).count() > 1;
         Self {
             shared,
+            bulk_batch: is_bulk.then_some(1),
             at,
             priority,
             ready: (0..questions.len()).map(|item| Token { item }).collect(),
@@ -197,7 +210,7 @@ impl<'a> Fetch<'a> {
                     self.shared.hedges.inc();
                     self.ready.extend(&batch.tokens);
                     self.avoid(batch.worker);
-                    self.lane(batch.worker).busy = false;
+                    self.lane(batch.worker).busy -= 1;
                     let batch = Batch { hedged: true, ..batch };
                     self.events.push(reply.map(|answers| Event::Replied(batch, answers)).boxed());
                 }
@@ -285,27 +298,26 @@ impl<'a> Fetch<'a> {
         let placement = &head.state.placement;
         let me = placement.worker_at(self.shared.endpoint.address());
         let mut routing = self.shared.routing.lock();
-        let (mut resting, mut last_choice) = (Vec::new(), None);
+        let (mut resting, mut last_choice, is_bulk) = (Vec::new(), None, self.bulk_batch.is_some());
         for token in self.ready.drain(..) {
             let Item { lookup, is_answered, round, .. } = &mut self.items[token.item];
             if *is_answered {
                 continue;
             }
             let shard = lookup.target.shard(placement.shard_count());
-            let has_batch =
-                |worker| self.lanes.get(&worker).is_some_and(|lane| !lane.queue.is_empty());
+            let queued = |worker| self.lanes.get(&worker).map_or(0, |lane| lane.queue.len());
             // A build asks for thousands of rows of one shard, which need only one choice.
             let is_new = round.tried.is_empty();
             let worker = match last_choice {
                 Some((known, worker)) if is_new && known == shard => worker,
-                _ => routing.choose(placement, me, shard, &round.tried, has_batch),
+                _ => routing.choose(placement, me, (shard, &round.tried), (is_bulk, queued)),
             };
-            last_choice = is_new.then_some((shard, worker));
+            last_choice = (is_new && !is_bulk).then_some((shard, worker));
             if let Some(worker) = worker {
                 let new = || Lane {
                     address: placement.address(worker).clone(),
                     queue: VecDeque::new(),
-                    busy: false,
+                    busy: 0,
                 };
                 self.lanes.entry(worker).or_insert_with(new).queue.push_back(token);
             } else if round.too_large {
@@ -328,54 +340,61 @@ impl<'a> Fetch<'a> {
         Ok(())
     }
 
-    /// Gives a batch to each worker that has none and is wanted. Large pages come from one at a time.
+    /// Gives each worker that is wanted as many batches as it may have at once. Large pages come one at a time.
     fn send(&mut self) {
-        let has_room = self.room.is_some();
-        let mut is_waiting = has_room && self.lanes.values().any(|lane| lane.busy);
-        for (&worker, lane) in self.lanes.iter_mut().filter(|(_, lane)| !lane.busy) {
-            if is_waiting {
+        let (at_once, most) = match self.bulk_batch {
+            Some(lookups) => (self.shared.local.cores + 1, lookups.min(MAX_BATCH)),
+            None => (1, MAX_BATCH),
+        };
+        while self.room.is_none() || self.lanes.values().all(|lane| lane.busy == 0) {
+            let is_ready = |lane: &Lane| lane.busy < at_once && !lane.queue.is_empty();
+            let Some((&worker, lane)) = self.lanes.iter_mut().find(|(_, lane)| is_ready(lane))
+            else {
                 break;
-            }
+            };
             let queued = std::iter::from_fn(|| lane.queue.pop_front());
             let live = queued.filter(|token| !self.items[token.item].is_answered);
-            let tokens: Vec<Token> = live.take(MAX_BATCH).collect();
-            if tokens.is_empty() {
-                continue;
+            let tokens: Vec<Token> = live.take(most).collect();
+            if !tokens.is_empty() {
+                lane.busy += 1;
+                self.send_batch(worker, tokens);
             }
-            (lane.busy, is_waiting) = (true, has_room);
-            let question = |token: &Token| {
-                let item = &mut self.items[token.item];
-                item.round.tried.push(worker);
-                item.round.awaited.push(worker);
-                (item.lookup.clone(), item.answer.resume.clone())
-            };
-            let questions = tokens.iter().map(question).collect();
-            let (allowance, under_way) = self.shared.large_pages.allow(self.room_bytes);
-            let reply = ask(
-                self.shared,
-                (worker, &lane.address),
-                self.at,
-                self.priority,
-                questions,
-                allowance,
-            );
-            let mut reply: Reply = Box::pin(reply.inspect(move |_| drop(under_way)));
-            let delay = self.shared.routing.lock().hedge_delay(self.priority, tokens.len());
-            let delay = if has_room { delay.max(LARGE_HEDGE_DELAY) } else { delay };
-            let batch = Batch { worker, tokens, sent: Instant::now(), hedged: false };
-            self.events.push(Box::pin(async move {
-                match timeout(delay, &mut reply).await {
-                    Ok(answers) => Event::Replied(batch, answers),
-                    Err(_) => Event::Slow(batch, reply),
-                }
-            }));
         }
+    }
+
+    fn send_batch(&mut self, worker: WorkerId, tokens: Vec<Token>) {
+        let question = |token: &Token| {
+            let item = &mut self.items[token.item];
+            item.round.tried.push(worker);
+            item.round.awaited.push(worker);
+            (item.lookup.clone(), item.answer.resume.clone())
+        };
+        let questions = tokens.iter().map(question).collect();
+        let (allowance, under_way) = self.shared.large_pages.allow(self.room_bytes);
+        let reply = ask(
+            self.shared,
+            (worker, &self.lanes[&worker].address),
+            self.at,
+            self.priority,
+            questions,
+            allowance,
+        );
+        let mut reply: Reply = Box::pin(reply.inspect(move |_| drop(under_way)));
+        let delay = self.shared.routing.lock().hedge_delay(self.priority, tokens.len());
+        let delay = if self.room.is_some() { delay.max(LARGE_HEDGE_DELAY) } else { delay };
+        let batch = Batch { worker, tokens, sent: Instant::now(), hedged: false };
+        self.events.push(Box::pin(async move {
+            match timeout(delay, &mut reply).await {
+                Ok(answers) => Event::Replied(batch, answers),
+                Err(_) => Event::Slow(batch, reply),
+            }
+        }));
     }
 
     fn receive(&mut self, batch: Batch, answers: Option<Answers>) -> Result<()> {
         let Batch { worker, tokens, sent, hedged } = batch;
         if !hedged {
-            self.lane(worker).busy = false;
+            self.lane(worker).busy -= 1;
         }
         let (answers, for_all) = match answers {
             Some(Ok(answers)) => {
@@ -395,6 +414,9 @@ impl<'a> Fetch<'a> {
         if for_all == Some(Declined::Applying) && self.waits_for(worker, &tokens) {
             self.last_progress = Instant::now();
             self.shared.held_by_writes.inc();
+        }
+        if self.priority != Priority::Backfill && answers.first().is_some_and(Result::is_ok) {
+            self.adapt(tokens.len(), &answers);
         }
         let mut answers = answers.into_iter();
         for token in tokens {
@@ -432,6 +454,20 @@ impl<'a> Fetch<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Learns how much work its lookups are, from the `answers` to a batch of so many.
+    fn adapt(&mut self, asked: usize, answers: &[Result<Page, Declined>]) {
+        let scanned = answers.iter().flatten().map(|page| page.scanned).sum::<u64>();
+        match &mut self.bulk_batch {
+            Some(lookups) if answers.len() < asked => *lookups = answers.len(),
+            Some(lookups) if scanned < BULK_ROWS => *lookups = (*lookups).max(2 * asked),
+            None if answers.len() < asked && scanned >= BULK_ROWS => {
+                self.bulk_batch = Some(answers.len());
+                self.ready.extend(self.lanes.values_mut().flat_map(|lane| lane.queue.drain(..)));
+            }
+            _ => {}
+        }
     }
 
     /// Whether `worker` is a live replica for one of `tokens` that still has no page.

@@ -100,6 +100,10 @@ pub type Answers = Result<Vec<Result<Page, Declined>>, Declined>;
 impl Request for Ask {
     const METHOD: &'static str = "store.ask";
     type Reply = Answers;
+
+    fn is_quick(&self) -> bool {
+        self.priority <= Priority::Miss
+    }
 }
 
 /// Asks for the next page of a shard that is being copied.

@@ -33,15 +33,14 @@ pub struct Routing {
 }
 
 impl Routing {
-    /// The best replica of `shard` that is not among `tried`. Joining a request that is being sent
-    /// anyway saves a message.
+    /// The best replica of `shard` that is not among `tried`. Joining the lookups that are `queued` for a worker
+    /// saves a message, but work in bulk goes where there is least.
     pub fn choose(
         &mut self,
         placement: &Placement,
         me: Option<WorkerId>,
-        shard: ShardId,
-        tried: &[WorkerId],
-        is_being_asked: impl Fn(WorkerId) -> bool,
+        (shard, tried): (ShardId, &[WorkerId]),
+        (is_bulk, queued): (bool, impl Fn(WorkerId) -> usize),
     ) -> Option<WorkerId> {
         let now = Instant::now();
         self.suspected_until.retain(|_, until| *until > now);
@@ -55,8 +54,9 @@ impl Routing {
             (
                 !(replica.serving && placement.is_up(worker)),
                 self.suspected_until.contains_key(&worker) || self.promptness.shuns(&worker),
+                if is_bulk { queued(worker) } else { 0 },
                 Some(worker) != me,
-                !is_being_asked(worker),
+                queued(worker) == 0,
                 me.map(zone) != Some(zone(worker)),
             )
         });

@@ -39,6 +39,8 @@ const DISK_THREADS: usize = 16;
 
 pub struct Server {
     pub history: Arc<History>,
+    /// How many cores reads may keep busy.
+    pub cores: usize,
     /// For reads that keep a core busy, and for lookups that wait for the disk.
     threads: Threads,
     disk_threads: Threads,
@@ -76,6 +78,7 @@ impl Server {
     ) -> Self {
         Self {
             history,
+            cores: threads,
             threads: Threads::new(&host, threads + 1),
             disk_threads: Threads::new(&host, DISK_THREADS),
             memory,
