@@ -5,7 +5,7 @@
 //!
 //! Every change to the database's rows goes through [`Resident::change`], which gives it a *tick*, and patches or drops
 //! the chunks that it touches. A snapshot has a tick only if no change was under way when it was taken, and
-//! otherwise uses no chunk. A chunk that was read from a snapshot is installed only if its segment has had no write since.
+//! otherwise uses no chunk. A chunk that was read from a snapshot is installed only if none of its keys has been written since.
 
 pub mod chunk;
 mod segment;
@@ -43,7 +43,7 @@ pub struct Resident {
     bytes: AtomicUsize,
     limit_bytes: AtomicUsize,
     has_refused: AtomicBool,
-    /// The segments that may have retired chunks.
+    /// The segments that may have a history to forget.
     patched: Mutex<Vec<Header>>,
     /// The next stripe to be swept, and the tick of the last resize.
     hand: Mutex<(usize, Tick)>,
@@ -128,9 +128,9 @@ impl Resident {
     fn patch(&self, key: &[u8], value: Option<&[u8]>, tick: Tick) {
         let Some(header) = header_of(key) else { return };
         self.update(header, |segment| {
-            let had_retired = segment.has_retired();
+            let had_history = segment.has_history();
             segment.patch(key, value, tick);
-            if segment.has_retired() && !had_retired {
+            if segment.has_history() && !had_history {
                 self.patched.lock().push(header);
             }
         });
@@ -165,9 +165,12 @@ impl Resident {
             drop(stripe);
             return if may_load() { self.begin_segment(header, tick) } else { Lookup::Nothing };
         };
-        match segment.find(key, (is_below, !key.starts_with(&header)), tick) {
+        let is_end = !key.starts_with(&header);
+        let is_settled =
+            || segment.last_write(if is_end { (&header, key) } else { (key, key) }) <= tick;
+        match segment.find(key, (is_below, is_end), tick) {
             Found::Chunk(chunk) => Lookup::Chunk(chunk.clone()),
-            Found::Gap(before, after) if segment.last_write <= tick && may_load() => Lookup::Gap(
+            Found::Gap(before, after) if may_load() && is_settled() => Lookup::Gap(
                 before.map_or(&header[..], |chunk| chunk.rows().end).to_vec(),
                 after.map_or_else(|| end_of(&header), |chunk| chunk.rows().start.to_vec()),
             ),
@@ -183,7 +186,7 @@ impl Resident {
             self.bytes.fetch_add(segment.bytes, Relaxed);
             segment
         });
-        match segment.is_empty() && segment.last_write <= tick {
+        match segment.is_empty() && segment.last_write((&header, &end_of(&header))) <= tick {
             true => Lookup::Gap(header.to_vec(), end_of(&header)),
             false => Lookup::Nothing,
         }
@@ -192,9 +195,7 @@ impl Resident {
     /// Keeps chunks that were read from a snapshot of `tick`, if they are still true.
     pub fn install(&self, header: Header, chunks: Vec<Chunk>, tick: Tick) {
         self.update(header, |segment| {
-            if segment.last_write <= tick {
-                chunks.into_iter().for_each(|chunk| segment.install(chunk));
-            }
+            chunks.into_iter().for_each(|chunk| segment.install(chunk, tick))
         });
     }
 
@@ -222,7 +223,7 @@ impl Resident {
         for header in patched {
             self.update(header, |segment| {
                 segment.forget(old);
-                if segment.has_retired() {
+                if segment.has_history() {
                     self.patched.lock().push(header);
                 }
             });

@@ -1,5 +1,6 @@
 //! The chunks that are resident of one shard of one index. They are in order, and do not overlap.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,13 +13,17 @@ const FULL_CREDIT: u8 = 32;
 const SWEPT_CREDIT: u8 = FULL_CREDIT / 2;
 /// The most replaced chunks that are kept for older snapshots.
 const MAX_RETIRED: usize = 16;
+/// The most writes that are remembered, for loads from snapshots before them.
+const MAX_WRITES: usize = 128;
+const WRITE_BYTES: usize = size_of::<(Tick, u64)>();
 /// What a chunk takes besides its bytes: its slot, and the allocator's rounding.
 const OVERHEAD_BYTES: usize = 64;
 const ROUNDING_DIVISOR: usize = 8;
 
 pub struct Segment {
-    /// No later write has touched any of its keys, resident or not.
-    pub last_write: Tick,
+    /// Each write to its keys after the tick `floor`, resident or not, with the [`head`] of its key.
+    writes: VecDeque<(Tick, u64)>,
+    floor: Tick,
     /// The [`head`] of each slot's start, so that a search seldom looks at a chunk.
     heads: Vec<u64>,
     slots: Vec<Slot>,
@@ -56,17 +61,27 @@ fn weight(chunk: &Chunk) -> usize {
 }
 
 impl Segment {
-    pub fn new(last_write: Tick) -> Segment {
-        let (heads, slots, retired) = Default::default();
-        Segment { last_write, heads, slots, retired, bytes: 2 * size_of::<Segment>() }
+    /// One that will be told of every write after `floor`.
+    pub fn new(floor: Tick) -> Segment {
+        let (writes, heads, slots, retired) = Default::default();
+        Segment { writes, floor, heads, slots, retired, bytes: 2 * size_of::<Segment>() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty()
     }
 
-    pub fn has_retired(&self) -> bool {
-        !self.retired.is_empty()
+    /// Whether it has anything to [forget](Self::forget).
+    pub fn has_history(&self) -> bool {
+        !self.writes.is_empty() || !self.retired.is_empty()
+    }
+
+    /// A tick after which nothing has been written to the keys from `start` to `end`.
+    pub fn last_write(&self, (start, end): (&[u8], &[u8])) -> Tick {
+        let is_within = |key: &[u8]| key.get(..HEADER) == start.get(..HEADER);
+        let heads = head(start)..=if is_within(end) { head(end) } else { u64::MAX };
+        let ticks = self.writes.iter().filter(|(_, head)| heads.contains(head));
+        ticks.fold(self.floor, |last, (tick, _)| last.max(*tick))
     }
 
     /// How many chunks start below `key`, or at it too unless `is_below`.
@@ -111,13 +126,17 @@ impl Segment {
         older.map_or(Found::Newer, |(chunk, _)| Found::Chunk(chunk))
     }
 
-    /// Adds a chunk that has been true since the last write, unless another has some of its keys.
-    pub fn install(&mut self, chunk: Chunk) {
+    /// Adds a chunk that was read at `tick`, unless it has been written since, or another has some of its keys.
+    pub fn install(&mut self, chunk: Chunk, tick: Tick) {
         let rows = chunk.rows();
+        let since = self.last_write((rows.start, rows.end));
         let at = self.count_starting(rows.start, false);
         let follows = at == 0 || self.slots[at - 1].chunk.rows().end <= rows.start;
-        if follows && self.slots.get(at).is_none_or(|next| rows.end <= next.chunk.rows().start) {
-            self.insert(at, chunk, self.last_write, SWEPT_CREDIT);
+        if since <= tick
+            && follows
+            && self.slots.get(at).is_none_or(|next| rows.end <= next.chunk.rows().start)
+        {
+            self.insert(at, chunk, since, SWEPT_CREDIT);
         }
     }
 
@@ -129,7 +148,13 @@ impl Segment {
 
     /// Follows the write of `tick`, which has given `key` a `value` or taken it away.
     pub fn patch(&mut self, key: &[u8], value: Option<&[u8]>, tick: Tick) {
-        self.last_write = self.last_write.max(tick);
+        match self.writes.len() {
+            MAX_WRITES => {
+                self.floor = self.floor.max(self.writes.pop_front().expect("it is full").0)
+            }
+            _ => self.bytes += WRITE_BYTES,
+        }
+        self.writes.push_back((tick, head(key)));
         let Some(at) = self.count_starting(key, false).checked_sub(1) else { return };
         let slot = &mut self.slots[at];
         if key >= slot.chunk.rows().end {
@@ -155,11 +180,15 @@ impl Segment {
         self.retired.push((old.chunk, old.since..since));
     }
 
-    /// Lets go of the chunks that were replaced by `tick`.
+    /// Lets go of the writes up to `tick`, and of the chunks that they replaced.
     pub fn forget(&mut self, tick: Tick) {
+        while let Some((written, _)) = self.writes.pop_front_if(|(written, _)| *written <= tick) {
+            (self.floor, self.bytes) = (self.floor.max(written), self.bytes - WRITE_BYTES);
+        }
         let old = self.retired.extract_if(.., |(_, ticks)| ticks.end <= tick);
         self.bytes -= old.map(|(chunk, _)| weight(&chunk)).sum::<usize>();
-        if self.retired.is_empty() {
+        if !self.has_history() {
+            self.writes.shrink_to_fit();
             self.retired.shrink_to_fit();
         }
     }
