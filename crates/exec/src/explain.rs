@@ -9,7 +9,7 @@ use weir_plan::{Catalog, Derivation, Index, Plan, Reader, Staleness, Table, View
 use weir_types::{Result, TableId, panics};
 
 use crate::caveat::caveats;
-use crate::planner::{Planner, read_of};
+use crate::planner::{Compiled, Planner, read_of};
 use crate::step::{Access, Limit, Method, Step};
 
 /// How a plan would be run.
@@ -30,16 +30,19 @@ impl Explanation {
 
     fn describe(plan: &Plan, order: &[SortKey], catalog: &Catalog) -> Result<Explanation> {
         let compiled = Planner::new(catalog, None).compile(plan.clone(), order)?;
+        let reads_view = plan.operators().any(|plan| matches!(plan, Plan::View { .. }));
+        let caveats = if reads_view { caveats(plan, &compiled, catalog) } else { Vec::new() };
+        Ok(Explanation { caveats, ..Explanation::of_steps(&compiled, catalog) })
+    }
+
+    pub(crate) fn of_steps(compiled: &Compiled, catalog: &Catalog) -> Explanation {
         let mut steps = String::new();
         for (constant, number) in compiled.constants.iter().zip(compiled.params..) {
             writeln!(steps, "Let {} = {}", Expr::Param(number), constant.expr)
                 .expect("strings grow");
         }
         write_step(&mut steps, &compiled.step, catalog, 0);
-        let stored = stored_beneath(&compiled.step, catalog);
-        let reads_view = plan.operators().any(|plan| matches!(plan, Plan::View { .. }));
-        let caveats = if reads_view { caveats(plan, &compiled, catalog) } else { Vec::new() };
-        Ok(Explanation { steps, stored, caveats })
+        Explanation { steps, stored: stored_beneath(&compiled.step, catalog), caveats: Vec::new() }
     }
 
     /// That of a read of one key of `view`.

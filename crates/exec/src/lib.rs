@@ -33,6 +33,7 @@ mod violation;
 mod windows;
 mod write;
 
+pub use crate::planner::query::QueryPlan;
 pub use chain::Chain;
 pub use deferral::Due;
 pub use effects::{LastValues, Recording, SavedValues};

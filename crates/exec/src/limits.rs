@@ -81,6 +81,10 @@ pub const MAX_STARTS_TRIED: usize = 6;
 pub const MAX_BLOCK_TESTS: usize = 4096;
 /// The most other forms of a block that are tried, and the most branches of an `OR` that are read apart.
 pub const MAX_VARIANTS: usize = 4;
+/// The most ways in which a query of tables is spelled anew in search of materializations, and the most plans
+/// that it keeps of those.
+pub const MAX_SPELLINGS_TRIED: usize = 16;
+pub const MAX_QUERY_PLANS: usize = 6;
 pub const MAX_BRANCHES: usize = 8;
 /// The most keys of an order that an index is made for.
 pub const MAX_ORDER_COLUMNS: usize = 4;

@@ -16,16 +16,19 @@ use weir_types::{
 use crate::basis::Basis;
 use crate::cursor::Evaluation;
 use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
+use crate::planner::query::{QueryPlans, tables_of};
 use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
 use crate::scope::{Scope, Shared};
 use crate::step::Step;
 use crate::{RowStream, Snapshot};
 
-/// A query of views, planned once for all values of its parameters. Its rows depend only on those, on
+/// A query, planned once for all values of its parameters. Its rows depend only on those, on
 /// the snapshot and on the time.
 #[derive(Clone)]
 pub struct Program {
     pub(crate) compiled: Arc<Compiled>,
+    /// Present if it names no view. `compiled` is then the general one of these.
+    pub(crate) plans: Option<Arc<QueryPlans>>,
     catalog: Arc<Catalog>,
     basis: Arc<Basis>,
     /// How many of its columns are visible.
@@ -38,19 +41,30 @@ pub struct Program {
 }
 
 impl Program {
-    /// Plans `query` for snapshots that have `catalog`, unless it reads no view, or its rows depend on more.
+    /// Plans `query` for snapshots that have `catalog`, unless it reads no relation, or its rows depend on more.
     pub fn of(query: &Query, catalog: &Arc<Catalog>) -> Option<Program> {
         let is_repeatable = |plan: &Plan| {
             !matches!(plan, Plan::Table { id, .. } if is_system_table(*id))
                 && !plan.exprs().iter().any(|expr| expr.is_volatile())
         };
         let reads_view = query.plan.operators().any(|plan| matches!(plan, Plan::View { .. }));
-        (reads_view && query.plan.operators().all(is_repeatable)).then_some(())?;
+        let reads_data = reads_view || !tables_of(&query.plan).is_empty();
+        (reads_data && query.plan.operators().all(is_repeatable)).then_some(())?;
         foresee(&query.plan).ok()?;
-        let compiled =
-            Planner::new(catalog, None).compile(query.plan.clone(), &query.order).ok()?;
+        let plans = (!reads_view).then(|| QueryPlans::of(query, catalog).map(Arc::new));
+        let plans = plans.transpose().ok()?;
+        let compiled = match &plans {
+            Some(plans) => plans.general.clone(),
+            None => Arc::new(
+                Planner::new(catalog, None).compile(query.plan.clone(), &query.order).ok()?,
+            ),
+        };
         let (width, mut hasher) = (query.columns.len(), Fingerprinter(Sha256::new()));
-        (&compiled, width).hash(&mut hasher);
+        (&compiled, width, plans.as_ref().map(|plans| &plans.keyed)).hash(&mut hasher);
+        // A scan is planned anew for each fill, and may read any of these. An answer learns nothing of one that has gone.
+        let tables = plans.iter().flat_map(|plans| tables_of(&plans.query.plan));
+        let indexes = tables.flat_map(|table| catalog.indexes_of(table));
+        indexes.filter(|index| index.ready).for_each(|index| index.id.hash(&mut hasher));
         let fingerprint = *hasher.0.finalize().first_chunk().expect("a digest is longer");
         let reads_windows = compiled.step.accesses().iter().any(|a| catalog.is_windowed(a.table));
         // Each row that it gives may take one from each of its tables, but a sort can always be spared.
@@ -59,10 +73,11 @@ impl Program {
             false => compiled.step.all().filter(|step| step.access().is_some()).count(),
         };
         let basis = Arc::new(Basis::of(&query.plan, &compiled.step, catalog));
-        let (compiled, catalog) = (Arc::new(compiled), catalog.clone());
+        let catalog = catalog.clone();
         let calls_now = query.plan.operators().flat_map(Plan::exprs).any(Expr::uses_now);
         Some(Program {
             compiled,
+            plans,
             catalog,
             basis,
             width,
@@ -77,6 +92,11 @@ impl Program {
     pub fn carried_to(&self, catalog: &Arc<Catalog>) -> Option<Program> {
         let holds = self.basis.holds(&self.catalog, catalog);
         holds.then(|| Program { catalog: catalog.clone(), ..self.clone() })
+    }
+
+    /// Its plan for these parameters. A query of tables that would scan has none, and is planned with their values.
+    pub(crate) fn compiled_for(&self, params: &[Value]) -> Option<&Arc<Compiled>> {
+        self.plans.as_ref().map_or(Some(&self.compiled), |plans| plans.keyed_for(params))
     }
 
     /// The catalog that it was planned for.
@@ -128,16 +148,28 @@ impl Program {
         (budget, max_bytes): (&Budget, usize),
         context: &Context<'_>,
     ) -> Result<Option<PackedRows>> {
+        let planned;
+        let compiled = match (self.compiled_for(context.params), &self.plans) {
+            (None, Some(plans)) => {
+                let shared =
+                    Shared::new(snapshot.clone(), self.catalog.clone(), budget.clone(), false);
+                let Query { plan, order, .. } = &plans.query;
+                planned = Box::pin(Scope::new(shared).plan(plan, order, context)).await?;
+                &planned.compiled
+            }
+            (compiled, _) => compiled.unwrap_or(&self.compiled),
+        };
         let rows = self
-            .run_step(&self.compiled.step, snapshot.clone(), (budget, max_bytes), context)
+            .run_step((compiled, &compiled.step), snapshot.clone(), (budget, max_bytes), context)
             .await;
-        match (rows, &self.compiled.plain) {
+        match (rows, &compiled.plain) {
             // Without its windows, nothing would end the answer when they moved.
             (Err(error), Some(_)) if error.code == SqlState::UNFIT && self.reads_windows => {
                 Ok(None)
             }
             (Err(error), Some(plain)) if error.code == SqlState::UNFIT => {
-                Box::pin(self.run_step(plain, snapshot, (budget, max_bytes), context)).await
+                Box::pin(self.run_step((compiled, plain), snapshot, (budget, max_bytes), context))
+                    .await
             }
             (rows, _) => rows,
         }
@@ -145,14 +177,14 @@ impl Program {
 
     async fn run_step(
         &self,
-        step: &Step,
+        (compiled, step): (&Compiled, &Step),
         snapshot: Arc<dyn Snapshot>,
         (budget, max_bytes): (&Budget, usize),
         context: &Context<'_>,
     ) -> Result<Option<PackedRows>> {
         let scope = Scope::new(Shared::new(snapshot, self.catalog.clone(), budget.clone(), false));
         // A constant that fails may be one that no row reaches, as in `$1 = '' OR id = $1::int`.
-        let Ok((params, mut lease)) = scope.arguments(&self.compiled, context).await else {
+        let Ok((params, mut lease)) = scope.arguments(compiled, context).await else {
             return Ok(None);
         };
         let mut evaluation = Evaluation::new(step, &scope, &params, context.now);

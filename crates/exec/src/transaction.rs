@@ -122,8 +122,8 @@ impl Transaction {
         };
         let width = query.columns.len();
         if let Some(program) = program.filter(suits)
-            && let Ok(planned) =
-                scope.instance(program.compiled.clone(), program.width, context).await
+            && let Some(compiled) = program.compiled_for(context.params)
+            && let Ok(planned) = scope.instance(compiled.clone(), program.width, context).await
         {
             return Ok(planned.with_width(width));
         }

@@ -36,9 +36,9 @@ pub(super) struct ReadBatch {
     /// The worker's time at its first read.
     pub began: i64,
     /// Whether it has been made as fresh as a strict read, as far as that could be done.
-    is_latest: bool,
+    pub is_latest: bool,
     clock: Clock,
-    view_reads: ViewReads,
+    pub view_reads: ViewReads,
     rereads: usize,
     /// Once the range has been narrowed to one position, what was computed there.
     workspace: Option<Workspace>,

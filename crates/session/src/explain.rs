@@ -1,9 +1,10 @@
 //! `EXPLAIN`: how a statement would be run, and what is stored for the views that it reads.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use weir_exec::{Explanation, describe_index, describe_stored};
+use weir_exec::{Explanation, Program, QueryPlan, describe_index, describe_stored};
 use weir_log::Step;
 use weir_plan::{Catalog, Lookup, OutputColumn, Reader, Table, Target, View};
 use weir_sql::Statement;
@@ -28,7 +29,7 @@ pub(crate) fn columns() -> Vec<OutputColumn> {
 /// A statement is explained on the `catalog` that it was bound to, and DDL on the latest. Sizes are
 /// shown only of what is derived from tables that the client `may_read`.
 pub(crate) async fn explain(
-    statement: &Statement,
+    (statement, params): (&Statement, &[Value]),
     catalog: &Arc<Catalog>,
     worker: &Worker,
     guard: &Guard,
@@ -40,11 +41,11 @@ pub(crate) async fn explain(
         Statement::Chain { steps, .. } => {
             let mut text = String::new();
             for step in steps {
-                text += &describe(step, catalog, (worker, &head), &may_read).await?;
+                text += &describe((step, None), catalog, (worker, &head), &may_read).await?;
             }
             text
         }
-        _ => describe(statement, catalog, (worker, &head), may_read).await?,
+        _ => describe((statement, Some(params)), catalog, (worker, &head), may_read).await?,
     };
     let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();
     Ok(Rows::selected(lines).tagged(Tag { verb: "EXPLAIN", count: None }))
@@ -81,17 +82,40 @@ fn dry_run(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
 }
 
 async fn describe(
-    statement: &Statement,
+    (statement, params): (&Statement, Option<&[Value]>),
     catalog: &Arc<Catalog>,
     (worker, head): (&Worker, &Step),
     may_read: impl Fn(TableId) -> bool,
 ) -> Result<String> {
     let plan = plan_of(statement).ok_or_else(|| Error::unsupported("EXPLAIN of this statement"))?;
+    let read = aside::if_long(|| ViewQuery::of(query_of(statement)?, catalog)).await;
+    let (mut text, mut stored) = (String::new(), Vec::new());
+    let of_tables = read.as_ref().map(|read| &read.program).filter(|it| it.is_of_tables());
+    let mut is_complete = false;
+    for QueryPlan { condition, served_by, explanation } in
+        of_tables.iter().flat_map(|program| program.keyed_plans(params))
+    {
+        is_complete = condition.is_none() || params.is_some();
+        let kept = match of_tables.is_some_and(|program| program.calls_now()) {
+            true => "computed each time",
+            false => "cached until its rows change",
+        };
+        let condition = condition.map(|it| format!(" if {it}")).unwrap_or_default();
+        section(&mut text, &format!("Read tables{condition}, {kept}"), explanation.steps);
+        let source = match served_by {
+            Some((view, reader)) => format!("Served by what is kept for {}", title(view, reader)),
+            None => "No view serves it: it looks up keys in the tables' own indexes".to_owned(),
+        };
+        section(&mut text, &source, "");
+        stored.extend(explanation.stored);
+    }
     let (heading, order) = match statement {
         Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
-            let cached = aside::if_long(|| ViewQuery::of(query_of(statement)?, catalog))
-                .await
-                .and_then(|read| {
+            let cached = read.as_ref().and_then(|read| {
+                    if read.program.is_of_tables() {
+                        let scan = "Scan tables, from a snapshot at first, and cached once its answer has proved small";
+                        return (!read.program.calls_now()).then(|| scan.to_owned());
+                    }
                     let (view, reader) = catalog.reader(read.reader)?;
                     let kept = match &read.program {
                         program if program.calls_now() => "computed each time",
@@ -107,10 +131,17 @@ async fn describe(
         Statement::Update(_) => ("Update the rows of".to_owned(), &[][..]),
         _ => ("Delete the rows of".to_owned(), &[][..]),
     };
-    let (Explanation { steps, stored, caveats }, mut text) =
-        (aside::if_long(|| Explanation::of(plan, order, catalog)).await?, String::new());
-    section(&mut text, &heading, steps);
-    for table in stored.into_iter().filter_map(|id| catalog.table(id)) {
+    let mut caveats = Vec::new();
+    if !is_complete {
+        let explanation = aside::if_long(|| Explanation::of(plan, order, catalog)).await?;
+        section(&mut text, &heading, explanation.steps);
+        if let Some(program) = of_tables {
+            section(&mut text, &format!("No view serves it: {}", why_unserved(program)), "");
+        }
+        stored.extend(explanation.stored);
+        caveats = explanation.caveats;
+    }
+    for table in BTreeSet::from_iter(stored).into_iter().filter_map(|id| catalog.table(id)) {
         // A count of stored rows includes those that the view hides.
         let is_open =
             |id| catalog.table(id).is_some_and(|t| t.derivation.is_some() || may_read(id));
@@ -131,6 +162,27 @@ async fn describe(
     }
     caveats.iter().for_each(|caveat| section(&mut text, "Note", caveat));
     Ok(text)
+}
+
+/// Why a query of tables scans.
+fn why_unserved(program: &Program) -> String {
+    let (catalog, tables) = (program.catalog(), program.tables());
+    let is_of_same_tables = |view: &&Arc<View>| {
+        let indexes = view.readers.iter().flat_map(|reader| &reader.indexes);
+        let read = indexes.filter_map(|&id| catalog.table(catalog.index(id)?.table));
+        tables == read.filter(|table| table.derivation.is_none()).map(|table| table.id).collect()
+    };
+    let mut near = catalog.views().filter(is_of_same_tables).map(|view| &*view.name);
+    match near.next() {
+        None => "none reads just these tables".to_owned(),
+        Some(_) if program.calls_now() => {
+            "it reads the time, which a view's clock lags behind".to_owned()
+        }
+        Some(name) => format!(
+            "{name}{} reads the same tables, but differs in its key, tests, aggregates or order",
+            if near.next().is_some() { ", among others," } else { "" }
+        ),
+    }
 }
 
 /// About how many rows a stored table has, and how many bytes those take. It reads one page of a shard

@@ -301,7 +301,9 @@ impl Session {
             Statement::Perform { effect, arguments, .. } => {
                 Box::pin(self.perform(*effect, arguments, statement, input.params())).await?
             }
-            Statement::Explain(_) => Outcome::Rows(Box::pin(self.explain(statement)).await?),
+            Statement::Explain(_) => {
+                Outcome::Rows(Box::pin(self.explain(statement, input.params())).await?)
+            }
             other => self.control(other).await?,
         })
     }
@@ -370,12 +372,24 @@ impl Session {
         error
     }
 
-    async fn explain(&mut self, statement: &Prepared) -> Result<Rows> {
+    async fn explain(
+        &mut self,
+        statement: &Prepared,
+        params: &[weir_types::Value],
+    ) -> Result<Rows> {
         let binding = self.current_binding(statement).await?;
         let Statement::Explain(subject) = &binding.statement else { unreachable!() };
         let (readable, guard) = (self.readable(), &self.guard);
         let may_read = |table| readable(Some(weir_plan::ObjectId::Table(table)));
-        guard.run(explain::explain(subject, &binding.catalog, &self.worker, guard, may_read)).await
+        guard
+            .run(explain::explain(
+                (subject, params),
+                &binding.catalog,
+                &self.worker,
+                guard,
+                may_read,
+            ))
+            .await
     }
 
     async fn change_schema(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {

@@ -132,6 +132,8 @@ impl Session {
             .horizon
             .as_ref()
             .filter(|horizon| binding.suits(horizon.catalog(), self.zone(), self.path()))?;
+        let is_latest = self.batch.as_ref().map_or(horizon.is_latest, |batch| batch.is_latest);
+        (is_latest || !self.needs_latest(binding)).then_some(())?;
         let floor = self.floor_for(horizon.fresh).max(binding.since);
         Some((read, self.raise_for_time(read, floor)?))
     }

@@ -54,6 +54,11 @@ impl ViewReads {
         self.tables.is_empty().then_some(reads)
     }
 
+    /// Whether any that is listed names no materialized view.
+    pub fn any_is_of_tables(&self) -> bool {
+        self.bindings.iter().any(|binding| !binding.reads_materialized_view())
+    }
+
     /// The relations that they used.
     pub fn relations(&self) -> Relations {
         let listed = self.bindings.iter().flat_map(|binding| binding.relations.iter());

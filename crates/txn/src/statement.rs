@@ -168,7 +168,7 @@ pub struct Binding {
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.
     pub reads_data: bool,
-    /// Present if it is a query of views whose answers can be cached.
+    /// Present if it is a query whose answers can be cached.
     pub view_read: Option<Arc<ViewQuery>>,
     /// Present instead if it would be, but that it calls `now()`.
     pub timed_read: Option<Arc<ViewQuery>>,
@@ -192,7 +192,10 @@ impl Binding {
     /// Whether it is a query of a materialized view, among other things or not.
     pub fn reads_materialized_view(&self) -> bool {
         let is_kept = |plan: &Plan| matches!(plan, Plan::View { id, .. } if self.catalog.view(*id).is_none_or(|it| it.materialized));
-        self.view_read.is_some() || operators_of(&self.statement).any(is_kept)
+        match &self.view_read {
+            Some(read) => !read.program.is_of_tables(),
+            None => operators_of(&self.statement).any(is_kept),
+        }
     }
 
     /// The form of it to run. Only a statement that is a transaction of its own may leave ties.

@@ -197,6 +197,10 @@ impl Workspace {
             false => Box::pin(self.transaction.plan_after(shared, query, context)).await?,
         };
         let rows = self.snapshot.grant.stream(move || planned.clone().run());
+        let rows = match &binding.view_read {
+            Some(read) => read.observe(context.params, rows),
+            None => rows,
+        };
         let is_lagging = reads_lagging_view(&query.plan, &self.snapshot.step.state.catalog);
         Ok(if is_lagging { rows.map_err(excuse_lagging).boxed() } else { rows })
     }

@@ -10,6 +10,7 @@
 //! goes for the time too, since an answer goes by [that of its position](ViewQuery::time_at).
 //! All that is here can be dropped at any moment, and no worker depends on another's.
 
+mod admission;
 mod answers;
 mod aside;
 mod fill;

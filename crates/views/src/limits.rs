@@ -34,6 +34,11 @@ pub const REFRESH_MICROS: i64 = 400_000;
 /// That is given up if nobody has read the answer for this long.
 pub const MAX_UNREAD_REFRESH: Duration = Duration::from_secs(3);
 
+/// A query that scans a table is cached only if it has been seen to give no more than this.
+pub const MAX_SCANNED_ANSWER_BYTES: usize = 256 << 10;
+/// The queries that no view serves have the turns of so many views.
+pub const UNSERVED_READERS: u32 = 8;
+
 /// A wasteful read is learned once one miss of it costs more than this, or its misses have more than this
 /// share of the fuel of all fills.
 pub const MAX_UNLEARNED_FUEL: u64 = 4 * fuel::SLICE;

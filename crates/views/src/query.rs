@@ -1,4 +1,4 @@
-//! A statement that reads views, as this crate needs it.
+//! A query, as this crate needs it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,8 +9,9 @@ use weir_log::Step;
 use weir_plan::{Catalog, Plan, Query, Reader};
 use weir_types::{Key, ReaderId, Value};
 
+use crate::admission::Admission;
 use crate::lessons::Lesson;
-use crate::limits::FILL_FUEL;
+use crate::limits::{FILL_FUEL, UNSERVED_READERS};
 
 /// A query that fills compute. Its answers are cached, unless it [calls `now()`](Program::calls_now). Each read
 /// of such a one gives its time as a last parameter.
@@ -27,12 +28,17 @@ pub struct ViewQuery {
     pub(crate) lesson: Option<Lesson>,
     /// About what its fills have spent in their first turns.
     pub(crate) usual_fuel: AtomicU64,
+    /// Which of its runs go through the caches, if it names no view.
+    pub(crate) admission: Option<Admission>,
 }
 
 impl ViewQuery {
-    /// That of `query`, if it reads a view and its rows depend only on its parameters, the data and the time.
+    /// That of `query`, if it reads a relation and its rows depend only on its parameters, the data and the time.
     pub fn of(query: &Query, catalog: &Arc<Catalog>) -> Option<ViewQuery> {
         let program = Program::of(query, catalog)?;
+        if program.is_of_tables() {
+            return Some(ViewQuery::of_tables(program));
+        }
         let scan = query.plan.operators().find(|plan| view_under_filters(plan).is_some())?;
         let (view, tests) = view_under_filters(scan)?;
         let value_of = |column: usize| {
@@ -72,18 +78,43 @@ impl ViewQuery {
             key,
             lesson,
             usual_fuel: AtomicU64::new(FILL_FUEL),
+            admission: None,
         })
+    }
+
+    fn of_tables(program: Program) -> ViewQuery {
+        // Queries that no view serves share a few readers that no catalog has, by their first table.
+        let first = program.tables().first().map_or(0, |table| table.0);
+        let unserved = ReaderId(u32::MAX - first % UNSERVED_READERS);
+        ViewQuery {
+            reader: program.serving_reader().map_or(unserved, |(_, reader)| reader.id),
+            readers: [].into(),
+            key: Vec::new(),
+            lesson: None,
+            usual_fuel: AtomicU64::new(FILL_FUEL),
+            admission: Some(Admission::of(&program)),
+            program,
+        }
     }
 
     /// The same for another `catalog`, unless its query might be planned differently there.
     pub fn carried_to(&self, catalog: &Arc<Catalog>) -> Option<ViewQuery> {
+        let program = self.program.carried_to(catalog)?;
+        // The view that served it may have left its indexes to another.
+        if program.is_of_tables() {
+            return Some(ViewQuery {
+                admission: self.admission.clone(),
+                ..ViewQuery::of_tables(program)
+            });
+        }
         Some(ViewQuery {
-            program: self.program.carried_to(catalog)?,
+            program,
             reader: self.reader,
             readers: self.readers.clone(),
             key: self.key.clone(),
             lesson: self.lesson.clone(),
             usual_fuel: self.usual_fuel.load(Relaxed).into(),
+            admission: None,
         })
     }
 

@@ -59,7 +59,18 @@ impl Views {
         query: &Arc<ViewQuery>,
         params: &[Value],
         floor: Position,
-        Wait(mut obstacle): Wait,
+        Wait(obstacle): Wait,
+    ) -> Outcome {
+        let outcome = self.overcome(query, params, floor, obstacle).await;
+        outcome.map_err(|error| query.after_failure(error, params))
+    }
+
+    async fn overcome(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+        mut obstacle: Obstacle,
     ) -> Outcome {
         let mut has_turn = false;
         loop {
@@ -118,6 +129,7 @@ impl Views {
             Ok(Ok(answer))
         });
         missed.or_else(|name| match self.0.cells.now().0 < floor {
+            _ if !query.is_admitted(params) => Ok(Err(ReadError::TooLarge)),
             true => Err(Obstacle::Lag),
             false => self.start_fill(query, params, name, has_turn),
         })
@@ -157,7 +169,7 @@ impl Views {
         let mut fill = self.0.config.aside.movable(Some(query.reader), fill);
         // If it must wait, its task polls it again.
         if let Poll::Ready(outcome) = fill.poll_unpin(&mut Context::from_waker(Waker::noop())) {
-            return Ok(outcome);
+            return Ok(outcome.map_err(|error| query.after_failure(error, params)));
         }
         let mut name = Vec::new();
         query.name(params, &mut name);

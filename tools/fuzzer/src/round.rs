@@ -150,7 +150,7 @@ impl Round<'_> {
         self.tally.stored += usize::from(plan.contains("Kept by every write"));
         if view.keys.is_empty() {
             self.tally.whole += usize::from(view.is_materialized);
-            return Ok(vec![all, view.read(dice, &[], &rows)]);
+            return self.with_queries(index, vec![all, view.read(dice, &[], &rows)]);
         }
         let mut reads = Vec::new();
         for key in &view.keys {
@@ -161,6 +161,17 @@ impl Round<'_> {
             self.tally.partial += usize::from(!plan.lines().any(scans));
         }
         self.tally.keys += view.keys.len();
+        self.with_queries(index, reads)
+    }
+
+    /// The `reads` of a view, and every other one again as a query of what the view reads.
+    fn with_queries(&mut self, index: usize, mut reads: Vec<Step>) -> Result<Vec<Step>> {
+        let queries = reads.iter().step_by(2).filter_map(|read| self.views[index].as_query(read));
+        for query in Vec::from_iter(queries) {
+            self.tally.queries += 1;
+            self.tally.served += usize::from(self.pair.explain(&query.sql)?.contains("Served by"));
+            reads.push(query);
+        }
         Ok(reads)
     }
 

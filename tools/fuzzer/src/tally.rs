@@ -22,6 +22,10 @@ pub struct Tally {
     pub partial: usize,
     /// The keys whose reads are cached.
     pub cached: usize,
+    /// Reads that were also written as queries, with the view's in its place.
+    pub queries: usize,
+    /// Those that name only tables, and are served by what was made for a view.
+    pub served: usize,
     /// Reads compared.
     pub reads: usize,
     /// Those that found a row.
@@ -51,6 +55,8 @@ impl Tally {
         self.keys += other.keys;
         self.partial += other.partial;
         self.cached += other.cached;
+        self.queries += other.queries;
+        self.served += other.served;
         self.reads += other.reads;
         self.reads_with_rows += other.reads_with_rows;
         self.failed_reads += other.failed_reads;
@@ -85,6 +91,12 @@ impl fmt::Display for Tally {
         }
         let (partial, cached) = (share(self.partial, keys), share(self.cached, keys));
         writeln!(f, "keys         {keys}: {partial} read without a scan, {cached} cached")?;
+        writeln!(
+            f,
+            "queries      {}: {} served by a view",
+            self.queries,
+            share(self.served, self.queries)
+        )?;
         let with_rows = share(self.reads_with_rows, reads);
         writeln!(f, "reads        {reads}: {with_rows} found rows, {failed_reads} failed alike")?;
         writeln!(f, "tolerated    {} reads failed for another key's row", self.failed_with_view)?;

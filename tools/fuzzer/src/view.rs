@@ -135,6 +135,13 @@ impl View {
         Step { view: Some(name.clone()), ..Step::new(format!("SELECT * FROM {name}")) }
     }
 
+    /// The same as one of its `reads`, with its query written out. What was made for the view should serve that.
+    pub fn as_query(&self, read: &Step) -> Option<Step> {
+        let rest = read.sql.strip_prefix(&self.read_all().sql).filter(|_| !self.can_fail)?;
+        let sql = format!("SELECT * FROM ({}) {}{rest}", self.query, self.relation.name);
+        Some(Step { sql, ..read.clone() })
+    }
+
     /// A read by `key`, mostly for values that one of `rows` has, and perhaps of only a page.
     pub fn read(&self, dice: &Dice, key: &[usize], rows: &[Row]) -> Step {
         let columns = &self.relation.columns;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Derivation, Index, RowOrder, Table};
-use weir_types::{Result, TableId, Value, fuel};
+use weir_types::{Result, TableId, Type, Value, fuel};
 
 use super::estimate::{
     CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, MERGED_ROW_COST, PART_OF_KEY_ROWS, Planned,
@@ -55,7 +55,11 @@ impl Planner<'_> {
         self.count_try(tests.len())?;
         fuel::foresee(PLANNED_OPERATOR_FUEL)?;
         let table = self.table(id)?.clone();
-        let pins = tests.iter().filter_map(as_pin).map(|pin| (self.rows_with(&pin.value), pin));
+        let rows_with = |pin: &Pin| match table.columns[pin.column].ty {
+            Type::Bool if self.is_query => FLAG_ROWS,
+            _ => self.rows_with(&pin.value),
+        };
+        let pins = tests.iter().filter_map(as_pin).map(|pin| (rows_with(&pin), pin));
         let mut pins = pins.collect_vec();
         // A part of a key leads to a short list if the table is laid out by it, or has another part too.
         let first = self.catalog.primary_key(&table).columns[0];
@@ -84,8 +88,10 @@ impl Planner<'_> {
         let access = Access { table: id, index: fit.index.id, is_virtual, key };
 
         // A view's lists are read whole rather than reduced, because then they can be cached.
-        let is_reduced =
-            want.is_reduced && !self.reads_views && self.is_pristine(id) && !fit.is_single;
+        let is_reduced = want.is_reduced
+            && (self.is_query || !self.reads_views)
+            && self.is_pristine(id)
+            && !fit.is_single;
         // A materialization has pages only for reads of all its rows, which do not see a transaction's writes.
         let has_pages = !is_virtual
             || fit.key == 0

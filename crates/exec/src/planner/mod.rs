@@ -21,6 +21,7 @@ mod narrow;
 mod needs;
 mod pages;
 mod pattern;
+pub(crate) mod query;
 mod recursion;
 mod seek;
 mod stored;
@@ -57,6 +58,12 @@ pub(crate) struct Planner<'a> {
     /// Whether the statement reads a view, and whether it may read stored tables for that.
     reads_views: bool,
     uses_stored: bool,
+    /// Whether it is a [query] of tables that is planned as a view would be.
+    is_query: bool,
+    /// The expressions of such a one whose constants must stay, since a materialization has them.
+    kept: Vec<Expr>,
+    /// Whether the cost of what was last compiled is thought not to grow with the size of a table.
+    is_keyed: bool,
     /// Whether those may be windows of time. Only a cached answer can go by their clock.
     uses_windows: bool,
     has_volatile: bool,
@@ -103,6 +110,9 @@ impl<'a> Planner<'a> {
             advisor: None,
             reads_views: false,
             uses_stored: true,
+            is_query: false,
+            kept: Vec::new(),
+            is_keyed: false,
             uses_windows: scope.is_none(),
             has_volatile: false,
             params: 0,
@@ -121,6 +131,7 @@ impl<'a> Planner<'a> {
     pub fn compile(&mut self, plan: Plan, order: &[SortKey]) -> Result<Compiled> {
         panics::contain(|| {
             let (compiled, is_keyed) = self.statement(plan.clone(), order)?;
+            self.is_keyed = is_keyed;
             let read = compiled.step.accesses().into_iter().map(|access| access.table);
             let is_stored = |&id: &TableId| self.table(id).is_ok_and(|it| it.derivation.is_some());
             let stored = BTreeSet::from_iter(read.filter(is_stored));
@@ -135,6 +146,7 @@ impl<'a> Planner<'a> {
             // A materialization may be there only to feed another. It then has no index for the read's key, and
             // its sources do.
             if is_plain_keyed && !is_keyed || can_be_unfit && values(&plain) != values(&compiled) {
+                self.is_keyed = is_plain_keyed;
                 return Ok(plain);
             }
             Ok(Compiled { plain: can_be_unfit.then_some(plain.step), ..compiled })
@@ -148,10 +160,10 @@ impl<'a> Planner<'a> {
         self.param_rows.clear();
         self.hoisted.clear();
         for operator in plan.operators() {
-            self.reads_views |= matches!(operator, Plan::View { .. });
+            self.reads_views |= self.is_query || matches!(operator, Plan::View { .. });
             for expr in operator.exprs() {
                 self.has_volatile |= expr.is_volatile();
-                self.uses_windows &= !self.has_volatile && !expr.uses_now();
+                self.uses_windows &= !self.is_query && !self.has_volatile && !expr.uses_now();
                 expr.visit(&mut |node| {
                     if let Expr::Param(number) = node {
                         self.params = self.params.max(number + 1);

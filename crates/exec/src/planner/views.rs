@@ -17,7 +17,12 @@ use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
 impl Planner<'_> {
     pub(super) fn prepare(&mut self, plan: &mut Plan) -> Result<()> {
         self.join_totals(plan);
-        self.settle_ties(plan, true);
+        // A query's order is cut short as a view's is, so that it finds the same rankings.
+        let is_sorted =
+            |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if !top.order.is_empty());
+        let outermost = plan.operators().find(|plan| !matches!(plan, Plan::Project { .. }));
+        let is_like_view = self.is_query && outermost.is_some_and(is_sorted);
+        self.settle_ties(plan, !is_like_view);
         if self.reads_views {
             // A parameter cannot fail, whatever it stands for.
             self.hoist(plan, false);
@@ -122,6 +127,9 @@ impl Planner<'_> {
     }
 
     fn hoist_from(&mut self, expr: &mut Expr, is_test: bool, is_of_view: bool) {
+        if self.kept.contains(expr) {
+            return;
+        }
         let compares =
             is_test && matches!(expr, Expr::Compare(..) | Expr::NotDistinct(..) | Expr::Any(..));
         let is_test = is_test && matches!(expr, Expr::And(_) | Expr::Or(_));
@@ -207,6 +215,9 @@ impl Planner<'_> {
             let stored = match place.in_view {
                 true if are_arguments => None,
                 true => self.mostly_stored(input, group, aggregates),
+                false if self.is_query && !are_arguments => {
+                    self.stored_for_query(input, group, aggregates)
+                }
                 false if reads_view => self.stored_for_any_key(input, group, aggregates),
                 false => None,
             };

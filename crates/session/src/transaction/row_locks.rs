@@ -21,6 +21,7 @@ use weir_txn::statement::{Binding, Prepared};
 use weir_types::{Position, Result, SqlState};
 
 use super::{depends_on_rows, expired};
+use crate::view_reads::ViewReads;
 use crate::{Input, Session};
 
 /// After so many runs, a serializable statement that reads much locks that too. After so many more it stops asking
@@ -223,6 +224,12 @@ impl Session {
             return Ok(());
         }
         self.locks.is_interactive = true;
+        // A cached answer does not say which rows were looked up for it.
+        if self.view_reads().is_some_and(ViewReads::any_is_of_tables) && !self.is_read_only() {
+            self.promote_batch();
+            let (guard, now) = (self.guard.clone(), self.now());
+            guard.run(self.data().account_for_view_reads(now)).await.map_err(expired)?;
+        }
         let Some(transaction) = self.executor().or(self.batch_executor()) else { return Ok(()) };
         let (reads, until) = (transaction.reads(), *until.get_or_insert(Instant::now() + MAX_IDLE));
         let [mut locks, _] = self.locks.contention.read_locks(&reads, true, transaction.catalog());

@@ -145,6 +145,12 @@ impl Session {
         Some(&self.transaction.as_ref()?.data.as_ref()?.workspace.transaction)
     }
 
+    /// The queries of the transaction, or of the batch, that have taken cached answers.
+    pub(crate) fn view_reads(&self) -> Option<&ViewReads> {
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        data.map(|data| &data.view_reads).or(self.batch.as_ref().map(|batch| &batch.view_reads))
+    }
+
     pub(crate) fn pin(&mut self, step: Arc<Step>) {
         self.floor = self.floor.max(step.position);
         let workspace = self.workspace(step, Purpose::Writing);

@@ -37,6 +37,7 @@ impl Session {
             && !data.view_reads.is_full()
             && let Some(read) = &binding.view_read
             && !read.goes_by_log()
+            && !read.is_cheap()
             && let Some((answer, room)) = self.read_view(read, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {

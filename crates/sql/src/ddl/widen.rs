@@ -50,10 +50,19 @@ impl Editor {
         }
         let digits = |precision: Option<u8>| precision.unwrap_or(MAX_TIME_DIGITS);
         // What was computed from the column, or checked, went by its old collation.
-        let is_as_exact = digits(old.precision) <= digits(precision) && is_ascii == old.is_ascii;
+        let reads_it = |expr: &Expr| expr.columns().contains(&number);
+        let is_recollated = is_ascii != old.is_ascii
+            && (table.checks.iter().any(|check| reads_it(&check.expr))
+                || table.generated_columns().any(|(_, value)| reads_it(value))
+                || self.catalog.indexes_of(table.id).iter().any(|index| index.partial.is_some())
+                || self.catalog.views().any(|view| view.uses.contains(&ObjectId::Table(table.id))));
+        let is_as_exact = digits(old.precision) <= digits(precision) && !is_recollated;
         if using.is_none() && widens(&old.ty, &ty) && is_as_exact {
             self.widen(table, number, ty)?;
-            self.edit_table(table.id, |table| table.columns[number].precision = precision);
+            self.edit_table(table.id, |table| {
+                (table.columns[number].precision, table.columns[number].is_ascii) =
+                    (precision, is_ascii);
+            });
         } else {
             self.convert(
                 (original, number),

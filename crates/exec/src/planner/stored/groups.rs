@@ -95,12 +95,16 @@ impl Planner<'_> {
         {
             return Some(stored);
         }
-        let stored = self.aggregate_early(input, group, aggregates).or_else(|| {
+        let early = self.aggregate_early(input, group, aggregates);
+        // A view with further aggregates may have had to store the join, which then has these too.
+        let is_final = !self.is_query || early.as_ref().is_some_and(is_all_stored);
+        let stored = early.clone().filter(|_| is_final).or_else(|| {
             let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
             let join = self.with_distinct_partner(input);
-            let mapped = self.stored_join(join.as_ref().unwrap_or(input), &read.collect_vec())?;
-            self.stored_groups(mapped, group, aggregates)
+            let joins = self.stored_joins(join.as_ref().unwrap_or(input), &read.collect_vec());
+            joins.into_iter().find_map(|mapped| self.stored_groups(mapped, group, aggregates))
         });
+        let stored = stored.or(early);
         if stored.as_ref().is_some_and(is_all_stored) {
             return stored;
         }
@@ -252,10 +256,9 @@ impl Planner<'_> {
             let of_values = wanted
                 .iter()
                 .map(|a| Some(key.len() + groups.aggregates.iter().position(|b| a == b)?));
-            of_keys
-                .chain(of_values)
-                .collect::<Option<Vec<_>>>()
-                .filter(|_| has_key && groups.filter == filter && groups.window == window)
+            of_keys.chain(of_values).collect::<Option<Vec<_>>>().filter(|_| {
+                has_key && super::is_same_filter(&groups.filter, &filter) && groups.window == window
+            })
         };
         let (id, places) = self.find_stored(source, fits).or_else(|| {
             let siblings = self.advisor.as_ref()?.siblings.iter().filter(|other| {
@@ -395,6 +398,19 @@ impl Planner<'_> {
     /// The columns of `join` that are `read`, from a stored join, if it joins the rows of one table to
     /// what they refer to.
     pub(super) fn stored_join(&mut self, join: &Plan, read: &[usize]) -> Option<Mapped> {
+        self.stored_joins(join, read).into_iter().next()
+    }
+
+    /// Likewise, from each stored join that will do.
+    fn stored_joins(&mut self, join: &Plan, read: &[usize]) -> Vec<Mapped> {
+        let Some((join, tests, columns)) = self.join_for(join, read) else { return Vec::new() };
+        if self.is_query {
+            return self.covering(&join, &tests, &columns);
+        }
+        Vec::from_iter(self.find_or_add_join(join).map(|table| Mapped { table, tests, columns }))
+    }
+
+    fn join_for(&self, join: &Plan, read: &[usize]) -> Option<(StoredJoin, Vec<Expr>, Vec<Expr>)> {
         let mut block = Block::of(join, &[], &[], &self.catalog).ok()??;
         for (column, output) in block.outputs.iter_mut().enumerate() {
             *output = if read.contains(&column) { output.clone() } else { Expr::NULL };
@@ -406,9 +422,7 @@ impl Planner<'_> {
             .collect::<Option<Vec<_>>>()?;
         let mut roots =
             members(block.all()).filter(|&nth| block.sources[nth].kind == JoinKind::Inner);
-        let (join, tests, columns) =
-            roots.find_map(|root| self.join_from(&block, &sources, root))?;
-        Some(Mapped { table: self.find_or_add_join(join)?, tests, columns })
+        roots.find_map(|root| self.join_from(&block, &sources, root))
     }
 
     /// A stored join with this `root`, and the block's tests and outputs in terms of its rows.

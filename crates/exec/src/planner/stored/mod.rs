@@ -6,6 +6,7 @@
 //! A stored table is used only if it is exact, and the transaction has written nothing beneath it. The
 //! plan that would be used otherwise gives the same rows.
 
+mod covering;
 mod groups;
 mod ranges;
 mod ranking;
@@ -20,6 +21,7 @@ use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
 
 pub(super) use self::groups::without_padding;
+pub(super) use self::split::{is_all_stored, or_of_no_rows};
 use super::Planner;
 use super::facts::{has_params, nodes};
 use crate::limits::{MAX_COPIED_OPERATORS, MAX_STORED_NODES};
@@ -78,6 +80,12 @@ pub(super) fn columns(numbers: impl IntoIterator<Item = usize>) -> Vec<Expr> {
 /// Whether `expr` gives the same for a row whenever it is evaluated.
 fn is_storable(expr: &Expr) -> bool {
     !has_params(expr) && !expr.is_volatile() && nodes(expr) <= MAX_STORED_NODES
+}
+
+/// Whether two filters have the same tests, in whatever order.
+fn is_same_filter(a: &Option<Expr>, b: &Option<Expr>) -> bool {
+    let [a, b] = [a, b].map(|filter| Vec::from_iter(filter.iter().flat_map(Expr::conjuncts)));
+    a.iter().all(|test| b.contains(test)) && b.iter().all(|test| a.contains(test))
 }
 
 /// The place of `item` in `list`, where it is added if need be.

@@ -416,7 +416,8 @@ impl Ranking {
     /// Whether `join` can stand in for its own. If it `must_cover` that, it must keep as much of the root.
     fn is_served_by(&self, join: &StoredJoin, must_cover: bool) -> bool {
         let same = |(a, b): (&Part, &Part)| {
-            (a.table, a.null_safe, &a.filter) == (b.table, b.null_safe, &b.filter)
+            (a.table, a.null_safe) == (b.table, b.null_safe)
+                && super::is_same_filter(&a.filter, &b.filter)
         };
         let (ours, theirs) = (&self.join.parts[0], &join.parts[0]);
         let covers = || {

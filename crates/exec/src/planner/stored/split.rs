@@ -214,12 +214,12 @@ impl Planner<'_> {
     }
 }
 
-pub(super) fn is_all_stored(plan: &Plan) -> bool {
+pub(in crate::planner) fn is_all_stored(plan: &Plan) -> bool {
     !plan.operators().any(|operator| matches!(operator, Plan::Aggregate { .. }))
 }
 
 /// The value of `aggregate`, which is in `column` unless its group has no rows.
-pub(super) fn or_of_no_rows(column: usize, aggregate: &Aggregate) -> Expr {
+pub(in crate::planner) fn or_of_no_rows(column: usize, aggregate: &Aggregate) -> Expr {
     match aggregate.function {
         AggregateFunction::Count => {
             Expr::Coalesce(vec![Expr::Column(column), Expr::literal(0_i64)])

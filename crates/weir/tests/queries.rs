@@ -1,0 +1,222 @@
+//! An application's own queries are cached, and use what is kept for views with the same meaning.
+
+use postgres::Client;
+use postgres::types::ToSql;
+use weir_harness::{Cluster, Options, Postgres, text_rows};
+
+const TABLES: &str = "
+    CREATE TABLE stories (id bigint PRIMARY KEY, author bigint NOT NULL, title text NOT NULL, status text NOT NULL);
+    CREATE TABLE votes (id bigint PRIMARY KEY, story_id bigint NOT NULL, kind text NOT NULL, deleted bool NOT NULL,
+                        weight int NOT NULL);
+    INSERT INTO stories SELECT n, n % 4, 'story ' || n, CASE WHEN n % 3 = 0 THEN 'draft' ELSE 'live' END
+    FROM generate_series(1, 400) n;
+    INSERT INTO votes SELECT n, CASE WHEN n % 2 = 0 THEN 1 ELSE 1 + n % 397 END,
+    CASE WHEN n % 5 = 0 THEN 'down' ELSE 'up' END, n % 7 = 0, n % 11 FROM generate_series(1, 8000) n";
+const VIEWS: &str = "
+    CREATE MATERIALIZED VIEW story_votes WITH (key = 'id') AS
+    SELECT s.id, s.title, s.status, count(v.id) AS votes, sum(v.weight) AS weight
+    FROM stories s LEFT JOIN votes v ON v.story_id = s.id GROUP BY s.id;
+    CREATE MATERIALIZED VIEW front_page AS
+    SELECT id, title, votes FROM story_votes WHERE status = 'live' ORDER BY votes DESC, id LIMIT 25;
+    CREATE MATERIALIZED VIEW upvotes WITH (key = 'story_id') AS
+    SELECT story_id, count(*) FROM votes WHERE kind = 'up' AND NOT deleted GROUP BY story_id;
+    CREATE MATERIALIZED VIEW karma WITH (key = 'author') AS
+    SELECT s.author, count(*) AS votes, sum(v.weight * s.id) AS odd, count(*) FILTER (WHERE v.kind = 'down') AS down
+    FROM votes v JOIN stories s ON s.id = v.story_id GROUP BY s.author";
+
+/// Each query, with the view that should serve it. A value in braces is written in, and is then sent as a parameter.
+#[rustfmt::skip]
+const QUERIES: &[(&str, &str)] = &[
+    // Django.
+    ("story_votes", r#"SELECT "stories"."id", "stories"."title", COUNT("votes"."id") AS "n" FROM "stories" LEFT OUTER JOIN "votes"
+        ON ("stories"."id" = "votes"."story_id") WHERE "stories"."id" = {1} GROUP BY "stories"."id" LIMIT 21"#),
+    ("story_votes", r#"SELECT COUNT(*) AS "__count" FROM "votes" WHERE "votes"."story_id" = {1}"#),
+    ("upvotes", r#"SELECT COUNT(*) FROM "votes" WHERE (NOT "votes"."deleted" AND "votes"."kind" = {'up'} AND "votes"."story_id" = {1})"#),
+    // Rails.
+    ("upvotes", r#"SELECT COUNT(*) FROM "votes" WHERE "votes"."story_id" = {1} AND "votes"."deleted" = {false} AND "votes"."kind" = {'up'}"#),
+    ("story_votes", r#"SELECT SUM("votes"."weight"), "votes"."story_id" FROM "votes" WHERE "votes"."story_id" IN ({1}, {2})
+        GROUP BY "votes"."story_id" ORDER BY 2"#),
+    ("karma", r#"SELECT COUNT(*) FROM "votes" INNER JOIN "stories" ON "stories"."id" = "votes"."story_id" WHERE "stories"."author" = {1}"#),
+    // SQLAlchemy.
+    ("story_votes", "SELECT stories.title, (SELECT count(votes.id) AS count_1 FROM votes WHERE votes.story_id = stories.id) AS anon_1
+        FROM stories WHERE stories.id = {1}"),
+    ("story_votes", "SELECT count(*) AS count_1 FROM (SELECT votes.id, votes.kind FROM votes WHERE {1} = votes.story_id) AS anon_1"),
+    ("karma", "SELECT stories.author, sum(votes.weight * stories.id), count(*) FILTER (WHERE votes.kind = {'down'})
+        FROM stories JOIN votes ON stories.id = votes.story_id WHERE stories.author = {1} GROUP BY stories.author"),
+    // Prisma.
+    ("story_votes", r#"SELECT "public"."stories"."id", COALESCE("aggr"."_count", 0) FROM "public"."stories" LEFT JOIN
+        (SELECT "public"."votes"."story_id", COUNT(*) AS "_count" FROM "public"."votes" WHERE 1=1 GROUP BY "public"."votes"."story_id") AS "aggr"
+        ON ("public"."stories"."id" = "aggr"."story_id") WHERE ("public"."stories"."id" = {1} AND 1=1) LIMIT {1} OFFSET {0}"#),
+    // GORM.
+    ("front_page", "SELECT stories.id, count(votes.id) AS n FROM stories LEFT JOIN votes ON votes.story_id = stories.id
+        WHERE status = {'live'} GROUP BY stories.id ORDER BY n DESC, stories.id LIMIT {10}"),
+    // With a further test, and with none of the view's columns but its count.
+    ("story_votes", "SELECT count(v.id) FROM stories s LEFT JOIN votes v ON v.story_id = s.id
+        WHERE s.id = {1} AND s.title <> {'x'} GROUP BY s.id HAVING count(v.id) > {3}"),
+];
+
+const ROWS_READ: &str = "weir_store_rows_scanned_total";
+const HITS: &str = "weir_view_hits_total";
+const MISSES: &str = "weir_view_misses_total";
+
+fn start() -> (Cluster, Client) {
+    let options = Options { voters: 1, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let cluster = Cluster::start(options).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(TABLES).unwrap();
+    (cluster, client)
+}
+
+/// How much each counter grows during `work`.
+fn cost<const N: usize>(cluster: &Cluster, counters: [&str; N], work: impl FnOnce()) -> [u64; N] {
+    let totals = || counters.map(|name| cluster.metrics().unwrap().get(name).unwrap() as u64);
+    let before = totals();
+    work();
+    let after = totals();
+    std::array::from_fn(|at| after[at] - before[at])
+}
+
+fn with_literals(query: &str) -> String {
+    query.replace(['{', '}'], "")
+}
+
+/// `query` with parameters, and their values.
+fn with_params(query: &str) -> (String, Vec<Box<dyn ToSql + Sync>>) {
+    let (mut text, mut values) = (String::new(), Vec::<Box<dyn ToSql + Sync>>::new());
+    for part in query.split('}') {
+        let (before, value) = part.split_once('{').unwrap_or((part, ""));
+        text += before;
+        values.push(match (value.parse::<i64>(), value.parse::<bool>()) {
+            _ if value.is_empty() => break,
+            (Ok(number), _) => Box::new(number),
+            (_, Ok(flag)) => Box::new(flag),
+            _ => Box::new(value.trim_matches('\'').to_owned()),
+        });
+        text += &format!("${}", values.len());
+    }
+    (text, values)
+}
+
+/// The rows of `query` with parameters, as the bytes that were sent.
+fn prepared_rows(client: &mut Client, query: &str) -> Vec<Vec<Option<Vec<u8>>>> {
+    struct Bytes(Vec<u8>);
+    impl postgres::types::FromSql<'_> for Bytes {
+        fn from_sql(
+            _: &postgres::types::Type,
+            raw: &[u8],
+        ) -> Result<Self, Box<dyn std::error::Error + Sync + Send>> {
+            Ok(Bytes(raw.to_vec()))
+        }
+
+        fn accepts(_: &postgres::types::Type) -> bool {
+            true
+        }
+    }
+    let (text, values) = with_params(query);
+    let rows = client.query(&text, &Vec::from_iter(values.iter().map(|it| &**it))).unwrap();
+    let cells = |row: &postgres::Row| {
+        (0..row.len()).map(|at| row.get::<_, Option<Bytes>>(at).map(|it| it.0)).collect()
+    };
+    rows.iter().map(cells).collect()
+}
+
+fn explain(client: &mut Client, query: &str) -> String {
+    let (text, values) = with_params(query);
+    let values = Vec::from_iter(values.iter().map(|it| &**it));
+    let lines = client.query(&format!("EXPLAIN {text}"), &values).unwrap();
+    lines.iter().map(|line| line.get::<_, String>(0) + "\n").collect()
+}
+
+#[test]
+fn a_views_query_is_served_by_the_view_however_it_is_spelled() {
+    let ((cluster, mut client), postgres) = (start(), Postgres::start().unwrap());
+    let mut oracle = postgres.connect().unwrap();
+    oracle.batch_execute(TABLES).unwrap();
+    client.batch_execute(VIEWS).unwrap();
+    let mut unserved = String::new();
+    for (view, query) in QUERIES {
+        for spelling in [query, &*with_literals(query)] {
+            let plan = explain(&mut client, spelling);
+            let served = plan.lines().find(|line| line.starts_with("Served by"));
+            // Views that share a materialization serve as well as each other.
+            let is_named = |line: &str| line.contains(view) || *view == "story_votes";
+            if !(served.is_some_and(is_named) && plan.contains("stored_")) {
+                unserved += &format!("{spelling}\n{plan}\n");
+            }
+        }
+    }
+    assert!(unserved.is_empty(), "{unserved}");
+
+    let mut writer = cluster.workers[1].connect().unwrap();
+    for round in 0..3 {
+        let [rows_read] = cost(&cluster, [ROWS_READ], || {
+            for (_, query) in QUERIES {
+                let text = with_literals(query);
+                assert_eq!(
+                    text_rows(&mut client, &text).unwrap(),
+                    text_rows(&mut oracle, &text).unwrap(),
+                    "{text}"
+                );
+                assert_eq!(
+                    prepared_rows(&mut client, query),
+                    prepared_rows(&mut oracle, query),
+                    "{query}"
+                );
+            }
+        });
+        // Story 1 alone has 4,000 votes, which nearly every query counts.
+        assert!(round == 0 || rows_read < 4000, "{rows_read} rows were read");
+        // The next reads must show this, though it goes through another worker.
+        let vote = format!("INSERT INTO votes VALUES (-{round}, 1, 'up', false, 3)");
+        writer.batch_execute(&vote).unwrap();
+        oracle.batch_execute(&vote).unwrap();
+    }
+}
+
+#[test]
+fn a_query_with_other_constants_than_the_view_has_its_own_answer() {
+    let ((_cluster, mut client), postgres) = (start(), Postgres::start().unwrap());
+    let mut oracle = postgres.connect().unwrap();
+    oracle.batch_execute(TABLES).unwrap();
+    client.batch_execute(VIEWS).unwrap();
+    for (_, query) in QUERIES {
+        let other = query.replace("'up'", "'down'").replace("'down'})", "'up'})");
+        let other = other.replace("{false}", "{true}").replace("'live'", "'draft'");
+        for query in [query, &*other, &*other, query] {
+            assert_eq!(
+                prepared_rows(&mut client, query),
+                prepared_rows(&mut oracle, query),
+                "{query}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_lookup_is_cached_at_once_a_small_scan_when_it_comes_again_and_a_large_one_never() {
+    let (cluster, mut client) = start();
+    let mut runs = |query: &str| {
+        [(); 3]
+            .map(|()| cost(&cluster, [MISSES, HITS], || _ = text_rows(&mut client, query).unwrap()))
+    };
+    assert_eq!(runs("SELECT title FROM stories WHERE id = 7"), [[1, 0], [0, 1], [0, 1]]);
+    assert_eq!(runs("SELECT kind, count(*) FROM votes GROUP BY kind"), [[0, 0], [1, 0], [0, 1]]);
+    assert_eq!(runs("SELECT * FROM votes"), [[0, 0]; 3]);
+    assert_eq!(runs("SELECT random() FROM stories WHERE id = 7"), [[0, 0]; 3]);
+}
+
+#[test]
+fn a_cached_answer_is_not_for_a_role_that_may_not_read_its_tables() {
+    let (_cluster, mut client) = start();
+    client.batch_execute(VIEWS).unwrap();
+    client.batch_execute("CREATE ROLE guest; GRANT SELECT ON story_votes TO guest").unwrap();
+    let query = "SELECT count(*) FROM votes WHERE story_id = 1";
+    let answer = [(); 3].map(|()| text_rows(&mut client, query).unwrap());
+    client.batch_execute("SET ROLE guest").unwrap();
+    assert_eq!(client.batch_execute(query).unwrap_err().code().unwrap().code(), "42501");
+    let grants =
+        "RESET ROLE; REVOKE SELECT ON story_votes FROM guest; GRANT SELECT ON votes TO guest";
+    client.batch_execute(grants).unwrap();
+    client.batch_execute("SET ROLE guest").unwrap();
+    assert_eq!(text_rows(&mut client, query).unwrap(), answer[0]);
+}
