@@ -188,6 +188,8 @@ impl Session {
         if !may_lock || wanted.is_empty() {
             return Ok(outcome);
         }
+        // The commits that it waits for may be held back by its read locks.
+        self.locks.contention.release();
         // Only a table that is being written is worth a long wait.
         let locked = self.relation_locks.lock(&wanted, false, Patience::OneRound);
         match self.guard.run(locked).await {

@@ -148,6 +148,8 @@ impl RelationLocks {
         awaited: Awaited,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        let head = self.gateway.stream().head().position;
+        let _visit = (!self.is_listed).then(|| self.table().visit((self.id, self.pid), head));
         let _waiting = self.table().wait(self.id, awaited);
         self.gateway.metrics().relation_lock_waits.inc();
         tokio::select! {

@@ -67,6 +67,15 @@ pub struct LockTable {
 /// Shows a transaction as waiting until it is dropped.
 pub(super) struct Waiting<'a>(&'a LockTable, SubmissionId, Option<Awaited>);
 
+/// Lists a transaction that has no lock on a relation yet, until it is dropped. Others may be waiting for its advisory locks.
+pub(super) struct Visit<'a>(&'a LockTable, SubmissionId);
+
+impl Drop for Visit<'_> {
+    fn drop(&mut self) {
+        self.0.holders.lock().remove(&self.1);
+    }
+}
+
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let Waiting(table, id, before) = self;
@@ -117,6 +126,11 @@ impl LockTable {
 
     pub(super) fn list(&self, (id, pid): (SubmissionId, i32), head: Position) {
         self.holders.lock().entry(id).or_insert_with(|| Holder::new((id, pid), head));
+    }
+
+    pub(super) fn visit(&self, (id, pid): (SubmissionId, i32), head: Position) -> Visit<'_> {
+        self.list((id, pid), head);
+        Visit(self, id)
     }
 
     pub(super) fn wait(&self, id: SubmissionId, awaited: Awaited) -> Waiting<'_> {

@@ -28,7 +28,7 @@ fn an_update_is_not_redone_on_a_row_that_the_upkeep_of_a_ranking_has_read() -> R
     other.batch_execute("SELECT pg_advisory_lock(1)")?;
     let batch = "INSERT INTO work VALUES (2, 1, 20, 100);
                  UPDATE tickets SET edits = edits + 1 WHERE id = 1; SELECT pg_advisory_xact_lock(1)";
-    let batch = thread::spawn(move || codes(&mut one, batch));
+    let batch = thread::spawn(move || crate::code(one.batch_execute(batch)));
     wait_for("the batch to wait", || {
         ensure!(rows(&mut other, "SELECT count(*) FROM pg_locks WHERE NOT granted")? == "1");
         Ok(())
@@ -87,7 +87,7 @@ fn nor_on_a_parent_that_has_lost_the_key_which_that_check_found_in_it() -> Resul
         other.batch_execute("ALTER TABLE notes ALTER id SET DEFAULT 2")?;
         assert_eq!(rows(&mut one, "INSERT INTO notes DEFAULT VALUES RETURNING id")?, "2");
         let hurried = format!("SET LOCAL lock_timeout = 10; UPDATE parent SET {rival}");
-        assert_eq!(codes(&mut other, &hurried), "55P03");
+        assert_eq!(crate::code(other.batch_execute(&hurried)), "55P03");
         assert_eq!(codes(&mut one, "COMMIT"), "ok", "before {rival}");
         other.batch_execute(&format!("UPDATE parent SET {rival}"))?;
         let state = "SELECT u, n, (SELECT count(*) FROM child) FROM parent";

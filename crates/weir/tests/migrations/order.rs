@@ -257,7 +257,8 @@ fn a_transaction_whose_worker_has_lost_its_lease_is_refused() -> Result<()> {
     migrated?;
     cluster.wait_healthy()?;
     for (writer, (work, _, outcome)) in writers.iter_mut().zip(cases) {
-        assert_eq!(codes(writer, "INSERT INTO log DEFAULT VALUES; COMMIT"), outcome, "{work}");
+        let ended = writer.batch_execute("INSERT INTO log DEFAULT VALUES; COMMIT");
+        assert_eq!(code(ended), outcome, "{work}");
     }
     let mut copy = loader.copy_in("COPY counter FROM STDIN")?;
     writeln!(copy, "10\t0")?;

@@ -11,7 +11,8 @@ const WRITERS: u64 = 3;
 fn prepare(client: &mut Client) -> Result<()> {
     load(client, ROWS)?;
     Ok(client.batch_execute(
-        "CREATE TABLE twin (LIKE t INCLUDING ALL); INSERT INTO twin TABLE t; CREATE UNIQUE INDEX ON t (b);
+        "CREATE TABLE twin (LIKE t INCLUDING ALL); INSERT INTO twin TABLE t;
+         CREATE UNIQUE INDEX ON t (b); CREATE UNIQUE INDEX ON twin (b);
          CREATE MATERIALIZED VIEW v WITH (key = 'a') AS SELECT a, count(*) AS n FROM t GROUP BY a",
     )?)
 }

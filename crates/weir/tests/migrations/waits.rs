@@ -556,29 +556,39 @@ fn two_additions_to_a_row_commit_whatever_migration_overlaps_them() -> Result<()
         ("CREATE TABLE new (id int PRIMARY KEY REFERENCES orders)", "ok"),
     ] {
         writer.batch_execute(&format!("BEGIN; {add}"))?;
-        admin.batch_execute(add)?;
+        let rival = behind_a_row(&cluster, add)?;
         let migration = Migrating::start(&cluster, &[change])?;
-        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", outcome], "{change}");
+        let ends = [codes(&mut writer, "COMMIT"), rival.join().unwrap(), migration.end()];
+        assert_eq!(ends, ["ok", "ok", outcome], "{change}");
     }
-    // What is redone keeps the newer values of other columns, and a new constraint is checked against it.
+    assert_eq!(rows(&mut admin, "SELECT total FROM orders WHERE id = 1")?, "20");
+    // A write that has waited keeps the holder's values of other columns, and a new constraint is checked against it.
     for (others, outcome, expected) in [
+        ("UPDATE orders SET x = 2 WHERE id = 1; COMMENT ON TABLE new IS ''", "ok ok", "21,2"),
         (
-            "UPDATE orders SET total = 30, x = 2 WHERE id = 1; COMMENT ON TABLE new IS ''",
-            "ok",
-            "31,2",
-        ),
-        (
-            "UPDATE orders SET total = 9 WHERE id = 1; ALTER TABLE orders ADD UNIQUE (total)",
-            "23505",
+            "UPDATE orders SET total = total - 12 WHERE id = 1; ALTER TABLE orders ADD UNIQUE (total)",
+            "ok 23505",
             "10,2",
         ),
     ] {
         writer.batch_execute(&format!("BEGIN; {add}"))?;
-        let migration = Migrating::start(&cluster, &Vec::from_iter(others.split(';')))?;
-        assert_eq!([codes(&mut writer, "COMMIT"), migration.end()], ["ok", outcome], "{others}");
+        let rival = behind_a_row(&cluster, others)?;
+        let ends = [codes(&mut writer, "COMMIT"), rival.join().unwrap()];
+        assert_eq!(ends, ["ok", outcome], "{others}");
         assert_eq!(rows(&mut admin, "SELECT total, x FROM orders WHERE id = 1")?, expected);
     }
     Ok(())
+}
+
+/// Sends `statements` from a thread, and returns once one of them waits for a row.
+fn behind_a_row(cluster: &Cluster, statements: &'static str) -> Result<JoinHandle<String>> {
+    let (mut client, mut watcher) = (connect(cluster, 1)?, connect(cluster, 1)?);
+    let outcome = thread::spawn(move || codes(&mut client, statements));
+    wait_for("it to wait", || {
+        ensure!(number(&mut watcher, "SELECT count(*) FROM pg_locks WHERE NOT granted")? > 0);
+        Ok(())
+    })?;
+    Ok(outcome)
 }
 
 #[test]
