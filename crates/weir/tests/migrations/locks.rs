@@ -249,7 +249,8 @@ fn an_operator_can_find_and_end_what_holds_up_a_migration() -> Result<()> {
         let migration = Migrating::start(&cluster, &[change])?;
         let locks = format!(
             "SELECT mode, granted, pid = {pid}, pid > 0, pg_blocking_pids(pid) FROM pg_locks
-             WHERE relation = 'b'::regclass AND mode LIKE 'Access%' ORDER BY mode"
+             WHERE relation = 'b'::regclass AND mode LIKE 'Access%' AND (pid = {pid} OR NOT granted)
+             ORDER BY mode"
         );
         wait_for("its request", || {
             let shown = rows(&mut admin, &locks)?;

@@ -100,7 +100,10 @@ impl Oracle {
             _ => Some(ours.sql.as_str()),
         };
         if let Some(sql) = trial {
-            session.must("SAVEPOINT trial")?;
+            let theirs = session.simple("SAVEPOINT trial")?;
+            if theirs.code().is_some() {
+                return Ok((!agree(ours, &theirs)).then_some(Mismatch { at, theirs }));
+            }
             let theirs = translated(session, sql)?;
             if has_failed || !agree(ours, &theirs) {
                 session.must("ROLLBACK TO trial")?;

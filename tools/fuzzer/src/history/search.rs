@@ -9,7 +9,7 @@
 //! An item is mostly a whole transaction. At `READ COMMITTED` each statement is one, and runs on a connection
 //! that stands for its session. So PostgreSQL keeps the locks too: a statement does not fit where it would wait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Instant;
 
@@ -64,6 +64,8 @@ struct Search<'a> {
     restarts: usize,
     /// For each item that has had a mismatch, the one that came latest in its transaction.
     mismatches: BTreeMap<usize, Mismatch>,
+    /// The items that have been tried at a place where they would wait for a lock.
+    waiters: BTreeSet<usize>,
     /// The latest item that was ever the first without a place.
     furthest: usize,
 }
@@ -91,6 +93,7 @@ pub fn explain(
         applied,
         restarts: 0,
         mismatches,
+        waiters: BTreeSet::new(),
         furthest: 0,
     };
     if search.extend(&[], placed)? {
@@ -257,6 +260,7 @@ impl Search<'_> {
             mismatch
         };
         let Some(mismatch) = mismatch else { return Ok(true) };
+        self.waiters.extend((mismatch.theirs.code() == Some(WOULD_WAIT)).then_some(item));
         if self.mismatches.get(&item).is_none_or(|earlier| earlier.at < mismatch.at) {
             self.mismatches.insert(item, mismatch);
         }
@@ -332,7 +336,7 @@ impl Search<'_> {
                 && other.last().sent < ours.answered
                 && ours.sent < other.last().answered
         };
-        if theirs.code() == Some(WOULD_WAIT) && self.transactions.iter().any(ends_meanwhile) {
+        if self.waiters.contains(&self.furthest) && self.transactions.iter().any(ends_meanwhile) {
             *tally.undecided.entry("a statement waited for a lock".into()).or_default() += 1;
             return;
         }
