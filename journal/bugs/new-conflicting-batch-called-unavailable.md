@@ -1,6 +1,6 @@
 # A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
 
-**Status:** fixed. A batch now [locks its rows](../row-locks.md) before it answers a Flush, and one that still cannot be repeated gets `40001`.
+**Status:** fixed. A batch now [locks its rows](../row-locks.md) before it answers a Flush, and if it still cannot be repeated after that, it gets `40001`.
 
 **How it showed.** A pipeline read a row, was sent it, and then wrote another after a rival had changed the first. It had no effect and could be retried, but `57P03` is promised only for faults and overload.
 

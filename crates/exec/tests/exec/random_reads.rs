@@ -31,9 +31,11 @@ struct Sample<'a> {
 }
 
 fn quote(value: &Value, ty: &Type) -> String {
+    // A label's type has no name of its own, and its column gives it one.
+    let cast = if matches!(ty, Type::Label(_)) { String::new() } else { format!("::{ty}") };
     match value {
-        Value::Null => format!("NULL::{ty}"),
-        _ => format!("'{}'::{ty}", value.to_text(ty).replace('\'', "''")),
+        Value::Null => format!("NULL{cast}"),
+        _ => format!("'{}'{cast}", value.to_text(ty).replace('\'', "''")),
     }
 }
 

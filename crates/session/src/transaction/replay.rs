@@ -11,8 +11,8 @@ use weir_log::Step;
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_sql::Statement;
 use weir_txn::outcome::{Outcome, Tag};
-use weir_txn::statement::{Binding, Prepared, Source};
-use weir_types::{Result, SqlState, Value};
+use weir_txn::statement::{Binding, Prepared};
+use weir_types::{Lease, Result, SqlState, Type, Value};
 
 use crate::{Input, Session};
 
@@ -23,19 +23,29 @@ const MAX_BYTES: usize = 4 << 10;
 /// What a transaction has done before its first DDL.
 #[derive(Default)]
 pub(super) struct Replay {
-    writes: Vec<(Arc<Source>, Arc<Binding>, Input, Tag)>,
+    writes: Vec<Write>,
+    /// The relations that those have used.
+    used: Relations,
+    /// Their memory.
+    lease: Option<Lease>,
     /// The relations whose rows its client has seen.
     shown: Relations,
     /// Whether it has done something that cannot be repeated unnoticed.
     is_impossible: bool,
 }
 
+/// A statement is kept as text, since its tree and its plan can be a thousand times as large.
+struct Write {
+    text: Box<str>,
+    types: Vec<Type>,
+    input: Input,
+    told: Tag,
+}
+
 impl Replay {
     pub fn note_query(&mut self, binding: &Binding) {
-        let mut used = self.writes.iter().flat_map(|(_, write, ..)| write.relations.iter());
-        if used.any(|(id, mode)| mode == LockMode::RowExclusive && binding.relations.names(id)) {
-            self.is_impossible = true;
-        }
+        let is_shown = |(id, mode)| mode == LockMode::RowExclusive && binding.relations.names(id);
+        self.is_impossible |= self.used.iter().any(is_shown);
         self.shown.extend(binding.relations.iter());
     }
 
@@ -59,16 +69,20 @@ impl Session {
         let is_repeatable =
             matches!(binding.statement, Statement::Update(_) | Statement::Delete(_))
                 && bytes <= MAX_BYTES
+                && statement.zone().is_none()
                 && self.is_plain_block()
                 && self.last_values.save() == values;
-        let replay = &mut self.data().replay;
+        let (lease, replay) = (self.lease(), &mut self.data().replay);
         match &result {
             Ok(Outcome::Done(tag))
                 if is_repeatable
                     && !replay.is_impossible
-                    && replay.writes.len() < MAX_STATEMENTS =>
+                    && replay.writes.len() < MAX_STATEMENTS
+                    && replay.lease.get_or_insert(lease).grow(bytes).is_ok() =>
             {
-                replay.writes.push((statement.source.clone(), binding, input.clone(), *tag));
+                let (text, types) = (statement.text().into(), statement.params().to_vec());
+                replay.writes.push(Write { text, types, input: input.clone(), told: *tag });
+                replay.used.extend(binding.relations.iter());
             }
             _ => replay.give_up(),
         }
@@ -86,7 +100,7 @@ impl Session {
             outcome => return outcome,
         };
         let (is_plain, data) = (self.is_plain_block(), self.data());
-        let Replay { writes, shown, is_impossible } = std::mem::take(&mut data.replay);
+        let Replay { writes, shown, is_impossible, .. } = std::mem::take(&mut data.replay);
         data.replay.give_up();
         // The reads of a batch that became this transaction were not noted.
         if !is_plain || is_impossible || writes.is_empty() || data.is_torn || data.may_be_stale {
@@ -100,8 +114,9 @@ impl Session {
         transaction.forget_reads(&unseen);
         data.draft = None;
         self.refresh(step).await?;
-        for (source, binding, input, told) in writes {
-            let statement = Prepared::new(source, binding, None);
+        for Write { text, types, input, told } in writes {
+            let script = Box::pin(self.parse(&text, &types)).await?;
+            let statement = Box::pin(self.bind(&script[0])).await?;
             let binding = self.admit(&statement, Some(&input)).await?;
             match Box::pin(self.run_bound_write((&statement, binding), &input, true)).await {
                 Ok(Outcome::Done(tag)) if tag == told => {}

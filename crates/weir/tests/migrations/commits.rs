@@ -89,7 +89,7 @@ fn nor_on_a_parent_that_has_lost_the_key_which_that_check_found_in_it() -> Resul
         let hurried = format!("SET LOCAL lock_timeout = 10; UPDATE parent SET {rival}");
         assert_eq!(crate::code(other.batch_execute(&hurried)), "55P03");
         assert_eq!(codes(&mut one, "COMMIT"), "ok", "before {rival}");
-        other.batch_execute(&format!("UPDATE parent SET {rival}"))?;
+        other.batch_execute(&format!("BEGIN; UPDATE parent SET {rival}; COMMIT"))?;
         let state = "SELECT u, n, (SELECT count(*) FROM child) FROM parent";
         assert_eq!(rows(&mut one, state)?, expected);
         token.cancel_query(NoTls)?;

@@ -316,8 +316,9 @@ fn random_transactions_are_serializable_in_the_order_of_their_commits() {
 
         let story = || format!("seed {seed}, round {round}: {transactions:#?}\nand then {last:#?}");
         for transaction in &transactions {
+            // A batch whose client has waited for replies is a transaction like any other.
             let refusal =
-                if transaction.form == Form::Block { "ERROR 40001" } else { "ERROR 57P03" };
+                if transaction.form == Form::Script { "ERROR 57P03" } else { "ERROR 40001" };
             let is_excused = |error| error == refusal && transaction.writes();
             assert!(transaction.error.as_deref().is_none_or(is_excused), "{}", story());
             let kind = (transaction.form, transaction.writes(), transaction.error.is_none());
