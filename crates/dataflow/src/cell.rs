@@ -1,172 +1,177 @@
-//! One cell: the first rows of one key of an index, kept exact as changes come.
+//! One cell: the [head](crate::head) of one key, with what it costs to keep and to do without.
 //!
-//! A cell's rows are always a true prefix of its key's. A change within them is patched in, and one beyond
-//! them is ignored. So deletes shorten a cell, and the next row is never guessed: a cell that has become too
-//! short for a read is fetched again.
-//!
-//! Each state of a cell is a [version](crate::version). An answer holds a [`Dependency`] on each version that it
-//! was computed from, and the cell knows nothing of its answers. That is why a change costs the same however
-//! many answers it affects.
+//! A cell that is patched often and not read is dropped, once the patches have cost about as much as fetching it
+//! again would.
 
-use weir_plan::{Prefix, RowOrder};
-use weir_types::{Packer, Position};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_plan::{Prefix, Range};
+use weir_types::{Digest, IndexId, Key, Position};
 
 use crate::cache::Weigh;
-use crate::limits::MAX_HEAD_BYTES;
-use crate::version::{Current, Dependency};
+use crate::head::{Effect, Head, Version};
+use crate::limits::{MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED, TASK_COST};
+use crate::live::Followed;
+use crate::shape::{Part, Patch};
 
-/// What a cell has of its key's rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Part {
-    First,
-    Last,
-    /// None. It ends when any of them changes, for the sake of reads that no head could serve.
-    Any,
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct CellId {
+    pub index: IndexId,
+    pub key: Key,
+    pub part: Part,
 }
 
-/// A row that was taken away, and one that was added, either of them packed and with the cell's key.
-pub type Delta<'a> = (Option<&'a [u8]>, Option<&'a [u8]>);
+impl CellId {
+    /// That of the head which has the first rows of `range`, unless it does not start at its key's first.
+    #[inline]
+    pub fn of(range: &Range) -> Option<CellId> {
+        Part::of(range).map(|part| CellId { index: range.index, key: range.key.clone(), part })
+    }
+}
 
-/// Some rows, and the positions at which they are true.
-pub struct Version {
-    /// The rows.
-    pub prefix: Prefix,
-    /// The first such position.
-    pub since: Position,
-    /// Absent if it has ended already.
-    pub dependency: Option<Dependency>,
+impl Weigh for CellId {
+    fn heap_size(&self) -> usize {
+        self.key.heap_size()
+    }
+}
+
+/// While this lasts, the changes of a key pass the [filter](crate::filter).
+pub struct Interest {
+    pub followed: Arc<Followed>,
+    pub digest: Digest,
+}
+
+impl Interest {
+    pub fn new(followed: Arc<Followed>, key: &Key) -> Interest {
+        let digest = key.digest();
+        followed.filter.add(&followed.shape, digest);
+        Interest { followed, digest }
+    }
+}
+
+impl Drop for Interest {
+    fn drop(&mut self) {
+        self.followed.filter.remove(&self.followed.shape, self.digest);
+    }
 }
 
 pub struct Cell {
-    prefix: Prefix,
-    since: Position,
-    version: Current,
-    /// The version before, and where that began. It is for fills that started before the last change.
-    prior: Option<Box<(Prefix, Position)>>,
+    /// Its version ends before its operator can go.
+    pub head: Head,
+    pub interest: Interest,
     /// The changes up to here were in it when it was put in the cache.
     pub through: Position,
-    /// How many rows were asked for, and how many came.
-    wanted: u32,
-    fetched: u32,
-    /// The patches since it was last read.
-    unread: std::cell::Cell<u16>,
+    /// What computing it has cost, if it is of a materialization.
+    cost: u32,
+    /// The patches since it was last read, and the reads since it was last asked.
+    unread: std::cell::Cell<u32>,
+    reads: std::cell::Cell<u8>,
 }
 
 impl Cell {
-    /// A cell of what was fetched `at` a position, when so many rows were `wanted`.
-    pub fn new(version: Current, prefix: Prefix, at: Position, wanted: usize) -> Cell {
-        let (wanted, fetched) = (wanted as u32, prefix.rows.len() as u32);
-        Cell {
-            prefix,
-            since: at,
-            version,
-            prior: None,
-            through: at,
-            wanted,
-            fetched,
-            unread: 0.into(),
+    /// A cell of what was fetched `at` a position, at some `cost`, when so many rows were `wanted`.
+    pub fn new(
+        interest: Interest,
+        (prefix, wanted): (Prefix, usize),
+        at: Position,
+        cost: u64,
+    ) -> Cell {
+        let Followed { shape, operator, versions, .. } = &*interest.followed;
+        let version = versions.begin(operator.as_ref().map(|operator| &operator.frontier));
+        let (mut head, cost) = (Head::new(version, prefix, at, wanted), cost.min(u32::MAX.into()));
+        if let Some(operator) = operator {
+            head = head.with_reserve(&shape.rank);
+            operator.worth.fetch_add(cost, Relaxed);
         }
+        Cell { head, interest, through: at, cost: cost as u32, unread: 0.into(), reads: 0.into() }
+    }
+
+    pub fn cost(&self) -> u64 {
+        self.cost.into()
     }
 
     /// What it was `at` a position that the cache has reached, if that is known and will do for `rows` rows.
+    #[inline]
     pub fn read(&self, at: Position, rows: usize) -> Option<Version> {
-        let (prefix, since, dependency) = match self.prior.as_deref() {
-            _ if self.since <= at => (&self.prefix, self.since, Some(self.version.dependency)),
-            Some((prefix, since)) if *since <= at => (prefix, *since, None),
-            _ => return None,
-        };
-        // A reader asks for some rows to spare, so it is given a head that has lost a few.
-        let is_long =
-            self.wanted as usize >= rows && prefix.rows.len() > rows.min(self.fetched as usize) / 2;
-        if !(prefix.is_complete || is_long) {
-            return None;
-        }
+        let version = self.head.version.has_reached(at).then(|| self.head.read(at, rows))??;
+        self.note_read();
+        Some(version)
+    }
+
+    #[inline]
+    pub fn note_read(&self) {
         self.unread.set(0);
-        Some(Version { prefix: prefix.clone(), since, dependency })
+        self.reads.set(self.reads.get().saturating_add(1));
+    }
+
+    /// What doing without it would have cost, since it was last asked.
+    pub fn take_savings(&self) -> u64 {
+        self.cost() * (u64::from(self.reads.take()) + u64::from(self.head.version.take_service()))
     }
 
     /// Whether it is worth replacing `other`, a cell of the same key.
     pub fn improves_on(&self, other: &Cell) -> bool {
-        !other.prefix.is_complete
-            && (self.prefix.is_complete || self.prefix.rows.len() >= other.prefix.rows.len())
+        !other.interest.followed.is_live()
+            || other.head.depth() < usize::MAX && self.head.depth() >= other.head.depth()
     }
 
-    /// Applies a change that was made `at` a position. Says whether the cell is still worth keeping, which
-    /// it is not after `most_unread` patches.
-    pub fn apply(
-        &mut self,
-        (part, order): (Part, &RowOrder),
-        delta: Delta,
-        at: Position,
-        most_unread: u16,
-    ) -> bool {
-        assert!(at >= self.since, "changes come in order");
-        let most = self.wanted.max(self.fetched) as usize;
-        let patched = match part {
-            Part::Any => Some(Prefix::default()),
-            _ => patched(&self.prefix, (order, part == Part::Last), delta, most),
-        };
-        let Some(prefix) = patched else { return true };
-        let old = std::mem::replace(&mut self.prefix, prefix);
-        // Nobody can have read a version that began at the position which is still being applied.
-        if self.since < at {
-            self.version.advance();
-            self.prior = Some(Box::new((old, std::mem::replace(&mut self.since, at))));
+    /// Applies those of some `patches` that it lacks, which are in order. Says whether it is still worth keeping.
+    pub fn apply(&mut self, patches: &[Patch], pinned: &[Position]) -> bool {
+        let shape = &self.interest.followed.shape;
+        let most =
+            if shape.columns == 0 { MAX_UNREAD_PATCHES_OF_MERGED } else { MAX_UNREAD_PATCHES };
+        for together in patches.chunk_by(|a, b| a.at == b.at).filter(|it| it[0].at > self.through) {
+            let deltas = together.iter().map(|patch| &patch.delta);
+            match self.head.apply(shape, deltas, (together[0].at, pinned)) {
+                Effect::Unseen => {}
+                Effect::Changed => *self.unread.get_mut() += 1,
+                Effect::Lost => return false,
+            }
         }
-        *self.unread.get_mut() += 1;
-        let Prefix { rows, is_complete } = &self.prefix;
-        (*is_complete || !rows.is_empty())
-            && rows.heap_size() <= MAX_HEAD_BYTES
-            && self.unread.get() <= most_unread
+        self.unread.get() <= most.max(self.cost / TASK_COST as u32)
+    }
+}
+
+impl Drop for Cell {
+    fn drop(&mut self) {
+        if let Some(operator) = &self.interest.followed.operator {
+            operator.worth.fetch_sub(self.cost(), Relaxed);
+        }
     }
 }
 
 impl Weigh for Cell {
     fn heap_size(&self) -> usize {
-        let prior =
-            self.prior.as_ref().map_or(0, |prior| size_of_val(&**prior) + prior.0.rows.heap_size());
-        self.prefix.rows.heap_size() + prior
+        self.head.heap_size()
     }
 
     fn take_use(&self) -> bool {
-        self.version.take_use()
+        self.head.version.take_use()
     }
-}
-
-/// `head` after a change, cut to `most` rows, unless the change lies beyond it.
-fn patched(
-    head: &Prefix,
-    (order, reverse): (&RowOrder, bool),
-    (before, after): Delta,
-    most: usize,
-) -> Option<Prefix> {
-    let compare = |a: &[u8], b: &weir_types::Key| {
-        if reverse { b.cmp(&order.key(a)) } else { order.key(a).cmp(b) }
-    };
-    let last = if head.is_complete { None } else { head.rows.iter().last() };
-    let within = |row| {
-        Some((order.key(row), row))
-            .filter(|(key, _)| last.is_none_or(|last| compare(last, key).is_ge()))
-    };
-    let (removed, added) = (before.and_then(within), after.and_then(within));
-    if removed.is_none() && added.is_none() {
-        return None;
-    }
-    let mut rows = Vec::from_iter(head.rows.iter());
-    if let Some(Ok(at)) = removed.map(|(key, _)| rows.binary_search_by(|row| compare(row, &key))) {
-        rows.remove(at);
-    }
-    if let Some((key, row)) = added {
-        match rows.binary_search_by(|row| compare(row, &key)) {
-            Ok(at) => rows[at] = row,
-            Err(at) => rows.insert(at, row),
-        }
-    }
-    let mut packer =
-        Packer::with_capacity(head.rows.heap_size() + 2 * after.map_or(0, <[u8]>::len));
-    rows.iter().take(most).for_each(|row| packer.push(row));
-    Some(Prefix { rows: packer.finish(), is_complete: head.is_complete && rows.len() <= most })
 }
 
 #[cfg(test)]
-mod tests;
+mod tests {
+    use super::*;
+    use crate::head::tests::{change, shape};
+
+    /// Law 10: what is spent on a cell between two reads is bounded, however many changes come.
+    #[test]
+    fn a_cell_that_nobody_reads_is_given_up_once_patches_have_cost_what_it_did() {
+        for (cost, patches) in [(0, MAX_UNREAD_PATCHES_OF_MERGED), (5000 * TASK_COST, 5000)] {
+            let interest = Interest::new(Followed::alone(shape(Part::First)), &Key::EMPTY);
+            let nothing = Prefix { is_complete: true, ..Prefix::default() };
+            let mut cell = Cell::new(interest, (nothing, 2), Position(0), cost);
+            let insert = |cell: &mut Cell, at: i64| {
+                let (key, delta) = (Key::EMPTY, change(at, None, Some(-at)));
+                cell.apply(&[Patch { key, at: Position(at as u64), delta }], &[])
+            };
+            assert!(
+                (1..9000)
+                    .all(|at| insert(&mut cell, at) && cell.read(Position(at as u64), 2).is_some())
+            );
+            assert_eq!((9000..).take_while(|&at| insert(&mut cell, at)).count(), patches as usize);
+        }
+    }
+}

@@ -1,5 +1,7 @@
 //! The sizes and bounds of cells and operators.
 
+use std::time::Duration;
+
 use weir_types::fuel;
 
 /// A cache is divided into sections of at least this size, each with a lock, and into at most so many.
@@ -12,10 +14,10 @@ pub const ENTRY_BYTES: usize = 200;
 pub const MAX_HEAD_BYTES: usize = 256 << 10;
 /// A head is dropped once so many changes have been made to it since it was read. That is about what
 /// fetching it again costs, if it is in one shard, and if it is merged from all.
-pub const MAX_UNREAD_PATCHES: u16 = 48;
-pub const MAX_UNREAD_PATCHES_OF_MERGED: u16 = 2048;
+pub const MAX_UNREAD_PATCHES: u32 = 48;
+pub const MAX_UNREAD_PATCHES_OF_MERGED: u32 = 2048;
 /// A head that was fetched further behind the cache than this is not worth bringing up to date.
-pub const MAX_CATCH_UP_STEPS: u64 = 512;
+pub const MAX_BRIDGED_STEPS: u64 = 512;
 /// How often a cell is spared from eviction after a hit has relied on it. That is as for one that is read.
 pub const REPRIEVES: u8 = 2;
 /// What looking for one cell costs, to read it or to apply a change.
@@ -23,6 +25,64 @@ pub const CELL_FUEL: u64 = 1024;
 /// After it has yielded, patching goes on for one part in this many of the time that it waited, up to so much fuel.
 pub const PATCHING_SHARE: u64 = 4;
 pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;
+
+/// What testing a changed row against the filter costs, for one shape.
+pub const FILTER_FUEL: u64 = 16;
+/// How many of a table's changed rows are patched in together.
+pub const PATCHED_ROWS: usize = 2048;
+/// The most older positions whose versions a cell keeps.
+pub const MAX_PINS: usize = 32;
+
+/// The filter has a counter for so many bytes of the cache, and so about four for each of the smallest cells.
+pub const CACHE_BYTES_PER_COUNTER: usize = 64;
+pub const MAX_FILTER_BYTES: usize = 16 << 20;
+/// The traces of changed keys. Those of the few milliseconds that a fetch takes should seldom collide.
+pub const MAX_TRACES: usize = 16 << 10;
+
+/// Upqueries and following are both reckoned in rows read, each of which takes about this much fuel.
+pub const COST_FUEL: u64 = 512;
+/// What a task of an operator costs, and a lookup.
+pub const TASK_COST: u64 = 2;
+pub const LOOKUP_COST: u64 = 16;
+/// What an operator spends before the next has its turn, and how many such turns may pass before lookups are sent.
+pub const SLICE_COST: u64 = fuel::SLICE / COST_FUEL / 2;
+pub const SLICES_PER_ROUND: u32 = 16;
+/// The most changed rows of a table that one task takes.
+pub const ROWS_PER_TASK: usize = 512;
+/// A row whose expressions take more than this is not followed: its keys become holes.
+pub const MAX_FOLLOWED_ROW_FUEL: u64 = fuel::SLICE;
+/// One batch of entries may cost an operator this much more than all its cells did.
+pub const LEAST_ALLOWANCE: u64 = 64 << 10;
+/// A flow, or an open hole, may hold one part in so many of the cache's size, within these bounds.
+pub const FLOW_SHARE: usize = 8;
+pub const LEAST_FLOW_BYTES: usize = 4 << 20;
+pub const MAX_FLOW_BYTES: usize = 1 << 30;
+
+/// How many rows of a list of referrers are asked for at first, how many are cached, and how many make a later page.
+pub const FIRST_LIST_ROWS: usize = 64;
+pub const KEPT_LIST_ROWS: usize = 1024;
+pub const LIST_PAGE_ROWS: usize = 4096;
+/// The most lookups that a flow makes at once, how often it tries them, and how long it waits in between.
+pub const LOOKUP_BATCH: usize = 512;
+pub const LOOKUP_ATTEMPTS: u32 = 4;
+pub const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
+/// The most groups that become cells because one flow has looked them up.
+pub const MAX_LEARNED_ROWS: usize = 4096;
+
+/// How long the other cells wait for an operator, before they leave it behind.
+pub const MAX_OPERATOR_WAIT: Duration = Duration::from_millis(4);
+/// A read waits this long for an operator that is behind, or as long as computing its key would take.
+pub const LEAST_OPERATOR_PATIENCE: Duration = Duration::from_millis(20);
+/// A cell that has cost less than this is computed again, rather than carried to another position.
+pub const LEAST_CARRIED_COST: u64 = 256;
+/// The most new cells of an operator that may be catching up at once.
+pub const MAX_BRIDGES: usize = 16;
+
+/// What a new operator may spend before it has saved anything.
+pub const FIRST_CREDIT: i64 = 16 << 10;
+/// A pass over all cells is followed by a rest of this long for each, and of at least so long.
+pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(2);
+pub const LEAST_RENT_INTERVAL: Duration = Duration::from_millis(100);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);
 const _: () = assert!(MAX_UNREAD_PATCHES < MAX_UNREAD_PATCHES_OF_MERGED);

@@ -3,12 +3,16 @@
 //! Each version of a cell has a *slot* with a counter, which goes up when the version ends. An answer keeps
 //! the slot's number and the count that it saw. So taking a dependency writes nothing, dropping one costs
 //! nothing, and a cell knows nothing of its answers. Slots are used again, but no count ever is.
+//!
+//! An operator that is behind may have versions which should have ended by now. So a slot also names its operator's
+//! [`Frontier`], and its version is known to last only that far.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 
 use parking_lot::Mutex;
+use weir_types::Position;
 
 use crate::limits::REPRIEVES;
 
@@ -24,13 +28,29 @@ struct Slot {
     count: AtomicU32,
     /// How many more times its cell is to be spared from eviction, because answers have been served from it.
     reprieves: AtomicU8,
+    /// Whether an answer has been served from it since its operator last asked.
+    has_served: AtomicBool,
+    /// The number of its frontier, counted from one, or zero for a table's cell.
+    frontier: AtomicU16,
 }
+
+/// The frontier of an operator that is as far as the other cells, and that of one which has been evicted.
+const IN_STEP: u64 = u64::MAX;
+const ENDED: u64 = 0;
 
 /// All the slots of a worker. There are as many as it has ever had cells at once.
 #[derive(Default)]
 pub struct Versions {
     slots: boxcar::Vec<Slot>,
     free: Mutex<Vec<Dependency>>,
+    frontiers: boxcar::Vec<AtomicU64>,
+    free_frontiers: Mutex<Vec<u16>>,
+}
+
+/// The position up to which the cells of one operator have been patched. It must outlast their versions.
+pub struct Frontier {
+    versions: Arc<Versions>,
+    number: u16,
 }
 
 /// A version, which lasts until this is dropped.
@@ -38,22 +58,56 @@ pub struct Current {
     versions: Arc<Versions>,
     /// What an answer keeps of it.
     pub dependency: Dependency,
+    frontier: u16,
 }
 
 impl Versions {
-    /// Begins a version.
-    pub fn begin(self: &Arc<Self>) -> Current {
+    /// Begins a version, of a table's cell or of one whose operator has this `frontier`.
+    pub fn begin(self: &Arc<Self>, frontier: Option<&Frontier>) -> Current {
+        self.begin_under(frontier.map_or(0, |frontier| frontier.number))
+    }
+
+    fn begin_under(self: &Arc<Self>, frontier: u16) -> Current {
         let dependency = self.free.lock().pop().unwrap_or_else(|| {
             let slot =
                 self.slots.push(Slot::default()).try_into().expect("memory bounds the cells");
             Dependency { slot, count: 0 }
         });
-        Current { versions: self.clone(), dependency }
+        self.slots[dependency.slot as usize].frontier.store(frontier, Release);
+        Current { versions: self.clone(), dependency, frontier }
     }
 
-    /// Whether none of these versions has ended.
-    pub fn are_current(&self, dependencies: &[Dependency]) -> bool {
-        dependencies.iter().all(|it| self.slots[it.slot as usize].count.load(Acquire) == it.count)
+    /// A frontier that is in step, unless there are too many.
+    pub fn frontier(self: &Arc<Self>) -> Option<Frontier> {
+        let mut free = self.free_frontiers.lock();
+        let fresh = || {
+            let number = u16::try_from(self.frontiers.count() + 1).ok()?;
+            self.frontiers.push(AtomicU64::new(ENDED));
+            Some(number)
+        };
+        let frontier = Frontier { versions: self.clone(), number: free.pop().or_else(fresh)? };
+        frontier.position().store(IN_STEP, Release);
+        Some(frontier)
+    }
+
+    /// How far the cells under a frontier have come, if the cache has `reached` a position and they are still kept.
+    #[inline]
+    fn known_upto(&self, frontier: u16, reached: Position) -> Option<Position> {
+        let Some(nth) = frontier.checked_sub(1) else { return Some(reached) };
+        let frontier = self.frontiers[usize::from(nth)].load(Acquire);
+        (frontier != ENDED).then(|| reached.min(Position(frontier)))
+    }
+
+    /// The position up to which all these versions are known to last, unless one has ended. It is the one that the
+    /// cache has `reached`, or an earlier one if an operator is behind.
+    #[inline]
+    pub fn true_upto(&self, dependencies: &[Dependency], reached: Position) -> Option<Position> {
+        dependencies.iter().try_fold(reached, |upto, it| {
+            // An operator ends its versions before it moves its frontier, so that is read first.
+            let slot = &self.slots[it.slot as usize];
+            let upto = self.known_upto(slot.frontier.load(Acquire), upto);
+            upto.filter(|_| slot.count.load(Acquire) == it.count)
+        })
     }
 
     /// Notes that these versions have served. A hit does not read its cells, so they would otherwise seem
@@ -61,18 +115,79 @@ impl Versions {
     pub fn note_use(&self, dependencies: &[Dependency]) {
         for Dependency { slot, .. } in dependencies {
             // Many threads read a hot slot, so it is written only if it must be.
-            let reprieves = &self.slots[*slot as usize].reprieves;
-            if reprieves.load(Relaxed) < REPRIEVES {
+            let Slot { reprieves, has_served, .. } = &self.slots[*slot as usize];
+            if reprieves.load(Relaxed) < REPRIEVES || !has_served.load(Relaxed) {
                 reprieves.store(REPRIEVES, Relaxed);
+                has_served.store(true, Relaxed);
             }
         }
     }
 }
 
+impl Frontier {
+    fn position(&self) -> &AtomicU64 {
+        &self.versions.frontiers[usize::from(self.number) - 1]
+    }
+
+    /// Where it is, unless it has ended. While it is in step, that is after every position.
+    pub fn get(&self) -> Option<Position> {
+        self.versions.known_upto(self.number, Position(IN_STEP))
+    }
+
+    /// Whether it is as far as the other cells.
+    pub fn is_in_step(&self) -> bool {
+        self.position().load(Acquire) == IN_STEP
+    }
+
+    /// Holds it at a position, however far the other cells go.
+    pub fn hold(&self, Position(at): Position) {
+        let _ = self.position().fetch_update(Release, Relaxed, |old| (old != ENDED).then_some(at));
+    }
+
+    /// Lets it go with them again.
+    pub fn release(&self) {
+        self.hold(Position(IN_STEP));
+    }
+
+    /// Ends all the versions under it.
+    pub fn end(&self) {
+        self.hold(Position(ENDED));
+    }
+}
+
+impl Drop for Frontier {
+    fn drop(&mut self) {
+        self.versions.free_frontiers.lock().push(self.number);
+    }
+}
+
 impl Current {
+    /// How far its cell has come, if the cache has `reached` a position and the cell is still kept.
+    #[inline]
+    pub fn known_upto(&self, reached: Position) -> Option<Position> {
+        self.versions.known_upto(self.frontier, reached)
+    }
+
+    /// Whether its cell has come as far as a position that the cache has.
+    #[inline]
+    pub fn has_reached(&self, at: Position) -> bool {
+        self.known_upto(at) == Some(at)
+    }
+
+    /// Whether an answer has been served from its cell since it was last asked.
+    pub fn take_service(&self) -> bool {
+        self.versions.slots[self.dependency.slot as usize].has_served.swap(false, Relaxed)
+    }
+
     /// Ends this version, and begins the next.
     pub fn advance(&mut self) {
-        *self = self.versions.begin();
+        if self.dependency.count >= u32::MAX - 1 {
+            return *self = self.versions.begin_under(self.frontier);
+        }
+        self.dependency.count += 1;
+        let slot = &self.versions.slots[self.dependency.slot as usize];
+        slot.reprieves.store(0, Relaxed);
+        slot.count.store(self.dependency.count, Release);
     }
 
     /// Says whether it has [served](Versions::note_use) lately, which it has less each time that it is asked.
@@ -87,6 +202,7 @@ impl Drop for Current {
         let next = Dependency { count: self.dependency.count + 1, ..self.dependency };
         let slot = &self.versions.slots[next.slot as usize];
         slot.reprieves.store(0, Relaxed);
+        slot.has_served.store(false, Relaxed);
         slot.count.store(next.count, Release);
         // A slot that has run out of counts is retired.
         if next.count < u32::MAX {
@@ -95,14 +211,35 @@ impl Drop for Current {
     }
 }
 
-#[test]
-fn a_slot_that_is_used_again_does_not_revive_an_ended_version() {
-    let versions = Arc::new(Versions::default());
-    let first = versions.begin();
-    let old = first.dependency;
-    assert!(versions.are_current(&[old]));
-    drop(first);
-    let second = versions.begin();
-    assert_eq!(second.dependency.slot, old.slot);
-    assert!(versions.are_current(&[second.dependency]) && !versions.are_current(&[old]));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_that_is_used_again_does_not_revive_an_ended_version() {
+        let versions = Arc::new(Versions::default());
+        let is_current = |it| versions.true_upto(&[it], Position(9)) == Some(Position(9));
+        let first = versions.begin(None);
+        let old = first.dependency;
+        assert!(is_current(old));
+        drop(first);
+        let second = versions.begin(None);
+        assert_eq!(second.dependency.slot, old.slot);
+        assert!(is_current(second.dependency) && !is_current(old));
+    }
+
+    #[test]
+    fn a_version_is_known_to_last_only_as_far_as_its_operator_has_come() {
+        let versions = Arc::new(Versions::default());
+        let frontier = versions.frontier().unwrap();
+        let both = [versions.begin(None), versions.begin(Some(&frontier))];
+        let upto = || versions.true_upto(&both.each_ref().map(|it| it.dependency), Position(9));
+        frontier.hold(Position(7));
+        assert!(upto() == Some(Position(7)) && !both[1].has_reached(Position(8)));
+        frontier.release();
+        assert_eq!(upto(), Some(Position(9)));
+        frontier.end();
+        frontier.release();
+        assert!(upto().is_none() && both[0].has_reached(Position(9)));
+    }
 }

@@ -70,6 +70,11 @@ impl Changes {
         self.0.is_empty()
     }
 
+    /// The tables that they are of.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.0.iter().map(|run| run.table)
+    }
+
     /// Every change. Its rows share the memory of all their table's.
     pub fn iter(&self) -> impl Iterator<Item = Change> {
         self.0.iter().flat_map(|run| run.sides().map(|(_, sides)| run.change(sides)))
@@ -177,6 +182,7 @@ impl<'a> ChangedRows<'a> {
     }
 
     /// The digest of `column` in each row.
+    #[inline]
     pub fn digests(&self, column: usize) -> &'a [Digest] {
         let digest = |number| {
             let value = PackedRow::value_of(self.bytes(number), column);
@@ -187,7 +193,12 @@ impl<'a> ChangedRows<'a> {
 
     /// A row, with -1 if it is taken away and 1 if it is added.
     pub fn row(&self, number: usize) -> (PackedRow, i64) {
-        (self.run.row(self.bytes(number)), if self.place(number).1 == 0 { -1 } else { 1 })
+        (self.run.row(self.bytes(number)), self.sign(number))
+    }
+
+    /// That sign alone.
+    pub fn sign(&self, number: usize) -> i64 {
+        if self.place(number).1 == 0 { -1 } else { 1 }
     }
 
     /// The change that a row is one side of.

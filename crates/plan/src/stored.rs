@@ -180,6 +180,11 @@ impl StoredJoin {
 }
 
 impl Derivation {
+    /// Its groups, unless it is a join.
+    pub fn as_groups(&self) -> Option<&Groups> {
+        if let Derivation::Groups(groups) = self { Some(groups) } else { None }
+    }
+
     /// The tables that it reads, perhaps with repeats.
     pub fn sources(&self) -> Vec<TableId> {
         match self {

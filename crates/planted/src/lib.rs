@@ -33,6 +33,22 @@ pub enum Bug {
     ReclaimAfterRevocation,
     /// The leader misses the writes into a range that a transaction has read.
     SkipCheckOfRanges,
+    /// A group keeps its `min` or `max` when the row with that value goes.
+    KeepLostExtreme,
+    /// A group stays a cell although a row of it could not be counted.
+    KeepKeyThatFailed,
+    /// A window goes on counting the rows that have left it.
+    KeepRowsThatLeaveWindow,
+    /// A change to a partner misses the rows that came to refer to it earlier in the same batch of entries.
+    MissNewReferrers,
+    /// An operator keeps its cells when all the rows of a source are replaced.
+    KeepKeysOverTruncate,
+    /// The cells of an operator that has been left behind are taken to be as far as the others.
+    ReadOperatorThatIsBehind,
+    /// A new cell does not get the changes from before its hole was opened.
+    SkipBridge,
+    /// An open hole gathers no changes.
+    GatherNothing,
 }
 
 impl Bug {

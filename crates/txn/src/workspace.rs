@@ -458,24 +458,14 @@ impl Snapshot for StoreAt {
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        self.sources()
-            .ranges(ranges, |ranges| async move {
-                match self.purpose {
-                    Purpose::Reading => self.worker.views().fetch_cells(&self.step, &ranges).await,
-                    // A load looks up each of its keys once, and would crowd out the cells that are in use.
-                    Purpose::Writing => {
-                        self.worker
-                            .shards()
-                            .ranges(
-                                (self.step.position, &self.step.state),
-                                &ranges,
-                                Priority::Write,
-                            )
-                            .await
-                    }
-                }
-            })
-            .await
+        if let Purpose::Reading = self.purpose {
+            return self.worker.views().fetch_cells(&self.step, &ranges).await;
+        }
+        // A load looks up each of its keys once, and would crowd out the cells that are in use.
+        let (shards, at) = (self.worker.shards(), (self.step.position, &*self.step.state));
+        let on_disk =
+            |ranges: Vec<_>| async move { shards.ranges(at, &ranges, Priority::Write).await };
+        self.sources().ranges(ranges, on_disk).await
     }
 
     fn materializations(&self) -> Option<&dyn Materializations> {

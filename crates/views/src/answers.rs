@@ -51,20 +51,21 @@ impl Cached {
         versions: &Versions,
     ) -> Verdict {
         if !std::mem::replace(&mut self.has_served, true) || self.upto < position {
-            self.upto = self.true_upto(position, versions);
-            self.is_outdated |= self.upto < position;
+            let upto = self.lasts_upto(position, versions);
+            (self.upto, self.is_outdated) = (upto.unwrap_or(self.upto), upto.is_none());
             versions.note_use(if self.is_outdated { &[] } else { &self.dependencies });
         }
         // The clock may have been set back since.
         let has_grace = (self.computed_at..self.grace_ends).contains(&time);
         let Some(answer) = self.answer() else {
             // Its rows may have become fewer, which is worth finding out now and then.
-            let is_due = self.upto < position && !has_grace;
+            let is_due = self.is_outdated && self.upto < position && !has_grace;
             return if is_due { Verdict::Miss } else { Verdict::TooLarge };
         };
         match self.upto {
             upto if upto < floor => Verdict::Miss,
-            upto if upto >= position => Verdict::Hit(answer),
+            // An operator that is behind may yet find that nothing has changed.
+            upto if upto >= position || !self.is_outdated => Verdict::Hit(answer),
             _ if !has_grace => Verdict::Miss,
             _ if time - self.refreshed_at > REFRESH_MICROS => {
                 self.refreshed_at = time;
@@ -76,8 +77,14 @@ impl Cached {
 
     /// The last position at which it is known to be true, when the cells have reached `position`.
     pub fn true_upto(&self, position: Position, versions: &Versions) -> Position {
-        let is_current = !self.is_outdated && versions.are_current(&self.dependencies);
-        if is_current { self.upto.max(position) } else { self.upto }
+        self.lasts_upto(position, versions).unwrap_or(self.upto)
+    }
+
+    /// The same, unless one of its versions has ended.
+    fn lasts_upto(&self, position: Position, versions: &Versions) -> Option<Position> {
+        let upto =
+            (!self.is_outdated).then(|| versions.true_upto(&self.dependencies, position))??;
+        Some(upto.max(self.upto))
     }
 
     pub fn answer(&self) -> Option<Answer> {
@@ -104,7 +111,7 @@ mod tests {
     /// changes at position 8. Each has a floor, and the position and the time of the cache.
     fn transcript(grace_ends: i64, reads: &[(u64, u64, i64)]) -> Vec<String> {
         let versions = std::sync::Arc::new(Versions::default());
-        let mut version = Some(versions.begin());
+        let mut version = Some(versions.begin(None));
         let dependencies = version.iter().map(|version| version.dependency).collect();
         let (rows, since, upto) = (Some(Ok(PackedRows::default())), Position(3), Position(5));
         let mut cached = Cached {

@@ -52,17 +52,6 @@ impl Recorder {
         }
     }
 
-    async fn ranges_on_disk(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        let versions = self.views.0.cells.fetch(&self.step, &ranges).await?;
-        let used = &mut *self.used.lock();
-        used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.len() as u64;
-        Ok(ranges
-            .iter()
-            .zip(versions)
-            .map(|(range, version)| used.add(range.index, version))
-            .collect())
-    }
-
     async fn pages_on_disk(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let (parts, mut priority) = (&self.views.0, Priority::Miss);
         for (lookup, _) in lookups.iter().filter(|(_, resume)| resume.is_none()) {
@@ -80,7 +69,7 @@ impl Recorder {
                 self.scan_turn.get_or_try_init(|| self.wait_to_scan()).await?;
             }
         }
-        parts.cells.upqueries.inc_by(lookups.len() as u64);
+        parts.cells.metrics.upqueries.inc_by(lookups.len() as u64);
         let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
         let used = &mut *self.used.lock();
         used.rows += pages.iter().map(|page| page.found.rows.len()).sum::<usize>();
@@ -178,8 +167,16 @@ impl Snapshot for Recorder {
         Some(self.used.lock().add(range.index, version))
     }
 
-    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        self.sources().ranges(ranges, |ranges| self.ranges_on_disk(ranges)).await
+    async fn ranges(&self, mut ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        let cells = &self.views.0.cells;
+        let rented = cells.rent(&self.step, self, &ranges).await?;
+        let mut is_rented = rented.iter().map(Option::is_some);
+        ranges.retain(|_| is_rented.next() == Some(false));
+        let mut fetched = ranges.iter().zip(cells.fetch(&self.step, &ranges).await?);
+        let used = &mut *self.used.lock();
+        used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.len() as u64;
+        let mut next = || fetched.next().map(|(range, version)| used.add(range.index, version));
+        Ok(rented.into_iter().filter_map(|prefix| prefix.or_else(&mut next)).collect())
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {

@@ -1,6 +1,6 @@
 //! The ways in which a key can be kept, so that tests can force each of them.
 
-use weir_dataflow::MAX_HEAD_BYTES;
+use weir_dataflow::{MAX_HEAD_BYTES, Tuning};
 
 use crate::limits::{GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES, REFRESH_MICROS};
 
@@ -21,25 +21,29 @@ pub enum Keeping {
     Costly,
     /// Every write suspends the stored tables above it, as if they could not follow.
     Suspended,
+    /// Keys and operators are evicted, operators are left behind, and their lookups fail, all at random.
+    Churned,
 }
 
 impl Keeping {
     /// Each way, with its name.
-    pub const ALL: [(&str, Keeping); 6] = [
+    pub const ALL: [(&str, Keeping); 7] = [
         ("usual", Self::Usual),
         ("streamed", Self::Streamed),
         ("fetched", Self::Fetched),
         ("coarse", Self::Coarse),
         ("costly", Self::Costly),
         ("suspended", Self::Suspended),
+        ("churned", Self::Churned),
     ];
 
     pub(crate) fn max_answer_bytes(self) -> usize {
         if self == Self::Streamed { 0 } else { MAX_ANSWER_BYTES }
     }
 
-    pub(crate) fn max_head_bytes(self) -> usize {
-        if self == Self::Fetched { 0 } else { MAX_HEAD_BYTES }
+    pub(crate) fn tuning(self) -> Tuning {
+        let max_head_bytes = if self == Self::Fetched { 0 } else { MAX_HEAD_BYTES };
+        Tuning { max_head_bytes, is_churned: self == Self::Churned }
     }
 
     pub(crate) fn max_dependencies(self) -> usize {

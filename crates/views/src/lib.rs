@@ -120,8 +120,7 @@ fn refusal(why: &str) -> Error {
 pub struct Views(Arc<Parts>);
 
 struct Parts {
-    cells: Cells,
-    upqueries: weir_dataflow::Upqueries,
+    cells: Arc<Cells>,
     answers: Cache<Name, Cached>,
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, watch::Sender<Option<Outcome>>>>,
@@ -139,14 +138,13 @@ impl Views {
     pub fn start(host: &Host, stream: Stream, shards: Shards, config: Config) -> Views {
         let metrics = Arc::new(Metrics::register(host));
         let views = Views(Arc::new(Parts {
-            cells: Cells::new(
+            cells: Arc::new(Cells::new(
                 host,
-                stream,
-                shards.clone(),
-                (config.cell_bytes + config.view_memory, config.keeping.max_head_bytes()),
-            ),
+                (stream, shards.clone()),
+                (config.cell_bytes + config.view_memory, config.fills.clone()),
+                config.keeping.tuning(),
+            )),
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
-            upqueries: weir_dataflow::Upqueries::default(),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
             scans: scans::Scans::new(config.threads),
@@ -156,8 +154,7 @@ impl Views {
             metrics,
             config,
         }));
-        let follower = views.clone();
-        tokio::spawn(async move { follower.0.cells.follow().await });
+        tokio::spawn(views.0.cells.clone().follow());
         tokio::spawn(views.clone().keep_within_room());
         views
     }
@@ -169,27 +166,17 @@ impl Views {
 
     /// What computes the holes of materializations.
     pub fn upqueries(&self) -> &weir_dataflow::Upqueries {
-        &self.0.upqueries
+        &self.0.cells.upqueries
     }
 
-    /// The first rows of each range at `step`, from the store. Those that can be become cells.
-    pub async fn fetch_cells(&self, step: &Step, ranges: &[Range]) -> Result<Vec<Prefix>> {
-        // A cell must not be ahead of the cache, which could not tell it from one that had the changes.
+    /// The first rows of each range at `step`, from the store or by upqueries. Those that can be become cells.
+    pub async fn fetch_cells(&self, step: &Arc<Step>, ranges: &[Range]) -> Result<Vec<Prefix>> {
+        // A cell that was ahead of the cache would replace one that can be read.
         if step.position > self.0.cells.now().0 {
-            return self
-                .0
-                .shards
-                .ranges((step.position, &step.state), ranges, weir_store::Priority::Miss)
-                .await;
+            return self.0.cells.read_through(step, ranges).await;
         }
-        Ok(self
-            .0
-            .cells
-            .fetch(step, ranges)
-            .await?
-            .into_iter()
-            .map(|version| version.prefix)
-            .collect())
+        let versions = self.0.cells.fetch(step, ranges).await?;
+        Ok(versions.into_iter().map(|version| version.prefix).collect())
     }
 
     /// Waits between two slices of a long computation, which is for `reader` or else a one-off query.

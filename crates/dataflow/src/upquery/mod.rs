@@ -61,6 +61,12 @@ impl<T> Outcome<T> {
         }
     }
 
+    /// The value and its cost, if it was computed.
+    pub fn done(self) -> Option<(T, u64)> {
+        let Outcome::Done { value, cost } = self else { return None };
+        Some((value, cost))
+    }
+
     /// The value, or the error on which a statement does without its materializations.
     pub fn into_result(self) -> Result<T> {
         match self {

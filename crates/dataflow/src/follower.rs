@@ -1,0 +1,274 @@
+//! Applies the stream to the cells.
+//!
+//! For each batch of entries, the live operators first work out their patches, from lookups at the position that
+//! the cells still have. Then all cells are patched, and the new position is published for all of them together.
+//!
+//! An operator that is still waiting after [`MAX_OPERATOR_WAIT`] is left behind, and only its own readers wait
+//! for it. It finishes by itself, and joins the next batch with all the entries that it has missed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use weir_log::Step;
+use weir_plan::Range;
+use weir_planted::Bug;
+use weir_types::Position;
+
+use crate::cell::CellId;
+use crate::cells::Cells;
+use crate::limits::{CELL_FUEL, FILTER_FUEL, LEAST_ALLOWANCE, MAX_OPERATOR_WAIT, PATCHED_ROWS};
+use crate::live::{Followed, Following, Operator};
+use crate::operators::{Finished, Flow, patches_of};
+use crate::pins::Pin;
+use crate::quantum::Quantum;
+use crate::run::{Demand, Run};
+use crate::shape::{Part, Patch};
+
+impl Cells {
+    /// Applies the stream, for ever.
+    pub async fn follow(self: Arc<Self>) {
+        tokio::spawn(self.clone().collect_rent());
+        let (mut quantum, mut reached) = (Quantum::new(), self.reach(Position(0)).await);
+        loop {
+            let steps = tokio::select! {
+                biased;
+                steps = self.stream.after(reached.position) => steps,
+                () = self.rested.notified() => Ok(Vec::new()),
+            };
+            reached = match steps {
+                Ok(mut steps) => {
+                    steps.insert(0, reached);
+                    self.apply(steps, &mut quantum).await
+                }
+                Err(gap) => {
+                    self.live.write().restart(gap.restart.clone());
+                    self.cache.sections().for_each(|mut section| section.clear());
+                    self.publish(gap.restart.clone());
+                    gap.restart
+                }
+            };
+        }
+    }
+
+    /// Applies all `steps` but the first, which the cells have reached. Gives the last.
+    async fn apply(self: &Arc<Self>, steps: Vec<Arc<Step>>, quantum: &mut Quantum) -> Arc<Step> {
+        let last = steps.last().expect("there is the first").outline();
+        let (following, has_dropped) = self.live.write().begin(&last);
+        if has_dropped {
+            self.rent_due.notify_one();
+        }
+        let mut runs = self.start_runs(&following, &steps);
+        if runs.iter().any(|run| !run.flow.is_done()) && !self.churns(last.position, 0, 4) {
+            let _ = timeout(MAX_OPERATOR_WAIT, join_all(runs.iter_mut().map(Run::finish))).await;
+        }
+        // The positions of those that are left behind are pinned before any cell leaves them.
+        let (mut finished, mut late) = (Vec::new(), Vec::new());
+        for run in &mut runs {
+            finished.extend(run.flow.take_finished());
+            late.push((!run.flow.is_done()).then(|| self.leave_behind(&following, run)));
+        }
+        for step in &steps[1..] {
+            self.patch_tables(&following, step, quantum).await;
+        }
+        for finished in finished {
+            self.conclude(&following, finished, None, quantum).await;
+        }
+        if steps.len() > 1 {
+            self.publish(last.clone());
+        }
+        for (run, end) in runs.into_iter().zip(late) {
+            match end {
+                Some(end) => _ = tokio::spawn(self.clone().catch_up(following.clone(), run, end)),
+                None => run.keep_learned(),
+            }
+        }
+        last
+    }
+
+    /// A run up to the last of `steps`, for the operators at each position that are not at work already.
+    fn start_runs(self: &Arc<Self>, following: &Following, steps: &[Arc<Step>]) -> Vec<Run> {
+        let (reached, end) = (steps[0].position, steps[steps.len() - 1].position);
+        let mut starts = BTreeMap::<Position, Vec<Arc<Operator>>>::new();
+        for (operator, _) in following.operators.values() {
+            if self.churns(end, operator.table.0.into(), 32) {
+                self.evict(operator);
+            }
+            if !operator.is_busy.load(Acquire)
+                && let Some(frontier) = operator.frontier.get()
+            {
+                starts.entry(frontier.min(reached)).or_default().push(operator.clone());
+            }
+        }
+        let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
+            let missed = if start < reached {
+                self.steps(start, reached)
+            } else {
+                Some(steps[..1].to_vec())
+            };
+            let Some(mut all) = missed else {
+                operators.iter().for_each(|operator| self.evict(operator));
+                return None;
+            };
+            all.extend_from_slice(&steps[1..]);
+            // Beyond this, computing its keys afresh is cheaper than following.
+            let allowance =
+                |it: &Arc<Operator>| (it.table, LEAST_ALLOWANCE + it.worth.load(Relaxed));
+            let graph = following.graph(&all[0].state.catalog, &operators);
+            let flow = Flow::new(graph, all, operators.iter().map(allowance), self.flow_bytes);
+            Some(Run::new(self.clone(), flow, None))
+        };
+        starts.into_iter().filter_map(start).collect()
+    }
+
+    /// Holds the operators that `run` has not finished where it began. Gives a pin of where it ends.
+    fn leave_behind(&self, following: &Following, run: &Run) -> Arc<Pin> {
+        let [start, end] = [run.flow.steps().first(), run.flow.steps().last()]
+            .map(|step| step.expect("it has a step").position);
+        let pin = Arc::new(self.pin(start));
+        for table in run.flow.unfinished() {
+            let (operator, _) = &following.operators[&table];
+            operator.is_busy.store(true, Release);
+            *operator.pin.lock() = Some(pin.clone());
+            if !Bug::ReadOperatorThatIsBehind.is_planted() {
+                operator.frontier.hold(start);
+            }
+            self.metrics.left_behind.inc();
+        }
+        Arc::new(self.pin(end))
+    }
+
+    /// Finishes a run that has been left behind.
+    async fn catch_up(self: Arc<Self>, following: Arc<Following>, mut run: Run, end: Arc<Pin>) {
+        let mut quantum = Quantum::new();
+        if self.tuning.is_churned {
+            sleep(Duration::from_millis(end.position().0 % 8 * 3)).await;
+        }
+        while !run.flow.is_done() {
+            run.progress().await;
+            for finished in run.flow.take_finished() {
+                self.conclude(&following, finished, Some(&end), &mut quantum).await;
+            }
+        }
+        run.keep_learned();
+    }
+
+    /// Patches the cells of an operator. It is then in step with the others, unless it is `late` and has reached
+    /// only that position.
+    async fn conclude(
+        self: &Arc<Self>,
+        following: &Following,
+        Finished { table, patches, cost }: Finished,
+        late: Option<&Arc<Pin>>,
+        quantum: &mut Quantum,
+    ) {
+        let (operator, shapes) = &following.operators[&table];
+        self.charge(operator, cost);
+        let Some(patches) = patches else { return self.evict(operator) };
+        for (followed, mut patches) in shapes.iter().zip(patches) {
+            self.patch(followed, &mut patches, quantum).await;
+        }
+        if late.is_some() || !operator.frontier.is_in_step() {
+            *operator.pin.lock() = late.cloned();
+            match late {
+                Some(end) => operator.frontier.hold(end.position()),
+                None => operator.frontier.release(),
+            }
+            if operator.frontier.get().is_none() {
+                operator.pin.lock().take();
+            }
+            operator.moved.notify_waiters();
+        }
+        if late.is_some() {
+            operator.is_busy.store(false, Release);
+            self.rested.notify_one();
+        }
+    }
+
+    /// Patches the cells of the tables that `step` changes.
+    async fn patch_tables(
+        self: &Arc<Self>,
+        following: &Following,
+        step: &Step,
+        quantum: &mut Quantum,
+    ) {
+        let (demand, mut patches) = (Demand { cells: self.clone(), only: None }, Vec::new());
+        let is_followed = |table| following.tables.contains_key(&table);
+        for rows in Vec::from_iter(step.entry.changes.by_table(&step.state.catalog, is_followed)) {
+            let (shapes, count) = (&following.tables[&rows.table.id], rows.numbers().end);
+            self.metrics.cells_sought.inc_by((shapes.len() * count) as u64);
+            for first in (0..count).step_by(PATCHED_ROWS) {
+                let numbers = first..count.min(first + PATCHED_ROWS);
+                for followed in shapes {
+                    let some = (rows, numbers.clone());
+                    patches_of(&followed.shape, some, step.position, &demand, &mut patches);
+                    if !patches.is_empty() {
+                        self.patch(followed, &mut patches, quantum).await;
+                    }
+                }
+                quantum.spend(FILTER_FUEL * (shapes.len() * numbers.len()) as u64).await;
+            }
+        }
+    }
+
+    /// Takes some `patches` to the cells and the open holes of one shape. Each cell gets all of its own at once.
+    async fn patch(
+        self: &Arc<Self>,
+        followed: &Arc<Followed>,
+        patches: &mut Vec<Patch>,
+        quantum: &mut Quantum,
+    ) {
+        patches.sort_by(|a, b| (&a.key, a.at).cmp(&(&b.key, b.at)));
+        let (shape, mut pinned) = (&followed.shape, None);
+        for patches in patches.chunk_by(|a, b| a.key == b.key) {
+            let id = CellId { index: shape.index, key: patches[0].key.clone(), part: shape.part };
+            if let Some(rows) =
+                self.patch_cell(followed, &id, patches, pinned.get_or_insert_with(|| self.pinned()))
+            {
+                let range =
+                    Range { reverse: id.part == Part::Last, ..Range::head(id.index, id.key, rows) };
+                tokio::spawn(self.clone().refill(range));
+            }
+            quantum.spend(CELL_FUEL * patches.len() as u64).await;
+        }
+        patches.clear();
+    }
+
+    /// Gives how many rows its readers want, if the cell should be computed again before it becomes too short.
+    fn patch_cell(
+        &self,
+        followed: &Arc<Followed>,
+        id: &CellId,
+        patches: &[Patch],
+        pinned: &[Position],
+    ) -> Option<usize> {
+        let mut holes = followed.holes.lock();
+        if let Some(holes) = holes.as_mut().filter(|_| !Bug::GatherNothing.is_planted()) {
+            holes.gather(patches);
+        }
+        let mut section = self.cache.section(id);
+        {
+            let mut cell = section.peek_mut(id)?;
+            // It may be of an operator that has replaced this one, or that this has replaced.
+            Arc::ptr_eq(&cell.interest.followed, followed).then_some(())?;
+            self.metrics.cells_patched.inc();
+            if cell.apply(patches, pinned) && !self.churns(patches[0].at, cell.interest.digest.0, 8)
+            {
+                return cell.head.take_shortage().then(|| cell.head.wanted());
+            }
+        }
+        section.remove(id);
+        None
+    }
+
+    /// Computes a cell again, while its readers go on with the old one.
+    async fn refill(self: Arc<Self>, range: Range) -> Option<()> {
+        let step = self.reach(Position(0)).await;
+        let (hole, _pin) = (self.open(&range, &step).await?, self.pin(step.position));
+        let (prefix, cost) = self.compute(&step, &[range]).await.ok()?.pop()?.done()?;
+        hole.fill(prefix, step.position, cost).map(drop)
+    }
+}

@@ -1,0 +1,287 @@
+//! The first rows of one key of an index, kept exact as changes come.
+//!
+//! A head is always a true prefix of its key's rows. A change within it is patched in, and one beyond it is
+//! ignored. So deletes shorten a head, and the next row is never guessed: one that has become too short for a
+//! read is fetched again. A head that is dear to compute has a [reserve](Reserve) of further rows for that.
+//!
+//! Each state of a head is a [version](crate::version). An answer holds a [`Dependency`] on each version that it
+//! was computed from, and the head knows nothing of its answers. That is why a change costs the same however
+//! many answers it affects.
+
+use smallvec::SmallVec;
+use weir_plan::{Prefix, RowOrder};
+use weir_types::{Key, PackedRow, Packer, Position};
+
+use self::reserve::Reserve;
+use crate::limits::MAX_HEAD_BYTES;
+use crate::shape::{Delta, Part, Shape};
+use crate::version::{Current, Dependency};
+
+mod reserve;
+
+/// Some rows, and the positions at which they are true.
+pub struct Version {
+    /// The rows.
+    pub prefix: Prefix,
+    /// The first such position.
+    pub since: Position,
+    /// Absent if it has ended already.
+    pub dependency: Option<Dependency>,
+}
+
+/// What some changes have done to a head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Nothing that a reader could see.
+    Unseen,
+    /// It has a new version.
+    Changed,
+    /// It can no longer be kept.
+    Lost,
+}
+
+/// The row that now has a place in the order, if any has.
+type Edit = (Key, Option<PackedRow>);
+
+/// A version that has ended.
+struct Past {
+    prefix: Prefix,
+    positions: std::ops::Range<Position>,
+    earlier: Option<Box<Past>>,
+}
+
+pub struct Head {
+    prefix: Prefix,
+    since: Position,
+    pub version: Current,
+    /// The version before, for fills that started before the last change, and any that are pinned.
+    past: Option<Box<Past>>,
+    reserve: Option<Box<Reserve>>,
+    /// How many rows were asked for, and how many of those came.
+    wanted: u32,
+    fetched: u32,
+}
+
+impl Head {
+    /// A head of what was fetched `at` a position, when so many rows were `wanted`.
+    pub fn new(version: Current, prefix: Prefix, at: Position, wanted: usize) -> Head {
+        let (wanted, fetched) = (wanted as u32, prefix.rows.len() as u32);
+        Head { prefix, since: at, version, past: None, reserve: None, wanted, fetched }
+    }
+
+    /// The same, with the rows that were not wanted in reserve.
+    pub fn with_reserve(mut self, rank: &RowOrder) -> Head {
+        let wanted = self.wanted.max(1) as usize;
+        if self.prefix.rows.len() > wanted {
+            self.reserve = Some(Box::new(Reserve::new(&self.prefix, wanted, rank, self.since)));
+            let rows = self.prefix.rows.iter().take(wanted).collect();
+            (self.prefix, self.fetched) = (Prefix { rows, is_complete: false }, wanted as u32);
+        }
+        self
+    }
+
+    /// What it was `at` a position that it has reached, if that is known and will do for `rows` rows.
+    #[inline]
+    pub fn read(&self, at: Position, rows: usize) -> Option<Version> {
+        let (prefix, since, dependency) = if self.since <= at {
+            (&self.prefix, self.since, Some(self.version.dependency))
+        } else {
+            let past = self.pasts().find(|past| past.positions.contains(&at))?;
+            (&past.prefix, past.positions.start, None)
+        };
+        // A reader asks for some rows to spare, so it is given a head that has lost a few.
+        let is_long =
+            self.wanted as usize >= rows && prefix.rows.len() > rows.min(self.fetched as usize) / 2;
+        (prefix.is_complete || is_long).then(|| Version {
+            prefix: prefix.clone(),
+            since,
+            dependency,
+        })
+    }
+
+    /// The version that it is made with.
+    pub fn first(&self) -> Version {
+        Version {
+            prefix: self.prefix.clone(),
+            since: self.since,
+            dependency: Some(self.version.dependency),
+        }
+    }
+
+    fn pasts(&self) -> impl Iterator<Item = &Past> {
+        std::iter::successors(self.past.as_deref(), |past| past.earlier.as_deref())
+    }
+
+    /// All the rows that it has, and the position from which they are true.
+    pub fn whole(&self) -> (Prefix, Position) {
+        let Some(reserve) = &self.reserve else { return (self.prefix.clone(), self.since) };
+        let rows = self.prefix.rows.iter().chain(reserve.rows()).collect();
+        (Prefix { rows, is_complete: reserve.is_complete() }, self.since.max(reserve.since))
+    }
+
+    /// How many rows it has, or the greatest number if it has all.
+    pub fn depth(&self) -> usize {
+        match &self.reserve {
+            _ if self.prefix.is_complete => usize::MAX,
+            Some(reserve) if reserve.is_complete() => usize::MAX,
+            reserve => self.prefix.rows.len() + reserve.as_ref().map_or(0, |it| it.len()),
+        }
+    }
+
+    /// How many rows readers have asked for.
+    pub fn wanted(&self) -> usize {
+        self.wanted as usize
+    }
+
+    /// Whether its reserve has just run low, which it tells once.
+    pub fn take_shortage(&mut self) -> bool {
+        self.reserve.as_mut().is_some_and(|reserve| reserve.take_shortage())
+    }
+
+    /// Shows readers `rows` rows, if its reserve has enough. The version goes on, since it ends whenever the
+    /// shorter head would have.
+    pub fn widen(&mut self, rows: usize) {
+        let is_possible = self.wanted() < rows && self.depth() > rows / 2;
+        let Some(reserve) = self.reserve.as_mut().filter(|_| is_possible) else { return };
+        let prefix = reserve.settle(self.prefix.rows.iter().collect(), rows, None);
+        (self.wanted, self.fetched) = (rows as u32, prefix.rows.len() as u32);
+        (self.prefix, self.since) = (prefix, self.since.max(reserve.since));
+    }
+
+    /// Applies the changes that were made `at` one position. Of its older versions it keeps the last, and those
+    /// that are true at one of the `pinned` positions.
+    pub fn apply<'d>(
+        &mut self,
+        shape: &Shape,
+        deltas: impl Iterator<Item = &'d Delta>,
+        (at, pinned): (Position, &[Position]),
+    ) -> Effect {
+        assert!(at >= self.since, "changes come in order");
+        let patched = match shape.part {
+            Part::Any => Some(Prefix { is_complete: true, ..Prefix::default() }),
+            _ => match self.edits(shape, deltas) {
+                Some(edits) => self.patched(&shape.rank, edits, at),
+                None => return Effect::Lost,
+            },
+        };
+        let Some(prefix) = patched else { return Effect::Unseen };
+        let old = std::mem::replace(&mut self.prefix, prefix);
+        // Nobody can have read a version that began at the position which is still being applied.
+        if self.since < at {
+            self.version.advance();
+            let positions = std::mem::replace(&mut self.since, at)..at;
+            let earlier = only_pinned(self.past.take(), pinned);
+            self.past = Some(Box::new(Past { prefix: old, positions, earlier }));
+        }
+        let Prefix { rows, is_complete } = &self.prefix;
+        let is_of_use = (*is_complete || !rows.is_empty()) && rows.heap_size() <= MAX_HEAD_BYTES;
+        if is_of_use { Effect::Changed } else { Effect::Lost }
+    }
+
+    /// What `deltas` come to, in order, unless that cannot be told.
+    fn edits<'d>(
+        &self,
+        shape: &Shape,
+        deltas: impl Iterator<Item = &'d Delta>,
+    ) -> Option<SmallVec<[Edit; 2]>> {
+        let (rank, mut edits) = (&shape.rank, SmallVec::<[Edit; 2]>::new());
+        for delta in deltas {
+            match delta {
+                Delta::Rows(before, after) => {
+                    edits.extend(before.iter().map(|row| (rank.key(row.as_bytes()), None)));
+                    edits.extend(
+                        after.iter().map(|row| (rank.key(row.as_bytes()), Some(row.clone()))),
+                    );
+                }
+                Delta::Group(difference) => {
+                    let groups = shape.groups().expect("its cells take differences");
+                    let place = difference.place(rank);
+                    let Some(old) = self.row_at(rank, &place) else { continue };
+                    let old = old.map(|row| PackedRow::values_of(row).collect());
+                    let new = difference.apply(groups, old.as_ref(), |_| None)?;
+                    edits.push((place, new.map(|row| PackedRow::pack(&row))));
+                }
+                Delta::Unknown => return None,
+            }
+        }
+        // Of the edits of one place, the last counts.
+        edits.reverse();
+        edits.sort_by(|a, b| a.0.cmp(&b.0));
+        edits.dedup_by(|a, b| a.0 == b.0);
+        Some(edits)
+    }
+
+    /// The row at a `place` in the order, or that there is none, unless that is beyond all that it has.
+    fn row_at(&self, rank: &RowOrder, place: &Key) -> Option<Option<&[u8]>> {
+        let rows = SmallVec::<[&[u8]; 32]>::from_iter(self.prefix.rows.iter());
+        match rows.binary_search_by(|row| rank.key(row).cmp(place)) {
+            Ok(nth) => Some(Some(rows[nth])),
+            Err(nth) if nth < rows.len() || self.prefix.is_complete => Some(None),
+            Err(_) => self.reserve.as_ref()?.row_at(place),
+        }
+    }
+
+    /// The rows that readers see after `edits`, unless those all lie beyond them.
+    fn patched(
+        &mut self,
+        rank: &RowOrder,
+        mut edits: SmallVec<[Edit; 2]>,
+        at: Position,
+    ) -> Option<Prefix> {
+        if self.reserve.as_ref().is_some_and(|it| edits.iter().all(|edit| it.ends_before(&edit.0)))
+        {
+            return None;
+        }
+        let old = SmallVec::<[&[u8]; 64]>::from_iter(self.prefix.rows.iter());
+        if !self.prefix.is_complete {
+            let last = rank.key(old.last().expect("an empty head is complete"));
+            let beyond = edits.drain(edits.partition_point(|(place, _)| *place <= last)..);
+            if let Some(reserve) = &mut self.reserve {
+                reserve.edit(beyond, at);
+            }
+        }
+        if edits.is_empty() {
+            return None;
+        }
+        let (mut rows, mut rest) = (Vec::with_capacity(old.len() + edits.len()), &old[..]);
+        for (place, row) in &edits {
+            let found = rest.binary_search_by(|row| rank.key(row).cmp(place));
+            let (Ok(nth) | Err(nth)) = found;
+            rows.extend(&rest[..nth]);
+            rows.extend(row.as_ref().map(PackedRow::as_bytes));
+            rest = &rest[nth + usize::from(found.is_ok())..];
+        }
+        rows.extend(rest);
+        let most = self.wanted.max(self.fetched) as usize;
+        Some(match &mut self.reserve {
+            Some(reserve) => reserve.settle(rows, most, Some((rank, at))),
+            None => {
+                let is_complete = self.prefix.is_complete && rows.len() <= most;
+                Prefix { rows: pack(&rows[..most.min(rows.len())]).finish(), is_complete }
+            }
+        })
+    }
+
+    /// The bytes that it points to.
+    pub fn heap_size(&self) -> usize {
+        let past = self.pasts().map(|past| size_of::<Past>() + past.prefix.rows.heap_size());
+        let reserve = self.reserve.as_ref().map_or(0, |reserve| reserve.size());
+        self.prefix.rows.heap_size() + past.sum::<usize>() + reserve
+    }
+}
+
+fn pack(rows: &[&[u8]]) -> Packer {
+    let mut packer = Packer::with_capacity(rows.iter().map(|row| row.len() + 2).sum());
+    rows.iter().for_each(|row| packer.push(row));
+    packer
+}
+
+/// Those of some versions that are true at a `pinned` position.
+fn only_pinned(past: Option<Box<Past>>, pinned: &[Position]) -> Option<Box<Past>> {
+    let mut past = past?;
+    past.earlier = only_pinned(past.earlier.take(), pinned);
+    if pinned.iter().any(|at| past.positions.contains(at)) { Some(past) } else { past.earlier }
+}
+
+#[cfg(test)]
+pub mod tests;

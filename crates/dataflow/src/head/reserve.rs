@@ -1,0 +1,135 @@
+//! The rows that follow those which a head shows its readers.
+//!
+//! When a row leaves the top of a ranking, the next is here, so the ranking need not be computed again. The
+//! reserve has every row up to its *floor*, which is a whole sort key. A change in it ends no version.
+
+use std::collections::BTreeMap;
+
+use weir_plan::{Prefix, RowOrder};
+use weir_types::{Key, Position};
+
+use super::{Edit, pack};
+use crate::limits::MAX_HEAD_BYTES;
+
+/// What a row takes in the tree, apart from its bytes.
+const NODE_BYTES: usize = 80;
+
+pub(super) struct Reserve {
+    rows: BTreeMap<Key, Box<[u8]>>,
+    /// Absent if it has all the rest.
+    floor: Option<Key>,
+    /// The position of its last change.
+    pub since: Position,
+    /// How many rows it began with. It grows to twice that.
+    depth: usize,
+    bytes: usize,
+    is_short: bool,
+}
+
+impl Reserve {
+    /// The rows of `prefix`, but for the first that are `shown`.
+    pub fn new(prefix: &Prefix, shown: usize, rank: &RowOrder, since: Position) -> Reserve {
+        let floor = prefix.rows.iter().last().filter(|_| !prefix.is_complete);
+        let mut reserve = Reserve {
+            rows: BTreeMap::new(),
+            floor: floor.map(|row| rank.key(row)),
+            since,
+            depth: prefix.rows.len(),
+            bytes: 0,
+            is_short: false,
+        };
+        prefix.rows.iter().skip(shown).for_each(|row| reserve.put(rank.key(row), Some(row)));
+        reserve.trim();
+        reserve
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn size(&self) -> usize {
+        size_of::<Reserve>() + self.bytes
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.floor.is_none()
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
+        self.rows.values().map(|row| &**row)
+    }
+
+    pub fn ends_before(&self, place: &Key) -> bool {
+        self.floor.as_ref().is_some_and(|floor| floor < place)
+    }
+
+    /// The row at a `place`, or that there is none, unless that is below the floor.
+    pub fn row_at(&self, place: &Key) -> Option<Option<&[u8]>> {
+        (!self.ends_before(place)).then(|| self.rows.get(place).map(|row| &**row))
+    }
+
+    /// Whether it has just become so short that it should be computed again, before readers find it empty.
+    pub fn take_shortage(&mut self) -> bool {
+        let is_short = self.floor.is_some()
+            && self.rows.len() < self.depth / 8
+            && self.bytes < MAX_HEAD_BYTES / 8;
+        is_short && !std::mem::replace(&mut self.is_short, true)
+    }
+
+    /// Takes in the changes that come after the rows which are shown.
+    pub fn edit(&mut self, edits: impl Iterator<Item = Edit>, at: Position) {
+        for (place, row) in edits {
+            if !self.ends_before(&place) {
+                self.put(place, row.as_ref().map(|row| row.as_bytes()));
+                self.since = at;
+            }
+        }
+        self.trim();
+    }
+
+    /// The `most` rows that are to be shown, of those that come `before` it and its own. It keeps the others.
+    /// There can be too many before it only after a `change`.
+    pub fn settle(
+        &mut self,
+        before: Vec<&[u8]>,
+        most: usize,
+        change: Option<(&RowOrder, Position)>,
+    ) -> Prefix {
+        let (shown, extra) = before.split_at(most.min(before.len()));
+        if let Some((rank, at)) = change {
+            extra.iter().for_each(|row| self.put(rank.key(row), Some(row)));
+            self.since = at;
+        }
+        let mut packer = pack(shown);
+        for _ in shown.len()..most {
+            let Some((place, row)) = self.rows.pop_first() else { break };
+            self.bytes -= bytes_of(&place, &row);
+            packer.push(&row);
+        }
+        self.trim();
+        Prefix { rows: packer.finish(), is_complete: self.is_complete() && self.rows.is_empty() }
+    }
+
+    fn put(&mut self, place: Key, row: Option<&[u8]>) {
+        self.bytes -= self.rows.remove(&place).map_or(0, |old| bytes_of(&place, &old));
+        if let Some(row) = row {
+            self.bytes += bytes_of(&place, row);
+            self.rows.insert(place, row.into());
+        }
+    }
+
+    /// Raises the floor until it is within its bounds.
+    fn trim(&mut self) {
+        while self.rows.len() > 1
+            && (self.rows.len() > 2 * self.depth || self.bytes > MAX_HEAD_BYTES)
+        {
+            let (place, row) = self.rows.pop_last().expect("there are two");
+            self.bytes -= bytes_of(&place, &row);
+            self.floor = self.rows.last_key_value().map(|(last, _)| last.clone());
+        }
+    }
+}
+
+fn bytes_of(place: &Key, row: &[u8]) -> usize {
+    NODE_BYTES + place.as_bytes().len() + row.len()
+}

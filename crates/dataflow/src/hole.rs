@@ -1,0 +1,368 @@
+//! Turns a hole into a cell, without missing a change.
+//!
+//! A head is fetched at a position that the follower has passed by the time that it comes, and the changes to its
+//! key in between have been dropped. Usually the [filter](crate::filter) can tell that there were none. Otherwise
+//! the hole is *opened*: from then on it gathers its key's changes, and the earlier ones are *bridged*, by a
+//! private flow of the entries in between. A slow computation opens its hole first, so it may take any time.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use futures::FutureExt;
+use parking_lot::{Mutex, MutexGuard};
+use weir_log::Step;
+use weir_plan::{Prefix, Range};
+use weir_planted::Bug;
+use weir_types::{HashMap, Key, Position};
+
+use crate::cell::{Cell, CellId, Interest};
+use crate::cells::Cells;
+use crate::head::{Effect, Head, Version};
+use crate::limits::{LEAST_ALLOWANCE, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES};
+use crate::live::{Basis, Followed};
+use crate::operators::{Flow, Graph};
+use crate::run::Run;
+use crate::shape::{Part, Patch, Shape};
+use crate::version::Dependency;
+
+/// The open holes of one shape.
+#[derive(Default)]
+pub struct Holes {
+    count: AtomicUsize,
+    open: Mutex<Open>,
+}
+
+#[derive(Default)]
+pub struct Open {
+    by_key: HashMap<Key, Vec<Gathered>>,
+    next_number: u64,
+}
+
+struct Gathered {
+    number: u64,
+    /// Absent once they have become too many.
+    patches: Option<Vec<Patch>>,
+    room: usize,
+}
+
+impl Holes {
+    /// Those that are open, if any are. None is filled while the lock is held, so a patch that is both gathered
+    /// and applied meanwhile reaches each cell once.
+    pub fn lock(&self) -> Option<MutexGuard<'_, Open>> {
+        (self.count.load(SeqCst) > 0).then(|| self.open.lock())
+    }
+}
+
+impl Open {
+    /// Gives some `patches` of one key to its holes.
+    pub fn gather(&mut self, patches: &[Patch]) {
+        for gathered in self.by_key.get_mut(&patches[0].key).into_iter().flatten() {
+            let bytes = patches.iter().map(|patch| patch.delta.size()).sum();
+            match (gathered.room.checked_sub(bytes), &mut gathered.patches) {
+                (Some(room), Some(all)) => {
+                    gathered.room = room;
+                    all.extend_from_slice(patches);
+                }
+                _ => gathered.patches = None,
+            }
+        }
+    }
+
+    fn close(&mut self, key: &Key, number: u64) -> Option<Gathered> {
+        let all = self.by_key.get_mut(key)?;
+        let gathered = all.swap_remove(all.iter().position(|it| it.number == number)?);
+        if all.is_empty() {
+            self.by_key.remove(key);
+        }
+        Some(gathered)
+    }
+}
+
+/// A key that has no cell yet, but whose changes are being gathered.
+pub struct Hole {
+    cells: Arc<Cells>,
+    interest: Interest,
+    id: CellId,
+    wanted: usize,
+    number: u64,
+    /// It gathers all the changes after this.
+    from: Position,
+    /// It has those up to there as well, from after this.
+    bridged: (Position, Vec<Patch>),
+}
+
+impl Hole {
+    fn open(cells: &Arc<Cells>, followed: Arc<Followed>, id: CellId, wanted: usize) -> Hole {
+        let interest = Interest::new(followed, &id.key);
+        let Holes { count, open } = &interest.followed.holes;
+        count.fetch_add(1, SeqCst);
+        let number = {
+            let open = &mut *open.lock();
+            open.next_number += 1;
+            let gathered = Gathered {
+                number: open.next_number,
+                patches: Some(Vec::new()),
+                room: cells.flow_bytes,
+            };
+            open.by_key.entry(id.key.clone()).or_default().push(gathered);
+            open.next_number
+        };
+        let from = cells.live.read().begun.position;
+        Hole {
+            cells: cells.clone(),
+            interest,
+            id,
+            wanted,
+            number,
+            from,
+            bridged: (from, Vec::new()),
+        }
+    }
+
+    /// Gets the changes after `position` that it has not gathered, unless that would cost more than `allowance`.
+    async fn bridge(&mut self, position: Position, allowance: u64) -> Option<()> {
+        let Interest { followed, digest } = &self.interest;
+        if self.cells.is_unchanged(followed, *digest, position) {
+            // Whatever the follower has yet to test, it will find this hole for.
+            self.from = position.min(self.from);
+            self.bridged.0 = self.from;
+        } else if position < self.from {
+            let (shape, key) = (&followed.shape, &self.id.key);
+            let patches =
+                self.cells.changes_of(shape, key, (position, self.from), allowance).await?;
+            self.bridged = (position, patches);
+        }
+        Some(())
+    }
+
+    /// Makes a cell of its key's first rows, as they are `at` a position from the one on that it was opened for.
+    /// Computing them has had this `cost`. Gives the version that they are, unless that has ended.
+    pub fn fill(self, prefix: Prefix, at: Position, cost: u64) -> Option<Dependency> {
+        assert!(at >= self.bridged.0, "it has the changes since");
+        let followed = &self.interest.followed;
+        let interest = Interest::new(followed.clone(), &self.id.key);
+        let prefix = self.cells.fitting(prefix, self.wanted, followed)?;
+        let mut cell = Cell::new(interest, (prefix, self.wanted), at, cost);
+        let (fetched, pinned) = (cell.head.first(), self.cells.pinned());
+        let is_bridged = Bug::SkipBridge.is_planted() || cell.apply(&self.bridged.1, &pinned);
+        cell.through = at.max(self.from);
+        let mut open = followed.holes.open.lock();
+        let gathered = open.close(&self.id.key, self.number)?.patches?;
+        (is_bridged && cell.apply(&gathered, &pinned)).then_some(())?;
+        self.cells.insert(self.id.clone(), cell, &fetched, |_| true).ok()?
+    }
+}
+
+impl Drop for Hole {
+    fn drop(&mut self) {
+        let Holes { count, open } = &self.interest.followed.holes;
+        open.lock().close(&self.id.key, self.number);
+        count.fetch_sub(1, SeqCst);
+    }
+}
+
+impl Cells {
+    /// Begins to gather the changes after `step` to the key of `range`, which is about to be computed there.
+    pub async fn open(self: &Arc<Self>, range: &Range, step: &Step) -> Option<Hole> {
+        let id = CellId::of(range)?;
+        let mut hole = Hole::open(self, self.followed(&id, step, u64::MAX)?, id, range.rows);
+        hole.bridge(step.position, u64::MAX).await.map(|()| hole)
+    }
+
+    /// Makes a cell of the first rows of `range`, as they are at `step`. Computing them has had this `cost`.
+    pub fn keep(
+        self: &Arc<Self>,
+        range: &Range,
+        prefix: Prefix,
+        step: &Step,
+        cost: u64,
+    ) -> Version {
+        let kept = CellId::of(range).and_then(|id| {
+            let followed = self.followed(&id, step, cost)?;
+            let fitting = self.fitting(prefix.clone(), range.rows, &followed)?;
+            Some(self.install((followed, id), (fitting, range.rows), step.position, cost))
+        });
+        // The rows that went into the reserve may change within the version.
+        let (prefix, dependency) = match kept {
+            Some(Version { prefix, dependency, .. }) => (prefix, dependency),
+            None => (prefix, self.watch(range.index, &range.key, step).dependency),
+        };
+        Version { prefix, since: step.position, dependency }
+    }
+
+    /// A version with no rows that lasts from `step` until any row with `key` changes.
+    pub fn watch(self: &Arc<Self>, index: weir_types::IndexId, key: &Key, step: &Step) -> Version {
+        let (id, at) = (CellId { index, key: key.clone(), part: Part::Any }, step.position);
+        let nothing = || Prefix { is_complete: true, ..Prefix::default() };
+        let known = self
+            .cache
+            .section(&id)
+            .get(&id)
+            .and_then(|cell| cell.interest.followed.is_live().then(|| cell.read(at, 0)));
+        let version = known.unwrap_or_else(|| {
+            Some(self.install((self.followed(&id, step, 0)?, id), (nothing(), 0), at, 0))
+        });
+        version.unwrap_or_else(|| Version { prefix: nothing(), since: at, dependency: None })
+    }
+
+    /// `prefix`, unless the part of it that readers would see is too large for a cell.
+    fn fitting(&self, prefix: Prefix, wanted: usize, followed: &Followed) -> Option<Prefix> {
+        let shown = match followed.operator {
+            Some(_) => prefix.rows.iter().take(wanted).map(<[u8]>::len).sum(),
+            None => prefix.rows.heap_size(),
+        };
+        (shown <= self.tuning.max_head_bytes.min(MAX_HEAD_BYTES)).then_some(prefix)
+    }
+
+    /// Whether the follower has looked for every change to a key after `position`, and is sure to have dropped none.
+    fn is_unchanged(
+        &self,
+        followed: &Followed,
+        digest: weir_types::Digest,
+        position: Position,
+    ) -> bool {
+        // An operator that has dropped any of a flow's changes to a key cannot work out its later ones either.
+        let settled = followed.operator.as_ref().map_or(position, |operator| {
+            position.min(self.now().0).min(operator.frontier.get().unwrap_or_default())
+        });
+        followed.since <= position
+            && !followed.filter.may_have_changed(&followed.shape, digest, settled)
+    }
+
+    /// Caches a head that was true `at` a position. Gives the version that it had.
+    fn install(
+        self: &Arc<Self>,
+        (followed, id): (Arc<Followed>, CellId),
+        (prefix, wanted): (Prefix, usize),
+        at: Position,
+        cost: u64,
+    ) -> Version {
+        let mut cell = Cell::new(Interest::new(followed, &id.key), (prefix, wanted), at, cost);
+        let fetched = cell.head.first();
+        if Bug::SkipChangeAfterFill.is_planted() {
+            cell.through = at.next();
+        }
+        // Any later change will find it in its section, whose lock is held meanwhile.
+        let is_unchanged = |Interest { followed, digest }: &Interest| {
+            self.is_unchanged(followed, *digest, at) && !self.churns(at, digest.0, 2)
+        };
+        let (id, cell) = match self.insert(id, cell, &fetched, is_unchanged) {
+            Ok(dependency) => return Version { dependency, ..fetched },
+            Err(refused) => *refused,
+        };
+        let (followed, prefix) = (&cell.interest.followed, cell.head.whole().0);
+        let is_near =
+            self.now().0.0.saturating_sub(at.0) <= MAX_BRIDGED_STEPS || id.part == Part::Any;
+        let permit = followed.operator.as_ref().map(|it| it.bridges.clone().try_acquire_owned());
+        if !is_near && cost < LEAST_ALLOWANCE || matches!(permit, Some(Err(_))) {
+            return Version { dependency: None, ..fetched };
+        }
+        let mut hole = Hole::open(self, followed.clone(), id, wanted);
+        let mut filling = Box::pin(async move {
+            let _permit = permit;
+            hole.bridge(at, LEAST_ALLOWANCE + cost).await?;
+            hole.fill(prefix, at, cost)
+        });
+        let dependency = (&mut filling).now_or_never().unwrap_or_else(|| {
+            tokio::spawn(filling);
+            None
+        });
+        Version { dependency, ..fetched }
+    }
+
+    /// Puts `cell` in the cache if it `is_current`, and otherwise gives it back. It began as the `fetched` version,
+    /// for which this gives a dependency.
+    fn insert(
+        &self,
+        id: CellId,
+        cell: Cell,
+        fetched: &Version,
+        is_current: impl FnOnce(&Interest) -> bool,
+    ) -> Result<Option<Dependency>, Box<(CellId, Cell)>> {
+        let mut section = self.cache.section(&id);
+        if !cell.interest.followed.is_live() {
+            return Ok(None);
+        }
+        // A rival may have got there first. Its version will do if it covers all that was read.
+        if let Some(other) = section.peek(&id).filter(|other| !cell.improves_on(other)) {
+            let covers = |other: &Version| {
+                other.prefix.is_complete || other.prefix.rows.len() > fetched.prefix.rows.len()
+            };
+            return Ok(other.read(fetched.since, 0).filter(covers).and_then(|it| it.dependency));
+        }
+        if !is_current(&cell.interest) {
+            return Err(Box::new((id, cell)));
+        }
+        if let Some(operator) = &cell.interest.followed.operator {
+            operator.credit.fetch_add(cell.cost() as i64, Relaxed);
+        }
+        section.insert(id, cell);
+        Ok(fetched.dependency)
+    }
+
+    /// The changes to one key between two positions, unless they cannot be had, or would cost more than `allowance`.
+    async fn changes_of(
+        self: &Arc<Self>,
+        shape: &Arc<Shape>,
+        key: &Key,
+        (from, to): (Position, Position),
+        allowance: u64,
+    ) -> Option<Vec<Patch>> {
+        let steps = self.steps(from, to)?;
+        let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state.catalog);
+        let is_same = Arc::ptr_eq(first, last)
+            || Basis::of(shape.table, first) == Basis::of(shape.table, last);
+        (is_same && first.index(shape.index).is_some()).then_some(())?;
+        let graph = Arc::new(Graph::new(first, [shape.clone()]));
+        let flow = Flow::new(graph, steps, [(shape.table, allowance)], self.flow_bytes);
+        let mut run = Run::new(self.clone(), flow, Some(key.digest()));
+        run.finish().await;
+        let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();
+        patches.retain(|patch| patch.key == *key);
+        patches.sort_by_key(|patch| patch.at);
+        Some(patches)
+    }
+
+    /// Takes the first rows of `range` from how they were at one position to how they are at another, which may be
+    /// the earlier. Both must be in the stream's window. It may give fewer rows, or fail to tell.
+    pub async fn carry(
+        self: &Arc<Self>,
+        (range, prefix): (&Range, Prefix),
+        from: Position,
+        to: Position,
+    ) -> Option<Prefix> {
+        if from == to {
+            return Some(prefix);
+        }
+        let catalog = self.stream.at(from.min(to))?.state.catalog.clone();
+        let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
+        let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, &catalog));
+        let mut patches =
+            self.changes_of(&shape, &range.key, (from.min(to), from.max(to)), u64::MAX).await?;
+        if to < from {
+            patches.reverse();
+            patches = Vec::from_iter(
+                patches.into_iter().map(|it| Patch { delta: it.delta.inverse(), ..it }),
+            );
+        }
+        self.patched(&shape, (prefix, range.rows), &patches)
+    }
+
+    /// A head of which so many rows are `wanted`, after some `patches`.
+    fn patched(
+        &self,
+        shape: &Shape,
+        (prefix, wanted): (Prefix, usize),
+        patches: &[Patch],
+    ) -> Option<Prefix> {
+        let at = Position(0);
+        let mut head =
+            Head::new(self.versions.begin(None), prefix, at, wanted).with_reserve(&shape.rank);
+        for together in patches.chunk_by(|a, b| a.at == b.at) {
+            let deltas = together.iter().map(|patch| &patch.delta);
+            (head.apply(shape, deltas, (at, &[])) != Effect::Lost).then_some(())?;
+        }
+        Some(head.whole().0)
+    }
+}

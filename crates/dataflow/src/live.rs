@@ -1,0 +1,256 @@
+//! What a worker follows: the shapes in which it has cells, and the operators that keep them.
+//!
+//! An operator is *live* from when one of its keys is first kept until it is evicted, with all its cells at once.
+//! A later read may bring it back, as a new operator that shares nothing with the old.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use weir_log::Step;
+use weir_plan::Catalog;
+use weir_planted::Bug;
+use weir_types::{HashMap, IndexId, Position, TableId};
+
+use crate::filter::Filter;
+use crate::hole::Holes;
+use crate::limits::{FIRST_CREDIT, MAX_BRIDGES};
+use crate::operators::Graph;
+use crate::pins::Pin;
+use crate::shape::{Part, Shape};
+use crate::version::{Frontier, Versions};
+
+/// An index, the number of columns in a key, and a part.
+pub type ShapeId = (IndexId, usize, Part);
+
+/// A shape whose changes the follower looks for.
+pub struct Followed {
+    pub shape: Arc<Shape>,
+    /// Absent for a table's.
+    pub operator: Option<Arc<Operator>>,
+    /// Every change after this is looked for.
+    pub since: Position,
+    pub holes: Holes,
+    pub filter: Arc<Filter>,
+    pub versions: Arc<Versions>,
+    is_dropped: AtomicBool,
+}
+
+impl Followed {
+    /// A shape of a table that no follower looks for.
+    #[cfg(test)]
+    pub fn alone(shape: Shape) -> Arc<Followed> {
+        let (operator, since, holes, versions, is_dropped) = Default::default();
+        let (shape, filter) = (Arc::new(shape), Arc::new(Filter::new(0)));
+        Arc::new(Followed { shape, operator, since, holes, filter, versions, is_dropped })
+    }
+
+    /// Whether its changes are still looked for.
+    pub fn is_live(&self) -> bool {
+        !self.is_dropped.load(SeqCst)
+    }
+}
+
+/// The operator of one materialization, at one worker.
+pub struct Operator {
+    pub table: TableId,
+    basis: Basis,
+    /// How far its cells have come.
+    pub frontier: Frontier,
+    /// While it is behind, what keeps its position readable.
+    pub pin: Mutex<Option<Arc<Pin>>>,
+    /// Whether it is still at work on entries that the other cells have had.
+    pub is_busy: AtomicBool,
+    /// Tells that its frontier has moved.
+    pub moved: Notify,
+    /// What computing all its cells has cost.
+    pub worth: AtomicU64,
+    /// What its cells have saved, less what following has cost. See [`rent`](crate::rent).
+    pub credit: AtomicI64,
+    /// Bounds the new cells that wait for lookups in order to catch up.
+    pub bridges: Arc<Semaphore>,
+}
+
+/// The primary indexes of all that a table's rows come from. `TRUNCATE` and a bulk load replace one, and change
+/// rows that no entry tells of.
+#[derive(PartialEq)]
+pub struct Basis(Vec<Option<IndexId>>);
+
+impl Basis {
+    pub fn of(table: TableId, catalog: &Catalog) -> Basis {
+        let primary = |id| Some(catalog.table(id)?.primary);
+        Basis(catalog.beneath(table).into_iter().map(primary).collect())
+    }
+}
+
+impl Operator {
+    /// Waits until its cells have reached `position`, or it has been evicted.
+    pub async fn reach(&self, position: Position) {
+        loop {
+            let moved = self.moved.notified();
+            if self.frontier.get().is_none_or(|frontier| frontier >= position) {
+                return;
+            }
+            moved.await;
+        }
+    }
+}
+
+/// All that is followed, as the follower needs it.
+pub struct Following {
+    pub tables: HashMap<TableId, Vec<Arc<Followed>>>,
+    pub operators: BTreeMap<TableId, (Arc<Operator>, Vec<Arc<Followed>>)>,
+    graph: Arc<Graph>,
+}
+
+impl Following {
+    /// The graph of its operators, or at least of some `wanted` ones, for lookups under `catalog`.
+    pub fn graph(&self, catalog: &Arc<Catalog>, wanted: &[Arc<Operator>]) -> Arc<Graph> {
+        if Arc::ptr_eq(&self.graph.catalog, catalog) {
+            return self.graph.clone();
+        }
+        let shapes = wanted.iter().flat_map(|operator| &self.operators[&operator.table].1);
+        Arc::new(Graph::new(catalog, shapes.map(|followed| followed.shape.clone())))
+    }
+}
+
+pub struct Live {
+    /// The last step that the follower has begun to apply. What is added now is followed from the next.
+    pub begun: Arc<Step>,
+    shapes: HashMap<ShapeId, Arc<Followed>>,
+    pub operators: BTreeMap<TableId, Arc<Operator>>,
+    /// For each operator that did not pay for itself, what its upqueries must cost before it is tried again.
+    pub debts: HashMap<TableId, u64>,
+    following: Option<Arc<Following>>,
+    filter: Arc<Filter>,
+    versions: Arc<Versions>,
+}
+
+impl Live {
+    pub fn new(begun: Arc<Step>, filter: Arc<Filter>, versions: Arc<Versions>) -> Live {
+        let (shapes, operators, debts, following) = Default::default();
+        Live { begun, shapes, operators, debts, following, filter, versions }
+    }
+
+    pub fn shape(&self, id: ShapeId) -> Option<Arc<Followed>> {
+        self.shapes.get(&id).cloned()
+    }
+
+    /// Has a shape followed, if it can be. An index that is not ready gains rows without any change.
+    pub fn add(&mut self, id @ (index, columns, part): ShapeId) -> Option<Arc<Followed>> {
+        if let Some(known) = self.shape(id) {
+            return Some(known);
+        }
+        let catalog = self.begun.state.catalog.clone();
+        let index = catalog.index(index).filter(|index| index.ready)?;
+        let operator = match catalog.is_virtual(index.table) {
+            true => Some(self.operator(index.table, &catalog)?),
+            false => None,
+        };
+        let followed = Arc::new(Followed {
+            shape: Arc::new(Shape::new(index, columns, part, &catalog)),
+            operator,
+            since: self.begun.position,
+            holes: Holes::default(),
+            filter: self.filter.clone(),
+            versions: self.versions.clone(),
+            is_dropped: false.into(),
+        });
+        self.shapes.insert(id, followed.clone());
+        self.following = None;
+        Some(followed)
+    }
+
+    fn operator(&mut self, table: TableId, catalog: &Catalog) -> Option<Arc<Operator>> {
+        if let Some(known) = self.operators.get(&table) {
+            return Some(known.clone());
+        }
+        let operator = Arc::new(Operator {
+            table,
+            basis: Basis::of(table, catalog),
+            frontier: self.versions.frontier()?,
+            pin: Mutex::default(),
+            is_busy: false.into(),
+            moved: Notify::new(),
+            worth: 0.into(),
+            credit: FIRST_CREDIT.into(),
+            bridges: Arc::new(Semaphore::new(MAX_BRIDGES)),
+        });
+        self.debts.remove(&table);
+        self.operators.insert(table, operator.clone());
+        Some(operator)
+    }
+
+    /// Makes holes of all the keys of an operator. What it has cost beyond its savings becomes its debt.
+    pub fn evict(&mut self, operator: &Arc<Operator>) {
+        if self.operators.get(&operator.table).is_none_or(|live| !Arc::ptr_eq(live, operator)) {
+            return;
+        }
+        self.operators.remove(&operator.table);
+        self.drop_shapes(|shape| shape.table == operator.table);
+        operator.frontier.end();
+        operator.pin.lock().take();
+        operator.moved.notify_waiters();
+        if let debt @ 1.. = -operator.credit.load(Relaxed) {
+            self.debts.insert(operator.table, (debt + FIRST_CREDIT) as u64);
+        }
+    }
+
+    fn drop_shapes(&mut self, is_dropped: impl Fn(&Shape) -> bool) {
+        for (_, followed) in self.shapes.extract_if(|_, followed| is_dropped(&followed.shape)) {
+            followed.is_dropped.store(true, SeqCst);
+        }
+        self.following = None;
+    }
+
+    /// Notes that the follower begins to apply the steps up to `last`. Gives what it is to look for in them, and
+    /// whether some of that has just been dropped.
+    pub fn begin(&mut self, last: &Arc<Step>) -> (Arc<Following>, bool) {
+        let (before, catalog) = (self.begun.state.catalog.clone(), &last.state.catalog);
+        let count = self.shapes.len();
+        if !Arc::ptr_eq(&before, catalog) {
+            let is_renewed = |it: &&Arc<Operator>| it.basis != Basis::of(it.table, catalog);
+            for operator in Vec::from_iter(self.operators.values().filter(is_renewed).cloned()) {
+                if !Bug::KeepKeysOverTruncate.is_planted()
+                    || catalog.table(operator.table).is_none()
+                {
+                    self.evict(&operator);
+                }
+            }
+            // No read can be past the end of its index.
+            self.drop_shapes(|shape| catalog.index(shape.index).is_none());
+            self.debts.retain(|&table, _| catalog.table(table).is_some());
+        }
+        self.begun = last.outline();
+        let current = self.following.take().filter(|it| Arc::ptr_eq(&it.graph.catalog, &before));
+        let following = current.unwrap_or_else(|| Arc::new(self.compile(&before)));
+        (self.following.insert(following).clone(), self.shapes.len() < count)
+    }
+
+    /// Forgets everything, and goes on from `step`.
+    pub fn restart(&mut self, step: Arc<Step>) {
+        self.operators.clone().values().for_each(|operator| self.evict(operator));
+        self.drop_shapes(|_| true);
+        self.begun = step;
+    }
+
+    fn compile(&self, catalog: &Arc<Catalog>) -> Following {
+        let mut tables = HashMap::<_, Vec<_>>::default();
+        let empty =
+            |(&table, operator): (_, &Arc<Operator>)| (table, (operator.clone(), Vec::new()));
+        let mut operators = BTreeMap::from_iter(self.operators.iter().map(empty));
+        for followed in self.shapes.values() {
+            match operators.get_mut(&followed.shape.table) {
+                Some((_, shapes)) => shapes.push(followed.clone()),
+                None => tables.entry(followed.shape.table).or_default().push(followed.clone()),
+            }
+        }
+        operators.retain(|_, (_, shapes)| !shapes.is_empty());
+        let shapes = operators.values().flat_map(|(_, shapes)| shapes);
+        let graph = Arc::new(Graph::new(catalog, shapes.map(|followed| followed.shape.clone())));
+        Following { tables, operators, graph }
+    }
+}

@@ -1,0 +1,247 @@
+//! Gets the rows that no cell had at hand: from the store, from a cell that is elsewhere in time, or by an upquery.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{join_all, try_join};
+use tokio::time::timeout;
+use weir_exec::{Page, Snapshot};
+use weir_log::Step;
+use weir_plan::{Lookup, Prefix, Range, Target, unfit};
+use weir_planted::Bug;
+use weir_store::Priority;
+use weir_types::{Key, Position, Result, TableId, Value};
+
+use crate::cell::CellId;
+use crate::cells::Cells;
+use crate::head::Version;
+use crate::limits::{COST_FUEL, LEAST_CARRIED_COST, LEAST_OPERATOR_PATIENCE, LOOKUP_COST};
+use crate::upquery::Outcome;
+
+/// The database at one step, as an upquery reads it. The rows behind a materialization's are not cached.
+struct Source<'a> {
+    cells: &'a Arc<Cells>,
+    step: &'a Arc<Step>,
+}
+
+impl Cells {
+    /// The first rows of each range at `step`. Those that can be are cached. Fails with [`unfit`] if an expression
+    /// of a materialization does.
+    pub async fn fetch(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        ranges: &[Range],
+    ) -> Result<Vec<Version>> {
+        in_two_kinds(
+            step,
+            ranges,
+            async |ranges| {
+                let is_late = Bug::RepeatChangeAfterFill.is_planted();
+                let at = if is_late { step.position.next() } else { step.position };
+                let prefixes = self.read_store(step, at, ranges).await?;
+                let keep = |(range, prefix): (_, Prefix)| {
+                    let cost = LOOKUP_COST + prefix.rows.len() as u64;
+                    self.keep(range, prefix, step, cost)
+                };
+                Ok(ranges.iter().zip(prefixes).map(keep).collect())
+            },
+            async |ranges| {
+                let recalled = self.recall_all(step, ranges).await;
+                let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
+                let missing = Vec::from_iter(missing.map(|(range, _)| range.clone()));
+                let computed = missing.iter().zip(self.compute(step, &missing).await?);
+                // A key that fails does not keep the others from being kept.
+                let keep = |(range, outcome): (_, Outcome<_>)| {
+                    outcome.done().map(|(prefix, cost)| self.keep(range, prefix, step, cost))
+                };
+                let mut kept = Vec::from_iter(computed.map(keep)).into_iter();
+                recalled
+                    .into_iter()
+                    .map(|it| it.or_else(|| kept.next()?).ok_or_else(unfit))
+                    .collect()
+            },
+        )
+        .await
+    }
+
+    /// Likewise, but none is cached.
+    pub async fn read_through(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        ranges: &[Range],
+    ) -> Result<Vec<Prefix>> {
+        in_two_kinds(
+            step,
+            ranges,
+            async |ranges| self.read_store(step, step.position, ranges).await,
+            async |ranges| {
+                self.recall_or_compute(step, ranges)
+                    .await?
+                    .into_iter()
+                    .map(Outcome::into_result)
+                    .collect()
+            },
+        )
+        .await
+    }
+
+    async fn read_store(&self, step: &Step, at: Position, ranges: &[Range]) -> Result<Vec<Prefix>> {
+        self.metrics.upqueries.inc_by(ranges.len() as u64);
+        self.shards.ranges((at, &step.state), ranges, Priority::Miss).await
+    }
+
+    /// The first rows of some ranges of materializations, by upqueries. Every key that is to be kept is computed here.
+    pub(crate) async fn compute(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        ranges: &[Range],
+    ) -> Result<Vec<Outcome<Prefix>>> {
+        if ranges.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.metrics.keys_computed.inc_by(ranges.len() as u64);
+        let source = Source { cells: self, step };
+        self.upqueries.over(&step.state.catalog, &source, &self.budget).heads(ranges, None).await
+    }
+
+    /// The value of a `min` or a `max` for some groups.
+    pub(crate) async fn extremes(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        table: TableId,
+        nth: usize,
+        keys: &[Key],
+    ) -> Result<Vec<Outcome<Value>>> {
+        let source = Source { cells: self, step };
+        self.upqueries
+            .over(&step.state.catalog, &source, &self.budget)
+            .extremes(table, nth, keys, None)
+            .await
+    }
+
+    /// Like [`compute`](Self::compute), but it takes what cells have. That has no cost.
+    pub(crate) async fn recall_or_compute(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        ranges: &[Range],
+    ) -> Result<Vec<Outcome<Prefix>>> {
+        let recalled = self.recall_all(step, ranges).await;
+        let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
+        let missing = Vec::from_iter(missing.map(|(range, _)| range.clone()));
+        let mut computed = self.compute(step, &missing).await?.into_iter();
+        let done = |version: Version| Outcome::Done { value: version.prefix, cost: 0 };
+        Ok(recalled.into_iter().filter_map(|it| it.map(done).or_else(|| computed.next())).collect())
+    }
+
+    async fn recall_all(self: &Arc<Self>, step: &Step, ranges: &[Range]) -> Vec<Option<Version>> {
+        let is_kept = |range: &Range| {
+            CellId::of(range).is_some_and(|id| self.cache.section(&id).peek(&id).is_some())
+        };
+        if !ranges.iter().any(is_kept) {
+            return ranges.iter().map(|_| None).collect();
+        }
+        join_all(Vec::from_iter(ranges.iter().map(|range| self.recall(range, step.position)))).await
+    }
+
+    /// The first rows of `range` `at` a position, from a cell that does not have them at hand. Its operator may be
+    /// behind, the rows may be in its reserve, or it may have changed since.
+    async fn recall(self: &Arc<Self>, range: &Range, at: Position) -> Option<Version> {
+        let id = CellId::of(range)?;
+        let (operator, cost) = {
+            let section = self.cache.section(&id);
+            let cell = section.peek(&id).filter(|cell| cell.head.depth() > range.rows / 2)?;
+            (cell.interest.followed.operator.clone()?, cell.cost())
+        };
+        // The follower itself looks ahead of the cache, and must not wait for that.
+        let reached = self.now().0;
+        if at <= reached {
+            let (_pin, patience) = (self.pin(at), Duration::from_nanos(cost * COST_FUEL));
+            timeout(patience.max(LEAST_OPERATOR_PATIENCE), operator.reach(at)).await.ok()?;
+            let mut section = self.cache.section(&id);
+            let mut cell = section.get_mut(&id)?;
+            cell.head.widen(range.rows);
+            if let Some(version) = cell.read(at, range.rows) {
+                return Some(version);
+            }
+        }
+        let (latest, prefix, _) = self.latest(range).filter(|_| cost >= LEAST_CARRIED_COST)?;
+        let prefix = Box::pin(self.carry((range, prefix), latest, at)).await?;
+        let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
+        is_long.then_some(Version { prefix, since: at, dependency: None })
+    }
+}
+
+/// Answers the ranges that are on disk in one way, and those of materializations in another, both at once.
+async fn in_two_kinds<T>(
+    step: &Step,
+    ranges: &[Range],
+    on_disk: impl AsyncFnOnce(&[Range]) -> Result<Vec<T>>,
+    computed: impl AsyncFnOnce(&[Range]) -> Result<Vec<T>>,
+) -> Result<Vec<T>> {
+    let catalog = &step.state.catalog;
+    let is_on_disk =
+        |range: &Range| catalog.index(range.index).is_none_or(|it| catalog.is_on_disk(it));
+    if ranges.iter().all(is_on_disk) {
+        return on_disk(ranges).await;
+    }
+    let (stored, others): (Vec<_>, Vec<_>) = ranges.iter().cloned().partition(is_on_disk);
+    let stored = async { if stored.is_empty() { Ok(Vec::new()) } else { on_disk(&stored).await } };
+    let (stored, others) = Box::pin(try_join(stored, computed(&others))).await?;
+    let mut kinds = [others.into_iter(), stored.into_iter()];
+    Ok(ranges.iter().filter_map(|range| kinds[usize::from(is_on_disk(range))].next()).collect())
+}
+
+#[async_trait]
+impl Snapshot for Source<'_> {
+    fn shard_count(&self) -> u16 {
+        self.step.state.placement.shard_count()
+    }
+
+    fn window_time(&self) -> i64 {
+        self.step.state.window_time
+    }
+
+    fn at_hand(&self, range: &Range) -> Option<Prefix> {
+        self.cells.get(range, self.step.position).map(|version| version.prefix)
+    }
+
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        let (cells, step) = (self.cells, self.step);
+        in_two_kinds(
+            step,
+            &ranges,
+            async |ranges| cells.read_store(step, step.position, ranges).await,
+            async |ranges| {
+                Ok(cells.fetch(step, ranges).await?.into_iter().map(|it| it.prefix).collect())
+            },
+        )
+        .await
+    }
+
+    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
+        let is_scan = lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_)));
+        let priority = if is_scan { Priority::Scan } else { Priority::Miss };
+        self.cells.metrics.upqueries.inc_by(lookups.len() as u64);
+        let pages = self.cells.shards.pages(self.step.position, lookups, priority).await?;
+        Ok(pages
+            .into_iter()
+            .map(|it| Page { found: it.found, resume: it.resume, scanned: it.scanned })
+            .collect())
+    }
+
+    async fn pause(&self) -> Result<()> {
+        self.cells.shards.keep(self.step.position);
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+
+    fn random(&self) -> u64 {
+        unreachable!("no expression of a materialization is volatile")
+    }
+
+    fn clock(&self) -> i64 {
+        unreachable!("no expression of a materialization is volatile")
+    }
+}

@@ -1,0 +1,132 @@
+//! What the changes of one entry add to one group.
+//!
+//! Counts and sums are linear: a group's new state is its old one plus the difference. A `min` or a `max` has no
+//! state but its value, so when a row with that value goes, the next must be looked up.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use weir_expr::{Aggregate, AggregateFunction, Context};
+use weir_plan::{Group, Groups, RowOrder};
+use weir_planted::Bug;
+use weir_types::{Key, Result, Row, Value};
+
+#[derive(Clone, Debug)]
+pub struct Difference {
+    linear: Group,
+    /// For each `min` or `max`, by its number, the values that have come or gone, and how often. One that has
+    /// done both is not here.
+    values: BTreeMap<(usize, Value), i64>,
+    /// Whether it lacks a row, for which an expression failed.
+    pub is_unknown: bool,
+}
+
+impl Difference {
+    /// No change to the group with `key`, whose `linear` aggregates those are.
+    pub fn new(key: Row, linear: &[Aggregate]) -> Difference {
+        Difference { linear: Group::new(key, linear), values: BTreeMap::new(), is_unknown: false }
+    }
+
+    /// The values of the group's key.
+    pub fn key(&self) -> &Row {
+        &self.linear.columns
+    }
+
+    /// Where the group's row is in an order of those.
+    pub fn place(&self, order: &RowOrder) -> Key {
+        let mut place = Key::EMPTY;
+        for by in &order.columns {
+            place.push_sorted(&self.key()[by.column], by.descending, by.nulls_first);
+        }
+        place
+    }
+
+    /// Adds `sign` copies of a `row` of the source, which spells the group's `key` in this way.
+    pub fn add(
+        &mut self,
+        (groups, linear): (&Groups, &[Aggregate]),
+        (key, row): (&[Value], &[Value]),
+        sign: i64,
+    ) -> Result<()> {
+        self.linear.update_spelled(key, linear, row, sign)?;
+        for (nth, extreme) in extremes(groups) {
+            let value = extreme.args[0].eval(row, &Context::default())?;
+            match self.values.entry((nth, value)) {
+                entry if entry.key().1.is_null() => {}
+                Entry::Occupied(entry) if *entry.get() == -sign => _ = entry.remove(),
+                entry => *entry.or_default() += sign,
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it changes nothing.
+    pub fn is_empty(&self) -> bool {
+        !self.is_unknown && self.linear.is_empty() && self.values.is_empty()
+    }
+
+    /// Whether it takes away a value that may be a `min` or a `max`.
+    pub fn may_lose_extreme(&self) -> bool {
+        self.values.values().any(|&count| count < 0)
+    }
+
+    /// The one that undoes it.
+    pub fn negated(&self) -> Difference {
+        let values = self.values.iter().map(|(value, count)| (value.clone(), -count)).collect();
+        Difference { linear: self.linear.negated(), values, is_unknown: self.is_unknown }
+    }
+
+    /// About the memory that it takes.
+    pub fn size(&self) -> usize {
+        let values = self.values.keys().map(|it| 2 * size_of_val(it) + it.1.heap_size());
+        size_of::<Difference>() + self.linear.heap_size() + values.sum::<usize>()
+    }
+
+    /// What becomes of the group's `old` row, unless that cannot be told. `next` is asked for the value of each
+    /// aggregate whose own has gone.
+    pub fn apply(
+        &self,
+        groups: &Groups,
+        old: Option<&Row>,
+        mut next: impl FnMut(usize) -> Option<Value>,
+    ) -> Option<Option<Row>> {
+        let mut group = self.linear.clone();
+        if let Some(old) = old {
+            let added = std::mem::replace(&mut group, groups.group_of(old));
+            group.merge(added);
+        }
+        if self.is_unknown || group.rows <= 0 {
+            return (!self.is_unknown).then_some(None);
+        }
+        let value = |(nth, extreme): (usize, &Aggregate)| {
+            let held = old.map_or(&Value::Null, |old| &old[groups.key.len() + nth]);
+            let best_of = |sign: i64| {
+                let values =
+                    self.values.iter().filter(|((of, _), n)| *of == nth && n.signum() == sign);
+                values.fold(&Value::Null, |a, ((_, b), _)| best(extreme, a, b))
+            };
+            let (added, removed) = (best_of(1), best_of(-1));
+            let has_gone = !removed.is_null() && best(extreme, held, removed) == removed;
+            if has_gone
+                && best(extreme, added, removed) != added
+                && !Bug::KeepLostExtreme.is_planted()
+            {
+                return next(nth);
+            }
+            Some(best(extreme, held, added).clone())
+        };
+        // All are asked for at once.
+        let values = Vec::from_iter(extremes(groups).map(value));
+        groups.row(&group, values.into_iter().collect::<Option<_>>()?).ok().map(Some)
+    }
+}
+
+fn extremes(groups: &Groups) -> impl Iterator<Item = (usize, &Aggregate)> {
+    groups.aggregates.iter().enumerate().filter(|(_, aggregate)| Groups::is_extreme(aggregate))
+}
+
+/// Whichever of two values a `min` or a `max` would choose. NULL is no value.
+fn best<'a>(extreme: &Aggregate, a: &'a Value, b: &'a Value) -> &'a Value {
+    let wants_greater = extreme.function == AggregateFunction::Max;
+    if a.is_null() || (!b.is_null() && (b > a) == wants_greater) { b } else { a }
+}

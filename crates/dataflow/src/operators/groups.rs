@@ -1,0 +1,244 @@
+//! Groups: a row for each key of some aggregates.
+//!
+//! A change takes its old row from one group and adds its new row to another. That [difference](Difference) patches
+//! the group's cell with no lookup, and is dropped if the group is a hole. The group's own row is looked up only for
+//! a consumer, for a cell that is sorted by an aggregate, or when a `min` or a `max` may have gone.
+
+use std::sync::Arc;
+
+use weir_expr::{Aggregate, Context, evaluate_into};
+use weir_plan::{Groups, Table};
+use weir_planted::Bug;
+use weir_types::{IndexId, Key, Position, Value};
+
+use super::flow::{Fact, Known, Question, Stop, Work, evaluated};
+use super::table::Picker;
+use super::{Difference, Graph, Node, Sketch, window};
+use crate::shape::{Delta, Patch, Shape};
+
+pub(super) struct Plan {
+    linear: Vec<Aggregate>,
+    pub picker: Picker,
+    /// If only its own cells want its changes: for each shape, the source's column that its keys begin with.
+    firsts: Option<Vec<usize>>,
+    /// What tells those of a source's row, if that is cheaper than the row.
+    digests: Option<Sketch>,
+    /// What tells the group of a source's row.
+    key: Sketch,
+    /// The source's index on the column that its window tests.
+    pub by_time: Option<IndexId>,
+}
+
+impl Plan {
+    /// That for the groups of `table`. It is given their `shapes` if they have no consumer.
+    pub fn new(table: &Table, source: &Node, shapes: Option<&[Arc<Shape>]>, graph: &Graph) -> Plan {
+        let derivation = table.derivation.as_deref().expect("it is an operator");
+        let groups = derivation.as_groups().expect("of groups");
+        let first = |shape: &Arc<Shape>| groups.key.get(shape.first_column()?)?.as_column();
+        let firsts = shapes.and_then(|it| it.iter().map(first).collect::<Option<Vec<_>>>());
+        let of_key = Vec::from_iter(groups.key.iter().flat_map(|expr| expr.columns()));
+        // A key's values need not be spelled as its row has them, which an expression might tell.
+        let is_plain = groups.key.iter().all(|it| it.as_column().is_some() || it.is_constant());
+        let read = derivation.columns_of(groups.source);
+        Plan {
+            linear: groups.accumulated().into_owned(),
+            digests: firsts.as_ref().and_then(|firsts| source.shortcut(firsts)),
+            firsts,
+            key: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
+            by_time: window::index_for(groups, &read, &graph.catalog),
+            picker: Picker::new(&source.table, read.into_iter().chain(source.primary.clone())),
+        }
+    }
+}
+
+impl<'a> Work<'a> {
+    pub(super) fn groups(&self, number: usize) -> &'a Groups {
+        self.graph.nodes[number].derivation().as_groups().expect("it is an operator of groups")
+    }
+
+    /// Counts some changed rows of a table.
+    pub(super) fn count_rows(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        step: usize,
+        first: usize,
+    ) -> Result<(), Stop> {
+        let (groups, at) = (self.groups(number), self.steps[step].position);
+        let (rows, numbers) = self.some_rows(number, groups.source, (step, first));
+        let (shapes, kept) = (&self.graph.nodes[number].shapes, self.kept);
+        let (mut edges, mut row) = (None, Vec::new());
+        for nth in numbers {
+            if let Some(firsts) = &plan.firsts {
+                let tests = shapes.iter().zip(firsts);
+                let tests =
+                    tests.map(|(it, &first)| kept.may_have(it, rows.digests(first)[nth], at));
+                if tests.filter(|&is_kept| is_kept).count() == 0 {
+                    continue;
+                }
+            }
+            plan.picker.unpack(rows.bytes(nth), &mut row);
+            if self.is_within_window(groups, &row, at, &mut edges)? {
+                self.count(number, plan, (&row, rows.sign(nth)), at)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts a change to the row of another operator that has `key`.
+    pub(super) fn count_change(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        at: Position,
+        key: &Key,
+    ) -> Result<(), Stop> {
+        let (node, groups) = (&self.graph.nodes[number], self.groups(number));
+        let source = node.sources[0];
+        if let (Some(sketch), Some(firsts)) = (&plan.digests, &plan.firsts) {
+            let (sides, mut is_kept) = (self.sides(source, (at, key), sketch)?, false);
+            for row in sides.iter().flatten() {
+                for (shape, &first) in node.shapes.iter().zip(firsts) {
+                    is_kept |= self.kept.may_have(shape, Key::of([&row[first]]).digest(), at);
+                }
+            }
+            if !is_kept {
+                return Ok(());
+            }
+        }
+        match self.sides(source, (at, key), &Sketch::Whole) {
+            Ok([old, new]) if old == new => {}
+            Ok(sides) => {
+                let mut edges = None;
+                for (row, sign) in sides.iter().zip([-1, 1]) {
+                    if let Some(row) = row
+                        && self.is_within_window(groups, row, at, &mut edges)?
+                    {
+                        self.count(number, plan, (row, sign), at)?;
+                    }
+                }
+            }
+            Err(Stop::Unknown) => {
+                for row in self.sides(source, (at, key), &plan.key)?.iter().flatten() {
+                    self.difference(number, plan, &key_of(groups, row)?, at).is_unknown = true;
+                }
+            }
+            Err(Stop::Waiting) => return Err(Stop::Waiting),
+        }
+        Ok(())
+    }
+
+    /// Adds `sign` copies of a row of the source to its group. Fails if it cannot be told which that is.
+    pub(super) fn count(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        (row, sign): (&[Value], i64),
+        at: Position,
+    ) -> Result<(), Stop> {
+        let groups = self.groups(number);
+        self.cost += 1;
+        let counts = match &groups.filter {
+            Some(filter) => evaluated(|| filter.holds(row, &Context::default())),
+            None => Ok(true),
+        };
+        if counts != Ok(false) {
+            let key = key_of(groups, row)?;
+            let difference = self.difference(number, plan, &key, at);
+            let add = || difference.add((groups, &plan.linear), (&key, row), sign);
+            let added = counts.and_then(|_| evaluated(add));
+            difference.is_unknown |= added.is_err();
+        }
+        Ok(())
+    }
+
+    /// What the entry `at` a position adds to the group with `key`, so far.
+    fn difference(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        key: &[Value],
+        at: Position,
+    ) -> &mut Difference {
+        let all = self.states[number].differences.entry(Key::of(key)).or_default();
+        let nth = all.binary_search_by_key(&at, |(at, _)| *at).unwrap_or_else(|nth| {
+            let difference = Difference::new(key.into(), &plan.linear);
+            self.bytes += 2 * difference.size();
+            all.insert(nth, (at, Arc::new(difference)));
+            nth
+        });
+        Arc::make_mut(&mut all[nth].1)
+    }
+
+    /// Notes which groups have changed, once all has been counted.
+    pub(super) fn list_groups(&mut self, number: usize) {
+        let state = &mut self.states[number];
+        for (key, differences) in &mut state.differences {
+            differences.retain(|(_, difference)| !difference.is_empty());
+            state.touched.extend(differences.iter().map(|(at, _)| (*at, key.clone())));
+        }
+    }
+
+    /// The row of the group with `key`, as it is `at` a position.
+    pub(super) fn group_row(&mut self, number: usize, key: &Key, at: Position) -> Known {
+        let (table, groups) = (self.graph.nodes[number].table.id, self.groups(number));
+        loop {
+            let state = &self.states[number];
+            let Some(history) = state.rows.get(key) else {
+                self.look_up(number, key)?;
+                continue;
+            };
+            let next = state.differences.get(key).and_then(|all| all.get(history.later.len()));
+            let Some((changed, difference)) = next.filter(|(changed, _)| *changed <= at).cloned()
+            else {
+                return history.at(at);
+            };
+            let (old, mut stop) = (history.at(changed), Stop::Unknown);
+            let next = |nth| match self.ask(Question::Extreme(table, nth, key.clone(), changed)) {
+                Ok(Fact::Extreme(value)) => Some(value),
+                Ok(_) => None,
+                Err(waiting) => (stop = waiting, None).1,
+            };
+            let new = old.map(|old| difference.apply(groups, old.as_ref(), next));
+            let new = new.and_then(|new| new.ok_or(stop));
+            if new == Err(Stop::Waiting) {
+                return new;
+            }
+            self.bytes += new.iter().flatten().map(|row| row.heap_size()).sum::<usize>();
+            self.states[number].rows.get_mut(key).expect("it is there").later.push((changed, new));
+        }
+    }
+
+    /// Patches the cells that have the group with `key`.
+    pub(super) fn output_group(
+        &mut self,
+        number: usize,
+        at: Position,
+        key: &Key,
+    ) -> Result<(), Stop> {
+        let all = &self.states[number].differences[key];
+        let difference = all[all.partition_point(|(changed, _)| *changed < at)].1.clone();
+        if difference.is_unknown && Bug::KeepKeyThatFailed.is_planted() {
+            return Ok(());
+        }
+        let shapes = &self.graph.nodes[number].shapes;
+        let needs_row = |shape: &Shape| shape.groups().is_none() || difference.may_lose_extreme();
+        if shapes.iter().any(|shape| needs_row(shape)) {
+            self.output_row(number, (at, key), needs_row)?;
+        }
+        for (shape, patches) in shapes.iter().zip(&mut self.states[number].patches) {
+            if !needs_row(shape) && self.kept.may_have(shape, shape.digest_of(difference.key()), at)
+            {
+                let delta = Delta::Group(difference.clone());
+                patches.push(Patch { key: shape.key_of(difference.key()), at, delta });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The key of the group that a row of the source would count for.
+fn key_of(groups: &Groups, row: &[Value]) -> Result<Vec<Value>, Stop> {
+    let mut key = Vec::with_capacity(groups.key.len());
+    evaluated(|| evaluate_into(&groups.key, row, &Context::default(), &mut key)).map(|()| key)
+}

@@ -1,0 +1,198 @@
+//! A many-to-one join: a row for each row of a root, with what that refers to. A ranking is an index of one.
+//!
+//! A change to the root changes one row. A change to a partner changes the rows that [refer](super::referrers) to
+//! it. Each such row is put together as it was before the entry and as it is after, from lookups at exactly those
+//! positions. So it does not matter which sides change together, or whether a partner comes before its root.
+
+use weir_expr::{Context, Expr};
+use weir_plan::{Derivation, Part, StoredJoin};
+use weir_types::{Key, Position, Row, Value};
+
+use super::flow::{Known, Stop, Work, evaluated};
+use super::referrers::Link;
+use super::{Graph, Kind, Sketch};
+
+pub(super) struct Plan {
+    pub parts: Vec<PartPlan>,
+    width: usize,
+}
+
+pub(super) struct PartPlan {
+    /// Where its columns start.
+    start: usize,
+    /// The parts whose rows give its key. The join's own primary key needs none.
+    after: Vec<usize>,
+    /// How the rows that refer to it are found, if they can be.
+    pub link: Option<Link>,
+    /// Whether it is worth comparing its old row with its new one, before those rows are looked for.
+    is_compared: bool,
+}
+
+impl Plan {
+    /// That for a `join` of these `sources`, whose primary key has so many columns.
+    pub fn new(join: &StoredJoin, primary: usize, sources: &[usize], graph: &Graph) -> Plan {
+        let plan = |(nth, part): (usize, &Part)| {
+            let given = part.key.iter().filter(|&&column| column >= primary);
+            let (source, link) = (&graph.nodes[sources[nth]], Link::of(join, nth, sources, graph));
+            // A count changes with each of its rows, but whether it is there seldom does.
+            let read = part.filter.iter().chain(&part.columns).flat_map(Expr::columns);
+            let is_steady = { read }.all(|column| column < source.primary.len());
+            let has_list = link.as_ref().is_none_or(Link::is_list);
+            PartPlan {
+                start: join.start_of(nth),
+                after: given.map(|&column| part_with(join, column)).collect(),
+                link,
+                is_compared: matches!(source.kind, Kind::Table) || nth > 0 && is_steady && has_list,
+            }
+        };
+        let width = join.start_of(join.parts.len()) + join.computed.len();
+        Plan { parts: join.parts.iter().enumerate().map(plan).collect(), width }
+    }
+}
+
+/// The number of the part that has a `column` of the join's row.
+pub(super) fn part_with(join: &StoredJoin, column: usize) -> usize {
+    (0..join.parts.len()).rfind(|&nth| join.start_of(nth) <= column).expect("the root starts at 0")
+}
+
+/// What it takes to work out these `columns` of a join's row.
+pub(super) fn sketch(join: &StoredJoin, columns: &[usize]) -> Sketch {
+    let computed = join.start_of(join.parts.len());
+    let mut needed = vec![false; computed + join.computed.len()];
+    let (mut parts, mut unvisited) = (vec![false; join.parts.len()], columns.to_vec());
+    parts[0] = true;
+    while let Some(column) = unvisited.pop() {
+        if std::mem::replace(&mut needed[column], true) {
+            continue;
+        }
+        match column.checked_sub(computed) {
+            Some(nth) => unvisited.extend(join.computed[nth].columns()),
+            None => {
+                let nth = part_with(join, column);
+                parts[nth] = true;
+                unvisited.extend(&join.parts[nth].key);
+            }
+        }
+    }
+    Sketch::Parts(needed, parts)
+}
+
+impl<'a> Work<'a> {
+    pub(super) fn join(&self, number: usize) -> &'a StoredJoin {
+        let Derivation::Join(join) = self.graph.nodes[number].derivation() else {
+            unreachable!("it is the operator of a join")
+        };
+        join
+    }
+
+    /// Takes in a change to the row of part `nth` that has `key`.
+    pub(super) fn join_change(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        (nth, at, key): (usize, Position, &Key),
+    ) -> Result<(), Stop> {
+        if plan.parts[nth].is_compared {
+            let (part, source) =
+                (&self.join(number).parts[nth], self.graph.nodes[number].sources[nth]);
+            let kept = |row: Option<Row>| {
+                let mut columns = Vec::new();
+                append(part, row.as_ref(), (None, false), &mut columns)
+                    .map(|is_there| (is_there, columns))
+            };
+            match self.sides(source, (at, key), &Sketch::Whole) {
+                Err(Stop::Waiting) => return Err(Stop::Waiting),
+                Ok([None, Some(_)] | [Some(_), None]) if part.filter.is_none() => {}
+                Ok([old, new]) => {
+                    if kept(old).is_ok_and(|old| Ok(old) == kept(new)) {
+                        return Ok(());
+                    }
+                }
+                Err(Stop::Unknown) => {}
+            }
+        }
+        self.reach(number, plan, (nth, at, key.clone()));
+        Ok(())
+    }
+
+    /// The row for the root with `key` as it is `at` a position, or `only` some columns of some parts of it.
+    pub(super) fn join_row(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        (key, at): (&Key, Position),
+        only: Option<(&[bool], &[bool])>,
+    ) -> Known {
+        let (join, sources) = (self.join(number), &self.graph.nodes[number].sources);
+        // The parts that wait for a lookup. Those that do not depend on them ask for theirs in the same round.
+        let (mut row, mut waiting) = (Vec::with_capacity(plan.width), Vec::new());
+        for (nth, (part, PartPlan { start, after, .. })) in
+            join.parts.iter().zip(&plan.parts).enumerate()
+        {
+            row.resize(*start, Value::Null);
+            if only.is_some_and(|(_, parts)| !parts[nth]) {
+                continue;
+            }
+            let found = if nth == 0 {
+                self.row(sources[0], key, at)
+            } else if after.iter().any(|earlier| waiting.contains(earlier)) {
+                Err(Stop::Waiting)
+            } else if part.null_safe || part.key.iter().all(|&column| !row[column].is_null()) {
+                self.row(sources[nth], &Key::of(part.key.iter().map(|&column| &row[column])), at)
+            } else {
+                Ok(None)
+            };
+            if found == Err(Stop::Waiting) {
+                row.extend((nth == 0).then(|| key.values()).into_iter().flatten());
+                waiting.push(nth);
+                continue;
+            }
+            let needed = only.map(|(columns, _)| &columns[*start..]);
+            // A sketch may be given of a row that is not there, so it needs no verdict on its root.
+            let is_there = append(part, found?.as_ref(), (needed, nth == 0), &mut row)?;
+            if nth == 0 && !is_there {
+                return Ok(None);
+            }
+        }
+        if !waiting.is_empty() {
+            return Err(Stop::Waiting);
+        }
+        let start = plan.width - join.computed.len();
+        row.resize(start, Value::Null);
+        for (nth, expr) in join.computed.iter().enumerate() {
+            let is_needed = only.is_none_or(|(columns, _)| columns[start + nth]);
+            row.push(if is_needed { value_of(expr, &row)? } else { Value::Null });
+        }
+        Ok(Some(row.into()))
+    }
+}
+
+/// Appends what a join keeps of a part's `row`, if that counts, and says whether it does. For a sketch only some
+/// columns are `needed`, and a root whose filter fails is taken to count.
+fn append(
+    part: &Part,
+    row: Option<&Row>,
+    (needed, is_root): (Option<&[bool]>, bool),
+    out: &mut Vec<Value>,
+) -> Result<bool, Stop> {
+    let Some(row) = row else { return Ok(false) };
+    if let Some(filter) = &part.filter {
+        match evaluated(|| filter.holds(row, &Context::default())) {
+            Ok(false) => return Ok(false),
+            Err(stop) if needed.is_none() || !is_root => return Err(stop),
+            _ => {}
+        }
+    }
+    for (nth, expr) in part.columns.iter().enumerate() {
+        out.push(if needed.is_none_or(|it| it[nth]) { value_of(expr, row)? } else { Value::Null });
+    }
+    Ok(true)
+}
+
+fn value_of(expr: &Expr, row: &[Value]) -> Result<Value, Stop> {
+    match expr {
+        Expr::Column(column) => Ok(row[*column].clone()),
+        Expr::Literal(value) => Ok(value.clone()),
+        _ => evaluated(|| expr.eval(row, &Context::default())),
+    }
+}

@@ -1,0 +1,59 @@
+//! From an operator's changed rows to the patches of its cells.
+//!
+//! The key of a row is worked out first, and if that is a hole, the rest of the row never is. A row that cannot be
+//! worked out makes holes of the keys that it may belong to, and of no others.
+
+use weir_types::{Key, PackedRow, Position};
+
+use super::Sketch;
+use super::flow::{Stop, Work};
+use crate::shape::{Delta, Patch, Shape};
+
+impl Work<'_> {
+    /// Patches the cells that have the row with `key`, of the shapes that are `chosen`.
+    pub(super) fn output_row(
+        &mut self,
+        number: usize,
+        (at, key): (Position, &Key),
+        chosen: impl Fn(&Shape) -> bool,
+    ) -> Result<(), Stop> {
+        let (node, kept) = (&self.graph.nodes[number], self.kept);
+        let shapes = || node.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape));
+        if let Some(sketch) = &node.digests {
+            let mut is_kept = false;
+            for row in self.sides(number, (at, key), sketch)?.iter().flatten() {
+                shapes().for_each(|(_, shape)| {
+                    is_kept |= kept.may_have(shape, shape.digest_of(row), at)
+                });
+            }
+            if !is_kept {
+                return Ok(());
+            }
+        }
+        let (sides, is_known) = match self.sides(number, (at, key), &Sketch::Whole) {
+            Ok([old, new]) if old == new => return Ok(()),
+            Err(Stop::Unknown) => (self.sides(number, (at, key), &node.keys)?, false),
+            sides => (sides?, true),
+        };
+        let mut packed = [None, None];
+        for (nth, shape) in shapes() {
+            for (side, row) in sides.iter().enumerate() {
+                let Some(row) = row else { continue };
+                let key = shape.key_of(row);
+                if !kept.may_have(shape, key.digest(), at) {
+                    continue;
+                }
+                let mut pack =
+                    || Some(packed[side].get_or_insert_with(|| PackedRow::pack(row)).clone());
+                let delta = match side {
+                    _ if !is_known => Delta::Unknown,
+                    0 => Delta::Rows(pack(), None),
+                    _ => Delta::Rows(None, pack()),
+                };
+                self.bytes += delta.size();
+                self.states[number].patches[nth].push(Patch { key, at, delta });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,182 @@
+//! Finds the rows of a join that a change to a partner may touch.
+//!
+//! A partner is found through an earlier part, so its referrers are the rows of that part which hold its key,
+//! and theirs in turn, as far as the root. They are a list of an index as it was before the flow's entries, and
+//! the *newcomers*: rows that an earlier one of those entries has made refer to it.
+//!
+//! A row too many costs a needless comparison. A row too few is a wrong answer.
+
+use weir_plan::{Index, Range, StoredJoin};
+use weir_planted::Bug;
+use weir_types::{IndexId, Key, Position};
+
+use super::flow::{Stop, Task, Work};
+use super::join::{Plan, part_with};
+use super::table::Picker;
+use super::{Graph, Sketch};
+use crate::limits::FIRST_LIST_ROWS;
+
+/// The way from a partner's row to those of an earlier part.
+pub(super) struct Link {
+    /// The number of that part.
+    part: usize,
+    /// The columns of the partner's key by which its rows are found.
+    key: Vec<usize>,
+    /// Absent if those are its primary key.
+    list: Option<List>,
+    /// The columns of the partner's key that are the same for all referrers, and their values.
+    fixed: Vec<(usize, Key)>,
+}
+
+struct List {
+    index: IndexId,
+    /// The earlier part's columns that the index starts with, and how to get them.
+    columns: Vec<usize>,
+    sketch: Sketch,
+    /// Unpacks that part's primary key.
+    picker: Picker,
+}
+
+impl Link {
+    /// The link of part `nth`, unless no index leads from it.
+    pub fn of(join: &StoredJoin, nth: usize, sources: &[usize], graph: &Graph) -> Option<Link> {
+        let key = &join.parts[nth].key;
+        let given = |&column: &usize| {
+            let part = part_with(join, column);
+            (part, &join.parts[part].columns[column - join.start_of(part)])
+        };
+        let given = Vec::from_iter(key.iter().map(given));
+        let fixed = given.iter().enumerate().filter(|(_, (part, _))| *part == 0);
+        let fixed = fixed.filter_map(|(at, (_, expr))| Some((at, Key::of([expr.as_literal()?]))));
+        let through = |part: usize| {
+            let node = &graph.nodes[sources[part]];
+            let place = |&column: &usize| {
+                given.iter().position(|(of, expr)| *of == part && expr.as_column() == Some(column))
+            };
+            if let Some(key) = node.primary.iter().map(place).collect::<Option<Vec<_>>>() {
+                return Some(Link { part, key, list: None, fixed: fixed.clone().collect() });
+            }
+            let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
+            let indexes =
+                graph.catalog.indexes_of(node.table.id).iter().filter(|index| index.ready);
+            let index = indexes.rev().max_by_key(|index| lead(index).len())?;
+            let key = Some(lead(index)).filter(|key| !key.is_empty())?;
+            let columns = index.columns[..key.len()].to_vec();
+            let picker = Picker::new(&node.table, node.primary.iter().copied());
+            let list =
+                Some(List { index: index.id, sketch: node.sketch(&columns), columns, picker });
+            Some(Link { part, key, list, fixed: fixed.clone().collect() })
+        };
+        (0..nth).rev().filter_map(through).max_by_key(|link| (link.list.is_none(), link.key.len()))
+    }
+
+    /// Whether following it takes a lookup.
+    pub fn is_list(&self) -> bool {
+        self.list.is_some()
+    }
+
+    /// What the earlier part's rows have if they refer to the partner with `key`, unless none can.
+    fn key_for(&self, key: &Key) -> Option<Key> {
+        let column = |nth: usize| key.columns().nth(nth).expect("it is a partner's key");
+        self.fixed.iter().all(|(nth, value)| column(*nth) == value.as_bytes()).then(|| {
+            let mut held = Key::EMPTY;
+            self.key.iter().for_each(|&nth| held.extend(&Key::from_bytes(column(nth))));
+            held
+        })
+    }
+}
+
+impl Work<'_> {
+    /// Gives a join a task for each changed row that a later change may have to be followed to.
+    pub(super) fn list_newcomers(&mut self, number: usize, plan: &Plan) {
+        let sources = &self.graph.nodes[number].sources;
+        let (mut tasks, mut latest) = (Vec::new(), Position(0));
+        for (nth, part) in plan.parts.iter().enumerate().skip(1).rev() {
+            // A change to a later part may reach this one.
+            let touched = self.states[sources[nth]].touched.iter();
+            latest = touched.fold(latest, |latest, (at, _)| latest.max(*at));
+            if let Some(link) = part.link.as_ref().filter(|link| link.is_list()) {
+                let earlier = self.states[sources[link.part]].touched.iter();
+                let earlier = earlier.filter(|(at, _)| *at < latest);
+                tasks.extend(earlier.map(|(at, key)| Task::Newcomer(nth, *at, key.clone())));
+            }
+        }
+        if !Bug::MissNewReferrers.is_planted() {
+            self.states[number].tasks.extend(tasks);
+        }
+    }
+
+    /// Notes which row of part `nth` the changed row with `key` now refers to.
+    pub(super) fn note_newcomer(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        (nth, at, key): (usize, Position, &Key),
+    ) -> Result<(), Stop> {
+        let link = plan.parts[nth].link.as_ref().expect("it has a task");
+        let List { columns, sketch, .. } = link.list.as_ref().expect("for a list");
+        let source = self.graph.nodes[number].sources[link.part];
+        if let Some(row) = self.sketch(source, key, at, sketch)? {
+            self.hold(key, []);
+            let newcomers =
+                self.states[number].newcomers.entry((nth, row.key(columns))).or_default();
+            newcomers.extend((newcomers.last() != Some(key)).then(|| key.clone()));
+        }
+        Ok(())
+    }
+
+    /// Notes that the rows of a join which have the row of part `nth` with `key` may have changed.
+    pub(super) fn reach(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        (nth, at, key): (usize, Position, Key),
+    ) {
+        let part = &self.join(number).parts[nth];
+        if nth > 0 && !part.null_safe && key.has_null() {
+            return;
+        }
+        if let Some(link) = plan.parts[nth].link.as_ref().filter(|link| !link.is_list())
+            && (link.part == 0 || !key.has_null())
+        {
+            return link
+                .key_for(&key)
+                .map_or((), |key| self.reach(number, plan, (link.part, at, key)));
+        }
+        self.hold(&key, []);
+        let state = &mut self.states[number];
+        match nth {
+            _ if plan.parts.len() > 1 && !state.reached.insert((nth, at, key.clone())) => {}
+            0 => state.touched.push((at, key)),
+            _ => state.tasks.push_back(Task::Referrers(nth, at, key)),
+        }
+    }
+
+    /// Reaches the rows that refer to the one of part `nth` with `key`.
+    pub(super) fn reach_referrers(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        (nth, at, key): (usize, Position, &Key),
+    ) -> Result<(), Stop> {
+        // A NULL may also be that of a partner which is missing, and no index has those.
+        let link = plan.parts[nth].link.as_ref().filter(|link| link.part == 0 || !key.has_null());
+        let link = link.ok_or(Stop::Unknown)?;
+        let List { index, picker, .. } = link.list.as_ref().expect("no other link has a task");
+        let Some(held) = link.key_for(key) else { return Ok(()) };
+        let range = Range::head(*index, held.clone(), FIRST_LIST_ROWS);
+        let pages = self.list(number, range, self.start())?;
+        let primary = &self.graph.nodes[self.graph.nodes[number].sources[link.part]].primary;
+        let mut row = Vec::new();
+        for packed in pages.iter().flat_map(|page| page.iter()) {
+            picker.unpack(packed, &mut row);
+            self.cost += 1;
+            self.reach(number, plan, (link.part, at, Key::of(primary.iter().map(|&it| &row[it]))));
+        }
+        for key in self.states[number].newcomers.get(&(nth, held)).cloned().unwrap_or_default() {
+            self.cost += 1;
+            self.reach(number, plan, (link.part, at, key));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! The older positions at which cells are still being read.
+//!
+//! A cell keeps only the version before its last, and those that are true at a pinned position. So an operator
+//! that is behind, or a long computation, finds even the busiest cells as they were where it is.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use weir_types::Position;
+
+use crate::limits::MAX_PINS;
+
+#[derive(Default)]
+pub struct Pins(Mutex<BTreeMap<Position, usize>>);
+
+/// Keeps the versions that cells have at a position, until it is dropped.
+pub struct Pin(Arc<Pins>, Position);
+
+impl Pins {
+    pub fn pin(self: &Arc<Self>, position: Position) -> Pin {
+        *self.0.lock().entry(position).or_default() += 1;
+        Pin(self.clone(), position)
+    }
+
+    /// The position that the cache has `reached`, and the oldest of those that are pinned.
+    pub fn with(&self, reached: Position) -> SmallVec<[Position; 8]> {
+        self.0.lock().keys().copied().take(MAX_PINS).chain([reached]).collect()
+    }
+}
+
+impl Pin {
+    /// The position that it keeps.
+    pub fn position(&self) -> Position {
+        self.1
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        let mut pins = self.0.0.lock();
+        match pins.get_mut(&self.1).expect("it was counted") {
+            1 => _ = pins.remove(&self.1),
+            count => *count -= 1,
+        }
+    }
+}

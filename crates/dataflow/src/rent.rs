@@ -1,0 +1,124 @@
+//! State pays for itself: an operator is followed only while that is cheaper than its upqueries would be.
+//!
+//! This is ski rental, both ways. An operator's *credit* is what its cells have saved their readers, less what
+//! following has cost it. One that runs out is evicted, and its upqueries must then cost as much as it had lost
+//! before it is tried again. So neither mistake costs more than about as much as the right choice would have.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_exec::Snapshot;
+use weir_log::Step;
+use weir_plan::{Prefix, Range, unfit};
+use weir_types::{Result, TableId};
+
+use crate::cells::Cells;
+use crate::limits::{LEAST_RENT_INTERVAL, RENT_INTERVAL_PER_CELL};
+use crate::live::Operator;
+use crate::upquery::Outcome;
+
+impl Cells {
+    /// For each range whose operator is in debt, its first rows, by an upquery of the `snapshot` at `step`. Its key
+    /// stays a hole, so it is for the snapshot to note what those rows depend on. Any other should be
+    /// [fetched](Self::fetch), as should one that would pay the whole debt.
+    pub async fn rent(
+        &self,
+        step: &Step,
+        snapshot: &dyn Snapshot,
+        ranges: &[Range],
+    ) -> Result<Vec<Option<Prefix>>> {
+        let (catalog, mut owing) = (&step.state.catalog, BTreeMap::<_, Vec<usize>>::new());
+        for (nth, range) in ranges.iter().enumerate() {
+            if let Some(index) =
+                catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
+                && let Some(&debt) = self.live.read().debts.get(&index.table)
+            {
+                owing.entry((index.table, debt)).or_default().push(nth);
+            }
+        }
+        let mut prefixes = vec![None; ranges.len()];
+        for ((table, debt), places) in owing {
+            let ranges = Vec::from_iter(places.iter().map(|&nth| ranges[nth].clone()));
+            let upquerier = self.upqueries.over(catalog, snapshot, &self.budget);
+            for (nth, outcome) in
+                places.into_iter().zip(Box::pin(upquerier.heads(&ranges, Some(debt))).await?)
+            {
+                let (prefix, cost) = match outcome {
+                    Outcome::Done { value, cost } => (Some(value), cost),
+                    Outcome::Heavy => (None, debt),
+                    Outcome::Failed => return Err(unfit()),
+                };
+                self.pay(table, cost);
+                prefixes[nth] = prefix;
+            }
+        }
+        Ok(prefixes)
+    }
+
+    /// Counts the `cost` of an upquery of `table` against its debt. Says whether that is now paid.
+    pub(crate) fn pay(&self, table: TableId, cost: u64) -> bool {
+        let debts = &mut self.live.write().debts;
+        let Some(debt) = debts.get_mut(&table) else { return true };
+        *debt = debt.saturating_sub(cost);
+        *debt == 0 && debts.remove(&table).is_some()
+    }
+
+    /// Counts what following has cost an operator.
+    pub(crate) fn charge(&self, operator: &Operator, cost: u64) {
+        if cost > 0 {
+            self.metrics.following_cost.inc_by(cost);
+            if operator.credit.fetch_sub(cost as i64, Relaxed) < cost as i64 {
+                self.rent_due.notify_one();
+            }
+        }
+    }
+
+    /// Makes holes of all the keys of an operator.
+    pub(crate) fn evict(&self, operator: &Arc<Operator>) {
+        self.live.write().evict(operator);
+        self.metrics.operators_evicted.inc();
+        self.rent_due.notify_one();
+    }
+
+    /// Whenever some operators are out of credit, adds up what their cells have saved, and evicts those for which that
+    /// is not enough. The same pass frees the cells that are no longer followed.
+    pub(crate) async fn collect_rent(self: Arc<Self>) {
+        loop {
+            self.rent_due.notified().await;
+            let is_due = |operator: &&Arc<Operator>| operator.credit.load(Relaxed) < 0;
+            let due = Vec::from_iter(self.live.read().operators.values().filter(is_due).cloned());
+            let mut savings = BTreeMap::from_iter(due.iter().map(|operator| (operator.table, 0)));
+            let mut cells = 0;
+            for nth in 0..self.cache.sections().count() {
+                cells += self.visit_section(nth, &mut savings);
+                tokio::task::yield_now().await;
+            }
+            for operator in due {
+                let saved = savings[&operator.table] as i64;
+                if operator.credit.fetch_add(saved, Relaxed) + saved < 0 {
+                    self.evict(&operator);
+                }
+            }
+            tokio::time::sleep(LEAST_RENT_INTERVAL.max(RENT_INTERVAL_PER_CELL * cells)).await;
+        }
+    }
+
+    /// Adds to the `savings` of some operators those of their cells in one section. Says how many cells that has.
+    fn visit_section(&self, nth: usize, savings: &mut BTreeMap<TableId, u64>) -> u32 {
+        let (mut section, mut dropped) =
+            (self.cache.sections().nth(nth).expect("it was counted"), Vec::new());
+        for (id, cell) in section.iter() {
+            let followed = &cell.interest.followed;
+            if !followed.is_live() {
+                dropped.push(id.clone());
+            } else if let Some(saved) =
+                followed.operator.as_ref().and_then(|it| savings.get_mut(&it.table))
+            {
+                *saved += cell.take_savings();
+            }
+        }
+        dropped.iter().for_each(|id| _ = section.remove(id));
+        section.len() as u32
+    }
+}

@@ -1,0 +1,270 @@
+//! Drives a [`Flow`]: makes its lookups, in batches, and lets other tasks run meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use smallvec::SmallVec;
+use weir_log::Step;
+use weir_plan::{Prefix, Range, RowOrder};
+use weir_types::{Digest, Key, PackedRow, Position, Result, SqlState, TableId};
+
+use crate::cells::Cells;
+use crate::limits::{
+    COST_FUEL, KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_PAUSE,
+    MAX_LEARNED_ROWS, SLICE_COST, SLICES_PER_ROUND,
+};
+use crate::operators::{Fact, Flow, Kept, Question};
+use crate::quantum::Quantum;
+use crate::shape::Shape;
+use crate::upquery::Outcome;
+
+/// A question, its answer, and what computing that has cost if it is a materialization's row.
+type Answer = (Question, Fact, Option<u64>);
+
+pub struct Run {
+    pub flow: Flow,
+    demand: Demand,
+    lookups: FuturesUnordered<BoxFuture<'static, Vec<Answer>>>,
+    /// The rows of materializations that have been computed for it, with their costs.
+    learned: Vec<(Range, u64)>,
+    slices: u32,
+    quantum: Quantum,
+}
+
+/// The keys whose changes are wanted: those of the cells, or `only` those with one digest.
+pub struct Demand {
+    pub cells: Arc<Cells>,
+    pub only: Option<Digest>,
+}
+
+impl Kept for Demand {
+    #[inline]
+    fn may_have(&self, shape: &Shape, digest: Digest, at: Position) -> bool {
+        self.only.map_or_else(|| self.cells.filter.test(shape, digest, at), |only| only == digest)
+    }
+
+    fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
+        self.cells.get(range, at).map(|version| version.prefix)
+    }
+}
+
+/// Questions that are answered together. One that is slow holds up only the others of its kind.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    OnDisk(Position),
+    Rows(TableId),
+    Lists(TableId, Position),
+    Extremes(TableId, usize, Position),
+}
+
+impl Run {
+    pub fn new(cells: Arc<Cells>, flow: Flow, only: Option<Digest>) -> Run {
+        let (lookups, learned, slices) = Default::default();
+        Run {
+            flow,
+            demand: Demand { cells, only },
+            lookups,
+            learned,
+            slices,
+            quantum: Quantum::new(),
+        }
+    }
+
+    /// Does a slice of its work, or waits for an answer. Safe to cancel.
+    pub async fn progress(&mut self) {
+        let cost = self.flow.advance(&self.demand, SLICE_COST);
+        if self.flow.is_done() {
+            return;
+        }
+        self.slices += 1;
+        // Each round of answers makes every task that waits try again, so rounds are few.
+        if cost == 0 || self.slices.is_multiple_of(SLICES_PER_ROUND) {
+            self.ask();
+            if cost == 0 {
+                let answers = self.lookups.next().await.expect("it waits for something");
+                self.take(answers);
+            }
+            while let Some(Some(answers)) = self.lookups.next().now_or_never() {
+                self.take(answers);
+            }
+        }
+        self.quantum.spend(cost * COST_FUEL).await;
+    }
+
+    pub async fn finish(&mut self) {
+        while !self.flow.is_done() {
+            self.progress().await;
+        }
+    }
+
+    fn ask(&mut self) {
+        let (questions, mut kinds) = (self.flow.take_questions(), BTreeMap::<_, Vec<_>>::new());
+        let (first, cells) = (&self.flow.steps()[0], &self.demand.cells);
+        cells.metrics.lookups.inc_by(questions.len() as u64);
+        let materialization = |range: &Range| {
+            let index = first.state.catalog.index(range.index);
+            index.filter(|index| !first.state.catalog.is_on_disk(index)).map(|index| index.table)
+        };
+        for question in questions {
+            let kind = match &question {
+                Question::Row(range) => {
+                    materialization(range).map_or(Kind::OnDisk(first.position), Kind::Rows)
+                }
+                Question::List(range, at, _) => {
+                    materialization(range).map_or(Kind::OnDisk(*at), |it| Kind::Lists(it, *at))
+                }
+                Question::Extreme(table, nth, _, at) => Kind::Extremes(*table, *nth, *at),
+            };
+            kinds.entry(kind).or_default().push(question);
+        }
+        for (kind, questions) in kinds {
+            let step = match kind {
+                Kind::Rows(_) => first,
+                Kind::OnDisk(at) | Kind::Lists(_, at) | Kind::Extremes(.., at) => {
+                    &self.flow.steps()[(at.0 - first.position.0) as usize]
+                }
+            };
+            self.lookups.push(cells.clone().look_up(step.clone(), kind, questions).boxed());
+        }
+    }
+
+    fn take(&mut self, answers: Vec<Answer>) {
+        for (question, fact, cost) in answers {
+            if let (Question::Row(range), Some(cost)) = (&question, cost)
+                && self.learned.len() < MAX_LEARNED_ROWS
+            {
+                self.learned.push((range.clone(), cost));
+            }
+            self.flow.answer(question, fact);
+        }
+    }
+
+    /// Makes cells of the groups that it has had to compute, as they are after its entries. The next change to a
+    /// busy one then needs no lookup.
+    pub fn keep_learned(self) {
+        let (cells, last) = (&self.demand.cells, self.flow.steps().last().expect("it has a step"));
+        for (range, cost) in &self.learned {
+            let table = last.state.catalog.index(range.index).map(|index| index.table);
+            let is_same = Arc::ptr_eq(&self.flow.steps()[0].state.catalog, &last.state.catalog);
+            if let Some(row) =
+                table.filter(|_| is_same).and_then(|it| self.flow.last_row(it, &range.key))
+            {
+                let row = row.map(|row| PackedRow::pack(&row));
+                let rows = row.iter().map(PackedRow::as_bytes).collect();
+                cells.keep(range, Prefix { rows, is_complete: true }, last, *cost);
+            }
+        }
+    }
+}
+
+impl Cells {
+    /// Answers some `questions` of one `kind`, at `step`.
+    async fn look_up(
+        self: Arc<Self>,
+        step: Arc<Step>,
+        kind: Kind,
+        questions: Vec<Question>,
+    ) -> Vec<Answer> {
+        let (mut answers, mut attempts) = (Vec::with_capacity(questions.len()), 1);
+        while answers.len() < questions.len() {
+            let batch =
+                &questions[answers.len()..questions.len().min(answers.len() + LOOKUP_BATCH)];
+            if !answers.is_empty() {
+                tokio::task::yield_now().await;
+            }
+            match self.facts(&step, kind, batch).await {
+                Ok(facts) => answers.extend(facts),
+                Err(error) if attempts < LOOKUP_ATTEMPTS && is_passing(error.code) => {
+                    attempts += 1;
+                    tokio::time::sleep(LOOKUP_PAUSE).await;
+                }
+                Err(_) => answers.resize(questions.len(), (Fact::Unknown, None)),
+            }
+        }
+        questions.into_iter().zip(answers).map(|(it, (fact, cost))| (it, fact, cost)).collect()
+    }
+
+    async fn facts(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        kind: Kind,
+        questions: &[Question],
+    ) -> Result<Vec<(Fact, Option<u64>)>> {
+        let (mut ranges, mut keys) = (Vec::new(), Vec::<Key>::new());
+        for question in questions {
+            match question {
+                Question::Row(range) | Question::List(range, ..) => ranges.push(range.clone()),
+                Question::Extreme(_, _, key, _) => keys.push(key.clone()),
+            }
+        }
+        let catalog = &step.state.catalog;
+        let is_dropped =
+            matches!(kind, Kind::Extremes(table, ..) if catalog.table(table).is_none());
+        let is_failing = self.churns(step.position, questions.len() as u64, 16);
+        if is_dropped
+            || is_failing
+            || ranges.iter().any(|range| catalog.index(range.index).is_none())
+        {
+            return Err(weir_plan::unfit());
+        }
+        let known = |outcome| match outcome {
+            Outcome::Done { value, cost } => (value, Some(cost)),
+            Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
+        };
+        Ok(match kind {
+            Kind::Extremes(table, nth, _) => {
+                let values = self.extremes(step, table, nth, &keys).await?.into_iter();
+                values.map(|outcome| known(outcome.map(Fact::Extreme))).collect()
+            }
+            Kind::Rows(_) => {
+                let rows = self.recall_or_compute(step, &ranges).await?.into_iter();
+                rows.map(|it| known(it.map(|prefix| Fact::Rows([prefix.rows].into())))).collect()
+            }
+            Kind::OnDisk(_) | Kind::Lists(..) => {
+                let heads = self.fetch(step, &ranges).await?.into_iter().zip(questions);
+                let lists = heads.map(|(head, question)| self.rest_of(step, question, head.prefix));
+                let lists = join_all(Vec::from_iter(lists)).await.into_iter();
+                lists.map(|fact| Ok((fact?, None))).collect::<Result<_>>()?
+            }
+        })
+    }
+
+    /// The answer to a `question` whose first rows are `prefix`.
+    async fn rest_of(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        question: &Question,
+        mut prefix: Prefix,
+    ) -> Result<Fact> {
+        let (Question::List(range, _, most), false) = (question, prefix.is_complete) else {
+            return Ok(Fact::Rows([prefix.rows].into()));
+        };
+        if range.bounds.is_none() {
+            let longer = [Range { rows: KEPT_LIST_ROWS, ..range.clone() }];
+            prefix = Box::pin(self.fetch(step, &longer)).await?.remove(0).prefix;
+        }
+        let catalog = &step.state.catalog;
+        let order = RowOrder::of(catalog.index(range.index).expect("it has been read"), catalog);
+        let (mut pages, mut rows, mut bytes) = (SmallVec::new(), 0, 0);
+        loop {
+            (rows, bytes) = (rows + prefix.rows.len(), bytes + prefix.rows.heap_size());
+            let last =
+                prefix.rows.iter().last().filter(|_| !prefix.is_complete).map(|it| order.key(it));
+            pages.push(prefix.rows);
+            let Some(last) = last else { return Ok(Fact::Rows(pages)) };
+            if rows > *most || bytes > self.flow_bytes / 4 {
+                return Ok(Fact::Unknown);
+            }
+            let rest = [Range { rows: LIST_PAGE_ROWS, ..range.after(&last) }];
+            prefix = Box::pin(self.read_through(step, &rest)).await?.remove(0);
+        }
+    }
+}
+
+/// Whether a lookup that has failed in this way may soon succeed.
+fn is_passing(code: SqlState) -> bool {
+    [SqlState::CANNOT_CONNECT_NOW, SqlState::OUT_OF_MEMORY].contains(&code)
+}

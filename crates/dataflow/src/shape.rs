@@ -1,0 +1,154 @@
+//! The ways in which an index is read, and the changes that reach its cells.
+
+use std::sync::Arc;
+
+use weir_expr::SortKey;
+use weir_plan::{Catalog, Derivation, Groups, Index, Range, RowOrder};
+use weir_types::{Digest, IndexId, Key, PackedRow, Position, TableId, Value};
+
+use crate::operators::Difference;
+
+/// What a cell has of its key's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Part {
+    First,
+    Last,
+    /// None. It ends when any of them changes, for the sake of reads that no head could serve.
+    Any,
+}
+
+impl Part {
+    /// The one that has the first rows of `range`, unless that does not start at its key's first.
+    pub fn of(range: &Range) -> Option<Part> {
+        range.bounds.is_none().then_some(if range.reverse { Part::Last } else { Part::First })
+    }
+}
+
+/// A change to the rows of one key.
+#[derive(Clone, Debug)]
+pub enum Delta {
+    /// A row that was taken away, and one that was added.
+    Rows(Option<PackedRow>, Option<PackedRow>),
+    /// What was added to a group. The cell has the group's old row, if it needs it.
+    Group(Arc<Difference>),
+    /// One that could not be worked out. The key becomes a hole.
+    Unknown,
+}
+
+impl Delta {
+    /// The change that undoes it.
+    pub fn inverse(self) -> Delta {
+        match self {
+            Delta::Rows(before, after) => Delta::Rows(after, before),
+            Delta::Group(difference) => Delta::Group(Arc::new(difference.negated())),
+            Delta::Unknown => Delta::Unknown,
+        }
+    }
+
+    /// About the memory that it takes.
+    pub fn size(&self) -> usize {
+        let rows = match self {
+            Delta::Rows(before, after) => {
+                before.iter().chain(after).map(|row| row.as_bytes().len()).sum()
+            }
+            Delta::Group(difference) => difference.size(),
+            Delta::Unknown => 0,
+        };
+        size_of::<Patch>() + rows
+    }
+}
+
+/// A change to one cell.
+#[derive(Clone, Debug)]
+pub struct Patch {
+    pub key: Key,
+    pub at: Position,
+    pub delta: Delta,
+}
+
+/// One way in which a table or a materialization is read: the cells that differ only in the values of their keys.
+#[derive(Debug)]
+pub struct Shape {
+    pub index: IndexId,
+    /// How many columns its keys have.
+    pub columns: usize,
+    pub part: Part,
+    pub table: TableId,
+    /// The table in whose changed rows its keys are looked for. Shapes that share that share their digests.
+    pub family: TableId,
+    order: RowOrder,
+    /// The order of the rows within a cell.
+    pub rank: RowOrder,
+    /// Its groups, if a group's key says where its row belongs.
+    placed_by_key: Option<Arc<Derivation>>,
+}
+
+impl Shape {
+    pub fn new(index: &Index, columns: usize, part: Part, catalog: &Catalog) -> Shape {
+        let order = RowOrder::of(index, catalog);
+        let is_reversed = part == Part::Last;
+        let directed = |by: &SortKey| SortKey {
+            column: by.column,
+            descending: by.descending != is_reversed,
+            nulls_first: by.nulls_first != is_reversed,
+        };
+        let rank = RowOrder {
+            columns: order.columns[columns..].iter().map(directed).collect(),
+            missing: order.missing.clone(),
+        };
+        let table = catalog.table(index.table).expect("an index has a table");
+        let (mut family, mut placed_by_key) = (table.id, None);
+        if let Some(Derivation::Groups(groups)) = table.derivation.as_deref() {
+            let used = if part == Part::Any { &order.columns[..columns] } else { &order.columns };
+            let is_placed = used.iter().all(|by| by.column < groups.key.len());
+            (family, placed_by_key) =
+                (groups.source, table.derivation.clone().filter(|_| is_placed));
+        }
+        Shape {
+            index: index.id,
+            columns,
+            part,
+            table: table.id,
+            family,
+            order,
+            rank,
+            placed_by_key,
+        }
+    }
+
+    /// Its groups, if its cells can take a [`Delta::Group`].
+    pub fn groups(&self) -> Option<&Groups> {
+        let Derivation::Groups(groups) = self.placed_by_key.as_deref()? else { return None };
+        Some(groups)
+    }
+
+    /// The columns of its keys.
+    pub fn key_columns(&self) -> impl Iterator<Item = usize> {
+        self.order.columns[..self.columns].iter().map(|by| by.column)
+    }
+
+    /// The column whose digest stands for a key, unless its one key is empty.
+    pub fn first_column(&self) -> Option<usize> {
+        self.key_columns().next()
+    }
+
+    /// The key of the cell that a row belongs to.
+    pub fn key_of(&self, row: &[Value]) -> Key {
+        Key::of(self.key_columns().map(|column| &row[column]))
+    }
+
+    /// The digest of that key.
+    pub fn digest_of(&self, row: &[Value]) -> Digest {
+        Key::of(self.first_column().map(|column| &row[column])).digest()
+    }
+
+    /// The key of the cell that a packed row belongs to.
+    pub fn key_of_packed(&self, row: &[u8]) -> Key {
+        self.order.prefix(row, self.columns)
+    }
+
+    /// Whether a cell has at most one row.
+    pub fn is_single(&self) -> bool {
+        self.rank.columns.is_empty()
+    }
+}
