@@ -115,8 +115,8 @@ pub struct Loaded {
 pub struct Absorption {
     /// The load.
     pub id: MigrationId,
-    /// How many records were staged in each shard. A replica with fewer must copy the shard again.
-    pub records: Vec<u64>,
+    /// How many chunks of records were staged in each shard. A replica with fewer must copy the shard again.
+    pub chunks: Vec<u64>,
     /// The version of the placement in which a majority of each shard's replicas have them durably.
     pub placement: u64,
     /// The workers that may lack some, so that what they have reported counts no more.

@@ -36,7 +36,7 @@ use crate::commit::Hold;
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// With 200 workers, the largest flight gives each about 100 KB.
 const FLIGHT_BYTES: (usize, usize) = (16 << 10, 8 << 20);
-/// A flight is held as it is filled, sorted, and sent to three replicas.
+/// A flight is held as it is filled, in buffers that grow, and sent to three replicas.
 const COPIES_OF_FLIGHT: usize = 6;
 
 /// A `COPY` whose rows are staged at the shards as they come. Dropping it removes them.

@@ -10,6 +10,7 @@ mod generations;
 mod manifest;
 mod parcel;
 mod resident;
+mod scratch;
 mod snapshot;
 mod tombstones;
 
@@ -27,11 +28,13 @@ use rust_rocksdb::{
 };
 use rustix::process::{Resource, getrlimit};
 use weir_store::engine::{
-    Batch, Engine, EngineError, Parcel, Snapshot, Space, Write, through_first_column,
+    Batch, BulkLimits, Engine, EngineError, Parcel, Scratch, Snapshot, Space, Write,
+    through_first_column,
 };
 
 use self::generations::{Generation, Generations, reserve_at};
 use self::parcel::RocksParcel;
+use self::scratch::ScratchFile;
 use self::snapshot::RocksSnapshot;
 
 const MIB: u64 = 1 << 20;
@@ -56,6 +59,8 @@ const WORTH_RECLAIMING: u64 = MIB;
 const MAX_DELETED: usize = 4096;
 /// How often a disk that is nearly full compacts what updates, snapshots or a failure have left.
 const TOMBSTONE_INTERVAL: Duration = Duration::from_secs(60);
+/// Batches of this many bytes of small rows cost about as much as a parcel.
+const BATCHED_BULK_BYTES: u64 = 256 << 10;
 /// How many levels RocksDB's tree has.
 const LEVELS: usize = 7;
 
@@ -272,6 +277,20 @@ impl Engine for RocksEngine {
             self.sizes.step_bytes,
             self.large_value_bytes,
         ))
+    }
+
+    fn bulk_limits(&self) -> BulkLimits {
+        let memory_bytes = (self.sizes.memtable_bytes / 2).max(MIB);
+        BulkLimits {
+            memory_bytes: memory_bytes as usize,
+            // More would be merged in several passes.
+            gathered_bytes: 64 * memory_bytes,
+            batched_bytes: BATCHED_BULK_BYTES,
+        }
+    }
+
+    fn scratch(&self) -> Result<Box<dyn Scratch>, EngineError> {
+        Ok(Box::new(ScratchFile::create(&self.generation())?))
     }
 
     fn is_congested(&self) -> bool {

@@ -41,6 +41,15 @@ pub struct RocksParcel {
     segments: Vec<Header>,
 }
 
+impl Generation {
+    /// A name that no file has had, in the folder for parcels.
+    pub(super) fn next_temporary_path(&self) -> std::io::Result<PathBuf> {
+        let folder = self.directory.path.join(PARCELS);
+        fs::create_dir_all(&folder)?;
+        Ok(folder.join(format!("{}.sst", self.parcel_files.fetch_add(1, Ordering::Relaxed))))
+    }
+}
+
 impl RocksParcel {
     pub(super) fn new(
         generations: Arc<Generations>,
@@ -148,20 +157,13 @@ impl RocksParcel {
         self.segments.extend(header);
     }
 
-    fn next_path(&mut self) -> Result<PathBuf, EngineError> {
-        let folder = self.generation.directory.path.join(PARCELS);
-        fs::create_dir_all(&folder)?;
-        let number = self.generation.parcel_files.fetch_add(1, Ordering::Relaxed);
-        Ok(self.files.push_mut(folder.join(format!("{number}.sst"))).clone())
-    }
-
     /// Does something to the open file, and says how large that then is.
     fn write(
         &mut self,
         write: impl FnOnce(&mut SstFileWriter) -> Result<(), rust_rocksdb::Error>,
     ) -> Result<u64, EngineError> {
         if self.open.is_none() {
-            let path = self.next_path()?;
+            let path = self.files.push_mut(self.generation.next_temporary_path()?).clone();
             self.open = Some(OpenFile::try_new(self.options.clone(), |options| {
                 let mut file = SstFileWriter::create(options);
                 file.open(path).map(|()| file).map_err(engine_error)
@@ -192,6 +194,13 @@ impl Parcel for RocksParcel {
     fn seal(&mut self) -> Result<(), EngineError> {
         let Some(mut file) = self.open.take() else { return Ok(()) };
         file.with_dependent_mut(|_, file| file.finish()).map_err(engine_error)
+    }
+
+    fn prepare(&mut self) -> Result<(), EngineError> {
+        self.seal()?;
+        // The delivery flushes again, and deals with any failure.
+        let _ = self.generations.current().db.flush();
+        Ok(())
     }
 
     fn deliver(mut self: Box<Self>, batch: &Batch) -> Result<(), EngineError> {

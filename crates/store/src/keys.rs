@@ -136,6 +136,25 @@ pub fn index_of(key: &[u8]) -> IndexId {
     IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key starts with its index")))
 }
 
+/// The index and the shard of a row's key.
+pub fn part_of(key: &[u8]) -> (IndexId, ShardId) {
+    (index_of(key), ShardId(u16::from_be_bytes([key[HEADER - 2], key[HEADER - 1]])))
+}
+
+/// The first `count` of some `columns` as they are stored, unless one of those is NULL.
+pub fn without_null(columns: &[u8], count: usize) -> Option<&[u8]> {
+    let mut end = 0;
+    for _ in 0..count {
+        let kept = &columns[end..columns.len().min(end + KEPT_BYTES)];
+        let length = Key::column_length(kept).unwrap_or(KEPT_BYTES + DIGEST_BYTES);
+        if length == 1 && Key::from_bytes(&kept[..1]).has_null() {
+            return None;
+        }
+        end += length;
+    }
+    Some(&columns[..end])
+}
+
 /// As much of `key` as bloom filters go by, if it is that long.
 pub fn through_first_column(key: &[u8]) -> Option<&[u8]> {
     key.get(..HEADER + 1 + usize::from(*key.get(HEADER)?))

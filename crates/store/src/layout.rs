@@ -101,6 +101,13 @@ impl Layout {
                 self.order.key(&entry.computed)
             }
         };
+        self.place(&key, shard_count, entry);
+        true
+    }
+
+    /// Gives `entry` the stored form of a sort `key`, and its shard.
+    #[inline]
+    pub fn place(&self, key: &Key, shard_count: u16, entry: &mut Entry) {
         let first = &key.as_bytes()[..Key::column_length(key.as_bytes()).expect("a whole key")];
         let shard = Digest::of(first).shard(shard_count);
         entry.shards = shard.0..shard.0 + 1;
@@ -108,7 +115,6 @@ impl Layout {
         entry.key.extend_from_slice(&keys::shard_prefix(self.index, shard));
         entry.key.push(first.len().min(u8::MAX.into()) as u8);
         entry.key.extend_from_slice(&keys::abbreviated(key.as_bytes()));
-        true
     }
 
     /// Gives its value to the `entry` that has been [located](Self::locate) for `row`.
@@ -128,13 +134,7 @@ impl Layout {
     /// The packed row that is stored as `value` under the engine's `key`.
     #[inline]
     pub fn row<'a>(&self, key: &[u8], value: &'a [u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        self.row_with(&key[COLUMNS_AT..], value, buffer)
-    }
-
-    /// Likewise, given the key from its columns on.
-    #[inline]
-    pub fn row_with<'a>(&self, key: &[u8], value: &'a [u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        self.codec.decode(key, value, buffer)
+        self.codec.decode(&key[COLUMNS_AT..], value, buffer)
     }
 
     pub fn missing(&self, column: usize) -> Value {

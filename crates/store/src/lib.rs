@@ -7,25 +7,29 @@
 
 mod admission;
 mod backfill;
+mod chunks;
 mod client;
 mod computed;
 pub mod engine;
 mod fetch;
 mod history;
 mod holdings;
+mod inflow;
 mod keys;
 mod large_pages;
 mod layout;
 mod messages;
 mod ordered;
 mod range;
+mod raw_page;
 mod read;
 mod records;
 mod repair;
 mod routing;
-mod runs;
 mod server;
+mod sorter;
 mod space;
+mod spill;
 mod staging;
 mod store;
 #[cfg(any(test, feature = "testing"))]

@@ -11,7 +11,8 @@ use weir_types::{IndexId, Position, ShardId};
 
 use crate::Priority;
 use crate::large_pages::Allowance;
-use crate::read::{Page, RawPage};
+use crate::raw_page::RawPage;
+use crate::read::Page;
 
 /// A lookup, and where in it to resume.
 pub type Question = (Lookup, Option<Bytes>);

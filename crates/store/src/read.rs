@@ -11,7 +11,7 @@ use weir_plan::{Found, Lookup, Prefix, Target};
 use weir_types::fuel::Meter;
 use weir_types::{IndexId, ShardId};
 
-use crate::engine::{EngineError, Snapshot};
+use crate::engine::EngineError;
 use crate::history::Version;
 use crate::keys;
 use crate::range::Range;
@@ -42,16 +42,6 @@ impl Page {
     pub(crate) fn heap_size(&self) -> usize {
         self.found.heap_size() + self.prefix.as_ref().map_or(0, |prefix| prefix.rows.heap_size())
     }
-}
-
-/// Keys and rows as they are stored, for a new replica.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct RawPage {
-    #[serde(with = "weir_types::shared::seconds")]
-    pub rows: Vec<(Bytes, Bytes)>,
-    /// The indexes that were passed over, because they lack rows here.
-    pub lacking: Vec<IndexId>,
-    pub resume: Option<Bytes>,
 }
 
 /// How much more a request may read.
@@ -193,80 +183,5 @@ impl Version {
             scanned: budget.scanned - scanned,
             prefix: None,
         })
-    }
-
-    /// The rows of every index of a shard, from the key `from` on.
-    pub fn raw_page(
-        &self,
-        shard: ShardId,
-        from: &[u8],
-        budget: &mut Budget,
-    ) -> Result<RawPage, ReadError> {
-        if !self.holds(shard) {
-            return Err(ReadError::NotHeld);
-        }
-        let mut page = RawPage::default();
-        for &index in self.schema.ids() {
-            let prefix = &keys::shard_prefix(index, shard)[..];
-            if from > prefix && !from.starts_with(prefix) {
-                continue;
-            }
-            if self.debts.lacks(index, shard) {
-                page.lacking.push(index);
-                continue;
-            }
-            let start = from.max(prefix);
-            match page.read(&*self.rows, prefix, start, budget) {
-                // What comes before the damage may be wanted, and be on no other disk.
-                Err(_) if start > from => page.resume = Some(Bytes::copy_from_slice(start)),
-                read => read?,
-            }
-            if page.resume.is_some() {
-                break;
-            }
-        }
-        Ok(page)
-    }
-}
-
-impl RawPage {
-    /// Adds the rows under `prefix`, from the key `from` on, until the budget is spent or one cannot be
-    /// read. It fails only if that is the first.
-    pub fn read(
-        &mut self,
-        disk: &dyn Snapshot,
-        prefix: &[u8],
-        from: &[u8],
-        budget: &mut Budget,
-    ) -> Result<(), EngineError> {
-        let before = self.rows.len();
-        let scanned = disk.scan(prefix, from, &mut |key, row| {
-            if budget.is_spent() || self.rows.len() == disk.rows_per_page() {
-                self.resume = Some(Bytes::copy_from_slice(key));
-                return ControlFlow::Break(());
-            }
-            budget.charge_row(key.len() + row.len());
-            self.rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(row)));
-            ControlFlow::Continue(())
-        });
-        scanned.or_else(|error| {
-            let (last, _) = self.rows[before..].last().ok_or(error)?;
-            self.resume = Some([&last[..], &[0]].concat().into());
-            Ok(())
-        })
-    }
-
-    /// The page up to the key `end`, where the next one is then to start.
-    pub fn until(mut self, shard: ShardId, end: &[u8]) -> Self {
-        if self.resume.as_deref().is_none_or(|resume| resume > end) {
-            self.rows.retain(|(key, _)| &key[..] < end);
-            self.lacking.retain(|&index| &keys::shard_prefix(index, shard)[..] < end);
-            self.resume = Some(Bytes::copy_from_slice(end));
-        }
-        self
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.rows.iter().map(|(key, row)| key.len() + row.len()).sum()
     }
 }

@@ -1,10 +1,10 @@
 //! Brings shards to this worker from its peers, while writes go on.
 //!
 //! A shard that is being copied follows the stream like any other, and each page of its older rows
-//! is read at the position that this worker has reached. So nothing is spooled, no snapshot is
-//! held for long, any replica can give the next page, and a restart resumes where it was.
+//! is read at the position that this worker has reached. So no snapshot is held for long, any replica can
+//! give the next page, and a restart resumes from the last that the [inflow](crate::inflow) has stored.
 //!
-//! What is copied must be flushed and compacted, on a disk that clients' reads, and perhaps a
+//! What is copied must be written to a disk that clients' reads, and perhaps a
 //! voter's fsyncs, are waiting for. So while there are clients, copies yield as backfills do.
 //!
 //! No copy is destroyed before its replacement exists. A damaged store may have the only readable copy
@@ -26,17 +26,19 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_cluster::Progress;
 use weir_net::Address;
 use weir_types::{IndexId, Position, ShardId};
 
+use crate::backfill::Rest;
 use crate::engine::EngineError;
 use crate::holdings::Holding;
+use crate::inflow::{Cursor, Inflow, Page, Purpose};
 use crate::messages::{CopyPage, Declined, Inventory, Stock};
-use crate::read::RawPage;
-use crate::server::{BACKGROUND, Server};
+use crate::raw_page::RawPage;
+use crate::server::Server;
 use crate::store::Replica;
 use crate::writer::{Condition, Writer};
 use crate::{Backfills, keys};
@@ -59,20 +61,25 @@ const CONCURRENT_COPIES: usize = 2;
 /// The room for pages that are on their way is counted in slots. A full page takes this many.
 const FULL_PAGE_SLOTS: usize = 8;
 const SLOTS: usize = CONCURRENT_COPIES * FULL_PAGE_SLOTS;
-/// That part of the bytes in [`BACKGROUND`].
+/// That part of the bytes of a page.
 const SLOT_BYTES: usize = 32 << 10;
 
 /// The bytes a second that a worker's copies take their share of, and the least that they get:
 /// however much clients suffer, the shards are at risk until they are copied.
-const FULL_RATE: f32 = 64e6;
-const LEAST_RATE: f32 = 8e6;
+const FULL_RATE: f32 = 400e6;
+const LEAST_RATE: f32 = 16e6;
+/// Likewise, the least part of its time in which it stores them.
+const LEAST_SHARE: f32 = 0.3;
 
 /// Runs for the life of the node.
 pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfills) {
     let (mut rewrite, mut had_room) = (None, true);
     let mut waiting_since = Instant::now();
+    let mut inflow =
+        Mutex::new(Inflow::new(backfills.clone(), Purpose::Copy, Rest::with_least(LEAST_SHARE)));
     loop {
-        copy_shards(&replica, &server, &backfills).await;
+        copy_shards(&replica, &server, (&backfills, &inflow)).await;
+        inflow.get_mut().deliver().await;
         note_damage(&replica, &server).await;
         let replaced =
             replace_unsound_store(&replica, &mut rewrite, had_room, &mut waiting_since, &backfills)
@@ -98,18 +105,20 @@ pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfill
 
 /// Tries once to copy each shard that is not whole. Those that are given to this worker meanwhile do not wait
 /// for the slowest of the others, unless the store is unsound: to replace it comes first.
-async fn copy_shards(replica: &Replica, server: &Server, backfills: &Backfills) {
+async fn copy_shards(replica: &Replica, server: &Server, sink: (&Backfills, &Mutex<Inflow>)) {
     let slots = Semaphore::new(SLOTS);
     let (mut copies, mut begun) = (FuturesUnordered::new(), BTreeSet::new());
     let mut wanted = partial_shards(&*replica.writer.lock().await);
     loop {
         wanted.retain(|&shard| begun.insert(shard));
-        copies.extend(wanted.into_iter().map(|shard| copy(replica, shard, &slots, backfills)));
+        copies.extend(wanted.into_iter().map(|shard| copy(replica, shard, &slots, sink)));
         if timeout(CHECK_INTERVAL, copies.by_ref().count()).await.is_ok() {
             return;
         }
         let mut look = pin!(async {
             note_damage(replica, server).await;
+            // A shard that has been gathered is not to wait for one whose peers are slow.
+            sink.1.lock().await.deliver_if_due().await;
             let writer = replica.writer.lock().await;
             if writer.condition() == Condition::Sound {
                 partial_shards(&writer)
@@ -141,7 +150,12 @@ async fn note_damage(replica: &Replica, server: &Server) {
 ///
 /// Small pages cost only their round trips, so a shard that has them keeps one slot and lets other shards begin.
 /// The peer withholds a page that does not fit in it, and the shard then waits for room for a full one again.
-async fn copy(replica: &Replica, shard: ShardId, slots: &Semaphore, backfills: &Backfills) {
+async fn copy(
+    replica: &Replica,
+    shard: ShardId,
+    slots: &Semaphore,
+    (backfills, inflow): (&Backfills, &Mutex<Inflow>),
+) {
     let full_room = async || {
         slots.acquire_many(FULL_PAGE_SLOTS as u32).await.expect("the semaphore is never closed")
     };
@@ -156,7 +170,7 @@ async fn copy(replica: &Replica, shard: ShardId, slots: &Semaphore, backfills: &
                 return;
             }
             let began = Instant::now();
-            let Some((at, from)) = replica.writer.lock().await.begin_page(shard) else { return };
+            let Some((at, from)) = next_page(replica, inflow, shard).await else { return };
             let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
             let request = CopyPage { at, shard, from: from.clone(), max_bytes };
             let reply = replica.endpoint.call(peer, request, CALL_TIMEOUT).await;
@@ -165,14 +179,19 @@ async fn copy(replica: &Replica, shard: ShardId, slots: &Semaphore, backfills: &
             if failures < peers.len() {
                 page = page.and_then(|page| before_lack(replica, page, shard, &from));
             }
-            let size = page.as_ref().map(|page| (page.rows.len() as u64, page.bytes()));
-            replica.write(move |writer| writer.finish_page(shard, page)).await;
             if is_withheld {
                 drop(room);
                 room = full_room().await;
                 continue;
             }
-            let Some((rows, bytes)) = size else { break };
+            let Some(page) = page else { break };
+            let (rows, bytes, RawPage { chunks, lacking, resume }) =
+                (page.rows(), page.bytes(), page);
+            let page =
+                Page { at, shard, from, chunks, end: Cursor { resume, lacking, scanned: 0 } };
+            if !inflow.lock().await.add(page, Duration::ZERO).await {
+                break;
+            }
             failures = 0;
             replica.rows_copied.inc_by(rows);
             if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
@@ -190,14 +209,22 @@ async fn copy(replica: &Replica, shard: ShardId, slots: &Semaphore, backfills: &
     }
 }
 
+/// At which position, and from which key, to read the next page of a shard, if one is wanted.
+async fn next_page(
+    replica: &Replica,
+    inflow: &Mutex<Inflow>,
+    shard: ShardId,
+) -> Option<(Position, Bytes)> {
+    let (mut inflow, writer) = (inflow.lock().await, replica.writer.lock().await);
+    Some((writer.written_keys()?.0, inflow.next_page(&writer, shard)?))
+}
+
 /// What a page has before the first index that it lacks and reads rely on, if that is anything.
 fn before_lack(replica: &Replica, page: RawPage, shard: ShardId, from: &[u8]) -> Option<RawPage> {
     let head = replica.stream.head();
     let lacked = page.lacking.iter().find(|&&index| !head.state.is_backfilling(index));
-    let Some(start) = lacked.map(|&index| keys::shard_prefix(index, shard)) else {
-        return Some(page);
-    };
-    (from < &start[..]).then(|| page.until(shard, &start))
+    let Some(&lacked) = lacked else { return Some(page) };
+    (from < &keys::shard_prefix(lacked, shard)[..]).then(|| page.until(shard, lacked))
 }
 
 async fn ask(replica: &Replica, peer: &Address, request: CopyPage) -> Option<RawPage> {
@@ -348,20 +375,17 @@ async fn rewrite_part(
         let begun = replica.writer.lock().await.begin_rewritten_page((index, shard));
         let Some((at, disk)) = begun else { break };
         let start = from.clone();
-        let read = move || {
-            let (mut page, mut budget) = (RawPage::default(), BACKGROUND);
-            page.read(&*disk, &prefix, &start, &mut budget).ok().map(|()| page)
-        };
+        let read = move || RawPage::of(&*disk, (index, shard), &start).ok();
         let mut page = replica.host.blocking(read).await;
         let mut peers = peers(replica, shard).into_iter();
         while let (None, Some(peer)) = (&page, peers.next()) {
             page = ask(replica, &peer, CopyPage { at, shard, from: from.clone(), max_bytes: None })
                 .await;
             page.take_if(|page| page.lacking.contains(&index));
-            page.iter_mut().for_each(|page| page.rows.retain(|(key, _)| key.starts_with(&prefix)));
+            page.iter_mut().for_each(|page| page.chunks.retain(|of| of == index));
         }
         let finish =
-            move |writer: &mut Writer| (writer.finish_rewritten_page(shard, page.as_ref()), page);
+            move |writer: &mut Writer| (writer.finish_rewritten_page(at, page.as_ref()), page);
         let (is_written, page) = replica.write(finish).await;
         let (true, Some(page)) = (is_written?, page) else {
             tracing::warn!(%index, %shard, "no replica gives some rows that this store cannot read");

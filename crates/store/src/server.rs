@@ -24,15 +24,15 @@ use crate::engine::EngineError;
 use crate::history::{Absent, History, Version};
 use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
-use crate::read::{Budget, Page, RawPage, ReadError};
+use crate::raw_page::RawPage;
+use crate::read::{Budget, Page, ReadError};
 
 /// How long a read waits for the follower to reach its position.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 const INLINE: Budget = Budget::new(1024, 128 << 10, fuel::SLICE);
 const QUEUED: Budget = Budget::new(16 << 10, 512 << 10, fuel::PAGE);
-/// These pages hold up a follower while they are written.
-pub const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
+const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
 
 /// How many lookups may wait for the disk at once. It takes many to keep an SSD busy.
 const DISK_THREADS: usize = 16;
@@ -192,10 +192,9 @@ impl Server {
     pub async fn copy_page(self: Arc<Self>, request: CopyPage) -> Result<RawPage, Declined> {
         let version = self.version(request.at).await?;
         let read = move |server: &Self| {
-            let mut budget = BACKGROUND;
-            let page = version.raw_page(request.shard, &request.from, &mut budget);
-            server.rows_scanned.inc_by(budget.scanned);
+            let page = version.raw_page(request.shard, &request.from);
             let page = page.map_err(|error| server.decline(error))?;
+            server.rows_scanned.inc_by(page.rows());
             match request.max_bytes {
                 Some(max) if page.bytes() > max => Err(Declined::NeedsRoom(page.bytes())),
                 _ => Ok(page),

@@ -48,7 +48,7 @@ impl Promises {
 }
 
 impl Replica {
-    async fn space(&self) -> Space {
+    pub async fn space(&self) -> Space {
         let engine = self.engine.clone();
         self.host.blocking(move || engine.space()).await
     }

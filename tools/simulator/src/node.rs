@@ -191,6 +191,7 @@ async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Resul
                 keeping: shape.keeping,
             };
             engine.limit_pages(shape.rows_per_page);
+            engine.gather(shape.rows_per_page.map_or(1 << 20, |rows| 1024 * rows as u64));
             let sql = host.listen(&name.sql_address()).await?;
             let worker = weir_worker::start(host, endpoint, Arc::new(engine), config)?;
             tokio::spawn(weir_postgres::serve(sql, worker.clone(), weir_postgres::MAX_CONNECTIONS));

@@ -1,7 +1,7 @@
 //! Lets one scan of a table's shard serve every worker that pulls from it.
 //!
-//! Otherwise a table would be scanned once for each worker. The workers that pull one shard for one
-//! index form a *convoy*: a page is kept until they have all had their part of it, and the first
+//! Otherwise a table would be scanned once for each worker. The workers that pull one shard for the same
+//! indexes form a *convoy*: a page is kept until they have all had their part of it, and the first
 //! of them wait for the last, unless that is down or has stopped. Whoever is left behind gets scans of
 //! its own, and is not waited for again. So a convoy only saves work, and nothing is lost with one.
 
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
-use weir_cluster::{Placement, WorkerId};
+use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_log::Stream;
 use weir_net::Address;
 use weir_types::{IndexId, ShardId};
@@ -39,7 +39,7 @@ pub struct Convoys {
     server: Arc<Server>,
     address: Address,
     stream: Stream,
-    convoys: Mutex<BTreeMap<(IndexId, ShardId), InUse>>,
+    convoys: Mutex<BTreeMap<(Vec<IndexId>, ShardId), InUse>>,
     /// Those who were left behind. They have finished, or are at other shards, and would otherwise
     /// cost each later convoy its patience too.
     stragglers: Mutex<BTreeSet<(IndexId, WorkerId)>>,
@@ -171,13 +171,14 @@ impl Convoys {
         let state = &self.stream.head().state;
         let idle = IDLE + patience(&state.placement);
         let (mut convoys, mut stragglers) = (self.convoys.lock(), self.stragglers.lock());
-        convoys
-            .retain(|(index, _), (_, used)| used.elapsed() < idle && state.is_backfilling(*index));
+        convoys.retain(|(indexes, _), (_, used)| {
+            used.elapsed() < idle && is_backfilling(indexes, state)
+        });
         stragglers.retain(|(index, _)| state.is_backfilling(*index));
-        for (&(index, _), (shared, _)) in convoys.iter() {
+        for ((indexes, _), (shared, _)) in convoys.iter() {
             let Ok(mut convoy) = shared.convoy.try_lock() else { continue };
             let left = convoy.leave_stragglers(&state.placement);
-            stragglers.extend(left.into_iter().map(|worker| (index, worker)));
+            stragglers.extend(left.into_iter().map(|worker| (indexes[0], worker)));
             shared.changed.notify_waiters();
         }
     }
@@ -187,14 +188,14 @@ impl Convoys {
     fn join(&self, pull: &Pull) -> Option<(WorkerId, Arc<Shared>)> {
         let state = &self.stream.head().state;
         let home = state.placement.address(state.placement.shard_home(pull.source)?);
-        let is_shared = *home == self.address && state.is_backfilling(pull.index);
+        let is_shared = *home == self.address && is_backfilling(&pull.indexes, state);
         let asker = state.placement.worker_at(&pull.asker).filter(|_| is_shared)?;
         let new = || {
             let placement = &state.placement;
             let holders = placement.shards().flat_map(|(_, all)| all.iter().map(|r| r.worker));
             let stragglers = self.stragglers.lock();
             let keeps_up = |&worker: &WorkerId| {
-                placement.is_up(worker) && !stragglers.contains(&(pull.index, worker))
+                placement.is_up(worker) && !stragglers.contains(&(pull.indexes[0], worker))
             };
             let members = holders.filter(keeps_up).collect();
             let (frontier, advanced) = (Some(Bytes::new()), Instant::now());
@@ -202,10 +203,14 @@ impl Convoys {
             (Arc::new(Shared { convoy: convoy.into(), changed: Notify::new() }), Instant::now())
         };
         let mut convoys = self.convoys.lock();
-        let (shared, used) = convoys.entry((pull.index, pull.source)).or_insert_with(new);
+        let (shared, used) = convoys.entry((pull.indexes.clone(), pull.source)).or_insert_with(new);
         *used = Instant::now();
         Some((asker, shared.clone()))
     }
+}
+
+fn is_backfilling(indexes: &[IndexId], state: &ClusterState) -> bool {
+    indexes.iter().any(|&index| state.is_backfilling(index))
 }
 
 fn patience(placement: &Placement) -> Duration {

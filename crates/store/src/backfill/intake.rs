@@ -1,4 +1,4 @@
-//! What this disk lacks of each new index, and which rows of a page it may take.
+//! What this disk lacks of each new index, and how far the passes that fill them have come.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,15 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use weir_types::{HashSet, IndexId, Position, ShardId};
-use xxhash_rust::xxh3::xxh3_128;
+use weir_types::{IndexId, Position, ShardId};
 
-use super::Rows;
-use crate::engine::{Batch, Write};
+use crate::inflow;
 use crate::layout::Layout;
-
-/// Between this many keys and twice as many are remembered. It fills a hash table of 2 MiB.
-const KEYS_PER_GENERATION: usize = 7 << 14;
 
 /// The indexes that lack rows here. It is durable with the rows.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -54,44 +49,58 @@ impl Debts {
     }
 }
 
-/// Names one source of one pass. It is void once that pass has ended in any way.
-#[derive(Clone, Copy)]
-pub struct Ticket {
+/// Names one pass. It is void once that has ended in any way.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Pass {
     pub index: IndexId,
-    pub pass: u64,
-    pub source: ShardId,
+    number: u64,
 }
 
 /// What a pass has yet to do.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Remainder {
     pub shards: Vec<ShardId>,
-    pub sources: Vec<ShardId>,
+    /// Each with where it resumes.
+    pub sources: Vec<(ShardId, Vec<u8>)>,
     pub in_place: bool,
+    /// The earliest position at which a page may be read.
+    pub since: Position,
 }
 
-/// The keys that the stream has written after `since`, and perhaps some more. They are known by a
-/// hash of 128 bits, as in the log's check for conflicts.
-struct Written {
-    pass: u64,
+/// A pass that is under way.
+struct Open {
+    pass: Pass,
     since: Position,
-    older: HashSet<u128>,
-    newer_since: Position,
-    newer: HashSet<u128>,
+    /// How far it has come with the pages that have yet to be stored.
+    expected: Option<Course>,
 }
 
 pub struct Intake {
     debts: Arc<Debts>,
     cursors: Cursors,
-    written: BTreeMap<IndexId, Written>,
+    open: BTreeMap<IndexId, Open>,
     passes_begun: u64,
-    /// The number of each index's pass.
-    passes: watch::Sender<BTreeMap<IndexId, u64>>,
+    passes: watch::Sender<BTreeMap<IndexId, Pass>>,
+}
+
+impl Course {
+    fn advance(&mut self, cursors: &inflow::Cursors) {
+        for (source, cursor) in cursors {
+            let Some((_, before)) = self.sources.remove(source) else { continue };
+            if let Some(resume) = &cursor.resume {
+                self.sources.insert(*source, (resume.clone(), before + cursor.scanned));
+            } else {
+                self.finished_sources += 1;
+                self.finished_rows += before + cursor.scanned;
+            }
+        }
+    }
 }
 
 impl Intake {
     pub fn recovered(debts: Arc<Debts>, cursors: Cursors, position: Position) -> Self {
-        let (written, passes) = Default::default();
-        let mut intake = Self { debts: debts.clone(), cursors, written, passes_begun: 0, passes };
+        let (open, passes) = Default::default();
+        let mut intake = Self { debts: debts.clone(), cursors, open, passes_begun: 0, passes };
         debts.indexes().for_each(|index| intake.watch(index, position));
         intake
     }
@@ -104,7 +113,7 @@ impl Intake {
         &self.cursors
     }
 
-    pub fn subscribe(&self) -> watch::Receiver<BTreeMap<IndexId, u64>> {
+    pub fn subscribe(&self) -> watch::Receiver<BTreeMap<IndexId, Pass>> {
         self.passes.subscribe()
     }
 
@@ -130,7 +139,7 @@ impl Intake {
     pub fn drop_index(&mut self, index: IndexId) {
         if self.cursors.0.remove(&index).is_some() {
             Arc::make_mut(&mut self.debts).0.remove(&index);
-            self.written.remove(&index);
+            self.open.remove(&index);
             self.passes.send_modify(|passes| _ = passes.remove(&index));
         }
     }
@@ -147,70 +156,50 @@ impl Intake {
         }
     }
 
-    /// Takes note that the entry at `position` writes or deletes `key`.
-    pub fn note(&mut self, index: IndexId, key: &[u8], position: Position) {
-        let Some(written) = self.written.get_mut(&index) else { return };
-        if written.newer.len() == KEYS_PER_GENERATION {
-            written.older = std::mem::take(&mut written.newer);
-            written.since = std::mem::replace(&mut written.newer_since, position);
+    pub fn is_open(&self, pass: Pass) -> bool {
+        self.open.get(&pass.index).is_some_and(|open| open.pass == pass)
+    }
+
+    /// The shards that a pass is for.
+    pub fn shards(&self, pass: Pass) -> Option<Vec<ShardId>> {
+        self.is_open(pass).then(|| self.debts.0[&pass.index].shards.iter().copied().collect())
+    }
+
+    pub fn remainder(&self, pass: Pass) -> Option<Remainder> {
+        let (shards, index) = (self.shards(pass)?, &pass.index);
+        let sources = self.cursors.0[index].sources.iter();
+        let sources = sources.map(|(&source, (from, _))| (source, from.to_vec())).collect();
+        let (in_place, since) = (self.debts.0[index].in_place, self.open[index].since);
+        Some(Remainder { shards, sources, in_place, since })
+    }
+
+    /// Where the rows that a pass has stored of one source end, unless it has finished with that.
+    pub fn cursor(&self, pass: Pass, source: ShardId) -> Option<Bytes> {
+        self.is_open(pass).then_some(())?;
+        Some(self.cursors.0[&pass.index].sources.get(&source)?.0.clone())
+    }
+
+    /// Takes note of pages that have yet to be stored, for those who watch.
+    pub fn expect(&mut self, pass: Pass, cursors: &inflow::Cursors) {
+        if let Some(open) = self.open.get_mut(&pass.index).filter(|open| open.pass == pass) {
+            open.expected.insert(self.cursors.0[&pass.index].clone()).advance(cursors);
         }
-        written.newer.insert(xxh3_128(key));
     }
 
-    pub fn remainder(&self, index: IndexId, pass: u64) -> Option<Remainder> {
-        self.written.get(&index).filter(|written| written.pass == pass)?;
-        let Debt { shards, in_place, .. } = &self.debts.0[&index];
-        let sources = &self.cursors.0[&index].sources;
-        let (shards, sources) =
-            (shards.iter().copied().collect(), sources.keys().copied().collect());
-        Some(Remainder { shards, sources, in_place: *in_place })
-    }
-
-    /// Where the next page starts, and the earliest position at which it may be read.
-    pub fn next_page(&self, ticket: Ticket) -> Option<(Bytes, Position)> {
-        let since = self.written(ticket)?.since;
-        Some((self.cursors.0[&ticket.index].sources.get(&ticket.source)?.0.clone(), since))
-    }
-
-    /// Moves some of a page's rows to `batch`, and after the last of them moves the cursor. Says
-    /// whether the page is still of use at `position`.
-    pub fn take(
-        &mut self,
-        ticket: Ticket,
-        page: &mut Rows,
-        position: Position,
-        batch: &mut Batch,
-    ) -> bool {
-        let written = self.written(ticket).filter(|w| (w.since..=position).contains(&page.at));
-        let Some(Written { older, newer, .. }) = written else { return false };
-        let is_written = |key: &[u8]| {
-            !newer.is_empty() && [older, newer].iter().any(|keys| keys.contains(&xxh3_128(key)))
-        };
-        let wanted = &self.debts.0[&ticket.index].shards;
-        page.runs.drain(|shard, key, row| {
-            if wanted.contains(&shard) && !is_written(key) {
-                batch.push(Write::Put(key, row));
-            }
-        });
-        if page.runs.is_drained() {
-            let course = self.course_mut(ticket.index);
-            let Some((_, before)) = course.sources.remove(&ticket.source) else { return false };
-            if let Some(resume) = &page.resume {
-                // The reply that it is a slice of is large.
-                let resume = Bytes::copy_from_slice(resume);
-                course.sources.insert(ticket.source, (resume, before + page.scanned));
-            } else {
-                course.finished_sources += 1;
-                course.finished_rows += before + page.scanned;
-            }
-            self.advance(ticket.index, position);
+    /// Moves a pass past the pages that are being stored, and says whether that ends it.
+    pub fn settle(&mut self, pass: Pass, cursors: &inflow::Cursors, position: Position) -> bool {
+        if !self.is_open(pass) {
+            return false;
         }
-        true
+        self.course_mut(pass.index).advance(cursors);
+        self.advance(pass.index, position);
+        !self.is_open(pass)
     }
 
     /// About how many rows of the whole table a pass has covered, and how many there are.
     pub fn rows_covered(&self, index: IndexId) -> Option<(u64, Option<u64>)> {
-        let Course { sources, finished_sources, finished_rows } = self.cursors.0.get(&index)?;
+        let course = self.open.get(&index)?.expected.as_ref().or(self.cursors.0.get(&index));
+        let Course { sources, finished_sources, finished_rows } = course?;
         let rows = finished_rows + sources.values().map(|(_, rows)| rows).sum::<u64>();
         let all = u64::from(self.debts.0[&index].shard_count);
         let own = finished_sources + sources.len() as u64;
@@ -237,13 +226,9 @@ impl Intake {
 
     fn watch(&mut self, index: IndexId, since: Position) {
         self.passes_begun += 1;
-        let (pass, (older, newer)) = (self.passes_begun, Default::default());
-        self.written.insert(index, Written { pass, since, older, newer_since: since, newer });
+        let pass = Pass { index, number: self.passes_begun };
+        self.open.insert(index, Open { pass, since, expected: None });
         self.passes.send_modify(|passes| _ = passes.insert(index, pass));
-    }
-
-    fn written(&self, ticket: Ticket) -> Option<&Written> {
-        self.written.get(&ticket.index).filter(|written| written.pass == ticket.pass)
     }
 
     fn course_mut(&mut self, index: IndexId) -> &mut Course {

@@ -2,15 +2,15 @@
 //!
 //! From its declaration the stream maintains an index like any other. Each worker also records on
 //! its own disk that its shards of the index *lack* the older rows, and pulls them: one *pass* over
-//! the table, a page at a time, each read at some position by any replica of the table's shard.
+//! the table, a page at a time, each read at some position by any replica of the table's shard. Indexes
+//! of one table that are declared together share their pages.
 //!
 //! # Why a finished pass leaves an exact index
 //!
-//! A worker remembers which keys the stream has written since a position `s`. It takes a page read
-//! at `q` only while `s <= q <=` its own position, and skips those keys.
+//! A pass begins at a position `s`, and takes a page that was read at `q` only if `s <= q`.
 //!
-//! - *No stale row.* A key that is not skipped has not been written since `q`, so its row is current
-//!   when it is stored. From then on the stream keeps it so.
+//! - *No stale row.* The [inflow](crate::inflow) skips every key that has been written since `q`, so a row is
+//!   current when it is stored. From then on the stream keeps it so.
 //! - *No missing row.* A row either is in the page that covers its primary key, or was written after
 //!   that page's `q`. If it is skipped or written later, the stream has stored it, because the shard
 //!   has been here since before `s`.
@@ -43,7 +43,7 @@ use weir_net::Request;
 use weir_types::{IndexId, Position, ShardId};
 
 use self::convoy::Convoys;
-pub use self::intake::{Cursors, Debts, Intake, Ticket};
+pub use self::intake::{Cursors, Debts, Intake, Pass};
 pub use self::rest::Rest;
 pub use self::scan::{Pull, Rows};
 use self::small::SmallTables;

@@ -1,25 +1,27 @@
 //! Carries out this worker's passes, each at its own pace, so that none waits behind another.
 //!
-//! A pass pulls from every other worker at once, and from each a shard at a time, in order. That
+//! Those that have the same pages of one table to read go together, as one *scan*. It pulls from every other worker at once, and from each a shard at a time, in order. That
 //! keeps all workers on the same pages, and all sources busy.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::Placement;
 use weir_net::Address;
-use weir_types::{IndexId, ShardId};
+use weir_types::{IndexId, Position, ShardId};
 
 use super::intake::Remainder;
 use super::rest::{MAX_REST, Rest};
 use super::scan::Pull;
-use super::{Backfills, Rows, Ticket};
+use super::{Backfills, Pass, Rows};
+use crate::inflow::{Inflow, Purpose};
 use crate::messages::Declined;
-use crate::writer::Writer;
 
 const MAX_PAGE_ROWS: u64 = 16 << 10;
 /// Smaller pages would cost more in messages, for each worker that shares them, than they spare.
@@ -34,28 +36,40 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 
-/// One pass, and what its lanes share.
-struct Pass<'a> {
-    backfills: &'a Backfills,
-    remainder: Remainder,
+/// About what it takes to read a row of the table, and to make an entry of it.
+const ROW_COST: Duration = Duration::from_nanos(250);
+const ENTRY_COST: Duration = Duration::from_nanos(150);
+
+/// Some passes, and what their lanes share.
+pub(super) struct Scan<'a> {
+    pub backfills: &'a Backfills,
+    passes: &'a [Pass],
+    pub remainder: Remainder,
     /// Whether it has no use for other workers' scans.
     is_local: bool,
-    /// Held while a page is stored.
-    turn: Mutex<Rest>,
+    pub inflow: &'a Mutex<Inflow>,
+}
+
+/// What to ask a source for next.
+pub(super) struct Wanted {
+    pub indexes: Vec<IndexId>,
+    pub from: Bytes,
+    pub not_before: Position,
 }
 
 impl Backfills {
     /// Runs for the life of the node.
     pub(super) async fn run(self) {
         let mut open = self.0.replica.writer.lock().await.intake().subscribe();
-        let mut tasks: BTreeMap<(IndexId, u64), JoinHandle<()>> = BTreeMap::new();
+        let mut tasks: BTreeMap<Arc<[Pass]>, JoinHandle<()>> = BTreeMap::new();
         loop {
-            let passes = open.borrow_and_update().clone();
-            let ended = tasks.extract_if(.., |(index, pass), _| passes.get(index) != Some(pass));
+            let mut passes = open.borrow_and_update().clone();
+            let is_open = |pass: &Pass| passes.get(&pass.index) == Some(pass);
+            let ended = tasks.extract_if(.., |passes, _| !passes.iter().any(is_open));
             ended.for_each(|(_, task)| task.abort());
-            for (index, pass) in passes {
-                let start = || tokio::spawn(self.clone().carry_out(index, pass));
-                tasks.entry((index, pass)).or_insert_with(start);
+            passes.retain(|_, pass| !tasks.keys().any(|known| known.contains(pass)));
+            for passes in self.scans(passes.into_values()).await {
+                tasks.insert(passes.clone(), tokio::spawn(self.clone().carry_out(passes)));
             }
             let _ = timeout(UPKEEP_INTERVAL, open.changed()).await;
             self.0.convoys.expire();
@@ -63,49 +77,83 @@ impl Backfills {
         }
     }
 
-    async fn carry_out(self, index: IndexId, number: u64) {
-        let remainder = self.0.replica.writer.lock().await.intake().remainder(index, number);
-        let Some(remainder) = remainder else { return };
-        let placement = self.0.replica.stream.head().state.placement.clone();
-        let has_all = placement.shards().count() == remainder.shards.len();
-        let is_local = remainder.in_place || has_all;
-        if let Some(&source) = remainder.sources.first().filter(|_| !is_local) {
-            self.take_if_small(Ticket { index, pass: number, source }).await;
+    /// Groups the `passes` that can share their pages. Workers that began them at one position group them alike.
+    async fn scans(&self, passes: impl ExactSizeIterator<Item = Pass>) -> Vec<Arc<[Pass]>> {
+        let mut scans: BTreeMap<_, Vec<Pass>> = BTreeMap::new();
+        if passes.len() > 0 {
+            let writer = self.0.replica.writer.lock().await;
+            for pass in passes {
+                let work = (writer.source_of(pass.index), writer.intake().remainder(pass));
+                scans.entry(work).or_default().push(pass);
+            }
         }
-        let mut lanes: BTreeMap<u32, Vec<Ticket>> = BTreeMap::new();
-        for &source in &remainder.sources {
-            let home = placement.shard_home(source).filter(|_| !is_local);
-            let lane = home.map_or(u32::from(source.0 % LOCAL_LANES), |worker| worker.0);
-            lanes.entry(lane).or_default().push(Ticket { index, pass: number, source });
+        scans.into_values().map(Arc::from).collect()
+    }
+
+    async fn carry_out(self, passes: Arc<[Pass]>) {
+        let (replica, purpose) = (&self.0.replica, Purpose::Backfill(passes.clone()));
+        let inflow = &Mutex::new(Inflow::new(self.clone(), purpose, Rest::default()));
+        // A round is the last, unless what it has gathered is lost.
+        for round in 0.. {
+            let writer = replica.writer.lock().await;
+            let remainder = passes.iter().find_map(|&pass| writer.intake().remainder(pass));
+            drop(writer);
+            let Some(remainder) = remainder else { return };
+            let placement = replica.stream.head().state.placement.clone();
+            let is_local =
+                remainder.in_place || placement.shards().count() == remainder.shards.len();
+            let scan = Scan { backfills: &self, passes: &passes, remainder, is_local, inflow };
+            if !is_local && round == 0 {
+                scan.take_if_small().await;
+            }
+            let mut lanes: BTreeMap<u32, Vec<ShardId>> = BTreeMap::new();
+            for &(source, _) in &scan.remainder.sources {
+                let home = placement.shard_home(source).filter(|_| !is_local);
+                let lane = home.map_or(u32::from(source.0 % LOCAL_LANES), |worker| worker.0);
+                lanes.entry(lane).or_default().push(source);
+            }
+            join_all(lanes.into_values().map(|sources| scan.lane(sources))).await;
+            inflow.lock().await.deliver().await;
+            sleep(RETRY_AFTER).await;
         }
-        let pass = Pass { backfills: &self, remainder, is_local, turn: Mutex::default() };
-        join_all(lanes.into_values().map(|tickets| pass.lane(tickets))).await;
     }
 }
 
-impl Pass<'_> {
-    async fn lane(&self, tickets: Vec<Ticket>) {
+impl Scan<'_> {
+    pub async fn wanted(&self, source: ShardId) -> Option<Wanted> {
+        let mut inflow = self.inflow.lock().await;
+        let writer = self.backfills.0.replica.writer.lock().await;
+        let open = self.passes.iter().filter(|&&pass| writer.intake().is_open(pass));
+        Some(Wanted {
+            from: inflow.next_page(&writer, source)?,
+            indexes: open.map(|pass| pass.index).collect(),
+            not_before: self.remainder.since.max(writer.written_keys()?.1.since()),
+        })
+    }
+
+    async fn lane(&self, sources: Vec<ShardId>) {
         let replica = &self.backfills.0.replica;
         let mut max_rows = MAX_PAGE_ROWS;
-        for ticket in tickets {
+        for source in sources {
             let mut failures = 0;
-            loop {
-                while !replica.has_spare_room().await {
+            while let Some(Wanted { indexes, from, not_before }) = self.wanted(source).await {
+                if !replica.has_spare_room().await {
+                    // What has been spilled may be what takes the room.
+                    self.inflow.lock().await.deliver().await;
                     sleep(RETRY_AFTER).await;
+                    continue;
                 }
-                let next = replica.writer.lock().await.intake().next_page(ticket);
-                let Some((from, not_before)) = next else { break };
                 let pull = Pull {
                     asker: replica.endpoint.address().clone(),
-                    index: ticket.index,
+                    indexes,
                     shards: self.remainder.shards.clone(),
-                    source: ticket.source,
-                    from,
+                    source,
+                    from: from.clone(),
                     not_before,
                     max_rows: max_rows.min(self.page_rows()),
                 };
-                let page = match self.fetch(pull, failures).await {
-                    Some(Ok(page)) => page,
+                let rows = match self.fetch(pull, failures).await {
+                    Some(Ok(rows)) => rows,
                     declined => {
                         // Another replica would have to scan the shard for this worker alone.
                         failures +=
@@ -114,7 +162,7 @@ impl Pass<'_> {
                         continue;
                     }
                 };
-                if self.store(ticket, page).await {
+                if self.store(rows, source, from).await {
                     max_rows = (max_rows + max_rows / 8).min(MAX_PAGE_ROWS);
                 } else {
                     // So much was written while it waited that it can no longer be trusted.
@@ -139,27 +187,25 @@ impl Pass<'_> {
         parts.replica.endpoint.call(address, pull, CALL_TIMEOUT).await.ok()
     }
 
-    /// Stores a page a batch at a time, resting in between. Says whether all of it could be used.
-    async fn store(&self, ticket: Ticket, mut page: Rows) -> bool {
+    /// Gives the inflow a page, and keeps to the limit on the rate. Says whether the page could be used.
+    async fn store(&self, rows: Rows, source: ShardId, from: Bytes) -> bool {
         let replica = &self.backfills.0.replica;
-        let _ = replica.history.wait_for(page.at, CALL_TIMEOUT).await;
-        let mut rest = self.turn.lock().await;
-        let began = Instant::now();
-        loop {
-            let take = move |writer: &mut Writer| (writer.take(ticket, &mut page), page);
-            let usable;
-            (usable, page) = rest.write(self.backfills, take).await;
-            if !usable {
-                return false;
-            }
-            if page.runs.is_drained() {
-                break;
-            }
+        let _ = replica.history.wait_for(rows.at, CALL_TIMEOUT).await;
+        let mut inflow = self.inflow.lock().await;
+        let (began, scanned) = (Instant::now(), rows.scanned);
+        // Each worker reads about as much for others as it is sent.
+        let all = replica.stream.head().state.placement.shard_count();
+        let part =
+            if self.is_local { 1.0 } else { self.remainder.shards.len() as f64 / f64::from(all) };
+        let cost =
+            (ROW_COST + ENTRY_COST * self.passes.len() as u32).mul_f64(scanned as f64 * part);
+        if !inflow.add(rows.into_page(source, from), cost).await {
+            return false;
         }
-        replica.rows_backfilled.inc_by(page.scanned);
+        replica.rows_backfilled.inc_by(scanned);
         // The limit is read again and again, because it may be lifted.
         while let Some(rate) = self.max_rate() {
-            let due = Duration::from_secs_f64(page.scanned as f64 / rate as f64);
+            let due = Duration::from_secs_f64(scanned as f64 / rate as f64);
             let Some(early) = due.checked_sub(began.elapsed()).filter(|d| !d.is_zero()) else {
                 break;
             };

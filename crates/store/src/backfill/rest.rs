@@ -12,9 +12,13 @@ const MIN_REST: Duration = Duration::from_millis(1);
 pub const MAX_REST: Duration = Duration::from_millis(200);
 const BACKLOG_POLL: Duration = Duration::from_millis(10);
 
-/// The rest that is owed, too short yet to be slept.
 #[derive(Default)]
-pub struct Rest(Duration);
+pub struct Rest {
+    /// Too short yet to be slept.
+    owed: Duration,
+    /// The part of the time that the work gets, however much clients suffer.
+    least_share: f32,
+}
 
 impl Backfills {
     /// Does a piece of work that is to yield to clients as a backfill does, and then rests.
@@ -43,6 +47,10 @@ impl Backfills {
 }
 
 impl Rest {
+    pub fn with_least(least_share: f32) -> Rest {
+        Rest { owed: Duration::ZERO, least_share }
+    }
+
     /// Does `work` with the writer, once the engine has room for it.
     pub async fn write<T: Send + 'static>(
         &mut self,
@@ -60,10 +68,15 @@ impl Rest {
     pub async fn after<T>(&mut self, pace: &Backfills, work: impl Future<Output = T>) -> T {
         let start = Instant::now();
         let result = work.await;
-        self.0 += start.elapsed().mul_f32(1.0 / pace.share() - 1.0).min(MAX_REST);
-        if self.0 >= MIN_REST {
-            sleep(std::mem::take(&mut self.0)).await;
-        }
+        self.owe(pace, start.elapsed()).await;
         result
+    }
+
+    /// Rests for work that took so long.
+    pub async fn owe(&mut self, pace: &Backfills, work: Duration) {
+        self.owed += work.mul_f32(1.0 / pace.share().max(self.least_share) - 1.0).min(MAX_REST);
+        if self.owed >= MIN_REST {
+            sleep(std::mem::take(&mut self.owed)).await;
+        }
     }
 }

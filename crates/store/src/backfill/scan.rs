@@ -1,29 +1,32 @@
-//! Reads a page of one shard of a table, as rows of an index.
+//! Reads a page of one shard of a table, as entries of some indexes.
 //!
-//! The keys are made and sorted here, once for all the replicas that will store them.
+//! Those are made here, once for all the replicas that will store them.
 
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_net::{Address, Request};
+use weir_types::fuel::{self, Meter};
 use weir_types::{IndexId, Position, ShardId};
 
+use crate::chunks::{self, Chunks};
 use crate::history::Version;
+use crate::inflow::{Cursor, Page};
 use crate::keys;
 use crate::layout::Entry;
 use crate::messages::Declined;
 use crate::read::ReadError;
-use crate::runs::{Runs, Sorter};
 
 /// A page ends here, however few rows it has.
 pub const PAGE_BYTES: usize = 1 << 20;
 
-/// Asks for the next page of `source`, a shard of the table, for some shards of `index`.
+/// Asks for the next page of `source`, a shard of the table, for some shards of `indexes`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pull {
     pub asker: Address,
-    pub index: IndexId,
+    /// At least one, all of the same table.
+    pub indexes: Vec<IndexId>,
     /// In order.
     pub shards: Vec<ShardId>,
     pub source: ShardId,
@@ -44,50 +47,68 @@ pub struct Rows {
     /// The rows that the page covers, for these shards and for others.
     pub scanned: u64,
     pub resume: Option<Bytes>,
-    pub runs: Runs,
+    pub chunks: Chunks<IndexId>,
 }
 
 impl Rows {
     /// The part of the page that is for `shards`.
     pub fn only(&self, shards: &[ShardId]) -> Self {
-        Self { runs: self.runs.only(shards), resume: self.resume.clone(), ..*self }
+        Self { chunks: self.chunks.only(shards), resume: self.resume.clone(), ..*self }
+    }
+
+    /// It as the page of the source `shard` that was wanted `from` a key on.
+    pub fn into_page(self, shard: ShardId, from: Bytes) -> Page {
+        let Rows { at, scanned, resume, chunks } = self;
+        Page { at, shard, from, chunks, end: Cursor { resume, scanned, lacking: Vec::new() } }
     }
 }
 
 impl Version {
-    /// The page that `pull` asks for, with the rows of the shards that are `wanted`.
+    /// The page that `pull` asks for, with the entries of the shards that are `wanted`.
     pub fn rows_for(
         &self,
         at: Position,
         pull: &Pull,
         wanted: impl Fn(ShardId) -> bool,
     ) -> Result<Rows, ReadError> {
-        let layout = self.schema.stored(pull.index).ok_or(ReadError::NoSuchIndex(pull.index))?;
-        if !self.holds(pull.source) || self.debts.lacks(layout.primary, pull.source) {
+        let layout = |&index| self.schema.stored(index).ok_or(ReadError::NoSuchIndex(index));
+        let layouts = pull.indexes.iter().map(layout).collect::<Result<Vec<_>, _>>()?;
+        let primary = layout(&layouts.first().ok_or(ReadError::NotHeld)?.primary)?;
+        if !self.holds(pull.source) || self.debts.lacks(primary.index, pull.source) {
             return Err(ReadError::NotHeld);
         }
-        let prefix = &keys::shard_prefix(layout.primary, pull.source)[..];
-        let mut page = Rows { at, scanned: 0, resume: None, runs: Runs::default() };
-        let primary = self.schema.stored(layout.primary).expect("a table has a primary key");
-        let (mut rows, mut entry, mut buffer) = (Sorter::default(), Entry::default(), Vec::new());
-        let max_rows = pull.max_rows.min(self.rows.rows_per_page() as u64);
+        let (prefix, count) =
+            (&keys::shard_prefix(primary.index, pull.source)[..], self.shard_count);
+        let mut page = Rows { at, scanned: 0, resume: None, chunks: Chunks::default() };
+        let mut piles = vec![vec![Vec::new(); count.into()]; layouts.len()];
+        let wanted = Vec::from_iter((0..count).map(ShardId).map(wanted));
+        let (mut entry, mut buffer, mut bytes) = (Entry::default(), Vec::new(), 0);
+        let (max_rows, meter) =
+            (pull.max_rows.min(self.rows.rows_per_page() as u64), Meter::start());
+        let is_computed = layouts.iter().any(|layout| layout.computation.is_some());
         self.rows.scan(prefix, prefix.max(&pull.from), &mut |key, value| {
-            if page.scanned >= max_rows || rows.bytes() >= PAGE_BYTES {
+            let is_spent = is_computed && page.scanned > 0 && meter.spent() >= fuel::PAGE;
+            if page.scanned >= max_rows || bytes >= PAGE_BYTES || is_spent {
                 page.resume = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
             }
             page.scanned += 1;
             let row = primary.row(key, value, &mut buffer);
-            if layout.locate(row, self.shard_count, &mut entry) {
-                for shard in entry.shards().filter(|&shard| wanted(shard)) {
+            for (layout, piles) in layouts.iter().zip(&mut piles) {
+                let shards = layout.locate(row, count, &mut entry).then(|| entry.shards());
+                for shard in shards.into_iter().flatten().filter(|it| wanted[usize::from(it.0)]) {
                     layout.encode(row, &mut entry);
-                    entry.move_to(shard);
-                    rows.push(shard, &[&entry.key], &entry.value);
+                    let key = &entry.key[keys::HEADER..];
+                    chunks::push(&mut piles[usize::from(shard.0)], key, &entry.value);
+                    bytes += key.len() + entry.value.len();
                 }
             }
             ControlFlow::Continue(())
         })?;
-        page.runs = rows.sort();
+        let labelled = pull.indexes.iter().zip(piles).flat_map(|(&index, piles)| {
+            (0..).zip(piles).map(move |(shard, chunk)| (ShardId(shard), index, chunk))
+        });
+        page.chunks = labelled.collect();
         Ok(page)
     }
 }

@@ -19,7 +19,8 @@ use weir_cluster::{FANOUT, Placement};
 use weir_net::{Address, Request};
 use weir_types::{IndexId, Position, ShardId};
 
-use super::{Backfills, Pull, Rows, Ticket};
+use super::pull::{Scan, Wanted};
+use super::{Backfills, Pull, Rows};
 use crate::server::Server;
 
 /// A table is small if it has no more than this in all, and in any one shard.
@@ -37,10 +38,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(600);
 const MAX_KEPT: usize = 8;
 const KEPT_FOR: Duration = Duration::from_secs(10);
 
-/// Asks for all of an index's table, read at `not_before` or later.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Asks for all of the table of some indexes, read at `not_before` or later.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct GetTable {
-    index: IndexId,
+    indexes: Vec<IndexId>,
     not_before: Position,
 }
 
@@ -88,16 +89,10 @@ impl SmallTables {
     }
 }
 
-impl Backfills {
-    pub(super) fn serve_small_tables(&self, server: Arc<Server>) {
-        let (endpoint, this) = (&self.0.replica.endpoint, self.clone());
-        endpoint.serve(move |request: GetTable| this.clone().small_table(request));
-        endpoint.serve(move |request: Glean| glean(server.clone(), request));
-    }
-
-    /// Takes all of the table at once, if it is small and the cluster is not. `ticket` is any of a pass.
-    pub(super) async fn take_if_small(&self, ticket: Ticket) -> Option<()> {
-        let replica = &self.0.replica;
+impl Scan<'_> {
+    /// Takes all of the table at once, if it is small and the cluster is not.
+    pub(super) async fn take_if_small(&self) -> Option<()> {
+        let replica = &self.backfills.0.replica;
         let state = replica.stream.head().state.clone();
         // A limit on the rate is kept by the ordinary way alone.
         let is_limited = |rate: std::num::NonZeroU32| (rate.get() as usize) < MAX_BYTES / 8;
@@ -106,58 +101,73 @@ impl Backfills {
         {
             return None;
         }
-        let (_, not_before) = replica.writer.lock().await.intake().next_page(ticket)?;
+        let Wanted { indexes, not_before, .. } =
+            self.wanted(self.remainder.sources.first()?.0).await?;
+        let request = GetTable { indexes, not_before };
         for _ in 0..ATTEMPTS {
-            match self.clone().small_table(GetTable { index: ticket.index, not_before }).await {
-                None => sleep(RETRY_PAUSE).await,
+            let pages = match self.backfills.clone().small_table(request.clone()).await {
+                Some(Table::Small(pages)) => pages,
                 Some(Table::Large) => break,
-                Some(Table::Small(pages)) => {
-                    let latest = pages.iter().map(|(_, page)| page.at).max()?;
-                    let _ = replica.history.wait_for(latest, PATIENCE).await;
-                    replica
-                        .rows_backfilled
-                        .inc_by(pages.iter().map(|(_, page)| page.scanned).sum());
-                    replica.write(move |writer| writer.take_all(ticket, &pages)).await;
-                    return Some(());
+                None => {
+                    sleep(RETRY_PAUSE).await;
+                    continue;
                 }
+            };
+            let latest = pages.iter().map(|(_, page)| page.at).max()?;
+            let _ = replica.history.wait_for(latest, PATIENCE).await;
+            replica.rows_backfilled.inc_by(pages.iter().map(|(_, page)| page.scanned).sum());
+            let mut inflow = self.inflow.lock().await;
+            for (source, rows) in pages.iter() {
+                let rows = rows.only(&self.remainder.shards);
+                inflow.gather(rows.into_page(*source, Bytes::new())).await;
             }
+            return Some(());
         }
         None
     }
+}
+
+impl Backfills {
+    pub(super) fn serve_small_tables(&self, server: Arc<Server>) {
+        let (endpoint, this) = (&self.0.replica.endpoint, self.clone());
+        endpoint.serve(move |request: GetTable| this.clone().small_table(request));
+        endpoint.serve(move |request: Glean| glean(server.clone(), request));
+    }
 
     async fn small_table(self, request: GetTable) -> Option<Table> {
-        let (endpoint, slot) = (&self.0.replica.endpoint, self.0.small_tables.slot(request));
+        let (endpoint, slot) =
+            (&self.0.replica.endpoint, self.0.small_tables.slot(request.clone()));
         let get = async || {
             let placement = self.0.replica.stream.head().state.placement.clone();
-            let table = match placement
-                .worker_at(endpoint.address())
-                .and_then(|me| placement.parent(me))
-            {
-                Some(parent) => {
-                    endpoint.call(placement.address(parent), request, PATIENCE).await.ok().flatten()
-                }
-                None => self.gather(&placement, request).await,
-            };
+            let table =
+                match placement.worker_at(endpoint.address()).and_then(|me| placement.parent(me)) {
+                    Some(parent) => endpoint
+                        .call(placement.address(parent), request.clone(), PATIENCE)
+                        .await
+                        .ok()
+                        .flatten(),
+                    None => self.gather(&placement, &request).await,
+                };
             table.ok_or(())
         };
         timeout(PATIENCE, slot.get_or_try_init(get)).await.ok()?.ok().cloned()
     }
 
-    async fn gather(&self, placement: &Placement, request: GetTable) -> Option<Table> {
+    async fn gather(&self, placement: &Placement, request: &GetTable) -> Option<Table> {
         let mut sources: BTreeMap<Address, Vec<ShardId>> = BTreeMap::new();
         for (shard, _) in placement.shards() {
             let home = placement.address(placement.shard_home(shard)?);
             sources.entry(home.clone()).or_default().push(shard);
         }
         let ask = |(home, shards): (Address, _)| {
-            let endpoint = self.0.replica.endpoint.clone();
+            let (endpoint, request) = (self.0.replica.endpoint.clone(), request.clone());
             async move { endpoint.call(&home, Glean(request, shards), CALL_TIMEOUT).await }
         };
         let mut parts = stream::iter(sources).map(ask).buffer_unordered(CALLS_AT_ONCE);
         let (mut all, mut bytes) = (Vec::new(), 0);
         while let Some(part) = parts.next().await {
             let Table::Small(pages) = part.ok()?? else { return Some(Table::Large) };
-            bytes += pages.iter().map(|(_, page)| page.runs.bytes()).sum::<usize>();
+            bytes += pages.iter().map(|(_, page)| page.chunks.bytes()).sum::<usize>();
             if bytes > MAX_BYTES {
                 return Some(Table::Large);
             }
@@ -172,7 +182,7 @@ async fn glean(server: Arc<Server>, Glean(request, sources): Glean) -> Option<Ta
     for source in sources {
         let pull = Pull {
             asker: Address::default(),
-            index: request.index,
+            indexes: request.indexes.clone(),
             shards: Vec::new(),
             source,
             from: Bytes::new(),
@@ -180,7 +190,7 @@ async fn glean(server: Arc<Server>, Glean(request, sources): Glean) -> Option<Ta
             max_rows: MAX_ROWS_PER_SHARD,
         };
         let page = server.clone().rows_for(pull, true).await.ok()?;
-        bytes += page.runs.bytes();
+        bytes += page.chunks.bytes();
         if page.resume.is_some() || bytes > MAX_BYTES / FANOUT {
             return Some(Table::Large);
         }

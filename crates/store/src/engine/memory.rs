@@ -7,7 +7,9 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
-use super::{Batch, Engine, EngineError, Parcel, Snapshot, Space, Visitor, Write};
+use super::{
+    Batch, BulkLimits, Engine, EngineError, Parcel, Scratch, Snapshot, Space, Visitor, Write,
+};
 
 type Map = OrdMap<Arc<[u8]>, Arc<[u8]>>;
 
@@ -25,6 +27,7 @@ struct Disk {
     /// After a provisional wipe, `flushed` is still the old store, and this is its damage.
     old_damage: Option<Arc<Mutex<Damage>>>,
     rows_per_page: Option<usize>,
+    gathered_bytes: u64,
     room: Room,
 }
 
@@ -71,6 +74,11 @@ impl MemoryEngine {
     /// Sets [`Snapshot::rows_per_page`], or takes the limit away.
     pub fn limit_pages(&self, rows: Option<usize>) {
         self.0.lock().rows_per_page = rows;
+    }
+
+    /// Sets [`BulkLimits::gathered_bytes`]. At first each page is stored as it comes.
+    pub fn gather(&self, bytes: u64) {
+        self.0.lock().gathered_bytes = bytes;
     }
 
     /// Makes every read of a row fail its checksum, until the store is replaced.
@@ -121,7 +129,17 @@ impl Engine for MemoryEngine {
     }
 
     fn parcel(&self) -> Box<dyn Parcel> {
-        Box::new(MemoryParcel { engine: self.clone(), rows: Batch::default() })
+        Box::new(MemoryParcel { engine: self.clone(), last: Vec::new(), rows: Batch::default() })
+    }
+
+    fn bulk_limits(&self) -> BulkLimits {
+        let Disk { rows_per_page, gathered_bytes, .. } = *self.0.lock();
+        let memory_bytes = rows_per_page.map_or(16 << 10, |rows| rows.min(16) << 10);
+        BulkLimits { memory_bytes, gathered_bytes, batched_bytes: memory_bytes as u64 / 8 }
+    }
+
+    fn scratch(&self) -> Result<Box<dyn Scratch>, EngineError> {
+        Ok(Box::new(Vec::new()))
     }
 
     fn is_congested(&self) -> bool {
@@ -211,23 +229,47 @@ fn apply(batch: &Batch, map: &mut Map) {
     }
 }
 
+impl Scratch for Vec<u8> {
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> std::io::Result<()> {
+        self.truncate(offset as usize);
+        self.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> std::io::Result<()> {
+        bytes.copy_from_slice(&self[offset as usize..][..bytes.len()]);
+        Ok(())
+    }
+}
+
 struct MemoryParcel {
     engine: MemoryEngine,
+    /// The last key of the open layer.
+    last: Vec<u8>,
     rows: Batch,
+}
+
+impl MemoryParcel {
+    fn pass(&mut self, key: &[u8]) {
+        assert!(*std::mem::replace(&mut self.last, key.to_vec()) < *key, "keys are out of order");
+    }
 }
 
 impl Parcel for MemoryParcel {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError> {
+        self.pass(key);
         self.rows.push(Write::Put(key, value));
         Ok(())
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), EngineError> {
+        self.pass(key);
         self.rows.push(Write::Delete(key));
         Ok(())
     }
 
     fn seal(&mut self) -> Result<(), EngineError> {
+        self.last.clear();
         Ok(())
     }
 

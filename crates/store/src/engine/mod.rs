@@ -56,6 +56,25 @@ pub struct Space {
     pub disk: Option<u64>,
 }
 
+/// How rows that come in bulk are to be stored.
+#[derive(Clone, Copy, Debug)]
+pub struct BulkLimits {
+    /// The memory in which they are sorted.
+    pub memory_bytes: usize,
+    /// The most that are sorted together.
+    pub gathered_bytes: u64,
+    /// The most that are written by batches. A parcel is far cheaper for each row, but takes a flush and some syncs.
+    pub batched_bytes: u64,
+}
+
+/// A file with no name, for what does not fit in memory.
+pub trait Scratch: Send + Sync {
+    /// Writes all of `bytes`, at an `offset` that is not past its end.
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Fills `bytes` with what has been written at `offset`.
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()>;
+}
+
 /// An ordered map of bytes that survives a crash up to its last flush.
 pub trait Engine: Send + Sync {
     /// Applies all of `batch` or none of it. It waits while the disk is full, or refuses writes.
@@ -64,6 +83,10 @@ pub trait Engine: Send + Sync {
     fn max_batch_bytes(&self) -> usize;
     /// An empty parcel.
     fn parcel(&self) -> Box<dyn Parcel>;
+    /// How rows that come in bulk are to be stored.
+    fn bulk_limits(&self) -> BulkLimits;
+    /// An empty file on the same disk.
+    fn scratch(&self) -> Result<Box<dyn Scratch>, EngineError>;
     /// Whether a write might have to wait for the disk.
     fn is_congested(&self) -> bool;
     /// Whether it is so far behind with its own work that writes which can wait, should.
@@ -134,13 +157,17 @@ pub trait Engine: Send + Sync {
 /// Any number of rows that are made ready aside, to be added to an engine in a moment. Until then
 /// no snapshot sees them, and they do not survive a crash or a wipe.
 pub trait Parcel: Send {
-    /// Adds a key that is above all the others.
+    /// Adds a key that is above all the others of its layer.
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError>;
-    /// Removes a key that is above all the others.
+    /// Removes such a key.
     fn delete(&mut self, key: &[u8]) -> Result<(), EngineError>;
-    /// Does all that can be done ahead of the delivery.
+    /// Ends a layer. What a later layer says of a key is what counts.
     fn seal(&mut self) -> Result<(), EngineError>;
-    /// Writes the rows and a small `batch`, which touches none of them and no key twice, as one batch.
+    /// Seals it, and makes a delivery in the next moments quick.
+    fn prepare(&mut self) -> Result<(), EngineError> {
+        self.seal()
+    }
+    /// Writes the rows and then a small `batch`, which touches no key twice, as one batch.
     fn deliver(self: Box<Self>, batch: &Batch) -> Result<(), EngineError>;
 }
 

@@ -11,10 +11,10 @@ use tokio::time::{Instant, timeout_at};
 use weir_cluster::MigrationId;
 use weir_types::ShardId;
 
-use super::{Finding, Gather, Inspect, Inspection, Stage, Unstaged};
+use super::manifest::chunk_label;
+use super::{Finding, Gather, Inspect, Inspection, Records, Stage, Unstaged};
 use crate::backfill::Rest;
 use crate::engine::EngineError;
-use crate::runs::{Runs, Sorter};
 use crate::store::Replica;
 use crate::writer::Writer;
 use crate::{Backfills, keys, repair};
@@ -24,7 +24,8 @@ const HOLD: Duration = Duration::from_millis(500);
 /// How long records wait for the follower to reach the placement that they were sent by.
 const PATIENCE: Duration = Duration::from_secs(3);
 const GATHER_TIMEOUT: Duration = Duration::from_secs(5);
-const GATHER_BYTES: usize = 512 << 10;
+/// About the most that is written at once, or sent to a peer.
+const PAGE_BYTES: usize = 512 << 10;
 
 pub struct Depot {
     replica: Arc<Replica>,
@@ -49,38 +50,37 @@ impl Depot {
 
     async fn stage(
         self: Arc<Self>,
-        Stage { load, not_before, runs }: Stage,
+        Stage { load, not_before, records }: Stage,
     ) -> Result<(), Unstaged> {
         let _ = self.replica.history.wait_for(not_before, PATIENCE).await;
-        self.store(load, runs).await
+        self.store(load, records).await
     }
 
-    async fn store(&self, load: MigrationId, mut runs: Runs) -> Result<(), Unstaged> {
-        self.bytes_staged.inc_by(runs.bytes() as u64);
-        let (mut rest, mut stored) = (self.turn.lock().await, Ok(()));
-        while stored.is_ok() && !runs.is_drained() {
-            let stage = move |writer: &mut Writer| (writer.stage(load, &mut runs), runs);
-            (stored, runs) = rest.write(&self.pace, stage).await;
+    async fn store(&self, load: MigrationId, mut records: Records) -> Result<(), Unstaged> {
+        self.bytes_staged.inc_by(records.bytes() as u64);
+        let mut rest = self.turn.lock().await;
+        while !records.is_empty() {
+            let first = records.take_first(PAGE_BYTES);
+            rest.write(&self.pace, move |writer: &mut Writer| writer.stage(load, &first)).await?;
         }
-        stored
+        Ok(())
     }
 
-    async fn page(self: Arc<Self>, gather: Gather) -> Option<(Runs, Option<Bytes>)> {
+    async fn page(self: Arc<Self>, gather: Gather) -> Option<(Records, Option<Bytes>)> {
         let (Gather { load, shard, from }, disk) = (gather, self.replica.engine.snapshot());
         let read = move || {
             let prefix = &keys::shard_prefix(keys::staging(load), shard)[..];
-            let (mut records, mut room, mut resume) =
-                (Sorter::default(), disk.rows_per_page(), None);
-            let scanned = disk.scan(prefix, prefix.max(&from), &mut |key, row| {
-                if room == 0 || records.bytes() >= GATHER_BYTES {
+            let (mut chunks, mut bytes, mut resume) = (Vec::new(), 0, None);
+            let scanned = disk.scan(prefix, prefix.max(&from), &mut |key, chunk| {
+                if chunks.len() == disk.rows_per_page() || bytes >= PAGE_BYTES {
                     resume = Some(Bytes::copy_from_slice(key));
                     return ControlFlow::Break(());
                 }
-                room -= 1;
-                records.push(shard, &[key], row);
+                bytes += chunk.len();
+                chunks.push((shard, chunk_label(key), chunk.to_vec()));
                 ControlFlow::Continue(())
             });
-            scanned.ok().map(|()| (records.sort(), resume))
+            scanned.ok().map(|()| (chunks.into_iter().collect(), resume))
         };
         self.replica.host.blocking(read).await
     }
@@ -98,7 +98,7 @@ impl Depot {
     }
 
     async fn finding(self: &Arc<Self>, request: &Arc<Inspect>) -> Finding {
-        let Inspect { load, at, ref records, attempt } = **request;
+        let Inspect { load, at, ref chunks, attempt } = **request;
         let mut writer = self.replica.writer.lock().await;
         let held = writer.holdings().all().len();
         let (inspections, position) = writer.inspections();
@@ -108,7 +108,7 @@ impl Depot {
         if let Some(finding) = inspections.finding(load, attempt, held) {
             return finding;
         }
-        let Some(inspection) = writer.inspect(load, records, attempt) else {
+        let Some(inspection) = writer.inspect(load, chunks, attempt) else {
             return Finding::Vouched(Vec::new());
         };
         tokio::spawn(self.clone().inspect(inspection, request.clone()));
@@ -145,7 +145,7 @@ impl Depot {
     async fn begin_again(&self, number: u64, request: &Inspect) -> Option<Inspection> {
         let mut writer = self.replica.writer.lock().await;
         let is_wanted = writer.inspections().0.is_wanted(number);
-        is_wanted.then(|| writer.inspect(request.load, &request.records, request.attempt))?
+        is_wanted.then(|| writer.inspect(request.load, &request.chunks, request.attempt))?
     }
 
     /// Takes an inspection to its end, unless it is voided on the way.
@@ -171,8 +171,8 @@ impl Depot {
             while let Some(from) = next.take() {
                 let page =
                     self.replica.endpoint.call(&peer, Gather { load, shard, from }, GATHER_TIMEOUT);
-                if let Ok(Some((runs, resume))) = page.await
-                    && self.store(load, runs).await.is_ok()
+                if let Ok(Some((records, resume))) = page.await
+                    && self.store(load, records).await.is_ok()
                 {
                     next = resume;
                 }

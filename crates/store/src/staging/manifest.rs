@@ -1,24 +1,18 @@
 //! The records that a load makes of each row, and what they demand of the tables.
 //!
-//! A record's key is `load, shard, slot, key, line`. There is a *slot* for each index that the table is written to, whose
-//! key and value are the row's there. And there is one for each foreign key, whose key is the one referred to and whose
-//! value is the row.
+//! There is a *slot* for each index that the table is written to, whose record is the row's entry there. And there is one
+//! for each foreign key, whose record has the key that is referred to. A chunk of a slot's records is stored under
+//! `load, shard, slot, number`.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, MigrationId};
-use weir_plan::Index;
-use weir_types::{Change, IndexId, Key, PackedRow, Row, ShardId, TableId};
+use weir_plan::{Index, Table};
+use weir_types::{Change, IndexId, Key, PackedRow, RowCodec, ShardId, Value};
 
-use crate::engine::{EngineError, Snapshot};
 use crate::keys;
-use crate::layout::{Layout, Schema};
-
-/// The bytes of a load, a shard and a slot.
-pub const HEADER: usize = 8;
-pub const LINE_BYTES: usize = size_of::<u64>();
+use crate::layout::{Entry, Layout, Schema};
 
 /// A constraint that concerns more than one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +28,7 @@ pub enum Rule {
 pub struct Breach {
     /// The constraint.
     pub rule: Rule,
-    /// The row.
+    /// The row. It has at least the columns that the constraint is about.
     pub row: PackedRow,
 }
 
@@ -42,159 +36,138 @@ pub struct Slot {
     pub number: u16,
     /// The index that its records go into, or refer to.
     pub layout: Layout,
-    /// The columns of the loaded row that make a record's key.
-    pub columns: Vec<usize>,
     pub rule: Option<Rule>,
-    /// How many of those columns the rule is about.
-    pub ruled: usize,
+    /// The columns of the loaded row that the rule is about. A record's key starts with them.
+    pub ruled: Vec<usize>,
     /// The index, if the rule is only about the rows that it covers.
     partial: Option<Arc<Index>>,
+    /// How the record of a foreign key holds those columns.
+    reference: Option<RowCodec>,
 }
 
 /// The same on every node for as long as the load runs, since changes to its table wait for it.
 pub struct Manifest {
     pub load: MigrationId,
-    pub table: TableId,
+    pub table: Arc<Table>,
     pub shard_count: u16,
-    /// How many columns its rows are packed with.
-    pub width: usize,
     /// The indexes in the order of their keys, and then the foreign keys.
     pub slots: Vec<Slot>,
 }
 
+/// The start of the key of every chunk of a load's slot in a shard.
+pub fn chunk_prefix(load: MigrationId, shard: ShardId, slot: u16) -> Vec<u8> {
+    [&keys::shard_prefix(keys::staging(load), shard)[..], &slot.to_be_bytes()].concat()
+}
+
+/// The key of a chunk.
+pub fn chunk_key(load: MigrationId, shard: ShardId, (slot, number): (u16, u64)) -> Vec<u8> {
+    [&chunk_prefix(load, shard, slot)[..], &number.to_be_bytes()].concat()
+}
+
+/// The slot and the number in the key of a chunk.
+pub fn chunk_label(key: &[u8]) -> (u16, u64) {
+    let (slot, number) = key[keys::HEADER..].split_first_chunk().expect("it has a slot");
+    (u16::from_be_bytes(*slot), u64::from_be_bytes(number.try_into().expect("it has a number")))
+}
+
 impl Slot {
     pub fn is_reference(&self) -> bool {
-        matches!(self.rule, Some(Rule::Reference(_)))
+        self.reference.is_some()
     }
 
-    /// The key of the record that it has for a loaded row.
-    pub fn key(&self, row: &Row) -> Key {
-        let mut key = Key::EMPTY;
-        for (&column, by) in self.columns.iter().zip(&self.layout.order.columns) {
-            key.push_sorted(&row[column], by.descending, by.nulls_first);
+    /// Gives `entry` the key and the shards of its record for a loaded row, if it has one.
+    pub fn locate(&self, (row, packed): (&[Value], &[u8]), count: u16, entry: &mut Entry) -> bool {
+        if !self.is_reference() {
+            return self.layout.locate(packed, count, entry);
         }
-        key
+        let values = self.ruled.iter().map(|&column| &row[column]);
+        let refers = !values.clone().any(Value::is_null);
+        refers.then(|| self.layout.place(&Key::of(values), count, entry)).is_some()
     }
 
-    /// Whether the rule is about a row like this one.
-    pub fn covers(&self, row: &[u8]) -> bool {
+    /// Gives its value to the record that has been located.
+    pub fn encode(&self, packed: &[u8], entry: &mut Entry) {
+        let Some(codec) = &self.reference else { return self.layout.encode(packed, entry) };
+        entry.value.clear();
+        codec.encode(packed, entry.key.len() - keys::COLUMNS_AT, &mut entry.value);
+    }
+
+    /// The row of a record, or what that has of it.
+    pub fn row_of(&self, key: &[u8], value: &[u8]) -> PackedRow {
+        let buffer = &mut Vec::new();
+        let row = match &self.reference {
+            Some(codec) => codec.decode(&key[keys::COLUMNS_AT..], value, buffer),
+            None => self.layout.row(key, value, buffer),
+        };
+        PackedRow::from_bytes(row.to_vec())
+    }
+
+    fn covers(&self, row: &[u8]) -> bool {
         let covers = |index: &Arc<Index>| index.covers(&self.layout.table.unpack(row)) == Ok(true);
         self.partial.as_ref().is_none_or(covers)
     }
 
-    /// The row of a record, given its key from the columns on.
-    pub fn row<'a>(&self, key: &[u8], value: &'a [u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        if self.is_reference() { value } else { self.layout.row_with(key, value, buffer) }
-    }
-
-    /// The first row under `prefix` that the rule is about. `row_of` decodes an entry.
-    fn first(
-        &self,
-        disk: &dyn Snapshot,
-        prefix: &[u8],
-        row_of: impl for<'a> Fn(&[u8], &'a [u8], &'a mut Vec<u8>) -> &'a [u8],
-    ) -> Result<Option<PackedRow>, EngineError> {
-        let (mut found, mut buffer) = (None, Vec::new());
-        disk.scan(prefix, prefix, &mut |key, value| {
-            let row = row_of(key, value, &mut buffer);
-            found = self.covers(row).then(|| PackedRow::from_bytes(row.to_vec()));
-            if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
-        Ok(found)
+    /// Whether the rule is about the row of this entry of its index.
+    #[inline]
+    pub fn covers_entry(&self, key: &[u8], value: &[u8]) -> bool {
+        self.partial.is_none() || self.covers(self.layout.row(key, value, &mut Vec::new()))
     }
 
     /// The key that `change` adds to a unique index, or takes from one that is referred to.
     pub fn threat(&self, change: &Change) -> Option<Key> {
         self.rule.filter(|_| change.table == self.layout.table.id)?;
-        let key = |row: &PackedRow| {
-            row.key_or(&self.layout.columns[..self.ruled], |column| self.layout.missing(column))
-        };
+        let columns = &self.layout.columns[..self.ruled.len()];
+        let key = |row: &PackedRow| row.key_or(columns, |column| self.layout.missing(column));
         let [before, after] = [&change.before, &change.after]
             .map(|row| row.as_ref().filter(|row| self.covers(row.as_bytes())).map(key));
         let (with, without) = if self.is_reference() { (before, after) } else { (after, before) };
         with.filter(|key| !key.has_null() && Some(key) != without.as_ref())
+    }
+
+    /// The breach of its rule by a loaded row with `key`.
+    pub fn breach_by(&self, key: &Key) -> Option<Breach> {
+        let mut row = vec![Value::Null; self.ruled.iter().max()? + 1];
+        self.ruled.iter().zip(key.values()).for_each(|(&column, value)| row[column] = value);
+        Some(Breach { rule: self.rule?, row: PackedRow::pack(&row) })
     }
 }
 
 impl Manifest {
     pub fn of(state: &ClusterState, schema: &Schema, load: MigrationId) -> Option<Manifest> {
         let catalog = &state.catalog;
-        let table = catalog.table(state.migrations.get(&load)?.migration.loads?)?;
+        let table = catalog.table(state.migrations.get(&load)?.migration.loads?)?.clone();
         let layout = |index| schema.index(index).expect("the schema is the catalog's").clone();
         let mut indexes = Vec::from_iter(catalog.indexes_fed_by(table.id).cloned());
         indexes.sort_by_key(|index| index.storage());
         let rows = indexes.into_iter().zip(0..).map(|(index, number)| Slot {
             number,
             layout: layout(index.id),
-            columns: layout(index.id).columns,
             rule: index.is_exclusive().then_some(Rule::Unique(index.storage())),
-            ruled: index.columns.len(),
+            ruled: index.columns.clone(),
             partial: index.partial.is_some().then_some(index),
+            reference: None,
         });
         let mut slots: Vec<Slot> = rows.collect();
         for (nth, key) in table.foreign_keys.iter().enumerate() {
             slots.push(Slot {
                 number: slots.len() as u16,
                 layout: layout(key.references),
-                columns: key.columns.clone(),
                 rule: Some(Rule::Reference(nth)),
-                ruled: key.columns.len(),
+                ruled: key.columns.clone(),
                 partial: None,
+                reference: Some(RowCodec::new(&key.columns, Some(&[]))),
             });
         }
-        let (shard_count, width) = (state.placement.shard_count(), table.published_width());
-        Some(Manifest { load, table: table.id, shard_count, width, slots })
+        Some(Manifest { load, table, shard_count: state.placement.shard_count(), slots })
     }
 
-    /// The storage of every index that the checks read.
+    /// The storage of every index that the load writes, or that its checks read.
     pub fn indexes(&self) -> impl Iterator<Item = IndexId> {
         self.slots.iter().map(|slot| slot.layout.index)
     }
 
-    /// The start of the key of every record of a slot in a shard.
-    pub fn header(&self, slot: &Slot, shard: ShardId) -> [u8; HEADER] {
-        let [a, b, c, d, e, f] = keys::shard_prefix(keys::staging(self.load), shard);
-        let [g, h] = slot.number.to_be_bytes();
-        [a, b, c, d, e, f, g, h]
-    }
-
-    /// Whether a record of `slot` with the ruled columns `key` is at odds with the tables in `disk`.
-    pub fn objects(
-        &self,
-        disk: &dyn Snapshot,
-        slot: &Slot,
-        key: &Key,
-    ) -> Result<bool, EngineError> {
-        let stored = keys::key_prefix(slot.layout.index, key.shard(self.shard_count), key);
-        let is_stored = match slot.ruled == slot.layout.columns.len() {
-            true => disk.get(&stored)?.is_some_and(|value| {
-                slot.partial.is_none()
-                    || slot.covers(slot.layout.row(&stored, &value, &mut Vec::new()))
-            }),
-            false => {
-                slot.first(disk, &stored, |k, v, buffer| slot.layout.row(k, v, buffer))?.is_some()
-            }
-        };
-        if !slot.is_reference() {
-            return Ok(is_stored);
-        }
-        let is_referent = |other: &&Slot| other.rule == Some(Rule::Unique(slot.layout.index));
-        match self.slots.iter().find(is_referent) {
-            Some(own) if !is_stored => Ok(self.staged(disk, own, key)?.is_none()),
-            _ => Ok(!is_stored),
-        }
-    }
-
-    /// The row of a record of `slot` whose key starts with `key`.
-    pub fn staged(
-        &self,
-        disk: &dyn Snapshot,
-        slot: &Slot,
-        key: &Key,
-    ) -> Result<Option<PackedRow>, EngineError> {
-        let (header, (length, bytes)) =
-            (self.header(slot, key.shard(self.shard_count)), keys::stored_form(key));
-        let prefix = [&header[..], &[length], &bytes].concat();
-        slot.first(disk, &prefix, |key, value, buffer| slot.row(&key[HEADER + 1..], value, buffer))
+    /// The slot whose records may be what those of `slot` refer to.
+    pub fn referent_of(&self, slot: &Slot) -> Option<&Slot> {
+        self.slots.iter().find(|other| other.rule == Some(Rule::Unique(slot.layout.index)))
     }
 }

@@ -1,14 +1,14 @@
 //! Bulk loads: rows that go straight to their shards' replicas, and never through the log.
 //!
 //! The log declares a load. Its gateway turns each row into *records*, one for each index and each
-//! foreign key, and [ships](Shipment) them to the replicas, which store them out of every reader's
-//! sight. Then each replica [inspects](Inspection) what it has: it counts the records, checks them
-//! against the table, writes the rows aside as they are to be stored, and flushes. One entry makes
+//! foreign key, and [ships](Shipment) chunks of them to the replicas, which store each chunk as one value, out of every
+//! reader's sight. Then each replica [inspects](Inspection) what it has: it counts the chunks, sorts their records, checks
+//! those against the table, writes the rows aside as they are to be stored, and flushes. One entry makes
 //! every replica add those rows to the table.
 //!
 //! # Why the table is then exact
 //!
-//! - *Complete means counted.* A record's key ends in its line's number, so the records of a shard
+//! - *Complete means counted.* A chunk's key ends in its number, so the chunks of a shard
 //!   are a set that only grows. A replica has them all just when it has as many as the gateway made,
 //!   however they came: from the gateway, with a copy of the shard, or from a peer afterwards.
 //! - *No replica pretends.* The entry carries the counts. A replica that is short there stops
@@ -19,10 +19,12 @@
 //!   local. A replica checks against the table at one position, and then every later write against
 //!   the records. The entry conflicts with any write after the position that the replicas vouched for.
 
+mod checks;
 mod depot;
 mod inspection;
 mod manifest;
 mod shipment;
+mod watch;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,17 +33,21 @@ use weir_net::Request;
 use weir_types::{Position, ShardId};
 
 pub use self::depot::Depot;
-pub use self::inspection::{Inspection, Inspections, Packed};
-pub use self::manifest::{Breach, Manifest, Rule};
+pub use self::inspection::{Inspection, Packed};
+pub use self::manifest::{Breach, Manifest, Rule, chunk_key};
 pub use self::shipment::Shipment;
-use crate::runs::Runs;
+pub use self::watch::Inspections;
+use crate::chunks::Chunks;
+
+/// Chunks of records, each with its slot and its number.
+pub type Records = Chunks<(u16, u64)>;
 
 /// Gives a replica some records. The reply says whether it has stored them, which is not yet durable.
 #[derive(Serialize, Deserialize)]
 struct Stage {
     load: MigrationId,
     not_before: Position,
-    runs: Runs,
+    records: Records,
 }
 
 impl Request for Stage {
@@ -68,7 +74,7 @@ struct Gather {
 
 impl Request for Gather {
     const METHOD: &'static str = "store.gather";
-    type Reply = Option<(Runs, Option<Bytes>)>;
+    type Reply = Option<(Records, Option<Bytes>)>;
 }
 
 /// Asks a replica whether a load could be added to its table at the position `at`.
@@ -76,8 +82,8 @@ impl Request for Gather {
 struct Inspect {
     load: MigrationId,
     at: Position,
-    /// How many records there are in each shard.
-    records: Vec<u64>,
+    /// How many chunks there are in each shard.
+    chunks: Vec<u64>,
     /// A replica that could not vouch for all its shards in an earlier attempt tries again.
     attempt: u32,
 }

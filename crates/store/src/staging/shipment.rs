@@ -1,6 +1,6 @@
 //! A gateway's side of a bulk load: it makes the records, sends them, and finds out who has them all.
 //!
-//! Records leave in *flights*, each sorted once and cut into one message for each worker. One flight
+//! Records leave in *flights*, each cut into one message for each worker. One flight
 //! is on its way while the next is filled. A replica that misses a flight gets it from its peers later.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,13 +16,17 @@ use tokio::time::{Instant, sleep, timeout_at};
 use weir_cluster::{Absorption, ClusterState, MigrationId, Placement, WorkerId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Request};
-use weir_types::{Error, HashSet, Key, PackedRow, Result, Row, ShardId, SqlState};
+use weir_types::{Error, HashSet, PackedRow, Result, Row, ShardId, SqlState};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Breach, Finding, Inspect, Manifest, Stage, Unstaged};
-use crate::keys;
+use super::{Breach, Finding, Inspect, Manifest, Records, Stage, Unstaged};
 use crate::layout::{Entry, Schema};
-use crate::runs::{Runs, Sorter};
+use crate::{chunks, keys};
 
+/// A chunk ends once it has this much. The engine holds each whole, as it does any value.
+const CHUNK_BYTES: usize = 64 << 10;
+/// About what it takes to remember a key that has been referred to.
+const REFERRED_BYTES: usize = 32;
 /// How long a load goes on while some shard lacks a majority of its replicas.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -43,14 +47,17 @@ pub struct Shipment {
     manifest: Manifest,
     carrier: Arc<Carrier>,
     flight_bytes: usize,
-    boarding: Sorter,
+    /// The open chunk of each shard of each slot, those that have ended, and the size of them all.
+    open: Vec<Vec<u8>>,
+    ended: Vec<(ShardId, (u16, u64), Vec<u8>)>,
+    boarding_bytes: usize,
     entry: Entry,
-    /// The keys that the boarding records refer to. One record for each is enough.
-    referred: HashSet<(u16, Key)>,
+    /// Hashes of the keys that the boarding records refer to. One record for each is enough.
+    referred: HashSet<(u16, u128)>,
     flying: JoinSet<Result<()>>,
     lines: u64,
-    /// How many records have been made for each shard.
-    records: Vec<u64>,
+    /// How many chunks have been made for each shard.
+    chunks: Vec<u64>,
     attempt: u32,
     began: Instant,
 }
@@ -73,8 +80,10 @@ impl Shipment {
         let manifest = Manifest::of(state, &Schema::of(state), load).expect("the load is running");
         Self {
             carrier: Arc::new(Carrier { endpoint, stream, load, shunned_until: Mutex::default() }),
-            records: vec![0; manifest.shard_count.into()],
-            boarding: Sorter::default(),
+            chunks: vec![0; manifest.shard_count.into()],
+            open: vec![Vec::new(); manifest.slots.len() * usize::from(manifest.shard_count)],
+            ended: Vec::new(),
+            boarding_bytes: 0,
             entry: Entry::default(),
             referred: HashSet::default(),
             flying: JoinSet::new(),
@@ -93,14 +102,14 @@ impl Shipment {
 
     /// Takes rows that have all of the table's columns. It waits if the replicas are behind.
     pub async fn add(&mut self, rows: &[Row]) -> Result<()> {
-        let (width, mut packed) = (self.manifest.width, Vec::new());
+        let (width, mut packed) = (self.manifest.table.published_width(), Vec::new());
         for row in rows {
             packed.clear();
             PackedRow::append(&row[..width], &mut packed);
             // Each record holds the whole row, so those of one wide row may not fit in one message.
             for slot in 0..self.manifest.slots.len() {
                 self.board(slot, row, &packed);
-                if self.boarding.bytes() >= self.flight_bytes {
+                if self.boarding_bytes >= self.flight_bytes {
                     self.take_off().await?;
                 }
             }
@@ -133,8 +142,8 @@ impl Shipment {
             let head = self.carrier.stream.head();
             let (placement, load) = (&head.state.placement, self.carrier.check(&head.state)?);
             let ask = async |worker| {
-                let (records, attempt) = (self.records.clone(), self.attempt);
-                let inspect = Inspect { load, at: head.position, records, attempt };
+                let (chunks, attempt) = (self.chunks.clone(), self.attempt);
+                let inspect = Inspect { load, at: head.position, chunks, attempt };
                 (worker, self.carrier.call(placement, worker, inspect, INSPECT_TIMEOUT).await)
             };
             let (mut vouched, mut pending) = (BTreeSet::new(), Vec::new());
@@ -174,7 +183,7 @@ impl Shipment {
         let doubted: BTreeSet<WorkerId> = doubted.map(|(_, worker)| worker).collect();
         Absorption {
             id: self.manifest.load,
-            records: self.records.clone(),
+            chunks: self.chunks.clone(),
             placement: placement.version,
             doubted: doubted.into_iter().collect(),
         }
@@ -182,37 +191,45 @@ impl Shipment {
 
     /// Makes the record of the current line for the `nth` slot, if it needs one.
     fn board(&mut self, nth: usize, row: &Row, packed: &[u8]) {
-        let (slot, line) = (&self.manifest.slots[nth], self.lines.to_be_bytes());
-        if !slot.is_reference() {
-            let entry = &mut self.entry;
-            if slot.layout.locate(packed, self.manifest.shard_count, entry) {
-                slot.layout.encode(packed, entry);
-                for shard in entry.shards() {
-                    let key =
-                        [&self.manifest.header(slot, shard), &entry.key[keys::HEADER..], &line];
-                    self.boarding.push(shard, &key, &entry.value);
-                    self.records[usize::from(shard.0)] += 1;
-                }
+        let (slot, count) = (&self.manifest.slots[nth], self.manifest.shard_count);
+        if !slot.locate((row, packed), count, &mut self.entry) {
+            return;
+        }
+        if slot.is_reference() {
+            if !self.referred.insert((slot.number, xxh3_128(&self.entry.key))) {
+                return;
             }
-            return;
+            self.boarding_bytes += REFERRED_BYTES;
         }
-        let key = slot.key(row);
-        if key.has_null() || !self.referred.insert((slot.number, key.clone())) {
-            return;
+        slot.encode(packed, &mut self.entry);
+        for shard in self.entry.shards() {
+            let place = nth * usize::from(count) + usize::from(shard.0);
+            let chunk = &mut self.open[place];
+            self.boarding_bytes -= chunk.len();
+            chunks::push(chunk, &self.entry.key[keys::HEADER..], &self.entry.value);
+            self.boarding_bytes += chunk.len();
+            if chunk.len() >= CHUNK_BYTES {
+                self.end_chunk(place);
+            }
         }
-        let (shard, (length, bytes)) =
-            (key.shard(self.manifest.shard_count), keys::stored_form(&key));
-        let header = self.manifest.header(slot, shard);
-        self.boarding.push(shard, &[&header, &[length], &bytes, &line], packed);
-        self.records[usize::from(shard.0)] += 1;
+    }
+
+    fn end_chunk(&mut self, place: usize) {
+        let (count, chunk) = (self.chunks.len(), std::mem::take(&mut self.open[place]));
+        let (slot, shard) = (place / count, place % count);
+        if !chunk.is_empty() {
+            self.ended.push((ShardId(shard as u16), (slot as u16, self.chunks[shard]), chunk));
+            self.chunks[shard] += 1;
+        }
     }
 
     async fn take_off(&mut self) -> Result<()> {
-        let (records, carrier) = (std::mem::take(&mut self.boarding), self.carrier.clone());
+        (0..self.open.len()).for_each(|place| self.end_chunk(place));
+        let (records, carrier) = (Records::from_iter(self.ended.drain(..)), self.carrier.clone());
+        self.boarding_bytes = 0;
         self.referred.clear();
-        let runs = carrier.endpoint.host().blocking(move || records.sort()).await;
         self.land().await?;
-        self.flying.spawn(async move { carrier.deliver(runs).await });
+        self.flying.spawn(async move { carrier.deliver(records).await });
         Ok(())
     }
 
@@ -233,13 +250,13 @@ fn has_majority(placement: &Placement, shard: ShardId, receipts: &Receipts) -> b
 
 impl Carrier {
     /// Gives a flight to every replica that is up, or at least to a majority of each shard's.
-    async fn deliver(&self, runs: Runs) -> Result<()> {
+    async fn deliver(&self, records: Records) -> Result<()> {
         let (mut receipts, mut deadline) = (Receipts::new(), None);
         loop {
             let head = self.stream.head();
             let (placement, load) = (&head.state.placement, self.check(&head.state)?);
             let mut due: BTreeMap<WorkerId, Vec<ShardId>> = BTreeMap::new();
-            for shard in runs.shards() {
+            for shard in records.shards() {
                 let workers = placement.replicas(shard).iter().map(|replica| replica.worker);
                 for worker in workers.filter(|&worker| !receipts.contains(&(shard, worker))) {
                     due.entry(worker).or_default().push(shard);
@@ -247,12 +264,13 @@ impl Carrier {
             }
             let mut awaited = BTreeSet::from_iter(due.keys().copied());
             let send = async |(worker, shards): (WorkerId, Vec<ShardId>)| {
-                let stage = Stage { load, not_before: head.position, runs: runs.only(&shards) };
+                let stage =
+                    Stage { load, not_before: head.position, records: records.only(&shards) };
                 (worker, shards, self.call(placement, worker, stage, STAGE_TIMEOUT).await)
             };
             let mut replies = FuturesUnordered::from_iter(due.into_iter().map(send));
             let (sent, mut stragglers_due, mut full) = (Instant::now(), None, Vec::new());
-            let mut lacking = Vec::from_iter(runs.shards());
+            let mut lacking = Vec::from_iter(records.shards());
             loop {
                 lacking.retain(|&shard| !has_majority(placement, shard, &receipts));
                 let reply = if lacking.is_empty() {

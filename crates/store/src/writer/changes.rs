@@ -151,12 +151,4 @@ impl Writer {
             }
         }
     }
-
-    /// Takes note that the stream is about to write `key`.
-    fn note_written(&mut self, index: IndexId, shard: weir_types::ShardId, key: &[u8]) {
-        if let Some(overtaken) = self.overtaken.get_mut(&shard) {
-            overtaken.insert(key.to_vec());
-        }
-        self.intake.note(index, key, self.position);
-    }
 }

@@ -9,12 +9,11 @@ use weir_types::{Position, ShardId};
 use super::{Condition, Writer};
 use crate::engine::{Batch, EngineError, Parcel, Write};
 use crate::keys;
-use crate::runs::Runs;
-use crate::staging::{Inspection, Inspections, Manifest, Packed, Unstaged};
+use crate::staging::{Inspection, Inspections, Manifest, Packed, Records, Unstaged, chunk_key};
 
 impl Writer {
     /// Stores a batch of a load's records.
-    pub fn stage(&mut self, load: MigrationId, runs: &mut Runs) -> Result<(), Unstaged> {
+    pub fn stage(&mut self, load: MigrationId, records: &Records) -> Result<(), Unstaged> {
         // A worker that has joined no cluster yet hears any, and must not trust what they send.
         if !self.schema.has(keys::staging(load)) {
             return Err(Unstaged::Unwanted);
@@ -25,10 +24,10 @@ impl Writer {
             return Err(Unstaged::NoRoom);
         }
         let (mut batch, mut wanted) = (Batch::default(), true);
-        runs.drain(|shard, key, row| {
-            wanted &= self.holdings.all().contains_key(&shard);
-            batch.push(Write::Put(key, row));
-        });
+        for (shard, label, chunk) in records.iter() {
+            wanted &= self.holdings.has(shard);
+            batch.push(Write::Put(&chunk_key(load, shard, label), chunk));
+        }
         if wanted && self.commit(batch) { Ok(()) } else { Err(Unstaged::Unwanted) }
     }
 
@@ -55,7 +54,7 @@ impl Writer {
     pub fn inspect(
         &mut self,
         load: MigrationId,
-        records: &[u64],
+        chunks: &[u64],
         attempt: u32,
     ) -> Option<Inspection> {
         if self.unsound_since().is_some() {
@@ -66,8 +65,9 @@ impl Writer {
             manifest.indexes().all(|index| !self.intake.debts().lacks(index, shard))
         };
         let checked: BTreeSet<ShardId> = self.holdings.whole().filter(has_all).collect();
-        let number = self.inspections.begin(manifest.clone(), checked.clone(), attempt);
-        Some(Inspection::new(number, manifest, &*self.engine, self.expected(records), checked))
+        let mut pass = self.pass_over(manifest, chunks, checked);
+        self.inspections.begin(&mut pass, attempt);
+        Some(pass)
     }
 
     /// The rows that a load adds here. A shard that lacks any of them is no longer whole. What it
@@ -83,7 +83,7 @@ impl Writer {
         let manifest = Manifest::of(before, &self.schema, absorption.id).expect("it was running");
         let inspected = self.inspections.conclude(&manifest);
         let manifest = Arc::new(manifest);
-        let pack = |writer: &mut Self| writer.pack(manifest.clone(), &absorption.records);
+        let pack = |writer: &mut Self| writer.pack(manifest.clone(), &absorption.chunks);
         let packed = inspected.map_or_else(|| self.until_packed(pack), Ok);
         let Packed { parcel, short } =
             packed.inspect_err(|error| self.suffer(error, Condition::Stale)).ok()?;
@@ -112,14 +112,20 @@ impl Writer {
 
     /// For a worker that was not asked to inspect the load, or has restarted since. It holds up the
     /// stream here, and meanwhile the other replicas serve.
-    fn pack(&self, manifest: Arc<Manifest>, records: &[u64]) -> Result<Packed, EngineError> {
-        let expected = self.expected(records);
-        let mut inspection = Inspection::new(0, manifest, &*self.engine, expected, BTreeSet::new());
-        while inspection.advance()? {}
-        Ok(inspection.packed())
+    fn pack(&self, manifest: Arc<Manifest>, chunks: &[u64]) -> Result<Packed, EngineError> {
+        let mut pass = self.pass_over(manifest, chunks, BTreeSet::new());
+        while pass.advance()? {}
+        Ok(pass.packed())
     }
 
-    fn expected(&self, records: &[u64]) -> Vec<(ShardId, u64)> {
-        self.holdings.all().keys().map(|&shard| (shard, records[usize::from(shard.0)])).collect()
+    fn pass_over(
+        &self,
+        manifest: Arc<Manifest>,
+        chunks: &[u64],
+        checked: BTreeSet<ShardId>,
+    ) -> Inspection {
+        let expected =
+            self.holdings.all().keys().map(|&shard| (shard, chunks[usize::from(shard.0)]));
+        Inspection::new(manifest, (&self.engine, &self.sorters), expected.collect(), checked)
     }
 }

@@ -4,26 +4,29 @@
 //! has taken the rows and the records there together. A shard is deleted only when the log says
 //! that it has moved, or by [`Writer::start_over`] or [`Writer::finish_rewrite`], whose caller must know of other copies.
 
+mod bulk;
 mod changes;
 mod loads;
 mod rewrite;
+mod written;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_cluster::{ClusterState, Command, Entry, Progress};
 use weir_net::Address;
-use weir_types::{HashSet, Position, ShardId};
+use weir_types::{Position, ShardId};
 
-use crate::backfill::{Intake, Rows, Ticket};
+pub use self::written::WrittenKeys;
+use crate::backfill::Intake;
 use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
 use crate::history::{History, Version};
 use crate::holdings::{Holding, Holdings};
 use crate::keys;
 use crate::layout::Schema;
-use crate::read::RawPage;
 use crate::records::Records;
+use crate::sorter::Sorters;
 use crate::staging::Inspections;
 
 /// Whether the disk can be trusted.
@@ -48,8 +51,8 @@ pub struct Writer {
     holdings: Holdings,
     intake: Intake,
     inspections: Inspections,
-    /// For each shard with a page on its way: the keys that the stream has written since.
-    overtaken: BTreeMap<ShardId, HashSet<Vec<u8>>>,
+    sorters: Sorters,
+    written_keys: WrittenKeys,
     written: Option<Records>,
     durable: Position,
     condition: Condition,
@@ -71,6 +74,7 @@ impl Writer {
         let Records { position, time, state, holdings, debts, cursors } =
             written.clone().unwrap_or_default();
         let writer = Self {
+            sorters: Sorters::new(engine.clone()),
             engine,
             history,
             address,
@@ -81,7 +85,7 @@ impl Writer {
             holdings: Holdings::recovered(holdings),
             intake: Intake::recovered(debts, cursors, position),
             inspections: Inspections::default(),
-            overtaken: BTreeMap::new(),
+            written_keys: WrittenKeys::after(position),
             written,
             durable: position,
             condition: Condition::Sound,
@@ -123,6 +127,9 @@ impl Writer {
     pub fn apply(&mut self, position: Position, entry: &Entry, state: &Arc<ClusterState>) {
         assert_eq!(position, self.position.next(), "the stream skipped or repeated an entry");
         (self.position, self.time) = (position, entry.time);
+        if !self.awaits_older_rows() {
+            self.written_keys.forget(position);
+        }
         let old = std::mem::replace(&mut self.state, state.clone());
         let parcel = entry.commands.iter().find_map(|command| match command {
             Command::Absorb(absorption) => self.absorb(absorption, &old),
@@ -156,8 +163,10 @@ impl Writer {
             return self.history.extend(position);
         }
         self.commit_with(batch, parcel);
-        if let Err(error) = self.inspections.follow(&entry.changes, &*self.engine) {
-            self.suffer(&error, Condition::Damaged);
+        match self.inspections.follow(&entry.changes, &*self.engine) {
+            Err(damage @ EngineError::Corrupt(_)) => self.suffer(&damage, Condition::Damaged),
+            Err(_) => self.inspections.void_all(),
+            Ok(()) => {}
         }
         self.publish();
     }
@@ -194,7 +203,8 @@ impl Writer {
 
     fn begin_empty(&mut self) {
         self.schema = Arc::new(Schema::of(&self.state));
-        (self.holdings, self.overtaken, self.written) = Default::default();
+        (self.holdings, self.written) = Default::default();
+        self.written_keys.begin_era(self.position);
         self.intake.debts().clone().indexes().for_each(|index| self.intake.drop_index(index));
         self.inspections.void_all();
         (self.condition, self.is_left_behind) = (Condition::Sound, false);
@@ -209,80 +219,10 @@ impl Writer {
     fn copy_again(&mut self, shard: ShardId) {
         if self.holdings.has(shard) {
             self.inspections.void_all();
-            self.overtaken.remove(&shard);
+            self.written_keys.begin_era(self.position);
             self.intake.drop_shard(shard, self.position);
             self.holdings.remove(shard);
             self.holdings.set(shard, Holding::Copying(Bytes::new()));
-        }
-    }
-
-    /// Says at which position, and from which key, to read the next page of a shard being copied.
-    pub fn begin_page(&mut self, shard: ShardId) -> Option<(Position, Bytes)> {
-        let Some(Holding::Copying(from)) = self.holdings.all().get(&shard) else { return None };
-        self.overtaken.insert(shard, HashSet::default());
-        (self.condition != Condition::Stale).then(|| (self.position, from.clone()))
-    }
-
-    /// Ends what [`begin_page`](Self::begin_page) began, with the page if one came.
-    pub fn finish_page(&mut self, shard: ShardId, page: Option<RawPage>) {
-        let (Some(batch), Some(page)) = (self.current_rows(shard, page.as_ref()), page) else {
-            return;
-        };
-        for layout in page.lacking.iter().filter_map(|&index| self.schema.stored(index)) {
-            self.intake.owe(
-                layout,
-                [shard].into(),
-                self.state.placement.shard_count(),
-                self.position,
-            );
-        }
-        let whole = page.resume.is_none();
-        self.holdings.set(shard, page.resume.map_or(Holding::Whole, Holding::Copying));
-        self.commit(batch);
-        if whole {
-            tracing::info!(%shard, "copied a shard");
-            self.publish();
-        }
-    }
-
-    /// A row that the stream has written since a page was asked for is right already, be it present
-    /// or absent. This gives the others, which are still as the page has them.
-    fn current_rows(&mut self, shard: ShardId, page: Option<&RawPage>) -> Option<Batch> {
-        let overtaken = self.overtaken.remove(&shard)?;
-        let current = |key: &[u8]| !overtaken.contains(key) && self.schema.has(keys::index_of(key));
-        let rows = page?.rows.iter().filter(|(key, _)| current(key));
-        Some(rows.map(|(key, row)| Write::Put(key, row)).collect())
-    }
-
-    /// Stores some of the rows of a page of a backfill, and says whether the page is still of use.
-    pub fn take(&mut self, ticket: Ticket, page: &mut Rows) -> bool {
-        let mut batch = Batch::default();
-        let taken = self.condition != Condition::Stale
-            && self.intake.take(ticket, page, self.position, &mut batch)
-            && self.commit(batch);
-        if taken
-            && page.runs.is_drained()
-            && self.intake.remainder(ticket.index, ticket.pass).is_none()
-        {
-            self.publish();
-        }
-        taken
-    }
-
-    /// Likewise for all of a page from each of several sources of the ticket's pass, in one write.
-    pub fn take_all(&mut self, ticket: Ticket, pages: &[(ShardId, Rows)]) {
-        if self.condition == Condition::Stale {
-            return;
-        }
-        let mut batch = Batch::default();
-        for (source, page) in pages {
-            let (ticket, mut page) = (Ticket { source: *source, ..ticket }, page.clone());
-            while self.intake.next_page(ticket).is_some()
-                && self.intake.take(ticket, &mut page, self.position, &mut batch)
-            {}
-        }
-        if self.commit(batch) {
-            self.publish();
         }
     }
 
@@ -329,7 +269,7 @@ impl Writer {
         // Only a move drops a shard: a node started under a wrong address must not empty itself.
         for &shard in before.difference(&after) {
             self.holdings.remove(shard);
-            self.overtaken.remove(&shard);
+            self.written_keys.begin_era(self.position);
             self.intake.drop_shard(shard, self.position);
             for &index in self.schema.ids() {
                 batch.push(Write::DeletePrefix(&keys::shard_prefix(index, shard)));

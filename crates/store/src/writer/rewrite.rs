@@ -7,10 +7,10 @@
 use weir_types::{HashSet, IndexId, Position, ShardId};
 
 use super::{Condition, Writer};
-use crate::engine::{Batch, EngineError, Snapshot};
-use crate::keys;
+use crate::engine::{Batch, EngineError, Snapshot, Write};
 use crate::messages::Stock;
-use crate::read::RawPage;
+use crate::raw_page::RawPage;
+use crate::{chunks, keys};
 
 impl Writer {
     pub fn condition(&self) -> Condition {
@@ -102,21 +102,31 @@ impl Writer {
         &mut self,
         (index, shard): (IndexId, ShardId),
     ) -> Option<(Position, Box<dyn Snapshot>)> {
-        (self.schema.has(index) && self.holdings.has(shard)).then(|| {
-            self.overtaken.insert(shard, HashSet::default());
-            (self.position, self.engine.snapshot())
-        })
+        let is_here = self.schema.has(index) && self.holdings.has(shard);
+        is_here.then(|| (self.position, self.engine.snapshot()))
     }
 
-    /// Ends what that began, and says whether a page came and was still of use.
+    /// Ends what that began `at` a position, and says whether a page came and was still of use. A row that the
+    /// stream has written since is right already, be it present or absent.
     pub fn finish_rewritten_page(
         &mut self,
-        shard: ShardId,
+        at: Position,
         page: Option<&RawPage>,
     ) -> Result<bool, EngineError> {
-        let batch = self.current_rows(shard, page);
         self.check_rewrite()?;
-        batch.map_or(Ok(false), |batch| self.engine.write_successor(&batch).map(|()| true))
+        let Some((page, overtaken)) = page.zip(self.written_keys.between(at, self.position)) else {
+            return Ok(false);
+        };
+        let (overtaken, mut batch) = (HashSet::from_iter(overtaken), Batch::default());
+        for (shard, index, chunk) in page.chunks.iter().filter(|it| self.schema.has(it.1)) {
+            for (rest, value) in chunks::entries(chunk) {
+                let key = [&keys::shard_prefix(index, shard), rest].concat();
+                if !overtaken.contains(&key[..]) {
+                    batch.push(Write::Put(&key, value));
+                }
+            }
+        }
+        self.engine.write_successor(&batch).map(|()| true)
     }
 
     /// Puts the successor, which has been given every part, in the place of the damaged store, and of

@@ -276,11 +276,12 @@ fn a_small_table_comes_down_the_tree_or_round_a_dead_parent() {
 }
 
 /// Each round may lose one disk, and overlaps that with a fault that loses none.
-fn random_faults(seed: u64) {
+fn random_faults(seed: u64, gathered_bytes: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut world = World::new(random.random_range(3..6), seed);
     let mut backups: Vec<MemoryEngine> = Vec::new();
     for _ in 0..4 {
+        world.gather(gathered_bytes);
         let workers = world.machines.len();
         backups
             .extend(world.machines[backups.len()..].iter().map(|m| m.disk.borrow().copy_of_disk()));
@@ -311,14 +312,36 @@ fn random_faults(seed: u64) {
 }
 
 /// `WEIR_SEEDS=100..200` tries others.
-#[test]
-fn replicas_equal_the_model_after_random_faults() {
+fn seeds() -> impl Iterator<Item = u64> {
     let seeds = std::env::var("WEIR_SEEDS").unwrap_or_else(|_| "0..3".into());
     let (from, to) = seeds.split_once("..").unwrap();
-    for seed in from.parse().unwrap()..to.parse().unwrap() {
-        println!("seed {seed}");
-        random_faults(seed);
-    }
+    (from.parse().unwrap()..to.parse().unwrap()).inspect(|seed| println!("seed {seed}"))
+}
+
+#[test]
+fn replicas_equal_the_model_after_random_faults() {
+    seeds().for_each(|seed| random_faults(seed, 0));
+}
+
+#[test]
+fn so_do_those_that_sort_many_pages_together() {
+    seeds().for_each(|seed| random_faults(seed, 100_000 << (seed % 3 * 2)));
+}
+
+/// Its threads are slow, so the stream overtakes rows that are in a parcel already.
+#[test]
+fn rows_that_are_written_while_a_parcel_is_made_are_not_undone() {
+    let mut world = World::new(4, 12);
+    world.gather(u64::MAX);
+    world.machines[1].thread_delay_ms.store(4, Relaxed);
+    world.until_truncated(world.position());
+    world.restart_with(1, MemoryEngine::default());
+    let built = world.model.borrow().indexes_built;
+    world.until("two more indexes are built", |world| {
+        world.model.borrow().indexes_built > built + 1
+    });
+    world.audit();
+    assert!(world.counter(1, "store_rows_copied") > 0);
 }
 
 /// A view's window of time is placed by this clock, even before any entry has come.

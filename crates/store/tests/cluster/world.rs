@@ -87,6 +87,8 @@ pub struct Machine {
     pub bytes_per_second: Cell<Option<usize>>,
     /// Whether its worker has asked to be started again, and how often that has been done.
     is_stranded: Cell<bool>,
+    /// What each of its disks [gathers](MemoryEngine::gather), from its next start.
+    pub gathered_bytes: Cell<u64>,
     pub own_restarts: Cell<u64>,
     pub reads_checked: Cell<u64>,
     pub reads_failed: Cell<u64>,
@@ -158,6 +160,14 @@ impl World {
         self.machines.push(machine.clone());
         let seed = self.seed << 8 | (number as u64 + 1);
         self.sim.host(name(number), move || live(number, seed, machine.clone(), model.clone()));
+    }
+
+    /// Has every worker sort up to so many `bytes` of pages before it stores them.
+    pub fn gather(&mut self, bytes: u64) {
+        for machine in &self.machines {
+            machine.gathered_bytes.set(bytes);
+            machine.disk.borrow().gather(bytes);
+        }
     }
 
     pub fn crash(&mut self, worker: usize) {
@@ -339,6 +349,7 @@ async fn live(
         None => sim::slow_host(seed, machine.thread_delay_ms.clone()),
     };
     let endpoint = Endpoint::bind(host.clone(), &address(number), address(number)).await?;
+    machine.disk.borrow().gather(machine.gathered_bytes.get());
     let store = Store::open(Arc::new(machine.disk.borrow().clone()))?;
     let config = StreamConfig {
         voters: voters(),

@@ -1,0 +1,233 @@
+//! Stores rows that were read at earlier positions beneath what the stream has written since.
+//!
+//! Backfills and copies of shards both end here. Their pages are gathered in a [sorter](crate::sorter), and then
+//! [delivered](delivery) as sorted files, so that a row is written once, and not to a memtable and then to each level.
+//! The same write moves their cursors. Until then a crash, or the loss of a shard, costs only the work.
+//!
+//! # Why the rows are current
+//!
+//! The writer remembers the [keys that the stream writes](crate::writer::WrittenKeys) wherever rows are yet to come. A page
+//! that was read at `q` is taken only if the writer has reached `q`, and has all such keys since. The stream has stored
+//! those keys, be they present or absent, so they are left out. Any other is still as the page has it.
+
+mod delivery;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+use weir_types::{HashSet, IndexId, Position, ShardId};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Backfills;
+use crate::backfill::{Pass, Rest};
+use crate::chunks::Chunks;
+use crate::sorter::Sorter;
+use crate::writer::Writer;
+
+/// The most work that a crash can undo.
+const MAX_GATHERING: Duration = Duration::from_secs(300);
+/// How long a shard that has been copied waits for the others' rows.
+const MAX_WAIT_OF_SHARD: Duration = Duration::from_secs(5);
+/// What is gathered takes its room on the disk twice, and may have this part of what is free.
+const DISK_SHARE: u64 = 8;
+/// About what it takes to remember a key.
+const HASH_BYTES: usize = 32;
+
+/// What the rows are for.
+#[derive(Clone)]
+pub enum Purpose {
+    /// These passes, which read the same shards of one table.
+    Backfill(Arc<[Pass]>),
+    Copy,
+}
+
+/// How far some pages have come in one shard.
+#[derive(Clone, Default)]
+pub struct Cursor {
+    /// Where the next starts, unless the shard has no more.
+    pub resume: Option<Bytes>,
+    /// For a backfill: the rows of the table that they cover.
+    pub scanned: u64,
+    /// For a copy: the indexes that they passed over.
+    pub lacking: Vec<IndexId>,
+}
+
+pub type Cursors = BTreeMap<ShardId, Cursor>;
+
+/// The entries for a stretch of `shard` that starts at `from`, as they were `at` one position.
+pub struct Page {
+    pub at: Position,
+    pub shard: ShardId,
+    pub from: Bytes,
+    pub chunks: Chunks<IndexId>,
+    pub end: Cursor,
+}
+
+pub struct Inflow {
+    backfills: Backfills,
+    purpose: Purpose,
+    rest: Rest,
+    gathered: Option<Gathered>,
+    /// How often what was gathered has lately been lost. Each time halves what is put at risk.
+    losses: u32,
+}
+
+struct Gathered {
+    rows: Sorter,
+    cursors: Cursors,
+    overtaken: Overtaken,
+    most_bytes: u64,
+    due: Instant,
+}
+
+/// The keys that the stream has written in a stretch of positions. They are known by a hash of 128 bits, as in the
+/// log's check for conflicts.
+struct Overtaken {
+    era: u64,
+    after: Position,
+    by: Position,
+    hashes: HashSet<u128>,
+    /// With this many it is time to deliver.
+    most: usize,
+}
+
+impl Overtaken {
+    #[inline]
+    fn has(&self, key: &[u8]) -> bool {
+        !self.hashes.is_empty() && self.hashes.contains(&xxh3_128(key))
+    }
+
+    /// Comes up to the writer's position, and says whether it could. Keys that `visit` takes are left out.
+    fn follow(&mut self, writer: &Writer, mut visit: impl FnMut(&[u8]) -> bool) -> bool {
+        let Some((position, written)) = writer.written_keys() else { return false };
+        let keys = written.between(self.by, position).filter(|_| written.era() == self.era);
+        let Some(keys) = keys else { return false };
+        self.hashes.extend(keys.filter(|key| !visit(key)).map(xxh3_128));
+        self.by = position;
+        self.hashes.len() <= 4 * self.most
+    }
+
+    /// Takes in all that has been written since `at`, and says whether it could.
+    fn cover(&mut self, writer: &Writer, at: Position) -> bool {
+        if at < self.after {
+            let keys = writer.written_keys().and_then(|(_, it)| it.between(at, self.after));
+            let Some(keys) = keys else { return false };
+            self.hashes.extend(keys.map(xxh3_128));
+            self.after = at;
+        }
+        at <= self.by
+    }
+}
+
+impl Inflow {
+    pub fn new(backfills: Backfills, purpose: Purpose, rest: Rest) -> Inflow {
+        Inflow { backfills, purpose, rest, gathered: None, losses: 0 }
+    }
+
+    /// Where the next page of `shard` starts, if one is wanted.
+    pub fn next_page(&mut self, writer: &Writer, shard: ShardId) -> Option<Bytes> {
+        if self.gathered.as_mut().is_some_and(|it| !it.overtaken.follow(writer, |_| false)) {
+            self.lose();
+        }
+        let stored = writer.cursor(&self.purpose, shard)?;
+        match self.gathered.as_ref().and_then(|it| it.cursors.get(&shard)) {
+            Some(cursor) => cursor.resume.clone(),
+            None => Some(stored),
+        }
+    }
+
+    fn lose(&mut self) {
+        (self.gathered, self.losses) = (None, (self.losses + 1).min(u64::BITS - 1));
+    }
+
+    /// Takes a page, and says whether it was of use. It took about `cost` to read.
+    pub async fn add(&mut self, page: Page, cost: Duration) -> bool {
+        let is_taken = self.gather(page).await;
+        self.rest.owe(&self.backfills, cost).await;
+        self.deliver_if_due().await;
+        is_taken
+    }
+
+    /// Likewise, but it is not stored before the next delivery.
+    pub async fn gather(&mut self, mut page: Page) -> bool {
+        let backfills = self.backfills.clone();
+        let replica = backfills.replica();
+        let room = if self.gathered.is_none() { replica.space().await.for_rows } else { u64::MAX };
+        let mut writer = replica.writer.lock().await;
+        let is_next = self.next_page(&writer, page.shard).as_ref() == Some(&page.from);
+        let Some((position, written)) = writer.written_keys().filter(|_| is_next) else {
+            return false;
+        };
+        let limits = replica.engine.bulk_limits();
+        let gathered = self.gathered.get_or_insert_with(|| Gathered {
+            rows: writer.sorter(),
+            cursors: Cursors::new(),
+            overtaken: Overtaken {
+                era: written.era(),
+                after: position,
+                by: position,
+                hashes: HashSet::default(),
+                most: limits.memory_bytes.max(1 << 20) / HASH_BYTES / 2,
+            },
+            most_bytes: limits.gathered_bytes.min(room / DISK_SHARE) >> self.losses,
+            due: Instant::now() + MAX_GATHERING / (1 << self.losses.min(16)),
+        });
+        if !gathered.overtaken.cover(&writer, page.at) {
+            return false;
+        }
+        let cursor = gathered.cursors.entry(page.shard).or_default();
+        cursor.scanned += page.end.scanned;
+        cursor.lacking.append(&mut page.end.lacking);
+        // The reply that it is a slice of is large.
+        cursor.resume = page.end.resume.as_deref().map(Bytes::copy_from_slice);
+        match &self.purpose {
+            Purpose::Backfill(passes) => {
+                page.chunks = page.chunks.only(&writer.expect(passes, &gathered.cursors));
+            }
+            Purpose::Copy if cursor.resume.is_none() => {
+                gathered.due = gathered.due.min(Instant::now() + MAX_WAIT_OF_SHARD);
+            }
+            Purpose::Copy => {}
+        }
+        drop(writer);
+
+        let mut gathered = self.gathered.take().expect("it has been begun");
+        let pile = replica.host.blocking(move || {
+            let mut chunks = page.chunks.iter();
+            let piled =
+                chunks.try_for_each(|(shard, index, it)| gathered.rows.add((index, shard), it));
+            piled.map(|()| gathered)
+        });
+        match self.rest.after(&backfills, pile).await {
+            Ok(gathered) => self.gathered = Some(gathered),
+            Err(error) => {
+                tracing::warn!(%error, "could not sort some rows, which will be read again");
+                self.lose();
+            }
+        }
+        self.gathered.is_some()
+    }
+
+    pub async fn deliver_if_due(&mut self) {
+        let is_due = |it: &Gathered| {
+            it.rows.bytes() >= it.most_bytes
+                || it.overtaken.hashes.len() >= it.overtaken.most
+                || Instant::now() >= it.due
+        };
+        if self.gathered.as_ref().is_some_and(is_due) {
+            self.deliver().await;
+        }
+    }
+
+    /// Stores all that has been gathered. If that fails, its pages are wanted again.
+    pub async fn deliver(&mut self) {
+        let Some(gathered) = self.gathered.take().filter(|it| !it.cursors.is_empty()) else {
+            return;
+        };
+        let is_done = delivery::run(gathered, &self.purpose, &self.backfills, &mut self.rest).await;
+        if is_done { self.losses = self.losses.saturating_sub(1) } else { self.lose() }
+    }
+}

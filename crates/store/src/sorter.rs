@@ -1,0 +1,347 @@
+//! Sorts any number of entries in bounded memory, so that they reach the engine once, as sorted files.
+//!
+//! Entries are piled by index and shard, which their keys start with. When the piles outgrow the memory, the largest are
+//! each sorted and [spilled](crate::spill) as a *run*. In the end the runs of each pile are merged.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
+use std::sync::Arc;
+
+use weir_types::{IndexId, ShardId};
+
+use crate::chunks::Pair;
+use crate::engine::{Engine, EngineError};
+use crate::spill::{Block, Spill};
+use crate::{chunks, keys};
+
+/// The most runs that are merged at once. A block of each takes half the memory.
+const FAN_IN: usize = 128;
+/// However many sorters there are, each has this part of the memory.
+const MAX_SHARES: usize = 16;
+
+/// One shard of one index.
+pub type Part = (IndexId, ShardId);
+
+/// Makes sorters that share some memory. One that is sorting a pile takes about twice that pile's size more.
+#[derive(Clone)]
+pub struct Sorters {
+    engine: Arc<dyn Engine>,
+    /// Each sorter has a clone, and so has each inspection of a load.
+    users: Arc<()>,
+}
+
+impl Sorters {
+    pub fn new(engine: Arc<dyn Engine>) -> Sorters {
+        Sorters { engine, users: Arc::default() }
+    }
+
+    pub fn sorter(&self) -> Sorter {
+        Sorter {
+            piles: BTreeMap::new(),
+            spill: Spill::new(self.engine.clone()),
+            memory_bytes: self.engine.bulk_limits().memory_bytes,
+            users: self.users.clone(),
+            held_bytes: 0,
+            bytes: 0,
+            merge: Merge::default(),
+            key: Vec::new(),
+        }
+    }
+}
+
+/// Takes entries in any order, and then gives them in that of their keys.
+pub struct Sorter {
+    piles: BTreeMap<Part, Pile>,
+    spill: Spill,
+    memory_bytes: usize,
+    users: Arc<()>,
+    held_bytes: usize,
+    bytes: u64,
+    /// The pile that is being given, and the whole key of the last entry.
+    merge: Merge,
+    key: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Pile {
+    unsorted: Vec<u8>,
+    runs: Vec<Vec<Block>>,
+}
+
+impl Sorter {
+    /// The size of all that it has been given.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The parts that it has yet to begin to give.
+    pub fn parts(&self) -> impl Iterator<Item = Part> {
+        self.piles.keys().copied()
+    }
+
+    /// The key of the last entry that it gave.
+    pub fn last_key(&self) -> &[u8] {
+        &self.key
+    }
+
+    /// Takes the entries of a [chunk](crate::chunks).
+    pub fn add(&mut self, part: Part, chunk: &[u8]) -> Result<(), EngineError> {
+        self.bytes += chunk.len() as u64;
+        let shares = (Arc::strong_count(&self.users) - 1).clamp(1, MAX_SHARES);
+        let (room, block_bytes) = (self.memory_bytes / shares, self.block_bytes());
+        let pile = self.piles.entry(part).or_default();
+        // It may be one very large row.
+        if chunk.len() > room {
+            return pile.spill(chunk, &mut self.spill, block_bytes);
+        }
+        self.held_bytes -= pile.unsorted.capacity();
+        pile.unsorted.extend_from_slice(chunk);
+        self.held_bytes += pile.unsorted.capacity();
+        if self.held_bytes <= room {
+            return Ok(());
+        }
+        let mut piles = Vec::from_iter(self.piles.values_mut());
+        piles.sort_by_key(|pile| pile.unsorted.capacity());
+        while let Some(pile) = piles.pop().filter(|_| self.held_bytes > room / 2) {
+            let unsorted = std::mem::take(&mut pile.unsorted);
+            self.held_bytes -= unsorted.capacity();
+            pile.spill(&unsorted, &mut self.spill, block_bytes)?;
+        }
+        Ok(())
+    }
+
+    fn block_bytes(&self) -> usize {
+        self.memory_bytes / (2 * FAN_IN)
+    }
+
+    /// The next whole key and its value. Equal keys come in any order. Nothing may be added from now on.
+    #[inline]
+    pub fn next(&mut self) -> Result<Option<Pair<'_>>, EngineError> {
+        self.merge.advance(&self.spill)?;
+        while self.merge.0.is_empty() {
+            let Some(((index, shard), pile)) = self.piles.pop_first() else { return Ok(None) };
+            self.key = keys::shard_prefix(index, shard).to_vec();
+            let mut rest = Vec::with_capacity(pile.unsorted.len());
+            sorted(&pile.unsorted).for_each(|entry| rest.extend_from_slice(entry));
+            self.merge = Merge::of(rest, pile.runs, &self.spill)?;
+        }
+        let head = &self.merge.0.peek().expect("it is not empty").0;
+        self.key.truncate(keys::HEADER);
+        self.key.extend_from_slice(head.key());
+        Ok(Some((&self.key, head.value())))
+    }
+}
+
+impl Pile {
+    /// Adds a run of the entries of `chunk`.
+    fn spill(&mut self, chunk: &[u8], spill: &mut Spill, bytes: usize) -> Result<(), EngineError> {
+        let mut run = RunWriter::new(bytes);
+        sorted(chunk).try_for_each(|entry| run.push(entry, spill))?;
+        self.runs.push(run.finish(spill)?);
+        if self.runs.len() < FAN_IN {
+            return Ok(());
+        }
+        self.runs.sort_by_key(|run| Reverse(run.len()));
+        let mut merge = Merge::of(Vec::new(), self.runs.split_off(FAN_IN / 2), spill)?;
+        let mut run = RunWriter::new(bytes);
+        while let Some(Reverse(head)) = merge.0.peek() {
+            run.push(&head.bytes[head.start..head.end], spill)?;
+            merge.advance(spill)?;
+        }
+        run.finish(spill).map(|run| self.runs.push(run))
+    }
+}
+
+/// The first bytes of a key, which order it unless they are equal.
+#[inline]
+fn start_of(key: &[u8]) -> u128 {
+    let mut start = [0; 16];
+    let length = key.len().min(start.len());
+    start[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(start)
+}
+
+/// The encoding of each entry of `chunk`, in the order of their keys.
+fn sorted(chunk: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let (mut entries, mut rest) = (Vec::new(), chunk);
+    let offset = |rest: &[u8]| u32::try_from(chunk.len() - rest.len()).expect("it is in memory");
+    while let (start, Some((key, _))) = (offset(rest), chunks::take(&mut rest)) {
+        // In halves, so that an element takes 24 bytes and not 32.
+        let first = start_of(key);
+        entries.push(((first >> 64) as u64, first as u64, start, offset(rest)));
+    }
+    let start = |entry: &(u64, u64, u32, u32)| u128::from(entry.0) << 64 | u128::from(entry.1);
+    entries.sort_unstable_by_key(start);
+    for ties in entries.chunk_by_mut(|a, b| start(a) == start(b)).filter(|ties| ties.len() > 1) {
+        ties.sort_unstable_by_key(|entry| {
+            chunks::take(&mut &chunk[entry.2 as usize..]).map(|it| it.0)
+        });
+    }
+    entries.into_iter().map(|(.., start, end)| &chunk[start as usize..end as usize])
+}
+
+/// Cuts sorted entries into blocks.
+struct RunWriter {
+    blocks: Vec<Block>,
+    open: Vec<u8>,
+    block_bytes: usize,
+}
+
+impl RunWriter {
+    fn new(block_bytes: usize) -> RunWriter {
+        RunWriter { blocks: Vec::new(), open: Vec::new(), block_bytes }
+    }
+
+    #[inline]
+    fn push(&mut self, entry: &[u8], spill: &mut Spill) -> Result<(), EngineError> {
+        if self.open.len() + entry.len() > self.block_bytes {
+            self.close(spill)?;
+        }
+        if entry.len() > self.block_bytes {
+            return spill.write(entry).map(|block| self.blocks.push(block));
+        }
+        self.open.extend_from_slice(entry);
+        Ok(())
+    }
+
+    fn close(&mut self, spill: &mut Spill) -> Result<(), EngineError> {
+        if !self.open.is_empty() {
+            self.blocks.push(spill.write(&self.open)?);
+            self.open.clear();
+        }
+        Ok(())
+    }
+
+    fn finish(mut self, spill: &mut Spill) -> Result<Vec<Block>, EngineError> {
+        self.close(spill).map(|()| self.blocks)
+    }
+}
+
+/// Runs, each at its first entry that has not been passed.
+#[derive(Default)]
+struct Merge(BinaryHeap<Reverse<Box<Head>>>);
+
+#[derive(Default)]
+struct Head {
+    start_of_key: u128,
+    /// The block that has the entry, and where the entry and its key are in that.
+    bytes: Vec<u8>,
+    start: usize,
+    key: Range<usize>,
+    end: usize,
+    later: std::vec::IntoIter<Block>,
+}
+
+impl Merge {
+    fn of(in_memory: Vec<u8>, runs: Vec<Vec<Block>>, spill: &Spill) -> Result<Merge, EngineError> {
+        let spilled =
+            runs.into_iter().map(|run| Head { later: run.into_iter(), ..Head::default() });
+        let mut heads = BinaryHeap::new();
+        for mut head in spilled.chain([Head { bytes: in_memory, ..Head::default() }]) {
+            if head.advance(spill)? {
+                heads.push(Reverse(Box::new(head)));
+            }
+        }
+        Ok(Merge(heads))
+    }
+
+    /// Passes the least entry.
+    #[inline]
+    fn advance(&mut self, spill: &Spill) -> Result<(), EngineError> {
+        if let Some(mut least) = self.0.peek_mut()
+            && !least.0.advance(spill)?
+        {
+            PeekMut::pop(least);
+        }
+        Ok(())
+    }
+}
+
+impl Head {
+    fn key(&self) -> &[u8] {
+        &self.bytes[self.key.clone()]
+    }
+
+    fn value(&self) -> &[u8] {
+        &self.bytes[self.key.end..self.end]
+    }
+
+    /// Goes to the next entry, and says whether there is one.
+    #[inline]
+    fn advance(&mut self, spill: &Spill) -> Result<bool, EngineError> {
+        if self.end == self.bytes.len() {
+            let Some(block) = self.later.next() else { return Ok(false) };
+            spill.read(block, &mut self.bytes)?;
+            self.end = 0;
+        }
+        let mut rest = &self.bytes[self.end..];
+        let (key, value) = chunks::take(&mut rest).expect("no block is empty");
+        (self.start, self.end) = (self.end, self.bytes.len() - rest.len());
+        self.key = self.end - value.len() - key.len()..self.end - value.len();
+        self.start_of_key = start_of(key);
+        Ok(true)
+    }
+}
+
+impl Ord for Head {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.start_of_key.cmp(&other.start_of_key).then_with(|| self.key().cmp(other.key()))
+    }
+}
+
+impl PartialOrd for Head {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Head {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Head {}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::MemoryEngine;
+
+    #[test]
+    fn any_amount_is_sorted_within_the_memory() {
+        for count in [0, 1, 100, 20_000] {
+            let mut random = StdRng::seed_from_u64(count);
+            let mut sorter = Sorters::new(Arc::new(MemoryEngine::default())).sorter();
+            let (mut expected, mut most_runs) = (Vec::new(), 0);
+            for _ in 0..count {
+                let part = (IndexId(random.random_range(1..3)), ShardId(random.random_range(0..2)));
+                // Keys tie in their first bytes, and end in the zeros with which those are padded.
+                let length = random.random_range(0..24);
+                let key = Vec::from_iter((0..length).map(|_| u8::from(random.random_bool(0.1))));
+                let value = vec![length; if random.random_bool(0.02) { 20_000 } else { 200 }];
+                let mut chunk = Vec::new();
+                chunks::push(&mut chunk, &key, &value);
+                sorter.add(part, &chunk).unwrap();
+                expected.push(([&keys::shard_prefix(part.0, part.1)[..], &key].concat(), value));
+                most_runs = most_runs.max(sorter.piles[&part].runs.len());
+                assert!(sorter.held_bytes <= sorter.memory_bytes);
+            }
+            assert_eq!(most_runs == FAN_IN - 1, count == 20_000);
+            let mut found = Vec::new();
+            while let Some((key, value)) = sorter.next().unwrap() {
+                found.push((key.to_vec(), value.to_vec()));
+            }
+            assert!(found.is_sorted_by_key(|(key, _)| key));
+            found.sort();
+            expected.sort();
+            assert!(found == expected);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The writer's part in [inflows](crate::inflow): the rows of backfills, and of shards that are copied.
+
+use bytes::Bytes;
+use weir_types::{IndexId, Position, ShardId};
+
+use super::{Condition, Writer, WrittenKeys};
+use crate::backfill::Pass;
+use crate::engine::{Batch, Parcel};
+use crate::holdings::Holding;
+use crate::inflow::{Cursor, Cursors, Purpose};
+use crate::sorter::Sorter;
+
+impl Writer {
+    /// Whether any rows are yet to come that will have been read at earlier positions.
+    pub(super) fn awaits_older_rows(&self) -> bool {
+        self.condition == Condition::Damaged
+            || self.intake.debts().indexes().next().is_some()
+            || !self.is_whole()
+    }
+
+    /// Takes note that the stream is about to write `key`.
+    #[inline]
+    pub(super) fn note_written(&mut self, index: IndexId, shard: ShardId, key: &[u8]) {
+        let is_awaited = || {
+            self.condition == Condition::Damaged
+                || self.intake.debts().lacks(index, shard)
+                || self.holdings.all().get(&shard) != Some(&Holding::Whole)
+        };
+        if self.written_keys.since() < self.position && is_awaited() {
+            self.written_keys.note(self.position, key);
+        }
+    }
+
+    /// The position, and the keys that have been written up to it, unless the disk no longer follows the stream.
+    pub fn written_keys(&self) -> Option<(Position, &WrittenKeys)> {
+        (self.condition != Condition::Stale).then_some((self.position, &self.written_keys))
+    }
+
+    pub fn sorter(&self) -> Sorter {
+        self.sorters.sorter()
+    }
+
+    pub fn has_index(&self, storage: IndexId) -> bool {
+        self.schema.has(storage)
+    }
+
+    /// The storage of the primary key that the rows of an index are made from.
+    pub fn source_of(&self, storage: IndexId) -> Option<IndexId> {
+        self.schema.stored(storage).map(|layout| layout.primary)
+    }
+
+    /// Where in `shard` the rows that have been stored end, if more are wanted.
+    pub fn cursor(&self, purpose: &Purpose, shard: ShardId) -> Option<Bytes> {
+        match (purpose, self.holdings.all().get(&shard)) {
+            _ if self.condition == Condition::Stale => None,
+            (Purpose::Backfill(passes), _) => {
+                passes.iter().find_map(|&pass| self.intake.cursor(pass, shard))
+            }
+            (Purpose::Copy, Some(Holding::Copying(from))) => Some(from.clone()),
+            (Purpose::Copy, _) => None,
+        }
+    }
+
+    /// Takes note of how far `passes` have been gathered, and gives the shards that they are still for.
+    pub fn expect(&mut self, passes: &[Pass], cursors: &Cursors) -> Vec<ShardId> {
+        passes.iter().for_each(|&pass| self.intake.expect(pass, cursors));
+        passes.iter().find_map(|&pass| self.intake.shards(pass)).unwrap_or_default()
+    }
+
+    /// Writes some rows of an inflow, and tells whether the disk took them.
+    pub fn store(&mut self, batch: Batch) -> bool {
+        self.commit(batch)
+    }
+
+    /// Likewise for the last of them, which bring it to `cursors`.
+    pub fn settle(
+        &mut self,
+        purpose: &Purpose,
+        cursors: &Cursors,
+        batch: Batch,
+        parcel: Option<Box<dyn Parcel>>,
+    ) -> bool {
+        let mut has_ended = false;
+        match purpose {
+            Purpose::Backfill(passes) => {
+                for &pass in passes.iter() {
+                    has_ended |= self.intake.settle(pass, cursors, self.position);
+                }
+            }
+            Purpose::Copy => {
+                for (&shard, cursor) in cursors {
+                    has_ended |= self.settle_copy(shard, cursor);
+                }
+            }
+        }
+        let is_stored = self.commit_with(batch, parcel);
+        if is_stored && has_ended {
+            self.publish();
+        }
+        is_stored
+    }
+
+    /// Says whether the shard is now whole.
+    fn settle_copy(&mut self, shard: ShardId, Cursor { resume, lacking, .. }: &Cursor) -> bool {
+        let count = self.state.placement.shard_count();
+        for layout in lacking.iter().filter_map(|&index| self.schema.stored(index)) {
+            self.intake.owe(layout, [shard].into(), count, self.position);
+        }
+        self.holdings.set(shard, resume.clone().map_or(Holding::Whole, Holding::Copying));
+        if resume.is_none() {
+            tracing::info!(%shard, "copied a shard");
+        }
+        resume.is_none()
+    }
+}
