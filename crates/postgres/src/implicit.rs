@@ -304,8 +304,12 @@ impl Connection {
         while has_news && self.session.in_batch() {
             let lock = self.session.lock_before_reply(&mut self.transcript.locks_until);
             let Err(conflict) = Box::pin(self.wire.meanwhile(lock)).await else { break };
+            // Another run could differ in what has been sent, and a batch that only reads must never fail.
+            let has_seen =
+                self.transcript.steps.first().is_some_and(|it| it.start < self.wire.sent());
+            let stays = has_seen && !self.session.has_written() || !self.can_repeat(false);
             // Then it is for the commit to judge, which may find a way.
-            if conflict.code == SqlState::SERIALIZATION_FAILURE && !self.can_repeat(false) {
+            if conflict.code == SqlState::SERIALIZATION_FAILURE && stays {
                 break;
             }
             Box::pin(self.start_over(conflict, false)).await?;

@@ -93,6 +93,12 @@ impl Session {
         self.transaction.as_ref().is_some_and(|open| !open.explicit)
     }
 
+    /// Whether the open transaction has changed anything.
+    pub fn has_written(&self) -> bool {
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        data.is_some_and(|data| data.has_written())
+    }
+
     /// Whether a batch is open, of either kind.
     pub fn in_batch(&self) -> bool {
         self.in_reads() || self.in_implicit_transaction()

@@ -82,6 +82,8 @@ struct Record {
     needs_row_locks: bool,
     /// How often it has taken read locks, and when the last ones end.
     read_locks: Option<(u32, Instant)>,
+    /// The keys that a client's transaction last lost with.
+    keys: BTreeSet<Lock>,
     /// When those on tables that its role may not write end. Further losses do not put that off, since a client
     /// can lose on purpose.
     short_until: Option<Instant>,
@@ -207,6 +209,9 @@ impl Contention {
         };
         self.record.losses += 1;
         if let Some(basis) = basis {
+            if retry == Retry::Clients {
+                self.note_keys(&basis.reads, &stream.head().state.catalog);
+            }
             let locked = self.lock_basis((basis, declares), run, (stream, guard));
             Box::pin(locked).await.map_err(Refusal::Rejected)?;
         }
@@ -215,6 +220,17 @@ impl Contention {
         }
         let _ = timeout(PROOF_PATIENCE, stream.wait_for(at)).await;
         verdict
+    }
+
+    /// A client's transaction that has read other keys than its last one has not lost in spite of its locks.
+    fn note_keys(&mut self, reads: &[Read], catalog: &Catalog) {
+        let [keys, _] = self.read_locks(&reads[..reads.len().min(MAX_READ_LOCKS)], true, catalog);
+        if let Some((times, _)) = &mut self.record.read_locks
+            && !keys.is_subset(&self.record.keys)
+        {
+            *times = 0;
+        }
+        self.record.keys = keys;
     }
 
     /// Waits its turn for the `locks` that have stopped a write, which took `run` to make. Gives a position that

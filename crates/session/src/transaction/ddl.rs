@@ -249,8 +249,10 @@ impl Session {
     /// If a statement that uses `used` looks like the next try of a migration that has lost, takes all the
     /// locks of that one together. Says whether it has.
     pub(super) async fn retake_lost_locks(&mut self, used: &Relations) -> Result<bool> {
-        let writes = |(id, mode)| mode >= LockMode::RowExclusive && self.lost_locks.names(id);
-        if self.transaction.is_none() || !used.iter().any(writes) {
+        // A block may begin with the read that it lost by.
+        let least = if self.in_block() { LockMode::AccessShare } else { LockMode::RowExclusive };
+        let is_next_try = |(id, mode)| mode >= least && self.lost_locks.names(id);
+        if self.transaction.is_none() || !used.iter().any(is_next_try) {
             return Ok(false);
         }
         let head = self.worker.stream().head();

@@ -342,7 +342,7 @@ fn an_execute_is_run_again_only_if_it_would_do_the_same() {
         [("DEALLOCATE p", Vec::new()), ("DELETE FROM counters WHERE id = 2", replace)]
     {
         a.exchange(&[close.clone(), parse("p", text), sync()], 1);
-        let write = run("UPDATE counters SET n = -1 WHERE id = 1 RETURNING id");
+        let write = run("UPDATE counters SET n = 100 WHERE id = 1 RETURNING id");
         let end = lose(&mut a, &mut b, &[run("EXECUTE p"), afterwards, write]);
         assert!(end.ends_with("ERROR 57P03; ready I"), "{text}: {end}");
     }

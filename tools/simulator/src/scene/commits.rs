@@ -158,7 +158,7 @@ pub fn locks_across_leaders(world: &mut World) -> Result<String> {
     let leader = world.voters().into_iter().find(|voter| world.nodes[voter].leads());
     world.node(leader.context("nobody leads")?).kill();
     // It may reach the new leader before the locks have been reclaimed.
-    let rival = start(world, &["rival:UPDATE busy SET n = n + 1 WHERE id = 1"]);
+    let rival = start(world, &["UPDATE busy SET n = n + 1 WHERE id = 1"]);
     execute(world, 0, "UPDATE busy SET n = 1 WHERE id = 2")?;
     world.run_for(500);
     ensure!(!rival.is_finished(), "a write of the locked row did not wait");

@@ -128,9 +128,7 @@ pub fn losing_on_purpose(world: &mut World) -> Result<String> {
                 let insert = |id| format!("INSERT INTO quiet VALUES ({id}, 0)");
                 let reads = format!("SELECT sum(n) FROM busy; SELECT n FROM quiet WHERE id = {id}");
                 loser.batch_execute(&format!("BEGIN; {}; {reads}", insert(-id))).await?;
-                tracing::info!("DBG a");
                 winner.batch_execute(&insert(id)).await?;
-                tracing::info!("DBG b");
                 sleep(Duration::from_millis(400)).await;
                 ensure!(loser.batch_execute("COMMIT").await.is_err(), "it did not lose");
             }
