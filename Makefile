@@ -4,8 +4,6 @@
 ARGS ?=
 # For `make simulate`: a range, or one seed to run with logs.
 SEEDS ?= 0..200
-# Many tests start six processes of their own, so one runs for every two cores, and at most 12.
-TEST_THREADS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n)))
 
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin
 
@@ -25,8 +23,9 @@ test:
 	@scripts/prerequisites build lint postgres psql redis strace network browser
 	cargo fmt --all --check
 	scripts/licences
-	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)
-	cargo test --release --locked --workspace --features weir-simulator/planted-bugs --test planted -- --test-threads $(TEST_THREADS)
+	scripts/lint-python
+	scripts/run-tests --release
+	cargo test --release --locked --workspace --features weir-simulator/planted-bugs --test planted
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	@$(MAKE) --no-print-directory test-drivers
 	@$(MAKE) --no-print-directory known-bugs
@@ -39,8 +38,7 @@ quick:
 	@scripts/prerequisites build lint postgres psql
 	cargo fmt --all --check
 	cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
-	cargo test --quiet --locked --workspace --no-fail-fast $(QUICK_TESTS) -- \
-		--test-threads $(TEST_THREADS) $(addprefix --skip ,$(QUICK_SKIPS))
+	scripts/run-tests $(QUICK_TESTS) -- $(addprefix --skip ,$(QUICK_SKIPS))
 
 # The expected failures: a script for each of the README's known issues. Some need root.
 known-bugs: build
