@@ -104,6 +104,21 @@ impl Client {
         self.receive_until(b"CE", 1)
     }
 
+    /// The tags of the messages that have come, and have yet to be received.
+    pub fn pending(&mut self) -> Vec<u8> {
+        let (socket, mut more) = (self.socket.get_ref(), vec![0; 1 << 16]);
+        socket.set_nonblocking(true).unwrap();
+        let length = socket.peek(&mut more).unwrap_or(0);
+        socket.set_nonblocking(false).unwrap();
+        let (bytes, mut at, mut tags) =
+            ([self.socket.buffer(), &more[..length]].concat(), 0, vec![]);
+        while let Some(header) = bytes.get(at..at + 5) {
+            tags.push(header[0]);
+            at += 1 + u32::from_be_bytes(header[1..].try_into().unwrap()) as usize;
+        }
+        tags
+    }
+
     /// Sends a query that has a `COPY ... FROM STDIN`, and waits to be asked for the rows.
     pub fn begin_copy(&mut self, text: &str) {
         self.send(&[query(text)]);

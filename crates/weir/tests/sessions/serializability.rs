@@ -175,6 +175,23 @@ impl Transaction {
         (self.began, self.closed) = (self.began.or(Some(now)), is_last.then_some(now));
     }
 
+    /// Whether all that has been sent is answered within a moment. If not, it may be waiting for another's lock.
+    fn is_answered(&self, client: &mut Client) -> bool {
+        let is_open_batch = self.form == Form::Batch && self.closed.is_none();
+        (0..40).any(|_| {
+            let tags = client.pending();
+            let completed = self.replies.len() + tags.iter().filter(|&&tag| tag == b'C').count();
+            let is_answered = match is_open_batch {
+                true => completed == self.sent || tags.contains(&b'E'),
+                false => tags.contains(&b'Z'),
+            };
+            if !is_answered {
+                std::thread::sleep(std::time::Duration::from_micros(500));
+            }
+            is_answered
+        })
+    }
+
     /// Takes the replies to all that has been sent.
     fn receive(&mut self, client: &mut Client, now: usize) {
         let is_open_batch = self.form == Form::Batch && self.closed.is_none();
@@ -256,7 +273,10 @@ fn play_round(clients: &mut [Client], rng: &mut StdRng) -> Vec<Transaction> {
                 continue;
             }
         }
-        transaction.receive(client, now);
+        if transaction.is_answered(client) {
+            transaction.receive(client, now);
+        }
+        assert!(now < 10_000, "these never end: {transactions:#?}");
     }
     transactions
 }
@@ -319,7 +339,8 @@ fn random_transactions_are_serializable_in_the_order_of_their_commits() {
             // A batch whose client has waited for replies is a transaction like any other.
             let refusal =
                 if transaction.form == Form::Script { "ERROR 57P03" } else { "ERROR 40001" };
-            let is_excused = |error| error == refusal && transaction.writes();
+            let is_excused =
+                |error| [refusal, "ERROR 40P01"].contains(&error) && transaction.writes();
             assert!(transaction.error.as_deref().is_none_or(is_excused), "{}", story());
             let kind = (transaction.form, transaction.writes(), transaction.error.is_none());
             *tally.entry(kind).or_default() += 1;
