@@ -42,7 +42,7 @@ impl Transaction {
 impl Chain<'_> {
     /// All the rows of a query, which must be known before the writes can be kept.
     pub async fn collect(&mut self, query: &Query, context: &Context<'_>) -> Result<Written> {
-        let planned = self.plan(query, None, context).await?;
+        let planned = self.plan_cached(query, self.plans.as_deref(), context).await?;
         let rows = planned.evaluate().collect(&mut self.transaction.lease).await?;
         let rows = Vec::from_iter(rows.iter().map(|row| row[..query.columns.len()].into()));
         Ok(Written { count: rows.len() as u64, rows })

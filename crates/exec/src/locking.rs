@@ -168,7 +168,9 @@ impl Transaction {
             let (order, limit) = (query.order.clone(), Some(Expr::literal(count)));
             plan = plan.top_k(Top { order, limit, ..Top::default() });
         }
-        scope.plan(&plan, &query.order, context).await?.evaluate().collect(&mut self.lease).await
+        let planned =
+            scope.plan_cached(self.plans.as_deref(), (&plan, &query.order), context).await?;
+        planned.evaluate().collect(&mut self.lease).await
     }
 
     /// The first `count` rows that are free in the `skipping` tables, which it locks there.

@@ -15,7 +15,7 @@ use weir_types::{Change, Lease, Result, Row, SequenceId, TableId, Value};
 use crate::deferral::{Modes, Suspects};
 use crate::overlay::{RowId, Version, fit};
 use crate::scope::{Scope, Shared};
-use crate::{Budget, LastValues, Planned, Program, Snapshot};
+use crate::{Budget, LastValues, PlanCache, Planned, Program, Snapshot};
 
 /// A query's rows, in batches that are never empty. It ends after an error.
 pub type RowStream = BoxStream<'static, Result<Vec<Row>>>;
@@ -70,6 +70,8 @@ pub struct Transaction {
     pub(crate) records_queries: bool,
     /// What the running statement must lock, besides the rows that it writes.
     pub(crate) wanted_locks: crate::WantedLocks,
+    /// Those of the running write.
+    pub(crate) plans: Option<Arc<PlanCache>>,
 }
 
 impl Transaction {
@@ -87,6 +89,7 @@ impl Transaction {
             lease,
             records_queries: true,
             wanted_locks: Default::default(),
+            plans: None,
         }
     }
 
@@ -128,6 +131,23 @@ impl Transaction {
             return Ok(planned.with_width(width));
         }
         Ok(scope.plan(&query.plan, &query.order, context).await?.with_width(width))
+    }
+
+    /// Like [`plan`](Self::plan), for a query whose statement keeps its `plans`.
+    pub async fn plan_cached(
+        &self,
+        query: &Query,
+        plans: Option<&PlanCache>,
+        context: &Context<'_>,
+    ) -> Result<Arc<Planned>> {
+        let scope = self.source();
+        let planned = scope.plan_cached(plans, (&query.plan, &query.order), context).await?;
+        Ok(planned.with_width(query.columns.len()))
+    }
+
+    /// Says where the next write keeps its plans.
+    pub fn keep_plans_in(&mut self, plans: Option<Arc<PlanCache>>) {
+        self.plans = plans;
     }
 
     /// Computes each of the `shared` queries, and plans `query` with their columns as further parameters.

@@ -15,20 +15,31 @@ const MAX_INTERVAL: Duration = Duration::from_millis(10);
 const FEW_WORKERS: u32 = 10;
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(300);
 
-/// Between these shares of busy time, the interval grows to [`BUSY_INTERVAL`].
-const AT_EASE: f32 = 0.4;
-const PRESSED: f32 = 0.7;
-const BUSY_INTERVAL: Duration = Duration::from_millis(3);
+/// Between each two shares of busy time, the interval grows by so much. The second step is only for workers that have no
+/// time to spare: until then, it would cost clients that wait for each write more than it saves.
+const STEPS: [(f32, f32, Duration); 2] =
+    [(0.4, 0.7, Duration::from_millis(3)), (0.7, 0.9, Duration::from_millis(5))];
 
 /// About how far back a [`Meter`] remembers.
 const MEMORY: Duration = Duration::from_millis(300);
 
 /// The least time between two entries, for so many workers that are so busy on average.
 pub fn interval(workers: u32, busy: f32) -> Duration {
-    let pressure = ((busy - AT_EASE) / (PRESSED - AT_EASE)).clamp(0.0, 1.0);
     let for_size = INTERVAL_PER_WORKER * workers.saturating_sub(FEW_WORKERS);
-    let wanted = BUSY_INTERVAL.mul_f32(pressure).max(for_size);
-    wanted.clamp(MIN_INTERVAL, MAX_INTERVAL)
+    for_load(busy).max(for_size).clamp(MIN_INTERVAL, MAX_INTERVAL)
+}
+
+/// The least time between two batches of submissions from a worker that is so busy. More than two for each entry would
+/// cost messages, and hasten hardly any.
+pub fn submit_interval(busy: f32) -> Duration {
+    Some(for_load(busy) / 2).filter(|it| *it >= MIN_INTERVAL).unwrap_or_default()
+}
+
+fn for_load(busy: f32) -> Duration {
+    let growth = |(from, to, by): (f32, f32, Duration)| {
+        by.mul_f32(((busy - from) / (to - from)).clamp(0.0, 1.0))
+    };
+    STEPS.into_iter().map(growth).sum()
 }
 
 /// A moving average of the share of the time that a node is busy.
@@ -41,6 +52,11 @@ pub struct Meter {
 impl Meter {
     pub fn new(busy_time: Duration) -> Self {
         Self { at: Instant::now(), busy_time, share: 0.0 }
+    }
+
+    /// The share as it was last read.
+    pub fn share(&self) -> f32 {
+        self.share
     }
 
     /// Takes in the total time that the node has been busy, and gives the share.
@@ -59,7 +75,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn entries_are_spaced_only_while_the_workers_are_busy() {
         let (mut meter, mut busy_time) = (Meter::new(Duration::ZERO), Duration::ZERO);
-        for (busy_ms, expected_ms) in [(20, 1), (90, 3), (10, 1)] {
+        for (busy_ms, expected_ms) in [(20, 1), (70, 3), (95, 8), (10, 1)] {
             for _ in 0..20 {
                 tokio::time::advance(Duration::from_millis(100)).await;
                 busy_time += Duration::from_millis(busy_ms);

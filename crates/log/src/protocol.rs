@@ -6,11 +6,12 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp};
 use weir_commit::Encoded;
 use weir_commit::locks::{LockCall, LockReply};
 pub use weir_commit::{Envelope, Refusal, Verdict};
-use weir_net::{Address, Request};
+use weir_net::{Address, Parts, Request};
 use weir_types::Position;
 
 /// A message or an entry is closed once it holds this much.
@@ -33,12 +34,14 @@ const LOCK_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Serialize, Deserialize)]
 pub struct Fetch {
     pub after: Stamp,
+    /// Whether later entries are wanted too, each batch as a [part](Parts) of the reply.
+    pub follows: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Fetched {
-    /// Consecutive entries, perhaps none, and the last position that the node has.
-    Entries { entries: Vec<Encoded>, head: Position },
+    /// Consecutive entries, perhaps none, that follow `after`. `head` is the last position that the node has.
+    Entries { after: Stamp, entries: Vec<Encoded>, head: Position },
     /// They have left this worker's window, or this node has another entry at that position.
     Forgotten,
     /// From a voter: they have left the log, which now starts here.
@@ -49,6 +52,29 @@ impl Request for Fetch {
     const METHOD: &'static str = "log.fetch";
     const ANY_NODE: bool = true;
     type Reply = Fetched;
+}
+
+impl Fetch {
+    /// Answers it by `next`, which waits until a deadline for the entries after a stamp, and gives them with the last
+    /// one's. All the parts together are about one batch, and end within [`HOLD`]. So a worker that has no room for more
+    /// is sent no more, and one that keeps up asks only a few times a second.
+    pub async fn answer<F: Future<Output = (Fetched, Stamp)>>(
+        self,
+        parts: Parts<Fetch>,
+        next: impl Fn(Stamp, Instant) -> F,
+    ) -> Fetched {
+        let (mut after, mut bytes, deadline) = (self.after, 0, Instant::now() + HOLD);
+        loop {
+            let (fetched, last) = next(after, deadline).await;
+            let Fetched::Entries { entries, .. } = &fetched else { return fetched };
+            bytes += entries.iter().map(Encoded::size).sum::<usize>();
+            let goes_on = self.follows && last != after && bytes < BATCH_BYTES;
+            if !goes_on || Instant::now() >= deadline || !parts.send(&fetched) {
+                return fetched;
+            }
+            after = last;
+        }
+    }
 }
 
 /// Asks for a proof of freshness that is begun after this request arrives.

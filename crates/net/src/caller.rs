@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use weir_format::Versioned;
 
@@ -33,6 +33,8 @@ const HANG_UP_AFTER: u32 = 6;
 const RETIRE_AFTER: Duration = Duration::from_secs(2);
 
 type Outcome = Result<Bytes, CallError>;
+/// The protocol that uses parts bounds how many bytes they have.
+pub type PartSender = mpsc::UnboundedSender<Bytes>;
 
 pub struct Caller {
     outbox: Outbox,
@@ -44,7 +46,7 @@ pub struct Caller {
 #[derive(Default)]
 struct Calls {
     next: u64,
-    waiting: BTreeMap<u64, oneshot::Sender<Outcome>>,
+    waiting: BTreeMap<u64, Waiter>,
     /// Whether a request has gone out since the peer was last heard.
     unanswered: bool,
     silent_intervals: u32,
@@ -53,6 +55,12 @@ struct Calls {
     is_receiving_bulk: bool,
     is_retired: bool,
     closed: bool,
+}
+
+struct Waiter {
+    reply: oneshot::Sender<Outcome>,
+    /// For the replies that come before the last, if it takes any.
+    parts: Option<PartSender>,
 }
 
 /// Forgets a call whose caller has stopped waiting.
@@ -88,12 +96,17 @@ impl Caller {
         calls.is_receiving_bulk && !calls.closed
     }
 
-    pub async fn call<R: Request>(&self, to: Addressee, request: R, traffic: &Traffic) -> Outcome {
+    pub async fn call<R: Request>(
+        &self,
+        to: Addressee,
+        (request, parts): (R, Option<PartSender>),
+        traffic: &Traffic,
+    ) -> Outcome {
         if self.outbox.is_full() {
             return Err(CallError::Unsent("too much is queued for it".into()));
         }
         let (sender, reply) = oneshot::channel();
-        let call = self.calls.lock().open(sender)?;
+        let call = self.calls.lock().open(Waiter { reply: sender, parts })?;
         self.called.notify_one();
         let _abandon = Abandon(self, call);
         let header = Header::Request { call, method: method_id::<R>(), to };
@@ -137,8 +150,8 @@ impl Caller {
         let mut calls = self.calls.lock();
         calls.closed = true;
         self.outbox.clear();
-        for sender in std::mem::take(&mut calls.waiting).into_values() {
-            let _ = sender.send(Err(error.clone()));
+        for waiter in std::mem::take(&mut calls.waiting).into_values() {
+            let _ = waiter.reply.send(Err(error.clone()));
         }
     }
 
@@ -154,6 +167,15 @@ impl Caller {
                 let (call, outcome) = match header {
                     Header::Reply { call } => (call, Ok(body)),
                     Header::Refused { call } => (call, Err(CallError::Refused(reason(&body)))),
+                    Header::Part { call } => {
+                        let calls = self.calls.lock();
+                        if let Some(parts) =
+                            calls.waiting.get(&call).and_then(|it| it.parts.as_ref())
+                        {
+                            let _ = parts.send(body);
+                        }
+                        continue;
+                    }
                     Header::Unwelcome => return Ok(reason(&body)),
                     Header::Pong => {
                         self.calls.lock().heard(postcard::from_bytes(&body).unwrap_or_default());
@@ -167,8 +189,8 @@ impl Caller {
                         return Err(frame::damaged("a server sent a request"));
                     }
                 };
-                if let Some(sender) = self.calls.lock().waiting.remove(&call) {
-                    let _ = sender.send(outcome);
+                if let Some(waiter) = self.calls.lock().waiting.remove(&call) {
+                    let _ = waiter.reply.send(outcome);
                 }
             }
             if was_receiving_bulk != frames.awaits_bulk() {
@@ -219,13 +241,13 @@ async fn connect(host: &Host, peer: &Address) -> io::Result<Box<dyn Socket>> {
 }
 
 impl Calls {
-    fn open(&mut self, sender: oneshot::Sender<Outcome>) -> Result<u64, CallError> {
+    fn open(&mut self, waiter: Waiter) -> Result<u64, CallError> {
         if self.closed {
             return Err(CallError::Unsent("the connection has just ended".into()));
         }
         self.next += 1;
         self.unanswered = true;
-        self.waiting.insert(self.next, sender);
+        self.waiting.insert(self.next, waiter);
         Ok(self.next)
     }
 

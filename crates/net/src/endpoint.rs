@@ -6,14 +6,20 @@
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Poll, ready};
 use std::{collections::BTreeMap, io, time::Duration};
 
+use bytes::Bytes;
+use futures::future::{MaybeDone, maybe_done};
+use futures::{Stream, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::sync::mpsc;
 use weir_format::{Version, Versioned};
 use weir_types::{decode, shared};
 
-use crate::{Address, Host, caller::Caller, frame::Addressee, server::Server};
+use crate::caller::{Caller, PartSender};
+use crate::{Address, Host, Parts, frame::Addressee, server::Server};
 
 /// The most that large frames add to a call's time. The largest takes this long at about 400 KiB a second.
 pub const MAX_TRANSIT: Duration = Duration::from_secs(600);
@@ -201,7 +207,25 @@ impl Endpoint {
     where
         F: Future<Output = R::Reply> + Send + 'static,
     {
-        self.0.server.add(handle);
+        self.0.server.add(move |request, _| handle(request));
+    }
+
+    /// Like [`serve`](Self::serve), but `handle` may send replies before its last. Nothing holds those back, so it must
+    /// bound their bytes. Nor are they checked for their epoch.
+    pub fn serve_in_parts<R: Request, F>(
+        &self,
+        handle: impl Fn(R, Parts<R>) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        const { assert!(R::ANY_NODE, "its parts may be of any epoch") };
+        self.0.server.add(move |request, origin| handle(request, Parts::of(origin)));
+    }
+
+    /// From now on, replies are sent once the tasks that are ready have run, so that those which one event causes
+    /// share a write. It is for a node whose tasks are all short.
+    pub fn gather_replies(&self) {
+        self.0.server.gathers.store(true, Ordering::Relaxed);
     }
 
     /// What it serves.
@@ -217,6 +241,40 @@ impl Endpoint {
         &self,
         peer: &Address,
         request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, CallError> {
+        self.call_with(peer, (request, None), timeout).await
+    }
+
+    /// Like [`call`](Self::call), for a request that is [served in parts](Self::serve_in_parts). Gives those in order, and
+    /// then the last reply or the error.
+    pub fn call_in_parts<R: Request>(
+        &self,
+        peer: &Address,
+        request: R,
+        timeout: Duration,
+    ) -> impl Stream<Item = Result<R::Reply, CallError>> {
+        let (sender, mut parts) = mpsc::unbounded_channel();
+        let mut last = Box::pin(maybe_done(self.call_with(peer, (request, Some(sender)), timeout)));
+        stream::poll_fn(move |context| {
+            if let MaybeDone::Future(_) = *last {
+                let _ = last.as_mut().poll(context);
+            }
+            // The parts end when the call does, which holds their sender.
+            Poll::Ready(match ready!(parts.poll_recv(context)) {
+                Some(body) => Some(self.decode::<R>(&body).inspect(|_| {
+                    self.0.host.traffic().received(R::METHOD, body.len());
+                })),
+                None if matches!(*last, MaybeDone::Future(_)) => return Poll::Pending,
+                None => last.as_mut().take_output(),
+            })
+        })
+    }
+
+    async fn call_with<R: Request>(
+        &self,
+        peer: &Address,
+        request: (R, Option<PartSender>),
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
         let caller = self.caller(peer, R::CONTROL);
@@ -236,7 +294,11 @@ impl Endpoint {
         if to.epoch.is_some() && to.epoch != self.0.server.epoch.get() {
             return Err(CallError::Lost("this node has entered another epoch".into()));
         }
-        shared::decode(&body)
+        self.decode::<R>(&body)
+    }
+
+    fn decode<R: Request>(&self, body: &Bytes) -> Result<R::Reply, CallError> {
+        shared::decode(body)
             .map(|reply: Versioned<_>| reply.value)
             .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
     }

@@ -50,6 +50,8 @@ pub enum Header {
     Seeking { node: u32 },
     /// That is not this node's name.
     Elsewhere,
+    /// The body is a reply, and more follow.
+    Part { call: u64 },
 }
 
 /// Whom a request is for. A name may lead to another node than it did, so a node checks this before it acts.

@@ -25,6 +25,7 @@ pub struct Outbox {
     waiting: Mutex<Waiting>,
     filled: Notify,
     emptied: Notify,
+    gathers: bool,
 }
 
 #[derive(Default)]
@@ -49,6 +50,11 @@ impl Waiting {
 }
 
 impl Outbox {
+    /// One that `gathers` lets all other tasks that are ready run before each write.
+    pub fn new(gathers: bool) -> Outbox {
+        Outbox { gathers, ..Outbox::default() }
+    }
+
     pub fn push(&self, frame: Pieces) {
         self.push_as(frame, false);
     }
@@ -89,6 +95,9 @@ impl Outbox {
     async fn next_batch(&self) -> Pieces {
         while self.waiting.lock().frames.is_empty() {
             self.filled.notified().await;
+        }
+        if self.gathers {
+            tokio::task::yield_now().await;
         }
         let is_held = || self.waiting.lock().is_held();
         let released = async {

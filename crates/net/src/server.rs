@@ -6,7 +6,7 @@
 //! request must wait for those of others to arrive, on a node that limits them.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{collections::BTreeMap, io, task::Poll, time::Duration};
 
@@ -22,7 +22,7 @@ use weir_types::shared::{Pieces, decode};
 use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
 use crate::{
     Address, Host, Listener, Method, Pending, PendingConnections, Request, Socket, Tls,
-    outbox::Outbox, traffic::Traffic,
+    outbox::Outbox, parts::Origin, traffic::Traffic,
 };
 
 const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
@@ -36,9 +36,12 @@ const MAX_STALL: Duration = Duration::from_secs(3);
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
-/// Takes a call's number and its encoded request, and gives the frame that answers it.
-type Handler =
-    Arc<dyn Fn(u64, &Bytes) -> postcard::Result<BoxFuture<'static, Pieces>> + Send + Sync>;
+/// Takes a call's number, its connection's outbox and its encoded request, and gives the frame that answers it.
+type Handler = Arc<
+    dyn Fn((u64, &Arc<Outbox>), &Bytes) -> postcard::Result<BoxFuture<'static, Pieces>>
+        + Send
+        + Sync,
+>;
 
 pub struct Server {
     traffic: Traffic,
@@ -49,6 +52,8 @@ pub struct Server {
     pub stranger_refused: Mutex<Option<Instant>>,
     pub epoch: Period,
     pub term: Period,
+    /// See [`Endpoint::gather_replies`](crate::Endpoint::gather_replies).
+    pub gathers: AtomicBool,
     address: Address,
     /// The bytes that large requests may take while they arrive: those that are free, and all.
     arriving: OnceLock<(Semaphore, u32)>,
@@ -92,6 +97,7 @@ impl Server {
             stranger_refused: Mutex::default(),
             epoch: Period::default(),
             term: Period::default(),
+            gathers: AtomicBool::new(false),
             address,
             arriving: OnceLock::new(),
         }
@@ -115,14 +121,16 @@ impl Server {
         }
     }
 
-    pub fn add<R: Request, F>(&self, handle: impl Fn(R) -> F + Send + Sync + 'static)
+    pub fn add<R: Request, F>(&self, handle: impl Fn(R, Origin) -> F + Send + Sync + 'static)
     where
         F: Future<Output = R::Reply> + Send + 'static,
     {
         let traffic = Arc::new(self.traffic.clone());
-        let handler: Handler = Arc::new(move |call, body| {
+        let handler: Handler = Arc::new(move |(call, outbox), body| {
             traffic.received(R::METHOD, body.len());
-            let (reply, traffic) = (handle(decode::<Versioned<R>>(body)?.value), traffic.clone());
+            let origin = Origin { call, outbox, traffic: &traffic };
+            let (reply, traffic) =
+                (handle(decode::<Versioned<R>>(body)?.value, origin), traffic.clone());
             let answer = move |reply| {
                 let frame = reply_frame(call, &reply);
                 traffic.sent(R::METHOD, frame::body_bytes(&frame));
@@ -170,7 +178,7 @@ impl Server {
         let socket = pending.run(greet(socket, tls)).await.ok_or(io::ErrorKind::TimedOut)??;
         drop(pending);
         let (reader, writer) = tokio::io::split(socket);
-        let outbox = Arc::new(Outbox::default());
+        let outbox = Arc::new(Outbox::new(self.gathers.load(Ordering::Relaxed)));
         tokio::select! {
             biased;
             ended = self.receive(reader, &outbox) => ended,
@@ -199,7 +207,9 @@ impl Server {
                 room = None;
                 outbox.room().await;
                 let mut reply = match header {
-                    Header::Request { call, method, to } => self.start(call, method, to, &body),
+                    Header::Request { call, method, to } => {
+                        self.start((call, outbox), method, to, &body)
+                    }
                     Header::Ping => std::future::ready(frame::encode(&Header::Pong, &())).boxed(),
                     Header::Seeking { node } if node == self.address.checksum() => continue,
                     Header::Seeking { .. } => {
@@ -232,7 +242,7 @@ impl Server {
 
     fn start(
         &self,
-        call: u64,
+        (call, outbox): (u64, &Arc<Outbox>),
         method: u32,
         Addressee { cluster, node, epoch, term }: Addressee,
         body: &Bytes,
@@ -254,7 +264,7 @@ impl Server {
         let Some((_, handler)) = self.handlers.read().get(&method).cloned() else {
             return refuse("it does not serve that request yet");
         };
-        let mut reply = handler(call, body)
+        let mut reply = handler((call, outbox), body)
             .unwrap_or_else(|error| refuse(&format!("it could not decode the request: {error}")));
         for (ours, theirs) in periods.into_iter().flatten() {
             // A request may wait for a position, and this node may get there by another history.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
@@ -40,6 +41,16 @@ impl Request for Borrow {
     type Reply = Lent;
 }
 
+/// Asks for the numbers up to this one, a second apart.
+#[derive(Serialize, Deserialize)]
+struct Count(u8);
+
+impl Request for Count {
+    const METHOD: &'static str = "test.count";
+    const ANY_NODE: bool = true;
+    type Reply = u8;
+}
+
 fn server() -> Address {
     "server:1".into()
 }
@@ -59,6 +70,13 @@ fn simulate(client: impl AsyncFnOnce(Endpoint) + 'static) {
             tokio::time::sleep(Duration::from_millis(echo.delay_ms)).await;
             echo.payload
         });
+        endpoint.serve_in_parts(|Count(last), parts| async move {
+            for number in 0..last {
+                parts.send(&number);
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            last
+        });
         std::future::pending().await
     });
     simulation.client("client", async {
@@ -76,6 +94,25 @@ fn replies_find_their_callers_in_any_order() {
         for (n, reply) in futures::future::join_all(calls).await.into_iter().enumerate() {
             assert_eq!(reply, Ok(vec![n as u8; 1000 * n]));
         }
+    });
+}
+
+#[test]
+fn parts_come_in_order_and_before_the_last_reply_or_the_error() {
+    simulate(async |endpoint| {
+        let (server, short) = (server(), Duration::from_millis(1900));
+        let count = |patience| endpoint.call_in_parts(&server, Count(3), patience);
+        assert_eq!(count(PATIENCE).collect::<Vec<_>>().await, [0, 1, 2, 3].map(Ok));
+        assert_eq!(
+            count(short).collect::<Vec<_>>().await,
+            [Ok(0), Ok(1), Err(CallError::TimedOut)]
+        );
+        // So they do for a caller that is slow to take them.
+        let mut slow = count(PATIENCE);
+        assert_eq!(slow.next().await, Some(Ok(0)));
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(slow.collect::<Vec<_>>().await, [1, 2, 3].map(Ok));
+        assert_eq!(endpoint.call(&server, Count(3), PATIENCE).await, Ok(3));
     });
 }
 

@@ -566,11 +566,14 @@ impl Connection {
             }
             let result = if statement.is_abandonable() {
                 let interrupt = self.session.interrupt().clone();
-                let work = self.session.execute(statement, input, company);
-                let watched = self.wire.watching(work, &interrupt).await;
+                // Pinned here, or each function that awaits it would have room for a copy.
+                let watched = {
+                    let work = pin!(self.session.execute(statement, input, company));
+                    self.wire.watching(work, &interrupt).await
+                };
                 self.after_watch(watched)
             } else {
-                self.wire.meanwhile(self.session.execute(statement, input, company)).await
+                self.wire.meanwhile(pin!(self.session.execute(statement, input, company))).await
             };
             match result {
                 Err(error) if error == Prepared::outdated() => return Ok(Ran::Outdated),

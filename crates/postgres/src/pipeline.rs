@@ -25,7 +25,7 @@ impl Connection {
             return result.map(Ran::Done);
         }
         if request.statement.is_copy_in() {
-            return self.run_copy(request, None).await;
+            return Box::pin(self.run_copy(request, None)).await;
         }
         if request.statement.is_query() {
             if self.session.batch_lags_behind(request.statement) {
@@ -39,7 +39,7 @@ impl Connection {
         let company = self.company().await?;
         let writes = self.lone_writes(request);
         if writes.len() > 1 {
-            let work = async { Ok(self.session.write_together(writes).await) };
+            let work = Box::pin(async { Ok(self.session.write_together(writes).await) });
             self.written_ahead = self.wire.meanwhile(work).await?.into();
         }
         match self.written_ahead.pop_front() {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use weir_exec::PlanCache;
 use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Parsed, Statement};
 use weir_txn::footprint::COLUMN_BYTES;
@@ -479,6 +480,10 @@ impl Session {
         if !is_cached && binding.bytes > source.bytes {
             let lease = self.worker.session_budget().charge(binding.bytes);
             binding.lease = Some(Arc::new(lease.map_err(|_| too_many_prepared())?));
+        }
+        if is_cached && binding.view_read.is_none() {
+            binding.plans =
+                Some(PlanCache::new(catalog, self.worker.session_budget(), binding.bytes));
         }
         let binding = Arc::new(binding);
         if is_cached {

@@ -3,12 +3,14 @@
 //! A statement is stopped only where that is known to leave no effect. A write that has gone to the
 //! log is always seen through to its outcome, which may be that the log has let it be withdrawn.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
+use pin_project_lite::pin_project;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use weir_types::{Error, Result, SqlState, aside, fuel};
@@ -116,8 +118,17 @@ impl Guard {
 
     /// Ends when the statement should stop, with its error.
     pub async fn stopped(&self) -> Error {
-        let Err(error) = self.run(std::future::pending::<Result<std::convert::Infallible>>()).await;
-        error
+        let canceled = self.interrupt.canceled();
+        match self.deadline {
+            Some(deadline) => match self.check() {
+                // Few statements have a deadline, and a timer would double the size of this future.
+                Ok(()) => Box::pin(tokio::time::timeout_at(deadline, canceled))
+                    .await
+                    .unwrap_or_else(|_| self::canceled("statement timeout")),
+                Err(error) => error,
+            },
+            None => canceled.await,
+        }
     }
 
     /// Leaves a request to cancel, which has just been used up, for somebody else to find.
@@ -146,19 +157,32 @@ impl Guard {
     }
 
     /// Awaits `work`, or drops it if the statement should stop.
-    pub async fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        self.check()?;
-        let timeout = async {
-            match self.deadline {
-                Some(deadline) => tokio::time::sleep_until(deadline).await,
-                None => std::future::pending().await,
-            }
-        };
-        tokio::select! {
-            biased;
-            result = work => result,
-            error = self.interrupt.canceled() => Err(error),
-            () = timeout => Err(canceled("statement timeout")),
+    ///
+    /// An `async fn` would hold `work` twice, and these nest.
+    pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+        Guarded { unchecked: Some(self), work, stopped: self.stopped() }
+    }
+}
+
+pin_project! {
+    struct Guarded<'a, W, S> {
+        unchecked: Option<&'a Guard>,
+        #[pin]
+        work: W,
+        #[pin]
+        stopped: S,
+    }
+}
+
+impl<T, W: Future<Output = Result<T>>, S: Future<Output = Error>> Future for Guarded<'_, W, S> {
+    type Output = Result<T>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
+        let this = self.project();
+        this.unchecked.take().map_or(Ok(()), Guard::check)?;
+        match this.work.poll(context) {
+            Poll::Pending => this.stopped.poll(context).map(Err),
+            ready => ready,
         }
     }
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
+use weir_exec::PlanCache;
 use weir_plan::{
     Catalog, Delete, Insert, OutputColumn, Plan, Query, Relations, SearchPath, Update,
 };
@@ -114,6 +115,7 @@ impl Source {
                     carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new);
                 Binding {
                     bytes: footprint::of_statement(&statement, &catalog),
+                    plans: None,
                     lease: None,
                     without_ties: None,
                     timed_read: view_read.take_if(|read| read.program.calls_now()),
@@ -172,6 +174,8 @@ pub struct Binding {
     pub view_read: Option<Arc<ViewQuery>>,
     /// Present instead if it would be, but that it calls `now()`.
     pub timed_read: Option<Arc<ViewQuery>>,
+    /// The plans that its runs share, if it has no `view_read`.
+    pub plans: Option<Arc<PlanCache>>,
     /// What is run instead, unless it is a transaction of its own. See [`Bound::without_ties`].
     pub without_ties: Option<Arc<Binding>>,
     /// About what it takes.
@@ -214,6 +218,7 @@ impl Binding {
             needs: self.needs.clone(),
             relations: self.relations.clone(),
             view_read: None,
+            plans: None,
             timed_read: None,
             without_ties: None,
             lease: self.lease.clone(),

@@ -193,7 +193,8 @@ impl Workspace {
         self.uses(&binding.relations);
         let program = binding.view_read.as_ref().map(|read| &read.program);
         let planned = match shared.is_empty() {
-            true => self.transaction.plan(query, program, context).await?,
+            true if program.is_some() => self.transaction.plan(query, program, context).await?,
+            true => self.transaction.plan_cached(query, binding.plans.as_deref(), context).await?,
             false => Box::pin(self.transaction.plan_after(shared, query, context)).await?,
         };
         let rows = self.snapshot.grant.stream(move || planned.clone().run());
@@ -210,6 +211,7 @@ impl Workspace {
         let (statement, context) = (&binding.statement, &Context::new(input.params(), now));
         self.uses(&binding.relations);
         let transaction = &mut self.transaction;
+        transaction.keep_plans_in(binding.plans.clone());
         let written = match (statement, input) {
             (Statement::Chain { steps, main }, _) => {
                 Box::pin(run_chain(transaction, steps, *main, context)).await?
@@ -246,6 +248,7 @@ impl Workspace {
                     catalog.clone(),
                     store.grant.budget().clone(),
                 );
+                transaction.keep_plans_in(binding.plans.clone());
                 // One that pauses for breath is too large to run twice.
                 let context = Context::new(input.params(), now);
                 let meter = Meter::start();

@@ -104,9 +104,15 @@ impl Node {
         umask(Mode::RWXG | Mode::RWXO);
         crate::upgrade::adopt(&folder)?;
         folder.keep_private(&[LOG_FOLDER, STORE_FOLDER]);
-        crate::block_on(self.limits.threads(1), self.serve(address, &folder, memory))?;
+        crate::block_on(self.threads(&address)?, self.serve(address, &folder, memory))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
         signal_hook::low_level::exit(0)
+    }
+
+    /// A voter's work is one chain of small steps, and waking another thread for each costs more than the step.
+    /// Its disk and its large entries have threads of their own.
+    fn threads(&self, address: &Address) -> Result<usize> {
+        Ok(if self.voters.all()?.contains(address) { 1 } else { self.limits.threads(1) })
     }
 
     /// The node's identity. A voter's is spelled as in `--log`, since that is how all others know it.
@@ -177,7 +183,7 @@ impl Node {
     ) -> Result<Role> {
         let (address, voters) = (endpoint.address().clone(), self.voters.all()?.to_vec());
         let (log, store) = (folder.join(LOG_FOLDER), folder.join(STORE_FOLDER));
-        let (dir, threads) = (self.dir.display(), self.limits.threads(1));
+        let (dir, threads) = (self.dir.display(), self.threads(&address)?);
         if voters.contains(&address) {
             ensure!(!store.exists(), "{dir} is a worker's folder, but {address} is in --log");
             tracing::info!(%address, %dir, threads, "starting a voter");

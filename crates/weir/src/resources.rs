@@ -46,7 +46,7 @@ pub struct Limits {
     /// How much of that may go to the caches of views [default: all that nothing else needs]
     #[arg(long, value_name = "SIZE")]
     pub view_memory: Option<ByteSize>,
-    /// Threads that run a node's tasks [default: its share of the cores, up to 8]
+    /// Threads that run a worker's tasks [default: its share of the cores, up to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
 }

@@ -153,6 +153,12 @@ impl<'a> Planner<'a> {
         })
     }
 
+    /// Likewise, but gives none whose cost is thought to grow with the size of a table.
+    pub fn compile_if_keyed(&mut self, plan: Plan, order: &[SortKey]) -> Option<Compiled> {
+        let (compiled, is_keyed) = panics::contain(|| self.statement(plan, order)).ok()?;
+        is_keyed.then_some(compiled)
+    }
+
     /// Also says whether its cost is thought not to grow with the size of a table.
     fn statement(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<(Compiled, bool)> {
         (self.params, self.tries_left) = (0, MAX_OPERATORS_TRIED);

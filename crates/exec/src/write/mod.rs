@@ -20,7 +20,6 @@ use self::amend::Candidate;
 pub(crate) use self::foreign::Queue;
 use self::writer::{Edit, Need, Writer};
 use crate::overlay::fit;
-use crate::scope::Scope;
 use crate::slices::pace;
 use crate::{Transaction, Written, violation};
 
@@ -225,16 +224,15 @@ impl Writer<'_> {
 
     /// The rows of `plan` as the writes so far have left them.
     async fn read(&mut self, plan: &Plan) -> Result<Vec<Row>> {
-        self.read_in(&self.transaction.scope.clone(), plan).await
+        let planned = self.transaction.scope.plan(plan, &[], self.context).await?;
+        planned.evaluate().collect(&mut self.lease).await
     }
 
     /// The rows that the statement starts from.
     async fn read_source(&mut self, plan: &Plan) -> Result<Vec<Row>> {
-        self.read_in(&self.transaction.source(), plan).await
-    }
-
-    async fn read_in(&mut self, scope: &Scope, plan: &Plan) -> Result<Vec<Row>> {
-        scope.plan(plan, &[], self.context).await?.evaluate().collect(&mut self.lease).await
+        let (scope, plans) = (self.transaction.source(), self.transaction.plans.as_deref());
+        let planned = scope.plan_cached(plans, (plan, &[]), self.context).await?;
+        planned.evaluate().collect(&mut self.lease).await
     }
 
     /// The rows of `source`, which start with a row of `table`: one for each such row.

@@ -4,10 +4,11 @@
 //! other's, so a worker leaves a parent that lacks what it needs, or lags, with no more ado than asking
 //! someone else.
 
+use std::pin::pin;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all};
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Entry, Term};
 use weir_net::Address;
@@ -60,7 +61,7 @@ impl Shared {
             let Some(chosen) = (self.host.random() as usize).checked_rem(peers.len()) else {
                 continue;
             };
-            let request = Fetch { after: head.stamp() };
+            let request = Fetch { after: head.stamp(), follows: false };
             let reply =
                 self.endpoint.call(&peers[chosen].address, request, LEVELLING_TIMEOUT).await;
             if let Ok(Fetched::Entries { entries, .. }) = reply {
@@ -73,7 +74,8 @@ impl Shared {
     pub(super) async fn voters_have_all_after(&self, position: Position) -> bool {
         let Some(after) = self.window.head().state.lineage.stamp_at(position) else { return false };
         let voters = self.route.lock().voters();
-        let ask = |voter| self.endpoint.call(voter, Fetch { after }, INQUIRY_TIMEOUT);
+        let ask =
+            |voter| self.endpoint.call(voter, Fetch { after, follows: false }, INQUIRY_TIMEOUT);
         let replies = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
         replies.iter().any(|it| matches!(it, Fetched::Entries { head, .. } if *head >= position))
             && !replies.iter().any(|it| matches!(it, Fetched::Start { .. }))
@@ -81,23 +83,33 @@ impl Shared {
 
     /// Returns whether `parent` is worth asking again at once.
     async fn fetch(&self, parent: &Address) -> bool {
-        let head = self.window.head();
         let overdue = self.proofs.committed_before(LAGGING);
-        let request = Fetch { after: head.stamp() };
-        let of_use = match self.endpoint.call(parent, request, FETCH_TIMEOUT).await {
-            Ok(Fetched::Entries { entries, head: theirs }) => {
-                self.receive(head, entries).await && theirs >= overdue
-            }
-            Ok(Fetched::Start { position, time, state }) => {
-                tracing::info!("the log now starts at {position}; skipping from {}", head.position);
-                self.move_head(position, &state.clone(), || {
-                    self.window.restart(position, time, state)
-                });
-                true
-            }
-            Ok(Fetched::Forgotten) => false,
-            Err(_) => return false,
-        };
+        let request = Fetch { after: self.window.head().stamp(), follows: true };
+        let mut replies = pin!(self.endpoint.call_in_parts(parent, request, FETCH_TIMEOUT));
+        let mut of_use = true;
+        while of_use && let Some(reply) = replies.next().await {
+            let head = self.window.head();
+            of_use = match reply {
+                // The head has been moved by another fetch, or has not taken all of the last part.
+                Ok(Fetched::Entries { after, .. }) if after != head.stamp() => return true,
+                Ok(Fetched::Entries { entries, head: theirs, .. }) => {
+                    self.receive(head, entries).await && theirs >= overdue
+                }
+                Ok(Fetched::Start { position, time, state }) => {
+                    tracing::info!(
+                        "the log now starts at {position}; skipping from {}",
+                        head.position
+                    );
+                    self.move_head(position, &state.clone(), || {
+                        self.window.restart(position, time, state)
+                    });
+                    true
+                }
+                Ok(Fetched::Forgotten) => false,
+                Err(_) => return false,
+            };
+            self.window.make_room().await;
+        }
         let mut route = self.route.lock();
         if !of_use && !route.is_voter(parent) {
             route.shun(parent);

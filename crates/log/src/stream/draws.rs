@@ -17,7 +17,7 @@ use crate::protocol::Refusal;
 
 pub(super) const QUEUED_DRAWS: usize = 4096;
 /// With this many calls under way, further requests gather for the next.
-const CALLS_IN_FLIGHT: usize = 2;
+const CALLS_IN_FLIGHT: usize = 4;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 

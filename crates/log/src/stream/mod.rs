@@ -23,9 +23,9 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use route::Route;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::{
-    ClusterState, Command, Connectivity, Placement, Progress, Report, Room, Submission,
+    ClusterState, Command, Connectivity, Placement, Progress, Report, Room, Stamp, Submission,
     SubmissionId,
 };
 use weir_net::{Address, Endpoint, Host};
@@ -38,7 +38,7 @@ use crate::encoded::process;
 use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
 use crate::protocol::{
-    Beat, Confirm, Envelope, Fetch, Fetched, HOLD, Parting, Refusal, Submit, Ticket, Verdict,
+    Beat, Confirm, Envelope, Fetch, Fetched, Parting, Refusal, Submit, Ticket, Verdict,
 };
 use crate::size::{SubmissionSize, capacity_of};
 use crate::voter::intake::Intake;
@@ -514,14 +514,19 @@ impl Shared {
         }
     }
 
+    async fn entries_after(&self, after: Stamp, deadline: Instant) -> (Fetched, Stamp) {
+        let _ = timeout_at(deadline, self.window.wait_for(after.position.next())).await;
+        if self.has_parted() { (Fetched::Forgotten, after) } else { self.window.relay(after) }
+    }
+
     fn serve_children(self: &Arc<Self>, room_bytes: u64) {
         self.endpoint.limit_arriving(room_bytes);
         let shared = self.clone();
-        self.endpoint.serve(move |Fetch { after }| {
+        self.endpoint.serve_in_parts(move |request: Fetch, parts| {
             let shared = shared.clone();
             async move {
-                let _ = timeout(HOLD, shared.window.wait_for(after.position.next())).await;
-                if shared.has_parted() { Fetched::Forgotten } else { shared.window.relay(after) }
+                let next = |after, deadline| shared.entries_after(after, deadline);
+                request.answer(parts, next).await
             }
         });
         let shared = self.clone();

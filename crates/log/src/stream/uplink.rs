@@ -13,6 +13,7 @@ use weir_net::{Address, CallError};
 
 use super::{IN_TOUCH, Shared};
 use crate::freshness::{Moment, Proof};
+use crate::pace;
 use crate::protocol::{Beat, Confirm, Confirmed, HOLD, SUBMIT_TIMEOUT, Submit, Ticket};
 
 /// Periodic requests, and a worker's own reports, are at least this far apart.
@@ -33,12 +34,12 @@ const MAX_SLACK: Duration = Duration::from_secs(2);
 pub(super) const STARVING: Duration = Duration::from_millis(650);
 
 /// With this many calls awaiting verdicts, further submissions gather into a batch.
-const SUBMITS_IN_FLIGHT: usize = 4;
+const SUBMITS_IN_FLIGHT: usize = 8;
 /// They gather for this long at most. An entry's verdicts end several calls together, so waiting for
 /// one to end would add most of a commit at each level of the tree.
-const SUBMIT_DELAY: Duration = Duration::from_millis(4);
+const SUBMIT_DELAY: Duration = Duration::from_millis(1);
 /// Unless there are this many calls more, and the log is overloaded.
-const SPARE_SUBMITS: usize = 28;
+const SPARE_SUBMITS: usize = 24;
 
 impl Shared {
     pub(super) async fn confirm_periodically(self: Arc<Self>) {
@@ -164,6 +165,7 @@ impl Shared {
     pub(super) async fn forward_submissions(self: Arc<Self>, mut queue: mpsc::Receiver<Ticket>) {
         let [slots, spares] =
             [SUBMITS_IN_FLIGHT, SPARE_SUBMITS].map(|n| Arc::new(Semaphore::new(n)));
+        let mut last_sent = Instant::now();
         loop {
             let spare = async {
                 sleep(SUBMIT_DELAY).await;
@@ -175,6 +177,11 @@ impl Shared {
                 slot = spare => slot,
             };
             let Some(first) = queue.recv().await else { return };
+            let due = last_sent + pace::submit_interval(self.news.lock().meter.share());
+            if Instant::now() < due {
+                sleep_until(due).await;
+            }
+            last_sent = Instant::now();
             let batch = first.gather(&mut queue).into_iter().map(|t| (t.envelope, t.verdict));
             let (envelopes, senders): (Vec<_>, Vec<_>) = batch.unzip();
             let bytes: usize = envelopes.iter().map(|envelope| envelope.submission.size()).sum();

@@ -167,16 +167,17 @@ impl Window {
         Ok(self.steps.borrow().after(position)?.map(|slot| slot.step.clone()).collect())
     }
 
-    /// What to tell a child that has everything up to `after`.
-    pub fn relay(&self, after: Stamp) -> Fetched {
+    /// What to tell a child that has everything up to `after`, and what it then has.
+    pub fn relay(&self, after: Stamp) -> (Fetched, Stamp) {
         let (steps, position) = (self.steps.borrow(), after.position);
-        if position <= steps.head().position && !steps.head().state.lineage.has(after) {
-            return Fetched::Forgotten;
-        }
-        steps.after(position).map_or(Fetched::Forgotten, |slots| Fetched::Entries {
-            entries: slots.map(|slot| slot.encoded.clone()).collect(),
-            head: steps.head().position,
-        })
+        let is_other = position <= steps.head().position && !steps.head().state.lineage.has(after);
+        let Some(slots) = steps.after(position).ok().filter(|_| !is_other) else {
+            return (Fetched::Forgotten, after);
+        };
+        let mut last = after;
+        let slots = slots.inspect(|slot| last = slot.step.stamp());
+        let entries = slots.map(|slot| slot.encoded.clone()).collect();
+        (Fetched::Entries { after, entries, head: steps.head().position }, last)
     }
 
     /// Drops old steps until the window is within its bound, waiting for the follower if need be.

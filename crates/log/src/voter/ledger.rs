@@ -13,7 +13,7 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, StoredMembershipOf};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 use weir_cluster::{Command, Entry, Stamp};
 use weir_commit::{History, Proposal};
 use weir_net::Host;
@@ -22,7 +22,7 @@ use weir_types::Position;
 use super::storage::Storage;
 use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types, log_id, stamp};
 use crate::encoded::{Encoded, process};
-use crate::protocol::{Fetched, HOLD};
+use crate::protocol::Fetched;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -103,31 +103,35 @@ impl Ledger {
         }
     }
 
-    /// What to tell a worker that has everything up to `last`.
-    pub async fn fetch(&self, last: Stamp) -> Fetched {
+    /// What to tell a worker that has everything up to `last`, by `deadline`. Also gives what it then has.
+    pub async fn fetch(&self, last: Stamp, deadline: Instant) -> (Fetched, Stamp) {
         let (after, mut applied) = (last.position, self.0.applied.subscribe());
-        let _ = timeout(HOLD, applied.wait_for(|applied| applied.position() > after)).await.is_ok();
+        let _ = timeout_at(deadline, applied.wait_for(|applied| applied.position() > after))
+            .await
+            .is_ok();
         let head = applied.borrow().position();
         let read = self.0.storage.read_to_send(after.0 + 1..head.0 + 1).await;
         let notes = self.0.notes.lock();
         let is_past = applied.borrow().position() >= after;
         if is_past && !self.has(last) {
-            return Fetched::Forgotten;
+            return (Fetched::Forgotten, last);
         }
         let contents = self.0.storage.contents();
         if let (Some(purged), Some(base)) = (contents.purged, &contents.base)
             && after.0 < purged.index
         {
             let (position, time, state) = (base.position(), base.time, base.state.clone());
-            return Fetched::Start { position, time, state };
+            return (Fetched::Start { position, time, state }, last);
         }
         // It has not lost a race with truncation, so the disk is at fault. The workers will turn to the others.
         let read = read.unwrap_or_else(|error| panic!("the log's disk has failed: {error}"));
+        let mut end = last;
         let entries = read.into_iter().map_while(|entry| {
-            let blank = notes.blanks.get(&Position(entry.log_id.index)).cloned();
-            proposal_of(entry).map(|proposal| proposal.entry).or(blank)
+            let id = entry.log_id;
+            let blank = || notes.blanks.get(&Position(id.index)).cloned();
+            proposal_of(entry).map(|it| it.entry).or_else(blank).inspect(|_| end = stamp(id))
         });
-        Fetched::Entries { entries: entries.collect(), head }
+        (Fetched::Entries { after: last, entries: entries.collect(), head }, end)
     }
 
     /// The checkpoint that the log could now start from, if there is a newer one than its base.

@@ -45,7 +45,7 @@ use storage::Storage;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use types::{LeaderId, Raft, Runtime};
-use weir_cluster::Roster;
+use weir_cluster::{Roster, Stamp};
 use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
@@ -163,6 +163,7 @@ impl Voter {
             let message = format!("{me} is not a voter");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        endpoint.gather_replies();
         endpoint.limit_arriving(memory_bytes / ARRIVING_DIVISOR);
         let storage = Storage::open(disk).await?;
         storage.limit_sending(memory_bytes / SENDING_DIVISOR);
@@ -310,10 +311,12 @@ impl Shared {
     }
 
     fn serve_workers(self: &Arc<Self>) {
-        self.serve(|voter, Fetch { after }| async move {
-            match voter.member() {
-                Some(member) => member.ledger.fetch(after).await,
-                None => Fetched::Entries { entries: Vec::new(), head: Position(0) },
+        let voter = self.clone();
+        self.endpoint.serve_in_parts(move |request: Fetch, parts| {
+            let voter = voter.clone();
+            async move {
+                let next = |after, deadline| voter.entries_after(after, deadline);
+                request.answer(parts, next).await
             }
         });
         self.serve(|voter, request: Submit| async move {
@@ -357,6 +360,13 @@ impl Shared {
                 Err(_) => Confirmed::Pending,
             }
         });
+    }
+
+    async fn entries_after(&self, after: Stamp, deadline: Instant) -> (Fetched, Stamp) {
+        match self.member() {
+            Some(member) => member.ledger.fetch(after, deadline).await,
+            None => (Fetched::Entries { after, entries: Vec::new(), head: Position(0) }, after),
+        }
     }
 
     async fn relay(&self, leader: &Address, request: Submit) -> Option<Vec<Option<Verdict>>> {

@@ -240,9 +240,14 @@ impl RaftNetworkV2<Types> for Peer {
             in_flight.send_modify(|bytes| *bytes += bytes_of(&request));
             Some(((request, in_flight.clone()), (requests, in_flight)))
         });
-        let calls = requests.enumerate().map(move |(earlier, (request, in_flight))| async move {
+        // Raft follows each commit with a request that only tells of it, which would double the messages of every
+        // entry. A follower can wait for the next entry or heartbeat, and Raft needs no reply to each request.
+        let requests = requests.enumerate().filter(|(earlier, (request, _))| {
+            std::future::ready(*earlier == 0 || !request.entries.is_empty())
+        });
+        let calls = requests.map(move |(earlier, (request, in_flight))| async move {
             let (pipelined, size) = (earlier > 0, bytes_of(&request));
-            let appended = if request.entries.is_empty() && !pipelined {
+            let appended = if request.entries.is_empty() {
                 peer.call(Heartbeat(request), CONTROL_TIMEOUT).await
             } else {
                 peer.call(Append { request, pipelined }, TRANSFER_TIMEOUT).await

@@ -298,7 +298,7 @@ async fn a_log_that_cannot_be_read_is_not_passed_off_as_empty() {
     let mut ledger = Ledger::new(Host::real(), reopened, 1 << 20);
     ledger.apply(futures::stream::iter([Ok((blank(), None))])).await.unwrap();
     disk.cut(0, 8).await.unwrap();
-    ledger.fetch(Default::default()).await;
+    ledger.fetch(Default::default(), tokio::time::Instant::now()).await;
 }
 
 #[test]

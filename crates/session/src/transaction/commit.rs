@@ -60,7 +60,7 @@ impl Session {
             provisional.account(draft.as_ref(), &workspace.transaction)?;
         }
         if let Some(data) = data.filter(Data::has_written) {
-            let position = self.commit_data(data).await?;
+            let position = Box::pin(self.commit_data(data)).await?;
             self.floor = self.floor.max(position);
         } else if self.locks.locker.is_in_transaction() {
             Box::pin(self.commit_locks()).await?;
@@ -93,7 +93,8 @@ impl Session {
         let guard = self.guard.clone();
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
         let position = if let Some(load) = data.load {
-            load.commit(guard, data.workspace.observed(), self.relation_locks.take()).await?
+            Box::pin(load.commit(guard, data.workspace.observed(), self.relation_locks.take()))
+                .await?
         } else if let Some(draft) = data.draft {
             // Boxed, or every statement's future would have room for a migration's.
             let transaction = Committing::new(data.workspace, self.now(), retry);

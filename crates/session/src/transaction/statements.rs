@@ -76,7 +76,7 @@ impl Session {
         self.ensure_snapshot().await?;
         Box::pin(self.follow_schema()).await?;
         self.data().workspace.transaction.set_constraints(names, deferred)?;
-        self.check_references(Due::Now).await
+        Box::pin(self.check_references(Due::Now)).await
     }
 
     /// Checks the deferred foreign keys that are `due`.

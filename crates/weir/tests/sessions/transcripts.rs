@@ -533,3 +533,34 @@ fn a_hit_is_answered_like_any_other_read() {
     }
     pair.finish();
 }
+
+/// From its second run on, a statement on tables has one plan for all its parameters.
+#[test]
+fn a_statement_that_keeps_its_plan_does_what_one_that_is_planned_afresh_does() {
+    let mut pair = Pair::start();
+    pair.script("CREATE INDEX ON t (grp, id)");
+    let statements = [
+        "INSERT INTO t SELECT id + 100 * $1::int, 10 / ($1::int + 1), name || $2 FROM t WHERE id = 1",
+        "UPDATE t SET name = CASE WHEN id < 0 THEN (1 / ($1::int + id - id))::text ELSE $2 END WHERE id = $1::text::int + 1",
+        "SELECT id, upper($2) || name FROM t WHERE grp = $1::int ORDER BY id LIMIT $1::int + 1",
+        "SELECT count(*), max(name) FROM t WHERE grp = $1::int AND name <> $2",
+        "DELETE FROM t WHERE id = ANY (ARRAY[100 * $1::int + 1, 2]) AND name <> $2 RETURNING id",
+        "WITH new AS (INSERT INTO t VALUES (50 + $1::int, $1::int, $2) ON CONFLICT DO NOTHING RETURNING grp)
+         SELECT t.id FROM new JOIN t USING (grp) ORDER BY 1",
+    ];
+    for (number, text) in statements.iter().enumerate() {
+        pair.both(&[parse(&format!("s{number}"), text), sync()], 1);
+    }
+    // In a transaction, the later runs meet the rows that the earlier ones have written.
+    for (round, value) in ["1", "2", "0", "1", "5", "2", "1"].into_iter().enumerate() {
+        let runs = (0..statements.len()).map(|n| call(&format!("s{n}"), &[value, "b"]));
+        match round < 4 {
+            true => runs.for_each(|run| pair.both(&[run, sync()], 1)),
+            false => {
+                pair.both(&[runs.rev().cycle().take(11).collect::<Vec<_>>().concat(), sync()], 1)
+            }
+        }
+        pair.script("SELECT * FROM t ORDER BY id");
+    }
+    pair.finish();
+}
