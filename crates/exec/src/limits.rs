@@ -7,16 +7,29 @@ pub const BATCH_ROWS: usize = 1024;
 /// One that goes to a client ends once it has the first of these sizes, or the second if memory is plentiful.
 pub const LEAST_BATCH_BYTES: usize = 8 << 10;
 pub const MAX_BATCH_BYTES: usize = 256 << 10;
-/// What handling a row costs a cursor, apart from its expressions.
+/// The most rows that one cursor asks of another at once, and the bytes after which it stops asking: if memory is
+/// plentiful, and otherwise.
+pub const PULLED_ROWS: usize = 256;
+pub const PULLED_BYTES: usize = 32 << 10;
+pub const LEAST_PULLED_BYTES: usize = 4 << 10;
+/// A longer value is unpacked once and then shared, where a shorter one is copied from batch to batch.
+pub const MAX_COPIED_BYTES: usize = 4 << 10;
+/// The most of a list's rows that a scan prefetches.
+pub const MAX_PREFETCHED_BYTES: usize = 4 << 10;
+/// What a row costs a cursor, apart from its expressions: if it is held or unpacked, and if it is only passed on.
 pub const ROW_FUEL: u64 = 256;
+pub const PASSED_ROW_FUEL: u64 = 32;
 /// What asking the store for some rows costs.
 pub const REQUEST_FUEL: u64 = 8192;
-/// What a cursor may hold without a lease. Each takes about [`CURSOR_BYTES`] besides.
+/// What all the cursors of an evaluation, or one computed row, may hold without a lease.
 pub const UNCHARGED_BYTES: usize = 16 << 10;
-pub const CURSOR_BYTES: usize = 1024;
-/// The room that the packing of an answer starts with, and that the making of a row does.
+/// Work of up to this much cannot have built more than that.
+pub const CHEAP_FUEL: u64 = UNCHARGED_BYTES as u64;
+/// What cursors hold is measured again once they have spent or received one part in this many of it.
+pub const MEASURED_SHARE: usize = 32;
+/// The room that the packing of an answer starts with, and that the batch of its rows does.
 pub const TYPICAL_ANSWER_BYTES: usize = 2048;
-pub const TYPICAL_COLUMNS: usize = 16;
+pub const TYPICAL_ANSWER_FIELDS: usize = 384;
 
 /// How many rows a scan asks for at first, if nothing says how many are wanted.
 pub const FIRST_ROWS: usize = 64;
@@ -33,9 +46,12 @@ pub const PAGE_ROWS: usize = 4096;
 pub const MIN_SIBLINGS: usize = 3;
 pub const SIBLING_ROWS: usize = 256;
 
-/// How many probes a join starts together at first, and what the rows that wait for theirs may take.
+/// How many probes a join starts together at first.
 pub const FIRST_LOOKAHEAD: usize = 24;
+/// What they may take, if memory is plentiful and otherwise, and what one is taken to need until some have come.
 pub const LOOKAHEAD_BYTES: usize = 2 << 20;
+pub const LEAST_LOOKAHEAD_BYTES: usize = 64 << 10;
+pub const TYPICAL_PROBE_BYTES: usize = 2 << 10;
 
 /// The most rows that are sorted without letting other tasks run.
 pub const SORTED_RUN_ROWS: usize = 4096;

@@ -14,8 +14,10 @@ use weir_types::{
 };
 
 use crate::basis::Basis;
-use crate::cursor::Evaluation;
-use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
+use crate::cursor::{Evaluation, Run, Tuple};
+use crate::limits::{
+    CHEAP_FUEL, MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES, WASTE_FACTOR,
+};
 use crate::planner::query::{QueryPlans, tables_of};
 use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
 use crate::scope::{Scope, Shared};
@@ -154,13 +156,14 @@ impl Program {
                 let shared =
                     Shared::new(snapshot.clone(), self.catalog.clone(), budget.clone(), false);
                 let Query { plan, order, .. } = &plans.query;
-                planned = Box::pin(Scope::new(shared).plan(plan, order, context)).await?;
+                let planning = async { Scope::new(shared).plan(plan, order, context).await };
+                planned = Box::new(Box::pin(planning).await?);
                 &planned.compiled
             }
             (compiled, _) => compiled.unwrap_or(&self.compiled),
         };
         let rows = self
-            .run_step((compiled, &compiled.step), snapshot.clone(), (budget, max_bytes), context)
+            .run_step((compiled, &compiled.step), &snapshot, (budget, max_bytes), context)
             .await;
         match (rows, &compiled.plain) {
             // Without its windows, nothing would end the answer when they moved.
@@ -168,7 +171,7 @@ impl Program {
                 Ok(None)
             }
             (Err(error), Some(plain)) if error.code == SqlState::UNFIT => {
-                Box::pin(self.run_step((compiled, plain), snapshot, (budget, max_bytes), context))
+                Box::pin(self.run_step((compiled, plain), &snapshot, (budget, max_bytes), context))
                     .await
             }
             (rows, _) => rows,
@@ -178,29 +181,41 @@ impl Program {
     async fn run_step(
         &self,
         (compiled, step): (&Compiled, &Step),
-        snapshot: Arc<dyn Snapshot>,
+        snapshot: &Arc<dyn Snapshot>,
         (budget, max_bytes): (&Budget, usize),
         context: &Context<'_>,
     ) -> Result<Option<PackedRows>> {
-        let scope = Scope::new(Shared::new(snapshot, self.catalog.clone(), budget.clone(), false));
-        // A constant that fails may be one that no row reaches, as in `$1 = '' OR id = $1::int`.
-        let Ok((params, mut lease)) = scope.arguments(compiled, context).await else {
-            return Ok(None);
-        };
-        let mut evaluation = Evaluation::new(step, &scope, &params, context.now);
-        let (mut packer, mut leased) = (Packer::with_capacity(TYPICAL_ANSWER_BYTES), 0);
-        let pack = |packer: &mut Packer, row: &[Value]| {
-            if packer.size().1 <= max_bytes {
-                packer.pack(&row[..self.width]);
+        // Most constants take next to nothing. One that fails may be one that no row reaches, as in `$1 = '' OR id = $1::int`.
+        let (params, mut lease) = match fuel::attempt(CHEAP_FUEL, || compiled.arguments(context)) {
+            Some(Ok(params)) => (params, None),
+            Some(Err(_)) => return Ok(None),
+            None => {
+                let shared =
+                    Shared::new(snapshot.clone(), self.catalog.clone(), budget.clone(), false);
+                let costly = async { Scope::new(shared).arguments(compiled, context).await };
+                let Ok((params, lease)) = Box::pin(costly).await else { return Ok(None) };
+                (params, Some(lease))
             }
         };
-        while evaluation.advance(|row| pack(&mut packer, row)).await? {
-            match packer.size().1 {
-                bytes if bytes > max_bytes => return Ok(None),
-                bytes => lease.grow(bytes - std::mem::replace(&mut leased, bytes))?,
+        let mut evaluation = Evaluation::pure(step, (&**snapshot, budget), &params, context.now);
+        let (mut packer, mut leased) = (Packer::with_capacity(TYPICAL_ANSWER_BYTES), 0);
+        loop {
+            let pack = |row: Tuple, _: &Run| {
+                row.pack(self.width, &mut packer);
+                packer.size().1 <= max_bytes
+            };
+            evaluation.advance(pack).await?;
+            let bytes = packer.size().1;
+            if bytes > max_bytes {
+                return Ok(None);
+            } else if bytes > UNCHARGED_BYTES {
+                let lease = lease.get_or_insert_with(|| budget.lease());
+                lease.grow(bytes - std::mem::replace(&mut leased, bytes))?;
+            }
+            if evaluation.has_ended() {
+                return Ok(Some(packer.finish()));
             }
         }
-        Ok(Some(packer.finish()))
     }
 }
 
@@ -231,14 +246,12 @@ pub struct Planned {
     width: usize,
 }
 
-impl Scope {
+impl Compiled {
     /// The statement's parameters, and then the constants of its plan.
-    async fn arguments(&self, compiled: &Compiled, context: &Context<'_>) -> Result<(Row, Lease)> {
-        let given = context.params[..compiled.params].iter().cloned();
-        context.params[..compiled.params].iter().try_for_each(check_argument)?;
-        if compiled.constants.is_empty() {
-            return Ok((given.collect(), self.shared.budget.lease()));
-        }
+    fn arguments(&self, context: &Context) -> Result<Row> {
+        let given = &context.params[..self.params];
+        given.iter().try_for_each(check_argument)?;
+        let mut failure = None;
         let compute = |constant: &Constant| {
             let value = constant.expr.eval(&[], context)?;
             check_argument(&value)?;
@@ -246,8 +259,23 @@ impl Scope {
             let bytes = if constant.expr.as_literal().is_some() { 0 } else { value.heap_size() };
             fuel::keep(bytes).map(|()| value)
         };
-        let all = || given.clone().map(Ok).chain(compiled.constants.iter().map(compute)).collect();
-        self.shared.compute(|| fuel::for_row(all)).await
+        // Collecting from an iterator of known length allocates once, which `Result<Row>` would not.
+        let constants = self.constants.iter().map(|constant| match failure {
+            Some(_) => Value::Null,
+            None => compute(constant).map_err(|error| failure = Some(error)).unwrap_or_default(),
+        });
+        let row = fuel::for_row(|| given.iter().cloned().chain(constants).collect());
+        failure.map_or(Ok(row), Err)
+    }
+}
+
+impl Scope {
+    /// The [arguments](Compiled::arguments) of a plan, and a lease for its constants.
+    async fn arguments(&self, compiled: &Compiled, context: &Context<'_>) -> Result<(Row, Lease)> {
+        match compiled.constants.is_empty() {
+            true => Ok((compiled.arguments(context)?, self.shared.budget.lease())),
+            false => self.shared.compute(|| compiled.arguments(context)).await,
+        }
     }
 
     /// Plans `plan` for the parameters and the time of `context`. Its constants share the fuel of one

@@ -77,8 +77,8 @@ pub fn evaluate(exprs: &[Expr], input: &[Value], context: &Context) -> Result<Ro
 }
 
 /// Like [`evaluate`], but appends the values to `out`. After an error, some of them may be there.
-pub fn evaluate_into(
-    exprs: &[Expr],
+pub fn evaluate_into<'e>(
+    exprs: impl IntoIterator<Item = &'e Expr>,
     input: &[Value],
     context: &Context,
     out: &mut Vec<Value>,

@@ -54,7 +54,7 @@ pub use object::{
 };
 pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
-pub use range::{KeyRange, Prefix, Range, RowOrder};
+pub use range::{Heads, KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
 pub use relations::{LockMode, Relations};
 pub use role::{Privilege, Role, RoleId, Roles};

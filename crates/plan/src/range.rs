@@ -41,10 +41,19 @@ impl RowOrder {
     /// The first `count` columns of the sort key of a packed row.
     pub fn prefix(&self, row: &[u8], count: usize) -> Key {
         let mut key = Key::EMPTY;
-        for by in &self.columns[..count] {
-            key.push_sorted(&self.value(row, by.column), by.descending, by.nulls_first);
-        }
+        self.columns[..count].iter().for_each(|by| self.push(&mut key, row, by));
         key
+    }
+
+    /// Appends to `key` the column of a packed row that is sorted `by`.
+    #[inline]
+    pub fn push(&self, key: &mut Key, row: &[u8], by: &SortKey) {
+        let start = key.as_bytes().len();
+        match PackedRow::column_of(row, by.column) {
+            Some(value) => key.push_packed(value),
+            None => key.push(&self.missing[by.column]),
+        }
+        key.sort_last(start, by.descending, by.nulls_first);
     }
 }
 
@@ -113,6 +122,29 @@ impl Range {
         let (start, end) = self.span();
         let bounds = if self.reverse { (start, last.clone()) } else { (last.past(), end) };
         Range { bounds: Some(Box::new(bounds)), ..self.clone() }
+    }
+}
+
+/// Several [`Range`]s without bounds, which differ only in their keys.
+#[derive(Clone, Copy, Debug)]
+pub struct Heads<'a> {
+    /// The index.
+    pub index: IndexId,
+    /// The key of each.
+    pub keys: &'a [Key],
+    /// Whether the greatest rows come first.
+    pub reverse: bool,
+    /// How many rows of each are wanted.
+    pub rows: usize,
+}
+
+impl Heads<'_> {
+    /// One of them.
+    pub fn range(&self, nth: usize) -> Range {
+        Range {
+            reverse: self.reverse,
+            ..Range::head(self.index, self.keys[nth].clone(), self.rows)
+        }
     }
 }
 

@@ -13,8 +13,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::packed::Scalar;
 use crate::value::canonical;
-use crate::{Interval, Json, Numeric, ShardId, Text, Value, array};
+use crate::{Interval, Json, Numeric, PackedValue, ShardId, Text, Value, array};
 
 /// Ends a string or an array, and so sorts below anything that could continue one.
 const END: u8 = 0;
@@ -78,11 +79,13 @@ impl Key {
     }
 
     /// Takes back what [`as_bytes`](Self::as_bytes) gave.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(Buffer::from_slice(bytes))
     }
 
     /// The encoding.
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
@@ -163,9 +166,7 @@ impl Key {
             Value::Bytes(bytes) => self.push_string(BYTES, bytes),
             Value::Uuid(uuid) => self.push_fixed(UUID, uuid),
             Value::Date(date) => self.push_fixed(DATE, &(date ^ i32::MIN).to_be_bytes()),
-            Value::Timestamp(micros) => {
-                self.push_fixed(TIMESTAMP, &(micros ^ i64::MIN).to_be_bytes())
-            }
+            Value::Timestamp(micros) => self.push_timestamp(*micros),
             Value::Interval(interval) => {
                 self.push_fixed(INTERVAL, &(interval.span() ^ i128::MIN).to_be_bytes())
             }
@@ -193,18 +194,41 @@ impl Key {
         }
     }
 
+    /// Appends a column that is packed.
+    #[inline]
+    pub fn push_packed(&mut self, value: PackedValue) {
+        match value.scalar() {
+            Some(Scalar::Int(int)) => self.push_int(int),
+            Some(Scalar::Timestamp(micros)) => self.push_timestamp(micros),
+            Some(Scalar::Text(text)) => self.push_string(TEXT, text),
+            None => self.push(&value.unpack()),
+        }
+    }
+
     /// Appends a column that sorts as an `ORDER BY` with these options would have it. Unless that is the
     /// usual order, the key can then be compared but not taken apart.
     pub fn push_sorted(&mut self, value: &Value, descending: bool, nulls_first: bool) {
-        if value.is_null() {
-            return self.0.push(if nulls_first { !NULL } else { NULL });
-        }
         let start = self.0.len();
         self.push(value);
+        self.sort_last(start, descending, nulls_first);
+    }
+
+    /// Turns the last column, which begins at the byte `start`, into one that was [pushed sorted](Self::push_sorted).
+    #[inline]
+    pub fn sort_last(&mut self, start: usize, descending: bool, nulls_first: bool) {
+        let column = &mut self.0[start..];
         // No encoding is a prefix of another, so inverting the bits reverses their order.
-        if descending {
-            self.0[start..].iter_mut().for_each(|byte| *byte = !*byte);
+        if if column == [NULL] { nulls_first } else { descending } {
+            column.iter_mut().for_each(|byte| *byte = !*byte);
         }
+    }
+
+    /// Its first sixteen bytes, as a number that never sorts otherwise than the key does.
+    #[inline]
+    pub fn abbreviation(&self) -> u128 {
+        let (mut bytes, length) = ([0; 16], self.0.len().min(16));
+        bytes[..length].copy_from_slice(&self.0[..length]);
+        u128::from_be_bytes(bytes)
     }
 
     /// The keys that go on from this one with a value that is not NULL, in whatever order: those from
@@ -226,17 +250,31 @@ impl Key {
         key
     }
 
+    #[inline]
+    fn push_timestamp(&mut self, micros: i64) {
+        self.push_fixed(TIMESTAMP, &(micros ^ i64::MIN).to_be_bytes());
+    }
+
+    #[inline]
     fn push_fixed(&mut self, tag: u8, bytes: &[u8]) {
         self.0.push(tag);
         self.0.extend_from_slice(bytes);
     }
 
+    #[inline]
     fn push_int(&mut self, int: i64) {
         let length = 8 - (int.unsigned_abs().leading_zeros() / 8) as u8;
         let tag = if int < 0 { ZERO - length } else { ZERO + length };
         // Ones' complement, so that every negative number of a length fits in that length.
         let bits = if int < 0 { !int.unsigned_abs() } else { int.unsigned_abs() };
-        self.push_fixed(tag, &bits.to_be_bytes()[usize::from(8 - length)..]);
+        let end = self.0.len() + 1 + usize::from(length);
+        // A copy of a fixed size is a single store.
+        if self.0.len() + 9 <= self.0.capacity() {
+            self.push_fixed(tag, &bits.unbounded_shl(64 - 8 * u32::from(length)).to_be_bytes());
+            self.0.truncate(end);
+        } else {
+            self.push_fixed(tag, &bits.to_be_bytes()[usize::from(8 - length)..]);
+        }
     }
 
     fn push_string(&mut self, tag: u8, mut bytes: &[u8]) {
@@ -432,6 +470,7 @@ impl Skipper<'_> {
 }
 
 impl Clone for Key {
+    #[inline]
     fn clone(&self) -> Self {
         // The derived clone would copy a byte at a time.
         Self::from_bytes(&self.0)

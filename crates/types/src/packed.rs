@@ -6,6 +6,7 @@
 //! malformed ones are a broken invariant.
 
 mod codec;
+mod value;
 
 use std::sync::Arc;
 
@@ -13,6 +14,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::codec::RowCodec;
+pub use self::value::PackedValue;
+pub(crate) use self::value::Scalar;
 use crate::{Key, Row, TableId, Value};
 
 const NULL: u8 = 0;
@@ -138,7 +141,7 @@ impl PackedRow {
 
     /// Like [`get`](Self::get), for an encoding that is borrowed.
     pub fn value_of(bytes: &[u8], column: usize) -> Option<Value> {
-        Columns::of(bytes).nth(column).map(Column::decode)
+        Self::column_of(bytes, column).map(PackedValue::unpack)
     }
 
     /// The key made of these columns, with NULL for those past the end.
@@ -201,12 +204,25 @@ impl Packer {
 
     /// Packs and appends a row.
     pub fn pack(&mut self, values: &[Value]) {
+        self.pack_with(values.len(), |out| {
+            values.iter().for_each(|value| put_value(out, value));
+        });
+    }
+
+    /// Appends a row of `width` columns, which `append` adds to the bytes as [`PackedValue`]s.
+    #[inline]
+    pub fn pack_with(&mut self, width: usize, append: impl FnOnce(&mut Vec<u8>)) {
         // The length comes first but is known last. Nearly always it takes the one byte left for it.
         let start = self.bytes.len();
         self.bytes.push(0);
-        PackedRow::append(values, &mut self.bytes);
+        put_varint(&mut self.bytes, width as u64);
+        append(&mut self.bytes);
         match self.bytes.len() - start - 1 {
             length @ ..0x80 => self.bytes[start] = length as u8,
+            length @ ..0x4000 => {
+                self.bytes[start] = length as u8 | 0x80;
+                self.bytes.insert(start + 1, (length >> 7) as u8);
+            }
             length => {
                 let mut varint = Vec::new();
                 put_varint(&mut varint, length as u64);
@@ -252,6 +268,12 @@ impl PackedRows {
         self.bytes.as_deref().map_or(0, <[u8]>::len)
     }
 
+    /// All their bytes.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        self.bytes.as_deref().unwrap_or_default()
+    }
+
     /// The row at `offset`, unless that is the end. Moves `offset`, which starts at zero, to the next.
     #[inline]
     pub fn next_at(&self, offset: &mut usize) -> Option<&[u8]> {
@@ -260,6 +282,14 @@ impl PackedRows {
         let length = take_varint(&mut rest) as usize;
         *offset = bytes.len() - rest.len() + length;
         Some(&rest[..length])
+    }
+
+    /// The row at `offset`, followed by all later ones. It can be read faster than the row alone.
+    #[inline]
+    pub fn starting_at(&self, offset: usize) -> &[u8] {
+        let mut rest = &self.as_bytes()[offset..];
+        take_varint(&mut rest);
+        rest
     }
 
     /// Where each row starts.
@@ -295,6 +325,7 @@ fn put_value(out: &mut Vec<u8>, value: &Value) {
     }
 }
 
+#[inline]
 fn put_varint(out: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);

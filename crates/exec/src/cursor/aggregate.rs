@@ -11,24 +11,27 @@ use weir_expr::Accumulator;
 use weir_plan::Group;
 use weir_types::{Budget, HashMap, Key, Lease, Result, Row, Value};
 
+use super::batch::Tuple;
 use super::pushdown::{PushdownCursor, Sent};
-use super::{BoxCursor, Cursor, Next, Run, give, open, put_back};
-use crate::limits::LEAST_GROUPS_SHARE;
+use super::{Batch, Cursor, Input, Next, Operands, Run, give, open};
+use crate::limits::{LEAST_GROUPS_SHARE, PASSED_ROW_FUEL, PULLED_ROWS};
 use crate::step::{Grouping, Step};
 
 pub(super) struct Groups<'a> {
     grouping: &'a Grouping,
     params: Row,
     /// Absent once it has ended.
-    input: Option<Input<'a>>,
+    source: Option<Source<'a>>,
+    operands: Option<Operands>,
     groups: Vec<Group>,
     by_key: HashMap<Key, usize>,
     /// What the groups being gathered have in the columns by which the input is sorted.
     sorted_key: Option<Key>,
-    /// Groups that are complete, and a row that came after them.
+    /// How many rows those have taken in.
+    gathered: usize,
+    /// Groups that are complete.
     complete: std::vec::IntoIter<Group>,
-    held_back: Option<Row>,
-    /// How many aggregates have taken in the next row, if it has been put back.
+    /// How many aggregates have taken in the next row, if it has proved too costly.
     updated: usize,
     lease: Option<Lease>,
     /// The hashes of the keys that this pass gathers, and the ranges that are left for later ones.
@@ -38,38 +41,39 @@ pub(super) struct Groups<'a> {
 
 const ALL_HASHES: RangeInclusive<u64> = 0..=u64::MAX;
 
-enum Input<'a> {
-    Rows(BoxCursor<'a>),
+enum Source<'a> {
+    Rows(Input<'a>),
     /// With the groups of its last round that have yet to be merged.
     Partial(Box<PushdownCursor<'a>>, std::vec::IntoIter<Group>),
 }
 
-impl<'a> Input<'a> {
-    fn open(grouping: &'a Grouping, params: &Row) -> Self {
+impl<'a> Source<'a> {
+    fn open(grouping: &'a Grouping, params: &Row, run: &mut Run) -> Self {
         match &grouping.input {
             Step::Pushdown(pushdown) if grouping.is_partial => {
                 let cursor = PushdownCursor::new(pushdown, Some(grouping), params.clone());
-                Input::Partial(Box::new(cursor), Default::default())
+                Source::Partial(Box::new(cursor), Default::default())
             }
-            input => Input::Rows(open(input, params)),
+            input => Source::Rows(open(input, params, run)),
         }
     }
 }
 
 impl<'a> Groups<'a> {
-    pub fn new(grouping: &'a Grouping, params: &Row) -> Self {
-        let input = Some(Input::open(grouping, params));
-        let (groups, by_key, sorted_key, complete, held_back, updated, lease) = Default::default();
+    pub fn new(grouping: &'a Grouping, params: &Row, run: &mut Run) -> Self {
+        let source = Some(Source::open(grouping, params, run));
+        let (groups, by_key, sorted_key, complete, gathered, updated, lease) = Default::default();
         let params = params.clone();
         Groups {
             grouping,
             params,
-            input,
+            source,
+            operands: None,
             groups,
             by_key,
             sorted_key,
             complete,
-            held_back,
+            gathered,
             updated,
             lease,
             hashes: ALL_HASHES,
@@ -85,7 +89,7 @@ impl<'a> Groups<'a> {
     fn split_if_large(&mut self, run: &Run) -> Result<()> {
         while let Some(lease) = &mut self.lease
             && self.grouping.may_split
-            && is_large(lease.used(), &run.scope.shared.budget)
+            && is_large(lease.used(), run.budget)
             && self.groups.len() > 1
             && self.hashes.start() < self.hashes.end()
         {
@@ -131,9 +135,8 @@ impl<'a> Groups<'a> {
     }
 
     /// Adds a row to its group, and says whether all of that could be [computed](Run::compute).
-    fn update(&mut self, row: &Row, run: &Run) -> Result<bool> {
+    fn update(&mut self, key: Key, row: &[Value], run: &Run) -> Result<bool> {
         let Grouping { group: by, aggregates, .. } = self.grouping;
-        let key = row.key(by);
         let at = match self.by_key.get(&key) {
             Some(&at) => at,
             None if !self.is_gathered(&key) => return Ok(true),
@@ -152,7 +155,7 @@ impl<'a> Groups<'a> {
                 state.update(of, row, 1, &context)?;
                 // It stands, even if the next is cut short.
                 self.updated += 1;
-                run.scope.shared.keep_taken();
+                run.scope.inspect(|scope| scope.shared.keep_taken());
             }
             Ok(())
         })?;
@@ -167,56 +170,56 @@ impl<'a> Groups<'a> {
 
     fn complete_all(&mut self) {
         self.by_key.clear();
+        self.gathered = 0;
         self.complete = std::mem::take(&mut self.groups).into_iter();
     }
 
-    /// Takes in one more row or group, and says whether there was one at hand.
-    fn take_in(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<bool> {
-        let Grouping { group, aggregates, sorted_by, .. } = self.grouping;
+    /// Takes in a row, unless it belongs after the groups that are being gathered, or must wait. Says whether it did.
+    fn take_row(&mut self, row: Tuple, run: &mut Run) -> Result<bool> {
+        let Grouping { group, sorted_by, .. } = self.grouping;
+        if !sorted_by.is_empty() {
+            let key = row.key(sorted_by.iter().copied());
+            if self.sorted_key.take_if(|earlier| *earlier != key).is_some() {
+                self.complete_all();
+                return Ok(false);
+            }
+            self.sorted_key = Some(key);
+            self.lease.take_if(|_| self.groups.is_empty());
+        }
+        let operands = self.operands.take().unwrap_or_else(|| Operands::all(row.width()));
+        let key = row.key(group.iter().copied());
+        let is_done = run.with_operands(&operands, row, |run, row| self.update(key, row, run))?;
+        (self.operands, self.gathered) = (Some(operands), self.gathered + 1);
+        Ok(is_done)
+    }
+
+    /// Takes in one more row or group of `source`.
+    fn take_in(&mut self, source: &mut Source, run: &mut Run, most: usize) -> Result<Next<()>> {
         if self.updated == 0 {
             self.split_if_large(run)?;
         }
-        let row = match (self.held_back.take(), self.input.as_mut().expect("it has not ended")) {
-            (Some(row), _) => {
-                self.lease = None;
-                Next::Row(row)
+        match source {
+            Source::Rows(input) => {
+                let is_sorted = !self.grouping.sorted_by.is_empty();
+                let ahead = if is_sorted || run.is_volatile {
+                    run.ahead(most, self.gathered)
+                } else {
+                    PULLED_ROWS
+                };
+                if self.take_row(super::row!(input.peek(run, ahead)), run)? {
+                    input.pop();
+                }
             }
-            (None, Input::Rows(input)) => input.next_row(run, out)?,
-            (None, Input::Partial(input, groups)) => match groups.next() {
-                Some(group) => return self.merge(group, run).map(|()| true),
+            Source::Partial(input, groups) => match groups.next() {
+                Some(group) => self.merge(group, run)?,
                 None => match input.next_found(run)? {
-                    Sent::Some(found) => {
-                        *groups = found.groups.into_iter();
-                        return Ok(true);
-                    }
-                    Sent::End => Next::End,
-                    Sent::Pending => Next::Pending,
+                    Sent::Some(found) => *groups = found.groups.into_iter(),
+                    Sent::End => return Ok(Next::End),
+                    Sent::Pending => return Ok(Next::Pending),
                 },
             },
-        };
-        match row {
-            Next::Pending => return Ok(false),
-            Next::End => {
-                if group.is_empty() && self.groups.is_empty() {
-                    self.groups.push(Group::insert_only(Row::default(), aggregates));
-                }
-                self.input = None;
-                self.complete_all();
-            }
-            Next::Row(row) => {
-                let key = row.key(sorted_by);
-                if self.sorted_key.replace(key).is_some_and(|old| Some(old) != self.sorted_key) {
-                    self.held_back = Some(row);
-                    self.complete_all();
-                } else if !self.update(&row, run)? {
-                    let Some(Input::Rows(input)) = &mut self.input else {
-                        unreachable!("it has given a row")
-                    };
-                    put_back(input, row);
-                }
-            }
         }
-        Ok(true)
+        Ok(Next::Row(()))
     }
 }
 
@@ -237,20 +240,39 @@ fn hash_of(key: &Key) -> u64 {
 }
 
 impl Cursor for Groups<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        while !run.must_yield() {
+    fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
+        let Grouping { group, aggregates, .. } = self.grouping;
+        while !run.must_yield_after(4 * PASSED_ROW_FUEL) {
             if let Some(group) = self.complete.next() {
-                return group.finish(&self.grouping.aggregates).map(|row| give(&row, out));
+                return group.finish(aggregates).map(|row| give(&row, out));
             }
-            if self.input.is_none() {
+            let Some(mut source) = self.source.take() else {
                 let Some(hashes) = self.later.pop() else { return Ok(Next::End) };
                 (self.hashes, self.complete, self.lease) = (hashes, Default::default(), None);
-                self.input = Some(Input::open(self.grouping, &self.params));
+                self.source = Some(Source::open(self.grouping, &self.params, run));
+                continue;
+            };
+            let said = self.take_in(&mut source, run, most)?;
+            if let Next::End = said {
+                if group.is_empty() && self.groups.is_empty() {
+                    self.groups.push(Group::insert_only(Row::default(), aggregates));
+                }
+                self.complete_all();
+                continue;
             }
-            if !self.take_in(run, out)? {
+            self.source = Some(source);
+            if let Next::Pending = said {
                 break;
             }
         }
         Ok(Next::Pending)
+    }
+
+    fn held_bytes(&self) -> usize {
+        match &self.source {
+            Some(Source::Rows(input)) => input.held_bytes(),
+            Some(Source::Partial(input, _)) => input.held_bytes(),
+            None => 0,
+        }
     }
 }

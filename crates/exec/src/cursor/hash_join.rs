@@ -4,39 +4,74 @@
 //! `BETWEEN` cost their rows and their matches, and not every pair.
 
 use std::collections::BTreeSet;
+use std::mem::replace;
+use std::num::NonZeroU32;
 use std::ops::Bound;
 
 use itertools::Itertools;
 use weir_expr::{Context, Expr};
 use weir_types::{HashMap, Key, Lease, Result, Row, Value};
 
-use super::join::Seeker;
-use super::{BoxCursor, Cursor, Next, Run, open, pull, put_back};
+use super::batch::Tuple;
+use super::filter::Tests;
+use super::join::{give_alone, left_rows_for};
+use super::{Batch, Cursor, Input, Next, Operands, Run, open, row};
+use crate::limits::{PASSED_ROW_FUEL, PULLED_BYTES, PULLED_ROWS};
 use crate::step::{HashKey, Join, Seek, SeekKind};
 
 pub(super) struct HashJoin<'a> {
     join: &'a Join,
+    keying: Keying<'a>,
+    residual: Tests<'a>,
+    left: Input<'a>,
+    /// It is read only when there is a left row.
+    right: Input<'a>,
+    partners: Partners,
+    /// For the first left row, which stays in its queue meanwhile.
+    current: Option<Search>,
+    seen: usize,
+}
+
+/// How rows are given their keys.
+struct Keying<'a> {
     keys: &'a [HashKey],
     seek: Option<&'a Seek>,
-    left: BoxCursor<'a>,
-    /// Absent once its rows are held. It is read only when there is a left row.
-    right: Option<BoxCursor<'a>>,
     params: Row,
-    partners: HashMap<Key, Vec<Row>>,
+    /// What the keys of a right row and of a left row are computed from. Absent if they are plain columns.
+    operands: Option<[Operands; 2]>,
+}
+
+/// The rows of the right side.
+#[derive(Default)]
+struct Partners {
+    /// A batch is never moved once it is full.
+    batches: Vec<Batch>,
+    width: usize,
+    /// The first and the last link of each key.
+    by_key: HashMap<Key, (u32, u32)>,
+    links: Vec<Link>,
     /// The same keys, if ranges of them are sought.
     in_order: BTreeSet<Key>,
-    current: Option<Search>,
+    /// The bytes of the full batches and of those keys, and what the keys point to.
+    bytes: usize,
     lease: Option<Lease>,
+}
+
+/// One row under one key.
+#[derive(Clone, Copy)]
+struct Link {
+    batch: u32,
+    at: u32,
+    /// The next link of its key. No link leads to the first of all.
+    next: Option<NonZeroU32>,
 }
 
 /// A left row, part of the way through its keys.
 struct Search {
-    seeker: Seeker,
-    /// Absent once there are no more.
-    key: Option<Key>,
-    /// How many rows of that key it has met.
-    met: usize,
+    /// The row that it will meet next, unless that is under a later key.
+    link: Option<u32>,
     later: Keys,
+    is_matched: bool,
 }
 
 enum Keys {
@@ -64,20 +99,28 @@ impl Keys {
     }
 }
 
-impl<'a> HashJoin<'a> {
-    pub fn new(
-        join: &'a Join,
-        (keys, seek): (&'a [HashKey], Option<&'a Seek>),
-        left: BoxCursor<'a>,
-        params: Row,
-    ) -> Self {
-        let (partners, in_order, current, lease) = Default::default();
-        let right = Some(open(&join.right, &params));
-        HashJoin { join, keys, seek, left, right, params, partners, in_order, current, lease }
+impl Keying<'_> {
+    /// The keys under which a right row is held, or among which a left row has its partners, if they can be
+    /// [computed](Run::compute).
+    #[inline]
+    fn keys_of(&self, row: Tuple, is_left: bool, run: &mut Run) -> Result<Option<Keys>> {
+        if let Some(operands) = &self.operands {
+            return run.compute_on(&operands[usize::from(is_left)], row, |run, row| {
+                self.compute(row, is_left, &run.context(&self.params))
+            });
+        }
+        let mut key = Key::EMPTY;
+        let may_match = self.keys.iter().all(|part| {
+            let column = if is_left { &part.left } else { &part.right }.as_column();
+            let value = row.get(column.expect("it is plain"));
+            value.push_to(&mut key);
+            part.null_safe || !value.is_null()
+        });
+        weir_types::fuel::count(key.heap_size() as u64);
+        Ok(Some(Keys::One(may_match.then_some(key))))
     }
 
-    /// The keys under which a right row is held, or among which a left row has its partners.
-    fn keys_of(&self, row: &Row, is_left: bool, context: &Context) -> Result<Keys> {
+    fn compute(&self, row: &[Value], is_left: bool, context: &Context) -> Result<Keys> {
         let mut key = Key::EMPTY;
         for part in self.keys {
             let value = if is_left { &part.left } else { &part.right }.eval(row, context)?;
@@ -108,83 +151,172 @@ impl<'a> HashJoin<'a> {
         let elements = weir_types::array::flattened(value.as_array().unwrap_or_default());
         Ok(Keys::Several(elements.iter().filter_map(with).sorted().dedup().collect()))
     }
+}
 
-    /// Reads the right side, and says whether it has come to the end.
-    fn gather(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<bool> {
-        let one_is_enough = !self.join.kind.keeps_right() && self.join.residual.is_empty();
-        let is_ordered = self.seek.is_some_and(|seek| seek.kind == SeekKind::Range);
-        while let Some(right) = &mut self.right {
-            let row = match right.next_row(run, out)? {
-                Next::Row(row) => row,
-                Next::End => break,
-                Next::Pending => return Ok(false),
-            };
-            let Some(mut keys) =
-                run.compute(|| self.keys_of(&row, false, &run.context(&self.params)))?
-            else {
-                put_back(self.right.as_mut().expect("it has given a row"), row);
-                return Ok(false);
-            };
-            while let Some(key) = keys.take(&self.in_order) {
-                let (lease, key_bytes) =
-                    (self.lease.get_or_insert_with(|| run.lease()), key.heap_size());
-                if is_ordered && self.in_order.insert(key.clone()) {
-                    lease.grow(2 * size_of::<Key>() + key_bytes)?;
-                }
-                let same_key = self.partners.entry(key).or_default();
-                if same_key.is_empty() {
-                    lease.grow(size_of::<(Key, Vec<Row>, [Row; 4])>() + key_bytes)?;
-                } else if one_is_enough {
-                    continue;
-                }
-                lease.hold(std::slice::from_ref(&row))?;
-                same_key.push(row.clone());
+impl Partners {
+    fn get(&self, link: Link) -> Tuple<'_> {
+        self.batches[link.batch as usize].tuple(link.at as usize, self.width)
+    }
+
+    /// Holds a copy of `row`, and gives a link to it.
+    fn hold(&mut self, row: Tuple) -> Link {
+        if self.batches.last().is_none_or(|last| last.size() >= 4 * PULLED_BYTES) {
+            if let Some(last) = self.batches.last_mut() {
+                last.shrink_to_fit();
+                self.bytes += size_of::<Batch>() + last.heap_size();
             }
-            if one_is_enough && self.keys.is_empty() {
-                break;
+            self.batches.push(Batch::default());
+        }
+        let (batch, last) =
+            (self.batches.len() as u32 - 1, self.batches.last_mut().expect("set above"));
+        let link = Link { batch, at: last.fields.len() as u32, next: None };
+        last.push_tuple(row);
+        self.width = row.width();
+        link
+    }
+
+    /// Puts `row` under each of `keys`, but under none that has a row already if `one_is_enough`.
+    fn add(
+        &mut self,
+        row: Tuple,
+        mut keys: Keys,
+        (one_is_enough, is_ordered): (bool, bool),
+        run: &Run,
+    ) -> Result<()> {
+        let mut held = None;
+        while let Some(key) = keys.take(&self.in_order) {
+            if one_is_enough && self.by_key.contains_key(&key) {
+                continue;
+            }
+            let (link, key_bytes) = (held.unwrap_or_else(|| self.hold(row)), key.heap_size());
+            held = Some(link);
+            if is_ordered && self.in_order.insert(key.clone()) {
+                self.bytes += 2 * size_of::<Key>() + key_bytes;
+            }
+            self.count(run)?;
+            let number = u32::try_from(self.links.len()).expect("memory bounds the rows");
+            self.links.push(link);
+            let (first, last) = self.by_key.entry(key).or_insert((number, number));
+            match *first == number {
+                true => self.bytes += key_bytes,
+                false => self.links[replace(last, number) as usize].next = NonZeroU32::new(number),
             }
         }
-        self.right = None;
-        Ok(true)
+        Ok(())
+    }
+
+    /// Has its lease cover all that it holds, and a table that is about to grow beside its old self.
+    fn count(&mut self, run: &Run) -> Result<()> {
+        let room = |length: usize, capacity: usize| {
+            if length == capacity { 3 * capacity } else { capacity }
+        };
+        let slots = room(self.by_key.len(), self.by_key.capacity()) / 7 * 8;
+        let tables = slots * (size_of::<(Key, u32, u32)>() + 1)
+            + room(self.links.len(), self.links.capacity()) * size_of::<Link>();
+        let bytes = self.bytes + tables + self.batches.last().map_or(0, Batch::heap_size);
+        self.lease.get_or_insert_with(|| run.lease()).resize(bytes)
+    }
+
+    fn first_of(&self, key: &Key) -> Option<u32> {
+        self.by_key.get(key).map(|(first, _)| *first)
+    }
+}
+
+impl<'a> HashJoin<'a> {
+    pub fn new(
+        join: &'a Join,
+        (keys, seek): (&'a [HashKey], Option<&'a Seek>),
+        left: Input<'a>,
+        params: Row,
+        run: &mut Run,
+    ) -> Self {
+        let of_right = keys.iter().map(|key| &key.right).chain(seek.map(|seek| &seek.right));
+        let of_seek = seek.iter().flat_map(|seek| seek.left.iter().flatten());
+        let of_left = keys.iter().map(|key| &key.left).chain(of_seek);
+        let is_plain = seek.is_none()
+            && of_left.clone().chain(of_right.clone()).all(|it| it.as_column().is_some());
+        let operands =
+            (!is_plain).then(|| [Operands::of(of_right, run), Operands::of(of_left, run)]);
+        let (right, residual) = (open(&join.right, &params, run), Tests::new(&join.residual, run));
+        let (keying, (partners, current, seen)) =
+            (Keying { keys, seek, params, operands }, Default::default());
+        HashJoin { join, keying, residual, left, right, partners, current, seen }
+    }
+
+    /// Reads the right side, and says whether it has come to the end.
+    fn gather(&mut self, run: &mut Run) -> Result<bool> {
+        let one_is_enough = !self.join.kind.keeps_right() && self.residual.is_empty();
+        let is_ordered = self.keying.seek.is_some_and(|seek| seek.kind == SeekKind::Range);
+        let needs_one = one_is_enough && self.keying.keys.is_empty();
+        while !run.must_yield_after(4 * PASSED_ROW_FUEL) {
+            let row = match self.right.peek(run, if needs_one { 1 } else { PULLED_ROWS })? {
+                Next::Row(row) => row,
+                Next::End => return Ok(true),
+                Next::Pending => break,
+            };
+            let Some(keys) = self.keying.keys_of(row, false, run)? else { break };
+            self.partners.add(row, keys, (one_is_enough, is_ordered), run)?;
+            self.right.pop();
+            if needs_one {
+                self.right = Input::default();
+            }
+        }
+        Ok(false)
+    }
+
+    /// Begins the search of the next left row.
+    fn start(&mut self, run: &mut Run, most: usize) -> Result<Next<()>> {
+        let needed = if self.join.kind.keeps_right() { left_rows_for(most) } else { most };
+        row!(self.left.peek(run, run.ahead(needed, self.seen)));
+        if !self.right.has_ended() && !self.gather(run)? {
+            return Ok(Next::Pending);
+        }
+        let keys = self.keying.keys_of(self.left.get(0), true, run)?;
+        self.current = keys.map(|later| Search { link: None, later, is_matched: false });
+        Ok(if self.current.is_some() { Next::Row(()) } else { Next::Pending })
     }
 }
 
 impl Cursor for HashJoin<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        loop {
+    fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
+        let keeps_right = self.join.kind.keeps_right();
+        while !run.must_yield_after(2 * PASSED_ROW_FUEL) {
             if self.current.is_none() {
-                let start = pull!(self.left, run, out);
-                let row = Row::from_iter(out.drain(start..));
-                let keys = match self.gather(run, out)? {
-                    true => run.compute(|| self.keys_of(&row, true, &run.context(&self.params)))?,
-                    false => None,
-                };
-                let Some(mut later) = keys else { return Ok(put_back(&mut self.left, row)) };
-                let (seeker, key) = (Seeker { row, is_matched: false }, later.take(&self.in_order));
-                self.current = Some(Search { seeker, key, met: 0, later });
+                row!(self.start(run, most));
             }
-            if run.must_yield() {
-                return Ok(Next::Pending);
-            }
-            let Search { seeker, key, met, later } =
-                self.current.as_mut().expect("it was set above");
-            let right = key.as_ref().and_then(|key| self.partners.get(key)?.get(*met));
-            if right.is_none()
-                && let Some(next) = later.take(&self.in_order)
-            {
-                (*key, *met) = (Some(next), 0);
+            let (search, left) = (self.current.as_mut().expect("it was started"), self.left.get(0));
+            if let Some(link) = search.link.map(|link| self.partners.links[link as usize]) {
+                let mark = out.mark();
+                out.push_tuple(left);
+                out.push_tuple(self.partners.get(link));
+                let joined = out.tuple(mark.fields, out.fields.len() - mark.fields);
+                let passes = self.residual.pass(joined, &self.keying.params, run)?;
+                if let Some(passes) = passes {
+                    search.link = link.next.map(NonZeroU32::get);
+                    search.is_matched |= passes;
+                    if passes && keeps_right {
+                        return Ok(Next::Row(1));
+                    }
+                }
+                out.truncate(mark);
+                if passes != Some(true) {
+                    continue;
+                }
+            } else if let Some(key) = search.later.take(&self.partners.in_order) {
+                search.link = self.partners.first_of(&key);
                 continue;
             }
-            let start = right.map(|_| out.len());
-            out.extend_from_slice(right.map_or(&[], |row| row));
-            let Ok(meeting) = seeker.meet((self.join, &self.params), start, run, out)? else {
-                return Ok(Next::Pending);
-            };
-            *met += 1;
-            self.current.take_if(|_| meeting.ends);
-            if meeting.gives {
-                return Ok(Next::Row(()));
+            let gives = give_alone(self.join, left, search.is_matched, out);
+            self.left.pop();
+            (self.current, self.seen) = (None, self.seen + 1);
+            if gives {
+                return Ok(Next::Row(1));
             }
         }
+        Ok(Next::Pending)
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.left.held_bytes() + self.right.held_bytes()
     }
 }

@@ -1,323 +1,216 @@
-//! Joins, by each [`Method`].
+//! Chooses the cursor for a join, and has what those which run the right side for each left row share.
 
-use std::collections::VecDeque;
-
+use smallvec::SmallVec;
 use weir_expr::Expr;
-use weir_plan::JoinKind;
-use weir_types::{Key, Lease, Result, Row, Value, fuel};
+use weir_plan::{Heads, JoinKind};
+use weir_types::{Key, Result, Row, Value};
 
+use super::batch::{Datum, Tuple};
 use super::hash_join::HashJoin;
-use super::merge::Merge;
-use super::{BoxCursor, Cursor, Next, Run, give, pull, put_back};
-use crate::limits::{BATCH_ROWS, CURSOR_BYTES, FIRST_LOOKAHEAD, LOOKAHEAD_BYTES, ROW_FUEL};
-use crate::step::{Join, Method, Step};
+use super::merge_join::MergeJoin;
+use super::probe::Probe;
+use super::{Batch, BoxCursor, Input, Operands, Run, lookup};
+use crate::limits::PULLED_ROWS;
+use crate::step::{Join, Limit, Method, Scan, Step};
 
-pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
-    let (left, params) = (Some(super::open(&join.left, params)), params.clone());
+/// The keys of one batch. Most pages need no allocation for them.
+pub(super) type Keys = SmallVec<[Key; 32]>;
+
+pub(super) fn open<'a>(join: &'a Join, params: &Row, run: &mut Run) -> BoxCursor<'a> {
+    let (left, params) = (super::open(&join.left, params, run), params.clone());
     match &join.method {
-        Method::Probe(arguments) => Box::new(Probe {
-            join,
-            arguments,
-            left,
-            params,
-            probes: VecDeque::new(),
-            lookahead: FIRST_LOOKAHEAD,
-            lease: None,
-        }),
+        Method::Probe(arguments) => {
+            let right = Right { step: &join.right, arguments, params };
+            match right.listing(run).filter(|listing| lookup::suits(join, listing, run)) {
+                Some(listing) => lookup::open(join, left, (right, listing), run),
+                None => Box::new(Probe::new(join, left, right, run)),
+            }
+        }
         Method::Merge(arguments, order) => {
-            let (merge, (rows, width, held, lease)) = (Merge::new(order), Default::default());
-            Box::new(MergeJoin { join, arguments, left, params, merge, rows, width, held, lease })
+            let right = Right { step: &join.right, arguments, params };
+            Box::new(MergeJoin::new(join, left, right, order, run))
         }
-        Method::Hash(keys, seek) => Box::new(HashJoin::new(
-            join,
-            (keys, seek.as_deref()),
-            left.expect("it was opened"),
-            params,
-        )),
-    }
-}
-
-/// A cursor over the right side of `join` for one `left` row, if its arguments can be [computed](Run::compute).
-fn open_right<'a>(
-    join: &'a Join,
-    arguments: &[Expr],
-    (left, params): (&[Value], &Row),
-    run: &Run,
-) -> Result<Option<BoxCursor<'a>>> {
-    let params = run.compute(|| {
-        let (context, mut failure) = (run.context(params), None);
-        let value = |argument: &Expr| {
-            argument.eval(left, &context).unwrap_or_else(|error| {
-                failure = Some(error);
-                Value::Null
-            })
-        };
-        let params = params.iter().cloned().chain(arguments.iter().map(value)).collect();
-        failure.map_or(Ok(params), Err)
-    })?;
-    Ok(params.map(|params| super::open(&join.right, &params)))
-}
-
-/// A left row, part of the way through its partners.
-pub(super) struct Seeker {
-    pub row: Row,
-    pub is_matched: bool,
-}
-
-/// What becomes of a left row when it has met a candidate.
-pub(super) struct Meeting {
-    /// Whether a row has come out.
-    pub gives: bool,
-    /// Whether the left row is done with.
-    pub ends: bool,
-}
-
-impl Seeker {
-    /// Meets the candidate that is on `out` from `start`, or `None` if there are no more. Leaves in its
-    /// place whatever row comes out. If that cannot be [computed](Run::compute), hands the candidate back.
-    pub fn meet(
-        &mut self,
-        (join, params): (&Join, &Row),
-        start: Option<usize>,
-        run: &Run,
-        out: &mut Vec<Value>,
-    ) -> Result<Result<Meeting, Row>> {
-        let Some(start) = start else {
-            let gives = matches!(join.kind, JoinKind::Left | JoinKind::Anti) && !self.is_matched;
-            if gives {
-                out.extend_from_slice(&self.row);
-                pad(join, out);
-            }
-            return Ok(Ok(Meeting { gives, ends: true }));
-        };
-        out.extend_from_slice(&self.row);
-        out[start..].rotate_right(self.row.len());
-        let Some(is_match) = run.passes(&join.residual, &out[start..], params)? else {
-            return Ok(Err(out.drain(start..).skip(self.row.len()).collect()));
-        };
-        self.is_matched |= is_match;
-        let gives = is_match && join.kind != JoinKind::Anti;
-        match gives {
-            true if join.kind.keeps_right() => {}
-            true => out.truncate(start + self.row.len()),
-            false => out.truncate(start),
+        Method::Hash(keys, seek) => {
+            Box::new(HashJoin::new(join, (keys, seek.as_deref()), left, params, run))
         }
-        Ok(Ok(Meeting { gives, ends: is_match && !join.kind.keeps_right() }))
     }
 }
 
-/// Adds what `join` gives after a left row that has no partner.
-fn pad(join: &Join, out: &mut Vec<Value>) {
-    if join.kind.keeps_right() {
-        out.resize(out.len() + join.right_width, Value::Null);
-    }
+/// How many left rows to read when `most` rows are wanted, and each may give any number. A reader that asks for
+/// many probably wants all.
+pub(super) fn left_rows_for(most: usize) -> usize {
+    if most >= PULLED_ROWS / 4 { PULLED_ROWS / 4 } else { 1 }
 }
 
-/// A nested-loop join. While its rows are at hand it reads no further than it must. When a probe has to
-/// wait, it starts those of the next left rows too, so that their requests share the round trip.
-struct Probe<'a> {
-    join: &'a Join,
+/// Gives what `join` makes of a `left` row whose partners have all been tried, if anything.
+pub(super) fn give_alone(join: &Join, left: Tuple, is_matched: bool, out: &mut Batch) -> bool {
+    let gives = match join.kind {
+        JoinKind::Inner => false,
+        JoinKind::Semi => is_matched,
+        JoinKind::Left | JoinKind::Anti => !is_matched,
+    };
+    if gives {
+        out.push_tuple(left);
+        out.push_nulls(if join.kind.keeps_right() { join.right_width } else { 0 });
+    }
+    gives
+}
+
+/// The right side of a join, which sees some values of each left row as more parameters.
+#[derive(Clone)]
+pub(super) struct Right<'a> {
+    pub step: &'a Step,
     arguments: &'a [Expr],
-    /// Absent once it has ended or failed.
-    left: Option<BoxCursor<'a>>,
-    params: Row,
-    /// An error that was met ahead of its turn stands in the queue, since its turn may never come.
-    probes: VecDeque<Result<Started<'a>>>,
-    lookahead: usize,
-    lease: Option<Lease>,
+    /// The join's own parameters.
+    pub params: Row,
 }
 
-struct Started<'a> {
-    seeker: Seeker,
-    right: BoxCursor<'a>,
-    /// What `right` said when it was asked ahead of its turn.
-    said: Option<Result<Next<Row>>>,
+/// A right side that only takes the first rows of one key which pass some tests. It needs no cursor of its own.
+#[derive(Clone, Copy)]
+pub(super) struct Listing<'a> {
+    pub scan: &'a Scan,
+    pub tests: &'a [Expr],
+    pub limit: Option<usize>,
 }
 
-impl<'a> Probe<'a> {
-    /// Adds what the left side has said to the queue, and says whether that was a row or an error.
-    fn start(&mut self, said: Result<Next<Row>>, run: &Run) -> bool {
-        let started = match said {
-            Ok(Next::Pending) => return false,
-            Ok(Next::End) => {
-                self.left = None;
-                return false;
-            }
-            Ok(Next::Row(row)) => {
-                let right = open_right(self.join, self.arguments, (&row, &self.params), run);
-                let Some(right) = right.transpose() else {
-                    put_back(self.left.as_mut().expect("it has given a row"), row);
-                    return false;
-                };
-                right.map(|right| Started {
-                    seeker: Seeker { row, is_matched: false },
-                    right,
-                    said: None,
-                })
-            }
-            Err(error) => Err(error),
+impl<'a> Right<'a> {
+    /// The same, if it is a listing of a table that the transaction has not written to.
+    pub fn listing(&self, run: &Run) -> Option<Listing<'a>> {
+        let (step, limit) = match self.step {
+            Step::Limit { input, limit } => (&**input, Some(self.count_of(limit)?)),
+            step => (step, None),
         };
-        self.left.take_if(|_| started.is_err());
-        self.probes.push_back(started);
-        true
-    }
-
-    /// Joins the left row that is on `out` from `start`, if that only looks up one row by its key, and the
-    /// row is at hand. Says whether a row comes out.
-    fn look_up(&mut self, (out, start): (&mut Vec<Value>, usize), run: &mut Run) -> Option<bool> {
-        let Step::Scan(scan) = &self.join.right else { return None };
-        (scan.is_single && self.join.residual.is_empty()).then_some(())?;
-        let (params, left) = (&self.params, &out[start..]);
-        let value = |expr: &Expr| match *expr {
-            Expr::Param(number) if number < params.len() => Some(&params[number]),
-            Expr::Param(number) => Some(&left[self.arguments[number - params.len()].as_column()?]),
-            _ => None,
+        let (step, tests) = match step {
+            Step::Filter { input, tests } => (&**input, &tests[..]),
+            step => (step, &[][..]),
         };
-        let mut key = Key::EMPTY;
-        for (expr, _) in &scan.access.key {
-            key.push(expr.as_literal().or_else(|| value(expr)).filter(|value| !value.is_null())?);
-        }
-        let prefix = scan.only_row(key, run)?;
-        fuel::count(ROW_FUEL);
-        match (self.join.kind, prefix.rows.next_at(&mut 0)) {
-            (JoinKind::Inner | JoinKind::Left, Some(right)) => scan.pick(right, out),
-            (JoinKind::Left | JoinKind::Anti, None) => pad(self.join, out),
-            (JoinKind::Semi, Some(_)) => {}
-            (JoinKind::Inner | JoinKind::Semi, None) | (JoinKind::Anti, Some(_)) => {
-                out.truncate(start);
-                return Some(false);
-            }
-        }
-        Some(true)
+        let Step::Scan(scan) = step else { return None };
+        let is_stored = run.is_untouched(scan.access.table);
+        (is_stored && self.has_plain_key(scan)).then_some(Listing { scan, tests, limit })
     }
 
-    fn look_ahead(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<()> {
-        let mut bytes = 0;
-        for at in 1..self.lookahead {
-            let (may_start, is_spent, is_past_end) =
-                (bytes < LOOKAHEAD_BYTES, run.is_spent(), at == self.probes.len());
-            let mut start_next = || {
-                let said = self.left.as_mut().map_or(Ok(Next::End), |left| left.next_row(run, out));
-                self.start(said, run)
+    /// How many rows `limit` takes, if that is all that it does, and is the same for every left row.
+    fn count_of(&self, limit: &Limit) -> Option<usize> {
+        let Limit { partition, offset: None, with_ties: false, numbering: None, .. } = limit else {
+            return None;
+        };
+        let count = match limit.count.as_ref()? {
+            Expr::Param(number) => self.params.get(*number)?,
+            count => count.as_literal()?,
+        };
+        usize::try_from(count.as_int()?).ok().filter(|&count| count > 0 && partition.is_empty())
+    }
+
+    /// Whether the key of `scan` can be made with no expression computed.
+    fn has_plain_key(&self, scan: &Scan) -> bool {
+        let known = self.params.len() + self.arguments.len();
+        let is_plain = |(expr, _): &(Expr, bool)| match expr {
+            Expr::Param(number) => *number < known,
+            _ => matches!(expr, Expr::Literal(_)),
+        };
+        self.has_plain_arguments() && scan.access.key.iter().all(is_plain)
+    }
+
+    fn has_plain_arguments(&self) -> bool {
+        self.arguments.iter().all(|argument| matches!(argument, Expr::Column(_)))
+    }
+
+    /// Makes `key`, which is empty, the [plain](Self::has_plain_key) key of `scan` for a `left` row. Says whether
+    /// any row can have it.
+    #[inline]
+    pub fn key(&self, scan: &Scan, left: Tuple, key: &mut Key) -> bool {
+        scan.access.key.iter().all(|(expr, null_safe)| {
+            let value = match expr {
+                Expr::Param(number) => match self.params.get(*number) {
+                    Some(value) => Datum::Unpacked(value),
+                    None => self.argument(number - self.params.len(), left),
+                },
+                _ => Datum::Unpacked(expr.as_literal().expect("it is plain")),
             };
-            if is_spent || is_past_end && !(may_start && start_next()) {
-                break;
+            value.push_to(key);
+            *null_safe || !value.is_null()
+        })
+    }
+
+    #[inline]
+    fn argument<'b>(&self, nth: usize, left: Tuple<'b>) -> Datum<'b> {
+        left.get(self.arguments[nth].as_column().expect("it is plain"))
+    }
+
+    /// Whether any of `exprs` depends on the left row.
+    pub fn is_read_by<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> bool {
+        let is_argument = |expr: &Expr| matches!(expr, Expr::Param(n) if *n >= self.params.len());
+        exprs.into_iter().any(|expr| expr.contains(&is_argument))
+    }
+
+    /// Its parameters for a `left` row, if its arguments are all columns.
+    pub fn plain_params(&self, left: Tuple) -> Row {
+        let arguments = (0..self.arguments.len()).map(|nth| self.argument(nth, left).to_value());
+        self.params.iter().cloned().chain(arguments).collect()
+    }
+
+    /// Its rows for a `left` row, if its arguments can be [computed](Run::compute).
+    pub fn open(&self, left: Tuple, run: &mut Run) -> Option<Input<'a>> {
+        let params = match self.arguments {
+            [] => Ok(self.params.clone()),
+            _ if self.has_plain_arguments() => Ok(self.plain_params(left)),
+            arguments => {
+                let operands = Operands::of(arguments, run);
+                let params = run.compute_on(&operands, left, |run, left| {
+                    let context = run.context(&self.params);
+                    let values = arguments.iter().map(|argument| argument.eval(left, &context));
+                    self.params.iter().cloned().map(Ok).chain(values).collect::<Result<Row>>()
+                });
+                params.transpose()?
             }
-            let Ok(probe) = &mut self.probes[at] else { break };
-            bytes += CURSOR_BYTES + probe.seeker.row.heap_size();
-            if probe.said.is_none() {
-                probe.said = Some(probe.right.next_row(run, out))
-                    .filter(|said| !matches!(said, Ok(Next::Pending)));
-            }
+        };
+        Some(params.map_or_else(Input::failing, |params| super::open(self.step, &params, run)))
+    }
+
+    /// Has the processor load the head that it will read first for each of the `lefts`.
+    pub fn prefetch<'b>(&self, lefts: impl Iterator<Item = Tuple<'b>>, run: &Run) {
+        let Some(scan) = first_scan(self.step).filter(|scan| self.has_plain_key(scan)) else {
+            return;
+        };
+        let mut keys = Keys::new();
+        for left in lefts {
+            let mut key = Key::EMPTY;
+            keys.extend(self.key(scan, left, &mut key).then_some(key));
         }
-        self.lease = None;
-        self.lease = run.charge(bytes)?;
-        Ok(())
+        run.snapshot.prefetch(scan.heads(&keys));
     }
 }
 
-impl Cursor for Probe<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        loop {
-            if self.probes.is_empty() {
-                let Some(input) = &mut self.left else { return Ok(Next::End) };
-                let start = pull!(input, run, out);
-                match self.look_up((out, start), run) {
-                    Some(true) => return Ok(Next::Row(())),
-                    Some(false) => continue,
-                    None => {}
-                }
-                if !self.start(Ok(Next::Row(out.drain(start..).collect())), run) {
-                    return Ok(Next::Pending);
-                }
-            }
-            let (probe, start) = (self.probes[0].as_mut().map_err(|e| e.clone())?, out.len());
-            let said = match probe.said.take().transpose()? {
-                Some(Next::Row(row)) => give(&row, out),
-                Some(_) => Next::End,
-                None => probe.right.next(run, out)?,
-            };
-            let right = match said {
-                Next::Row(()) => Some(start),
-                Next::End => None,
-                Next::Pending => return self.look_ahead(run, out).map(|()| Next::Pending),
-            };
-            let meeting = match probe.seeker.meet((self.join, &self.params), right, run, out)? {
-                Ok(meeting) => meeting,
-                Err(candidate) => return Ok(put_back(&mut probe.right, candidate)),
-            };
-            if meeting.ends {
-                // Whoever has used up all that was started ahead will probably want much more.
-                if self.probes.len() == 2 {
-                    self.lookahead = BATCH_ROWS.min(2 * self.lookahead);
-                }
-                self.probes.pop_front();
-            }
-            if meeting.gives {
-                return Ok(Next::Row(()));
-            }
-        }
+impl Scan {
+    /// What it first asks for, at each of `keys`.
+    #[inline]
+    pub(super) fn heads<'k>(&self, keys: &'k [Key]) -> Heads<'k> {
+        Heads { index: self.access.index, keys, reverse: self.reverse, rows: self.first_rows }
     }
 }
 
-/// An inner join of some rows to a list each, in the order of the lists' rows.
-struct MergeJoin<'a> {
-    join: &'a Join,
-    arguments: &'a [Expr],
-    /// Absent once all its rows have been read.
-    left: Option<BoxCursor<'a>>,
-    params: Row,
-    merge: Merge<'a>,
-    /// The left row of each list, side by side, and the columns in one.
-    rows: Vec<Value>,
-    width: usize,
-    /// A joined row that has yet to be tested.
-    held: Option<Row>,
-    lease: Option<Lease>,
+/// The scan that `step` reads before any other.
+fn first_scan(step: &Step) -> Option<&Scan> {
+    match step {
+        Step::Scan(scan) => Some(scan),
+        Step::Filter { input, .. } | Step::Project { input, .. } | Step::Limit { input, .. } => {
+            first_scan(input)
+        }
+        Step::Join(join) => first_scan(&join.left),
+        Step::Sort(sort) => first_scan(&sort.input),
+        Step::Aggregate(grouping) => first_scan(&grouping.input),
+        _ => None,
+    }
 }
 
-impl Cursor for MergeJoin<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        while let Some(left) = &mut self.left {
-            let start = self.rows.len();
-            match left.next(run, &mut self.rows)? {
-                Next::Row(()) => {
-                    let row = &self.rows[start..];
-                    let Some(list) =
-                        open_right(self.join, self.arguments, (row, &self.params), run)?
-                    else {
-                        return Ok(put_back(left, self.rows.drain(start..).collect()));
-                    };
-                    let bytes = size_of_val(row) + row.iter().map(Value::heap_size).sum::<usize>();
-                    self.lease.get_or_insert_with(|| run.lease()).grow(CURSOR_BYTES + bytes)?;
-                    self.merge.add(list);
-                    self.width = row.len();
-                }
-                Next::End => self.left = None,
-                Next::Pending => return Ok(Next::Pending),
-            }
-        }
-        loop {
-            let (start, residual) = (out.len(), &self.join.residual);
-            if let Some(row) = self.held.take() {
-                give(&row, out);
-            } else {
-                let list = match self.merge.next_list(run, out)? {
-                    Next::Row(list) => list,
-                    Next::End => return Ok(Next::End),
-                    Next::Pending => return Ok(Next::Pending),
-                };
-                out.extend_from_slice(&self.rows[list * self.width..][..self.width]);
-                self.merge.take(out);
-            }
-            match run.passes(residual, &out[start..], &self.params)? {
-                Some(true) => return Ok(Next::Row(())),
-                Some(false) => out.truncate(start),
-                None => {
-                    self.held = Some(out.drain(start..).collect());
-                    return Ok(Next::Pending);
-                }
-            }
-        }
+/// Whether `step` gives at most one row, as far as is plain to see.
+pub(super) fn is_single(step: &Step) -> bool {
+    match step {
+        Step::Scan(scan) => scan.is_single,
+        Step::Limit { limit, .. } if limit.count == Some(Expr::Literal(Value::Int(1))) => true,
+        Step::Filter { input, .. } | Step::Project { input, .. } => is_single(input),
+        Step::Aggregate(grouping) => grouping.group.is_empty() || is_single(&grouping.input),
+        Step::Join(join) => is_single(&join.left) && is_single(&join.right),
+        _ => false,
     }
 }

@@ -7,16 +7,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_expr::{Context, Expr, evaluate_into};
+use weir_expr::{Context, Expr, evaluate};
 use weir_plan::{Found, KeyRange, Lookup, Reduce, Selection, Target, in_turn};
-use weir_types::{Key, Lease, PackedRow, Result, Row, ShardId, Value, fuel};
+use weir_types::{Key, PackedRow, Result, Row, ShardId, Value, fuel};
 
 use super::scan::{key_of, span_of};
-use super::{Cursor, Next, Run, Ticket, give};
+use super::{Batch, Cursor, Next, Run, Ticket, give};
 use crate::Page;
 use crate::limits::{
-    FIRST_SHARDS, MAX_FIRST_ROWS, MAX_PAGES, MAX_SENT_BYTES, MAX_TINY_PAGES, ROUND_BYTES,
-    TINY_PAGE_BYTES,
+    FIRST_SHARDS, MAX_FIRST_ROWS, MAX_PAGES, MAX_SENT_BYTES, MAX_TINY_PAGES, PASSED_ROW_FUEL,
+    ROUND_BYTES, ROW_FUEL, TINY_PAGE_BYTES,
 };
 use crate::step::{Bounds, Edges, Grouping, Pushdown};
 
@@ -32,7 +32,8 @@ pub(super) struct PushdownCursor<'a> {
     /// The transaction's own rows, if it has written to the table. The store then only sends rows whole.
     own: Option<Vec<Row>>,
     rows: std::vec::IntoIter<Row>,
-    lease: Option<Lease>,
+    /// The bytes of the last round.
+    bytes: usize,
 }
 
 /// What the store has sent.
@@ -44,7 +45,7 @@ pub(super) enum Sent {
 
 impl<'a> PushdownCursor<'a> {
     pub fn new(pushdown: &'a Pushdown, grouping: Option<&'a Grouping>, params: Row) -> Self {
-        let (unread, asked, own, rows, lease) = Default::default();
+        let (unread, asked, own, rows, bytes) = Default::default();
         PushdownCursor {
             pushdown,
             grouping,
@@ -54,20 +55,24 @@ impl<'a> PushdownCursor<'a> {
             at_once: FIRST_SHARDS,
             own,
             rows,
-            lease,
+            bytes,
         }
     }
 
     /// The lookups to make, if they can be [computed](Run::compute).
     fn start(&mut self, run: &Run) -> Result<Option<Vec<Lookup>>> {
-        let (access, scope) = (&self.pushdown.access, run.scope);
+        let access = &self.pushdown.access;
         let Some(key) = key_of(access, run, &self.params)? else { return Ok(Some(Vec::new())) };
-        let selection = match scope.is_pristine(scope.table(access.table)?) {
-            true => match run.compute(|| self.selection(&run.context(&self.params)))? {
+        let written = match run.scope {
+            Some(scope) if !scope.is_pristine(scope.table(access.table)?) => Some(scope),
+            _ => None,
+        };
+        let selection = match written {
+            None => match run.compute(|| self.selection(&run.context(&self.params)))? {
                 Some(selection) => Arc::new(selection),
                 None => return Ok(None),
             },
-            false => {
+            Some(scope) => {
                 assert!(self.pushdown.tests.is_empty() && self.grouping.is_none());
                 self.own = run.compute(|| scope.own_rows(access.index, &key))?;
                 if self.own.is_none() {
@@ -78,10 +83,10 @@ impl<'a> PushdownCursor<'a> {
         };
         let lookup = |target| Lookup { index: access.index, target, selection: selection.clone() };
         if let Some(keys) = self.listed_keys(&key, run) {
-            let stored = keys.into_iter().filter(|key| scope.record_read(access, key));
+            let stored = keys.into_iter().filter(|key| run.record_read(access, key));
             return Ok(Some(stored.map(Target::Key).map(lookup).collect()));
         }
-        let shards = (0..scope.shared.snapshot.shard_count()).map(ShardId);
+        let shards = (0..run.snapshot.shard_count()).map(ShardId);
         Ok(Some(match self.record_read(&key, run) {
             false => Vec::new(),
             true if key.is_empty() => shards.map(Target::Shard).map(lookup).collect(),
@@ -91,7 +96,7 @@ impl<'a> PushdownCursor<'a> {
 
     /// Each key of a transaction's range of integers, if those are fewer than the shards that would all have to be asked.
     fn listed_keys(&self, key: &Key, run: &Run) -> Option<Vec<Key>> {
-        (key.is_empty() && run.scope.records_ranges()).then_some(())?;
+        (key.is_empty() && run.range_recorder().is_some()).then_some(())?;
         let Bounds { least, most } = &self.pushdown.edges.as_ref()?.bounds;
         let edge = |bound: &Option<(Expr, bool)>, inward| {
             let (value, is_included) = bound.as_ref()?;
@@ -101,17 +106,16 @@ impl<'a> PushdownCursor<'a> {
             }
         };
         let (least, most) = (edge(least, 1)?, edge(most, -1)?);
-        let is_short = most.checked_sub(least)? < run.scope.shared.snapshot.shard_count().into();
+        let is_short = most.checked_sub(least)? < run.snapshot.shard_count().into();
         is_short.then(|| (least..=most).map(|int| Key::of([Value::Int(int)])).collect())
     }
 
     /// Records a read of the rows with `key` that may pass, and says whether the snapshot has their table at all.
     fn record_read(&self, key: &Key, run: &Run) -> bool {
-        let (Pushdown { access, edges, .. }, scope) = (self.pushdown, run.scope);
-        let Some(Edges { columns, bounds, ties }) =
-            edges.as_ref().filter(|_| scope.records_ranges())
+        let Pushdown { access, edges, .. } = self.pushdown;
+        let (Some(Edges { columns, bounds, ties }), Some(scope)) = (edges, run.range_recorder())
         else {
-            return scope.record_read(access, key);
+            return run.record_read(access, key);
         };
         let span = || span_of(key, (columns, bounds, ties), &run.context(&self.params));
         match fuel::attempt(fuel::SLICE, span) {
@@ -153,6 +157,7 @@ impl<'a> PushdownCursor<'a> {
         let Some((lookups, ticket)) = self.asked.take_if(|(_, ticket)| ticket.get().is_some())
         else {
             if self.asked.is_none() {
+                self.bytes = 0;
                 let round = Vec::from_iter(unread.drain(..self.at_once.min(unread.len())));
                 if round.is_empty() {
                     return Ok(Sent::End);
@@ -185,39 +190,45 @@ impl<'a> PushdownCursor<'a> {
             ..ROUND_BYTES => MAX_PAGES.min(2 * self.at_once),
             _ => FIRST_SHARDS.max(self.at_once / 2),
         };
-        self.lease = None;
-        self.lease = run.charge(bytes)?;
+        self.bytes = bytes;
         Ok(Sent::Some(all))
     }
 
     /// What the projection makes of a whole row of the table. With own rows, it only picks columns.
-    fn project(&self, row: Row, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        evaluate_into(&self.pushdown.project, &row, &run.context(&self.params), out).map(Next::Row)
+    fn project(&self, row: &Row, run: &Run, out: &mut Batch) -> Result<Next> {
+        Ok(give(&evaluate(&self.pushdown.project, row, &run.context(&self.params))?, out))
     }
 }
 
 impl Cursor for PushdownCursor<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Batch, _: usize) -> Result<Next> {
         let table = self.pushdown.access.table;
-        while !run.must_yield() {
-            match self.rows.next() {
-                Some(row) if self.own.is_none() => return Ok(give(&row, out)),
-                Some(row) if run.scope.hides(table, PackedRow::pack(&row).as_bytes()) => {}
-                Some(mut row) => {
-                    run.scope.fit(&mut row, run.scope.table(table)?);
-                    return self.project(row, run, out);
+        while !run.must_yield_after(if self.own.is_some() { ROW_FUEL } else { 2 * PASSED_ROW_FUEL })
+        {
+            match (self.rows.next(), run.scope.filter(|_| self.own.is_some())) {
+                (Some(row), None) => return Ok(give(&row, out)),
+                (Some(row), Some(scope))
+                    if scope.hides(table, PackedRow::pack(&row).as_bytes()) => {}
+                (Some(mut row), Some(scope)) => {
+                    scope.fit(&mut row, scope.table(table)?);
+                    return self.project(&row, run, out);
                 }
-                None => match self.next_found(run)? {
+                (None, _) => match self.next_found(run)? {
                     Sent::Some(found) => self.rows = found.rows.into_iter(),
                     Sent::Pending => break,
                     Sent::End => {
                         let own = self.own.as_mut().and_then(Vec::pop);
-                        return own.map_or(Ok(Next::End), |row| self.project(row, run, out));
+                        return own.map_or(Ok(Next::End), |row| self.project(&row, run, out));
                     }
                 },
             }
         }
         Ok(Next::Pending)
+    }
+
+    fn held_bytes(&self) -> usize {
+        let pages = self.asked.iter().filter_map(|(_, ticket)| ticket.get()).flatten();
+        self.bytes + pages.map(|page| page.found.heap_size()).sum::<usize>()
     }
 }
 

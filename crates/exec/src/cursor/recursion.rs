@@ -4,14 +4,14 @@
 
 use weir_types::{HashSet, Key, Lease, Result, Row, Value};
 
-use super::{BoxCursor, Cursor, Next, Run, give, open};
+use super::{Batch, Cursor, Input, Next, Run, give, open};
 use crate::step::Recursive;
 
 pub(super) struct Recursion<'a> {
     recursive: &'a Recursive,
     params: Row,
     /// The rows of the present depth.
-    input: BoxCursor<'a>,
+    input: Input<'a>,
     depth: i64,
     /// Those that have been given, each with its depth, so that even a row of no columns takes a place.
     given: Vec<Value>,
@@ -21,8 +21,9 @@ pub(super) struct Recursion<'a> {
 }
 
 impl<'a> Recursion<'a> {
-    pub fn new(recursive: &'a Recursive, params: &Row) -> Self {
-        let (input, (given, seen, leases)) = (open(&recursive.seed, params), Default::default());
+    pub fn new(recursive: &'a Recursive, params: &Row, run: &mut Run) -> Self {
+        let (input, (given, seen, leases)) =
+            (open(&recursive.seed, params, run), Default::default());
         Recursion { recursive, params: params.clone(), input, depth: 0, given, seen, leases }
     }
 
@@ -43,32 +44,33 @@ impl<'a> Recursion<'a> {
 }
 
 impl Cursor for Recursion<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        let start = out.len();
+    fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
         while !run.must_yield() {
-            match self.input.next(run, out)? {
+            match self.input.next_row(run, run.ahead(most, 0))? {
                 Next::Pending => break,
-                Next::Row(()) if self.admits(&out[start..], run)? => {
-                    out.push(Value::Int(self.depth));
-                    let row = &out[start..];
-                    let bytes =
-                        2 * size_of_val(row) + row.iter().map(Value::heap_size).sum::<usize>();
+                Next::Row(row) if self.admits(&row, run)? => {
+                    let bytes = 2 * size_of::<Value>() + size_of_val(&row[..]) + row.heap_size();
                     self.leases[1].get_or_insert_with(|| run.lease()).grow(bytes)?;
-                    self.given.extend_from_slice(row);
-                    return Ok(Next::Row(()));
+                    let start = self.given.len();
+                    self.given.extend(row.iter().cloned().chain([Value::Int(self.depth)]));
+                    return Ok(give(&self.given[start..], out));
                 }
-                Next::Row(()) => out.truncate(start),
+                Next::Row(_) => {}
                 Next::End if self.given.is_empty() => return Ok(Next::End),
                 Next::End => {
                     let table = Value::Array(std::mem::take(&mut self.given).into());
                     let params = self.params.iter().cloned().chain([table]).collect();
-                    self.input = open(&self.recursive.step, &params);
+                    self.input = open(&self.recursive.step, &params, run);
                     self.leases[0] = self.leases[1].take();
                     self.depth += 1;
                 }
             }
         }
         Ok(Next::Pending)
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes()
     }
 }
 
@@ -85,7 +87,7 @@ impl WorkingTable {
 }
 
 impl Cursor for WorkingTable {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Batch, _: usize) -> Result<Next> {
         if run.must_yield() {
             return Ok(Next::Pending);
         }
@@ -93,5 +95,9 @@ impl Cursor for WorkingTable {
         let Some(row) = rows.chunks(self.width + 1).nth(self.given) else { return Ok(Next::End) };
         self.given += 1;
         Ok(give(&row[..self.width], out))
+    }
+
+    fn held_bytes(&self) -> usize {
+        0
     }
 }

@@ -10,10 +10,13 @@ use std::task::Poll;
 
 use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{KeyRange, Prefix, Range};
-use weir_types::{Key, Lease, PackedRow, Result, Row, Value};
+use weir_types::{Key, PackedRow, Result, Row, Value, fuel, prefetch_bytes};
 
-use super::{Cursor, Next, Run, Ticket};
-use crate::limits::{HEAD_GROWTH, MAX_HEAD_ROWS, PAGE_ROWS};
+use super::{Batch, Cursor, Next, Run, Ticket, row};
+use crate::limits::{
+    HEAD_GROWTH, MAX_HEAD_ROWS, MAX_PREFETCHED_BYTES, PAGE_ROWS, PASSED_ROW_FUEL, ROW_FUEL,
+};
+use crate::scope::Scope;
 use crate::step::{Access, Bounds, Scan, Ties};
 
 pub(super) struct ScanCursor<'a> {
@@ -21,25 +24,28 @@ pub(super) struct ScanCursor<'a> {
     params: Row,
     /// Absent until the first row is asked for.
     reading: Option<Reading>,
+    /// The transaction's own rows that are yet to be given, if it has written to the table.
+    own: Option<Box<OwnRows>>,
 }
 
 type OwnRows = Peekable<std::vec::IntoIter<(Key, PackedRow)>>;
 
-struct Reading {
+/// The snapshot's rows of one key.
+pub(super) struct Reading {
     /// What was last asked for.
     range: Range,
     wait: Wait,
-    /// What came, how far it has been read, and where its last row that was read starts.
+    /// What came, how many rows and bytes of it have been read, and where the last of those rows starts.
     prefix: Prefix,
+    passed: usize,
     offset: usize,
     last_offset: usize,
-    _lease: Option<Box<Lease>>,
     /// The sort keys that the bounds allow: from the first, and below the second.
     span: Option<Box<(Key, Key)>>,
     /// Whether a row within that span has been seen.
     has_entered: bool,
-    /// The transaction's own rows that are yet to be given, if it has written to the table.
-    own: Option<Box<OwnRows>>,
+    /// Whether the transaction has replaced or deleted any rows of the table.
+    is_overlaid: bool,
     recorded: Recorded,
 }
 
@@ -54,66 +60,35 @@ enum Recorded {
 enum Wait {
     Nothing,
     Rows(Ticket<Prefix>),
-    /// The list of its [siblings](super::siblings), which may or may not have its row.
-    Siblings,
+    /// It has yet to ask, or waits for the list of its [siblings](super::siblings), which may or may not have its row.
+    Asking,
 }
 
 impl<'a> ScanCursor<'a> {
     pub fn new(scan: &'a Scan, params: Row) -> Self {
-        ScanCursor { scan, params, reading: None }
+        ScanCursor { scan, params, reading: None, own: None }
     }
 
     /// Begins to read, unless no row can have the key.
-    fn start(&self, run: &mut Run) -> Result<Next<Reading>> {
-        let Scan { access, order, reverse, bounds, ties, first_rows, .. } = self.scan;
+    fn start(&mut self, run: &mut Run) -> Result<Next<()>> {
+        let Scan { access, order, reverse, .. } = self.scan;
         let Some(key) = key_of(access, run, &self.params)? else { return Ok(Next::End) };
-        let columns = &order.columns[access.key.len()..];
-        let span = match bounds {
-            Some(bounds) => {
-                match span_of(&key, (columns, bounds, ties), &run.context(&self.params))? {
-                    None => return Ok(Next::End),
-                    span => span.map(Box::new),
-                }
+        if let Some(scope) = run.scope.filter(|scope| scope.overlay.touches(access.table)) {
+            self.own = run.compute(|| {
+                let rows = scope.own_rows(access.index, &key)?.into_iter();
+                let packed = rows.map(|row| PackedRow::pack(&row));
+                let mut own = Vec::from_iter(packed.map(|row| (order.key(row.as_bytes()), row)));
+                own.sort_unstable_by(|(a, _), (b, _)| if *reverse { b.cmp(a) } else { a.cmp(b) });
+                Ok(Box::new(own.into_iter().peekable()))
+            })?;
+            if self.own.is_none() {
+                return Ok(Next::Pending);
             }
-            None => None,
-        };
-        let own_rows = || {
-            let rows = run.scope.own_rows(access.index, &key)?.into_iter();
-            let packed = rows.map(|row| PackedRow::pack(&row));
-            let mut own = Vec::from_iter(packed.map(|row| (order.key(row.as_bytes()), row)));
-            own.sort_unstable_by(|(a, _), (b, _)| if *reverse { b.cmp(a) } else { a.cmp(b) });
-            Ok(Box::new(own.into_iter().peekable()))
-        };
-        let own = match run
-            .scope
-            .overlay
-            .touches(access.table)
-            .then(|| run.compute(own_rows))
-            .transpose()?
-        {
-            Some(None) => return Ok(Next::Pending),
-            own => own.flatten(),
-        };
-        let range =
-            Range { index: access.index, key, reverse: *reverse, bounds: None, rows: *first_rows };
-        let mut reading = Reading {
-            range,
-            wait: Wait::Nothing,
-            prefix: Prefix { is_complete: true, ..Prefix::default() },
-            offset: 0,
-            last_offset: 0,
-            _lease: None,
-            span,
-            has_entered: false,
-            own,
-            recorded: Recorded::Part(None),
-        };
-        // A table that the transaction itself made has no other rows.
-        if self.scan.is_limited && run.scope.records_ranges() || reading.record_all(self.scan, run)
-        {
-            reading.ask(self.scan, run)?;
         }
-        Ok(Next::Row(reading))
+        self.reading = Reading::new(self.scan, key, &self.params, run)?;
+        let Some(reading) = &mut self.reading else { return Ok(Next::End) };
+        reading.is_overlaid = self.own.is_some();
+        Ok(Next::Row(()))
     }
 }
 
@@ -150,23 +125,15 @@ pub(super) fn span_of(
 
 impl Scan {
     /// Pushes its columns of a packed row.
-    pub(super) fn pick(&self, row: &[u8], out: &mut Vec<Value>) {
-        PackedRow::pick(row, &self.columns, &self.order.missing, out);
+    #[inline]
+    pub(super) fn pick(&self, row: &[u8], out: &mut Batch) {
+        out.values.pick(row, (&self.columns, &self.order.missing), |field| out.fields.push(field));
     }
 
-    /// All its rows at `key`, if it has at most one and that can be told without waiting. This spares a cursor.
-    pub(super) fn only_row(&self, key: Key, run: &mut Run) -> Option<Prefix> {
-        let Access { table, index, .. } = self.access;
-        (self.is_single && run.scope.is_stored(table) && !run.scope.overlay.touches(table))
-            .then_some(())?;
-        let range = Range::head(index, key, self.first_rows);
-        // A cursor meets any error or wait again, and knows what to do.
-        let prefix = match run.among_siblings(self, &range.key).ok()? {
-            Some(Poll::Ready(prefix)) => prefix,
-            Some(Poll::Pending) => return None,
-            None => run.scope.shared.snapshot.at_hand(&range)?,
-        };
-        (prefix.is_complete && run.scope.record_read(&self.access, &range.key)).then_some(prefix)
+    /// What it first asks for at `key`.
+    #[inline]
+    pub(super) fn head(&self, key: Key) -> Range {
+        Range { reverse: self.reverse, ..Range::head(self.access.index, key, self.first_rows) }
     }
 }
 
@@ -187,20 +154,62 @@ pub(super) fn key_of(access: &Access, run: &Run, params: &[Value]) -> Result<Opt
 }
 
 impl Reading {
+    /// The rows of `scan` at `key`, unless its bounds allow none. It has yet to ask for them.
+    #[inline]
+    pub fn new(scan: &Scan, key: Key, params: &[Value], run: &Run) -> Result<Option<Reading>> {
+        let span = match &scan.bounds {
+            Some(bounds) => {
+                let columns = &scan.order.columns[scan.access.key.len()..];
+                match span_of(&key, (columns, bounds, &scan.ties), &run.context(params))? {
+                    None => return Ok(None),
+                    span => span.map(Box::new),
+                }
+            }
+            None => None,
+        };
+        let mut reading = Reading {
+            range: scan.head(key),
+            wait: Wait::Asking,
+            prefix: Prefix { is_complete: true, ..Prefix::default() },
+            passed: 0,
+            offset: 0,
+            last_offset: 0,
+            span,
+            has_entered: false,
+            is_overlaid: false,
+            recorded: Recorded::Part(None),
+        };
+        // A table that the transaction itself made has no other rows.
+        if !(scan.is_limited && run.range_recorder().is_some() || reading.record_all(scan, run)) {
+            reading.wait = Wait::Nothing;
+        }
+        Ok(Some(reading))
+    }
+
+    /// Whether it is ready to [receive](Self::receive) its first head.
+    pub fn is_unasked(&self) -> bool {
+        matches!(self.wait, Wait::Asking)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let coming = match &self.wait {
+            Wait::Rows(ticket) => ticket.get().map_or(0, |prefix| prefix.rows.heap_size()),
+            _ => 0,
+        };
+        self.prefix.rows.heap_size() + coming + self.range.key.heap_size()
+    }
+
     /// Records a read of all that it may give, and says whether the snapshot has its table at all.
+    #[inline]
     fn record_all(&mut self, scan: &Scan, run: &Run) -> bool {
         self.recorded = Recorded::All;
-        match self.span.as_deref().filter(|_| run.scope.records_ranges()).cloned() {
-            Some((start, end)) => {
-                run.scope.record_range(
-                    &scan.access,
-                    &self.range.key,
-                    KeyRange { start, end },
-                    None,
-                );
+        match (run.range_recorder(), self.span.as_deref()) {
+            (Some(scope), Some((start, end))) => {
+                let range = KeyRange { start: start.clone(), end: end.clone() };
+                scope.record_range(&scan.access, &self.range.key, range, None);
                 true
             }
-            None => run.scope.record_read(&scan.access, &self.range.key),
+            _ => run.record_read(&scan.access, &self.range.key),
         }
     }
 
@@ -217,44 +226,55 @@ impl Reading {
             part.end = last.past()
         }
         let earlier = earlier.replace(Box::new(part.clone())).map(|earlier| *earlier);
-        run.scope.record_range(&scan.access, &self.range.key, part, earlier);
+        let scope = run.range_recorder().expect("only then is a part recorded");
+        scope.record_range(&scan.access, &self.range.key, part, earlier);
     }
 
     /// Asks for `self.range`.
-    fn ask(&mut self, scan: &Scan, run: &mut Run) -> Result<()> {
-        let prefix = match run.among_siblings(scan, &self.range.key)? {
-            Some(Poll::Ready(prefix)) => Some(prefix),
-            Some(Poll::Pending) => {
-                self.wait = Wait::Siblings;
-                return Ok(());
+    fn ask(&mut self, scan: &Scan, run: &mut Run) {
+        let prefix = match run.among_siblings(scan, &self.range.key) {
+            Some(Poll::Ready(row)) => {
+                Some(Prefix { rows: row.into_iter().collect(), is_complete: true })
             }
-            None => run.scope.shared.snapshot.at_hand(&self.range),
+            Some(Poll::Pending) => return self.wait = Wait::Asking,
+            None => run.at_hand(&self.range),
         };
         match prefix {
-            Some(prefix) => return self.receive(prefix, run),
+            Some(prefix) => self.receive(prefix),
             None => self.wait = Wait::Rows(run.request_range(self.range.clone())),
         }
-        Ok(())
     }
 
-    fn receive(&mut self, prefix: Prefix, run: &Run) -> Result<()> {
-        (self.wait, self._lease) = (Wait::Nothing, None);
-        self._lease =
-            run.charge(prefix.rows.heap_size() + self.range.key.heap_size())?.map(Box::new);
-        // A longer head starts with the same bytes as the shorter one, so reading goes on where it was.
+    #[inline]
+    pub fn receive(&mut self, prefix: Prefix) {
+        self.wait = Wait::Nothing;
+        // A longer head starts with the same rows as the shorter one, so reading goes on where it was.
         // It can be no longer after all, if its rows are large.
         let is_longer_head = self.range.bounds.is_none();
         if is_longer_head && prefix.rows.len() <= self.prefix.rows.len() && !prefix.is_complete {
             self.range.rows = MAX_HEAD_ROWS;
-            return Ok(());
+            return;
         }
-        self.offset = if is_longer_head { self.offset } else { 0 };
-        self.prefix = prefix;
-        Ok(())
+        let passed = if is_longer_head { self.passed } else { 0 };
+        (self.prefix, self.passed, self.offset) = (prefix, 0, 0);
+        (0..passed).for_each(|_| self.pass());
+    }
+
+    /// Moves past the next row, which has come.
+    #[inline]
+    fn pass(&mut self) {
+        (self.last_offset, self.passed) = (self.offset, self.passed + 1);
+        self.prefix.rows.next_at(&mut self.offset);
+    }
+
+    /// The last row that it has passed, and any that follow.
+    #[inline]
+    pub fn row(&self) -> &[u8] {
+        self.prefix.rows.starting_at(self.last_offset)
     }
 
     /// Asks for the rows after those that have come, all of which have been read.
-    fn ask_for_more(&mut self, scan: &Scan, run: &mut Run) -> Result<()> {
+    fn ask_for_more(&mut self, scan: &Scan, run: &mut Run) {
         let has_started = self.span.is_none() || self.has_entered;
         let rows = self.prefix.rows.len().max(self.range.rows) * HEAD_GROWTH;
         if self.range.bounds.is_none() && has_started && self.range.rows < MAX_HEAD_ROWS {
@@ -262,94 +282,134 @@ impl Reading {
         } else {
             self.range.bounds = self.span.clone();
             if has_started {
-                let last = self.prefix.rows.next_at(&mut { self.last_offset }).expect("one came");
-                self.range = self.range.after(&scan.order.key(last));
+                self.range = self.range.after(&scan.order.key(self.row()));
                 self.range.rows = rows.min(PAGE_ROWS);
             }
         }
-        self.ask(scan, run)
+        self.ask(scan, run);
     }
 
     /// Moves up to the next row of the snapshot that is within the span. Says whether there is one, or
     /// `None` if that cannot be told yet.
-    fn seek(&mut self, scan: &Scan, run: &mut Run) -> Result<Option<bool>> {
+    #[inline]
+    fn seek(&mut self, scan: &Scan, run: &mut Run) -> Option<bool> {
         loop {
-            if let Wait::Siblings = self.wait {
-                self.ask(scan, run)?;
+            if let Wait::Asking = self.wait {
+                self.ask(scan, run);
             }
             match &self.wait {
                 Wait::Nothing => {}
-                Wait::Rows(ticket) if let Some(prefix) = ticket.get() => {
-                    self.receive(prefix.clone(), run)?;
-                }
-                Wait::Rows(_) | Wait::Siblings => return Ok(None),
+                Wait::Rows(ticket) => self.receive(ticket.get()?.clone()),
+                Wait::Asking => return None,
             }
-            if run.must_yield() {
-                return Ok(None);
+            let has_row = self.passed < self.prefix.rows.len();
+            if !has_row && self.prefix.is_complete {
+                return Some(false);
             }
-            let mut next = self.offset;
-            let Some(row) = self.prefix.rows.next_at(&mut next) else {
-                if self.prefix.is_complete {
-                    return Ok(Some(false));
-                }
-                self.ask_for_more(scan, run)?;
+            if run.must_yield_after(PASSED_ROW_FUEL) {
+                return None;
+            }
+            if !has_row {
+                self.ask_for_more(scan, run);
                 continue;
-            };
+            }
+            let row = || self.prefix.rows.starting_at(self.offset);
             let mut is_wanted = true;
             if let Some((start, end)) = self.span.as_deref() {
                 let bounded = 1 + scan.ties[0].len().max(scan.ties[1].len());
-                let key = scan.order.prefix(row, scan.access.key.len() + bounded);
+                let key = scan.order.prefix(row(), scan.access.key.len() + bounded);
+                fuel::count(PASSED_ROW_FUEL + key.heap_size() as u64);
                 let (is_below, is_above) = (key < *start, key >= *end);
                 if if scan.reverse { is_below } else { is_above } {
-                    return Ok(Some(false));
+                    return Some(false);
                 }
                 is_wanted = !is_below && !is_above;
-                self.has_entered |= is_wanted;
             }
-            if is_wanted && !(self.own.is_some() && run.scope.hides(scan.access.table, row)) {
-                return Ok(Some(true));
+            let hides = |scope: &Scope| scope.hides(scan.access.table, row());
+            let is_hidden = is_wanted && self.is_overlaid && run.scope.is_some_and(hides);
+            self.has_entered |= is_wanted;
+            if is_wanted && !is_hidden {
+                return Some(true);
             }
-            (self.last_offset, self.offset) = (self.offset, next);
+            self.pass();
         }
+    }
+
+    /// Passes the next row of the snapshot that is within the span, and gives it.
+    #[inline]
+    pub fn advance(&mut self, scan: &Scan, run: &mut Run) -> Next<&[u8]> {
+        match self.seek(scan, run) {
+            Some(has_row) => self.take(has_row, scan, run),
+            None => Next::Pending,
+        }
+    }
+
+    /// Likewise, once it has [sought](Self::seek) that.
+    #[inline]
+    fn take(&mut self, has_row: bool, scan: &Scan, run: &Run) -> Next<&[u8]> {
+        let is_recorded = matches!(self.recorded, Recorded::All);
+        if !has_row {
+            if !is_recorded {
+                self.record_all(scan, run);
+            }
+            return Next::End;
+        }
+        self.pass();
+        if !is_recorded {
+            self.record_up_to(scan.order.key(self.row()), scan, run);
+        }
+        Next::Row(self.row())
+    }
+
+    /// Pushes up to `most` of the rows that have come, all of which are wanted, and says how many.
+    fn give_plainly(&mut self, scan: &Scan, run: &Run, out: &mut Batch, most: usize) -> usize {
+        let (rows, mut count) = (&self.prefix.rows, 0);
+        let most = most.min(rows.len() - self.passed);
+        if most > 1 {
+            let bytes = (most * (rows.heap_size() / rows.len() + 1)).min(MAX_PREFETCHED_BYTES);
+            prefetch_bytes(
+                &rows.as_bytes()[self.offset..rows.heap_size().min(self.offset + bytes)],
+            );
+        }
+        while count < most && (count == 0 || !run.is_full(out)) {
+            self.pass();
+            scan.pick(self.row(), out);
+            count += 1;
+        }
+        fuel::count(PASSED_ROW_FUEL * count as u64);
+        count
     }
 }
 
 impl Cursor for ScanCursor<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
         if self.reading.is_none() {
-            if run.must_yield() {
-                return Ok(Next::Pending);
-            }
-            self.reading = match self.start(run)? {
-                Next::Row(reading) => Some(reading),
-                Next::End => None,
-                Next::Pending => return Ok(Next::Pending),
+            row!(self.start(run));
+        }
+        let (reading, scan) = (self.reading.as_mut().expect("it has started"), self.scan);
+        let Some(has_row) = reading.seek(scan, run) else { return Ok(Next::Pending) };
+        if let Some(own) = &mut self.own {
+            let stored =
+                has_row.then(|| scan.order.key(reading.prefix.rows.starting_at(reading.offset)));
+            let comes_first = |(key, _): &(Key, PackedRow)| {
+                stored.is_none_or(|stored| (*key < stored) != scan.reverse)
             };
-        }
-        let (Some(reading), scan) = (&mut self.reading, self.scan) else { return Ok(Next::End) };
-        let Some(has_row) = reading.seek(scan, run)? else { return Ok(Next::Pending) };
-        let mut next = reading.offset;
-        let stored = reading.prefix.rows.next_at(&mut next).filter(|_| has_row);
-        let comes_first = |(key, _): &(Key, PackedRow)| {
-            stored.is_none_or(|stored| (*key < scan.order.key(stored)) != scan.reverse)
-        };
-        if let Some((key, row)) = reading.own.as_mut().and_then(|own| own.next_if(comes_first)) {
-            scan.pick(row.as_bytes(), out);
-            reading.record_up_to(key, scan, run);
-            return Ok(Next::Row(()));
-        }
-        let is_recorded = matches!(reading.recorded, Recorded::All);
-        let Some(row) = stored else {
-            if !is_recorded {
-                reading.record_all(scan, run);
+            if let Some((key, row)) = own.next_if(comes_first) {
+                fuel::count(ROW_FUEL);
+                scan.pick(row.as_bytes(), out);
+                reading.record_up_to(key, scan, run);
+                return Ok(Next::Row(1));
             }
-            return Ok(Next::End);
-        };
-        scan.pick(row, out);
-        if !is_recorded {
-            reading.record_up_to(scan.order.key(row), scan, run);
+        } else if has_row && reading.span.is_none() && matches!(reading.recorded, Recorded::All) {
+            return Ok(Next::Row(reading.give_plainly(scan, run, out, most)));
         }
-        (reading.last_offset, reading.offset) = (reading.offset, next);
-        Ok(Next::Row(()))
+        Ok(reading.take(has_row, scan, run).map(|row| {
+            scan.pick(row, out);
+            1
+        }))
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.reading.as_ref().map_or(0, Reading::held_bytes)
     }
 }

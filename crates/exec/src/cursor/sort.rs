@@ -1,273 +1,302 @@
-//! Sorting, and keeping the first rows of each partition.
+//! Sorting.
 //!
-//! A sort under a limit holds about twice that many rows of each partition, however many pass through
-//! it. One with a large limit or none sorts short runs as they fill and merges them as they are read, so
-//! that it never works for long at a time.
+//! Rows stay packed, and most comparisons look only at the first sixteen bytes of their sort keys. A sort under a
+//! limit holds about twice that many rows of each partition, however many pass through it. One with a large limit or
+//! none sorts short runs as they fill and merges them as they are read, so that it never works for long at a time.
 
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, btree_map};
 
-use itertools::Itertools;
-use weir_expr::{Context, Expr, compare_rows};
-use weir_plan::{Numbering, total_order};
-use weir_types::{Error, Key, Lease, Result, Row, SqlState, Value, fuel};
+use weir_expr::SortKey;
+use weir_plan::Numbering;
+use weir_types::{Key, Lease, Result, Row, fuel};
 
-use super::{BoxCursor, Cursor, Next, Run, give, open, pull};
-use crate::limits::{ROW_FUEL, SAMPLED_RUN_ROWS, SORTED_RUN_ROWS};
+use super::batch::{Batch, Tuple};
+use super::merge::{heapify, sink};
+use super::{Cursor, Input, Next, Run, open};
+use crate::limits::{PASSED_ROW_FUEL, PULLED_ROWS, ROW_FUEL, SAMPLED_RUN_ROWS, SORTED_RUN_ROWS};
 use crate::step::{Limit, Sort};
 
-impl Limit {
-    pub(crate) fn offset(&self, context: &Context) -> Result<usize> {
-        let code = SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE;
-        Ok(count(&self.offset, ("OFFSET", code), context)?.unwrap_or(0))
-    }
-
-    /// How many rows of a partition are skipped or kept, apart from ties, if not all.
-    pub(crate) fn end(&self, context: &Context) -> Result<Option<usize>> {
-        let (offset, code) = (self.offset(context)?, SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
-        let count = count(&self.count, ("LIMIT", code), context)?;
-        Ok(count.map(|count| if count == 0 { 0 } else { count.saturating_add(offset) }))
-    }
+/// A row of a [`Stretch`].
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The [abbreviation](Key::abbreviation) of its sort key, in halves, which need no padding.
+    key: [u64; 2],
+    at: usize,
 }
 
-fn count(
-    expr: &Option<Expr>,
-    (clause, code): (&str, SqlState),
-    context: &Context,
-) -> Result<Option<usize>> {
-    let Some(expr) = expr else { return Ok(None) };
-    let count = expr.eval(&[], context)?.as_int().map(usize::try_from).transpose();
-    count.map_err(|_| Error::new(code, format!("{clause} must not be negative")))
+/// Some rows, which are in the order of their entries.
+#[derive(Default)]
+struct Stretch {
+    batch: Batch,
+    width: usize,
+    entries: Vec<Entry>,
 }
 
-pub(super) struct Sorter<'a> {
-    sort: &'a Sort,
-    params: Row,
-    /// Absent once it has ended.
-    input: Option<BoxCursor<'a>>,
-    /// The limit's end, once that has been computed.
-    end: Option<Option<usize>>,
-    partitions: BTreeMap<Key, Partition>,
-    /// The first row being gathered, if the input is presorted.
-    first: Option<Row>,
-    /// Rows that are in their final order, and a row that came after them.
-    sorted: Option<Box<dyn Iterator<Item = Row> + Send + 'a>>,
-    held_back: Option<Row>,
-    lease: Option<Lease>,
+/// An entry and its row.
+type Ranked<'s> = ([u64; 2], Tuple<'s>);
+
+fn total_order(a: Ranked, b: Ranked, order: &[SortKey]) -> Ordering {
+    a.0.cmp(&b.0).then_with(|| a.1.total_order(b.1, order))
+}
+
+impl Stretch {
+    fn get(&self, nth: usize) -> Ranked<'_> {
+        let Entry { key, at } = self.entries[nth];
+        (key, self.batch.tuple(at, self.width))
+    }
+
+    fn push(&mut self, (key, row): Ranked) {
+        self.entries.push(Entry { key, at: self.batch.fields.len() });
+        self.batch.push_tuple(row);
+        self.width = row.width();
+    }
+
+    fn sort(&mut self, order: &[SortKey]) {
+        fuel::count(self.entries.len() as u64 * ROW_FUEL / 2);
+        let row = |entry: &Entry| self.batch.tuple(entry.at, self.width);
+        self.entries.sort_unstable_by(|a, b| {
+            a.key.cmp(&b.key).then_with(|| row(a).total_order(row(b), order))
+        });
+    }
+
+    /// Keeps only its first `count` rows, and lays them out in order, in no more memory than they need.
+    fn keep(&mut self, count: usize) {
+        fuel::count(count as u64 * PASSED_ROW_FUEL);
+        let old = std::mem::take(self);
+        self.entries.reserve_exact(count);
+        self.batch.fields.reserve_exact(count * old.width);
+        (0..count).for_each(|nth| self.push(old.get(nth)));
+        self.batch.shrink_to_fit();
+    }
+
+    /// How many of its rows, which are sorted, can be kept by a `limit` whose last is no later than `bound`.
+    fn count_within(&self, bound: Ranked, limit: &Limit) -> usize {
+        self.entries.partition_point(|entry| {
+            let row = self.batch.tuple(entry.at, self.width);
+            match limit.with_ties {
+                true => row.compare(bound.1, &limit.order).is_le(),
+                false => total_order((entry.key, row), bound, &limit.order).is_le(),
+            }
+        })
+    }
+
+    fn heap_size(&self) -> usize {
+        self.batch.heap_size() + self.entries.capacity() * size_of::<Entry>()
+    }
 }
 
 #[derive(Default)]
 struct Partition {
-    rows: Vec<Row>,
-    /// How many rows were left the last time that the hopeless ones were dropped.
+    unsorted: Stretch,
+    runs: Vec<Stretch>,
+    /// The bytes of those.
+    run_bytes: usize,
+    /// How many rows were left the last time that the hopeless ones were dropped, and the key of the last.
     kept: usize,
-    sorted_runs: Vec<Vec<Row>>,
-}
-
-impl<'a> Sorter<'a> {
-    pub fn new(sort: &'a Sort, params: &Row) -> Self {
-        let (end, partitions, first, sorted, held_back, lease) = Default::default();
-        let (input, params) = (Some(open(&sort.input, params)), params.clone());
-        Sorter { sort, params, input, end, partitions, first, sorted, held_back, lease }
-    }
-
-    fn add(&mut self, row: Row, run: &Run) -> Result<()> {
-        let limit = &self.sort.limit;
-        if self.end.is_none() {
-            // A limit on dense ranks says nothing of how many rows are kept.
-            let counts_rows = limit.numbering != Some(Numbering::DenseRank);
-            self.end = Some(limit.end(&run.context(&self.params))?.filter(|_| counts_rows));
-        }
-        let lease = self.lease.get_or_insert_with(|| run.lease());
-        let partition = self.partitions.entry(row.key(&limit.partition)).or_default();
-        if partition.rows.capacity() == 0 {
-            lease.grow(size_of::<(Key, Partition, [Row; 4])>())?;
-        }
-        lease.hold(std::slice::from_ref(&row))?;
-        partition.rows.push(row);
-        match self.end.flatten().filter(|&end| end < SORTED_RUN_ROWS / 2) {
-            Some(end) if partition.rows.len() / 2 > end.max(partition.kept) => {
-                lease.release(&partition.prune(limit, end));
-            }
-            None if partition.rows.len() == SORTED_RUN_ROWS => {
-                partition.end_run(limit);
-                if let Some(end) = self.end.flatten() {
-                    partition.prune_runs(limit, end, lease);
-                }
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Starts to give out the rows that have been gathered.
-    fn finish(&mut self) {
-        let limit = &self.sort.limit;
-        let merged = move |mut partition: Partition| {
-            partition.end_run(limit);
-            let runs = partition.sorted_runs.into_iter();
-            runs.kmerge_by(move |a: &Row, b: &Row| total_order(&limit.order, a, b).is_lt())
-        };
-        self.sorted =
-            Some(Box::new(std::mem::take(&mut self.partitions).into_values().flat_map(merged)));
-    }
+    bound: Option<[u64; 2]>,
 }
 
 impl Partition {
-    /// Keeps only the first `end` rows and their ties, if those count. Gives the others.
-    fn prune(&mut self, limit: &Limit, end: usize) -> Vec<Row> {
-        self.rows.select_nth_unstable_by(end, |a, b| total_order(&limit.order, a, b));
-        let mut rest = self.rows.split_off(end);
-        if limit.with_ties
-            && let Some(last) =
-                self.rows.iter().max_by(|a, b| total_order(&limit.order, a, b)).cloned()
-        {
-            self.rows
-                .extend(rest.extract_if(.., |row| compare_rows(&limit.order, &last, row).is_eq()));
+    fn heap_size(&self) -> usize {
+        self.unsorted.heap_size() + self.run_bytes
+    }
+
+    /// Takes in a row, unless it cannot be among the first `end`.
+    fn add(&mut self, row: Tuple, limit: &Limit, end: Option<usize>) {
+        let key = row.sort_key(&limit.order, size_of::<u128>());
+        fuel::count(key.heap_size() as u64);
+        let key = [(key.abbreviation() >> 64) as u64, key.abbreviation() as u64];
+        if self.bound.is_some_and(|bound| key > bound) {
+            return;
         }
-        self.kept = self.rows.len();
-        rest
+        self.unsorted.push((key, row));
+        let count = self.unsorted.entries.len();
+        match end.filter(|&end| end < SORTED_RUN_ROWS / 2) {
+            Some(end) if count / 2 > end.max(self.kept) => self.prune(limit, end),
+            None if count == SORTED_RUN_ROWS => {
+                let mut run = std::mem::take(&mut self.unsorted);
+                run.sort(&limit.order);
+                run.keep(count);
+                self.run_bytes += run.heap_size();
+                self.runs.push(run);
+                end.inspect(|&end| self.prune_runs(limit, end));
+            }
+            _ => {}
+        }
+    }
+
+    /// Keeps only the first `end` rows and their ties, if those count.
+    fn prune(&mut self, limit: &Limit, end: usize) {
+        self.unsorted.sort(&limit.order);
+        let last = self.unsorted.get(end.max(1) - 1);
+        self.bound = Some(last.0);
+        self.kept = if limit.with_ties { self.unsorted.count_within(last, limit) } else { end };
+        self.unsorted.keep(self.kept);
     }
 
     /// Once the runs have twice the `end` rows that are wanted, drops most of those that cannot be among them.
-    fn prune_runs(&mut self, limit: &Limit, end: usize, lease: &mut Lease) {
-        let count = |runs: &[Vec<Row>]| runs.iter().map(Vec::len).sum::<usize>();
-        if count(&self.sorted_runs) / 2 <= end.max(self.kept) {
+    fn prune_runs(&mut self, limit: &Limit, end: usize) {
+        let count = |runs: &[Stretch]| runs.iter().map(|run| run.entries.len()).sum::<usize>();
+        if count(&self.runs) / 2 <= end.max(self.kept) {
             return;
         }
         // Each sample is the last of so many rows, so at least `end` rows come no later than the bound.
-        let pieces = self.sorted_runs.iter().flat_map(|run| run.chunks_exact(SAMPLED_RUN_ROWS));
-        let mut samples = pieces.filter_map(<[Row]>::last).collect_vec();
+        let mut samples = Vec::from_iter(self.runs.iter().flat_map(|run| {
+            let lasts = (SAMPLED_RUN_ROWS - 1..run.entries.len()).step_by(SAMPLED_RUN_ROWS);
+            lasts.map(|nth| run.get(nth))
+        }));
         let nth = end / SAMPLED_RUN_ROWS;
         if nth >= samples.len() {
             return;
         }
         fuel::count(samples.len() as u64 * ROW_FUEL);
-        samples.select_nth_unstable_by(nth, |a, b| total_order(&limit.order, a, b));
-        let bound = samples[nth].clone();
-        let may_be_kept = |row: &Row| match limit.with_ties {
-            true => compare_rows(&limit.order, row, &bound).is_le(),
-            false => total_order(&limit.order, row, &bound).is_le(),
-        };
-        for run in &mut self.sorted_runs {
-            lease.release(&run.split_off(run.partition_point(may_be_kept)));
-            run.shrink_to_fit();
-        }
-        self.sorted_runs.retain(|run| !run.is_empty());
-        self.kept = count(&self.sorted_runs);
+        let bound =
+            *samples.select_nth_unstable_by(nth, |a, b| total_order(*a, *b, &limit.order)).1;
+        let counts = Vec::from_iter(self.runs.iter().map(|run| run.count_within(bound, limit)));
+        self.bound = Some(bound.0);
+        self.runs.iter_mut().zip(counts).for_each(|(run, count)| run.keep(count));
+        self.runs.retain(|run| !run.entries.is_empty());
+        self.kept = count(&self.runs);
+        self.run_bytes = self.runs.iter().map(Stretch::heap_size).sum();
+    }
+}
+
+/// The sorted runs of one partition, while their rows are given out.
+#[derive(Default)]
+struct Output {
+    runs: Vec<Stretch>,
+    /// The first is on top.
+    heap: Vec<Front>,
+}
+
+/// The key of a run's next row, the run, and that row's number.
+type Front = ([u64; 2], usize, usize);
+
+impl Output {
+    fn of(Partition { mut unsorted, mut runs, .. }: Partition, order: &[SortKey]) -> Output {
+        unsorted.sort(order);
+        runs.extend(Some(unsorted).filter(|run| !run.entries.is_empty()));
+        let mut heap =
+            Vec::from_iter(runs.iter().enumerate().map(|(at, run)| (run.entries[0].key, at, 0)));
+        heapify(&mut heap, Self::is_before(&runs, order));
+        Output { runs, heap }
     }
 
-    fn end_run(&mut self, limit: &Limit) {
-        fuel::count(self.rows.len() as u64 * ROW_FUEL);
-        self.rows.sort_unstable_by(|a, b| total_order(&limit.order, a, b));
-        self.sorted_runs.push(std::mem::take(&mut self.rows));
+    fn is_before<'s>(
+        runs: &'s [Stretch],
+        order: &'s [SortKey],
+    ) -> impl Fn(&Front, &Front) -> bool + 's {
+        |a, b| {
+            let in_full = || runs[a.1].get(a.2).1.total_order(runs[b.1].get(b.2).1, order);
+            a.0.cmp(&b.0).then_with(in_full).is_lt()
+        }
+    }
+
+    /// Pushes the next row, and says whether there was one.
+    fn give(&mut self, order: &[SortKey], out: &mut Batch) -> bool {
+        let Some(&(_, run, nth)) = self.heap.first() else { return false };
+        out.push_tuple(self.runs[run].get(nth).1);
+        match self.runs[run].entries.get(nth + 1) {
+            Some(next) => self.heap[0] = (next.key, run, nth + 1),
+            None => _ = self.heap.swap_remove(0),
+        }
+        fuel::count(PASSED_ROW_FUEL * u64::from(self.runs.len().ilog2()));
+        sink(&mut self.heap, 0, &Self::is_before(&self.runs, order));
+        true
+    }
+}
+
+pub(super) struct Sorter<'a> {
+    sort: &'a Sort,
+    params: Row,
+    input: Input<'a>,
+    /// The limit's end, once that has been computed.
+    end: Option<Option<usize>>,
+    partitions: BTreeMap<Key, Partition>,
+    /// What the rows being gathered have in the columns by which the input is presorted, and how many they are.
+    presorted_key: Option<Key>,
+    gathered: usize,
+    /// The partitions that are complete, and the one that is being given out.
+    complete: Option<(btree_map::IntoValues<Key, Partition>, Output)>,
+    /// The bytes of all its rows.
+    lease: Option<Lease>,
+}
+
+impl<'a> Sorter<'a> {
+    pub fn new(sort: &'a Sort, params: &Row, run: &mut Run) -> Self {
+        let (end, partitions, presorted_key, gathered, complete, lease) = Default::default();
+        let (input, params) = (open(&sort.input, params, run), params.clone());
+        Sorter { sort, params, input, end, partitions, presorted_key, gathered, complete, lease }
+    }
+
+    /// Takes in the input's first row, unless that belongs after all that have been gathered.
+    fn add(&mut self, run: &Run) -> Result<bool> {
+        let (limit, row) = (&self.sort.limit, self.input.get(0));
+        let key = row.sort_key(&limit.order[..self.sort.presorted], usize::MAX);
+        if self.presorted_key.take_if(|earlier| *earlier != key).is_some() {
+            return Ok(false);
+        }
+        self.presorted_key = Some(key);
+        if self.end.is_none() {
+            // A limit on dense ranks says nothing of how many rows are kept.
+            let counts_rows = limit.numbering != Some(Numbering::DenseRank);
+            self.end = Some(limit.end(&run.context(&self.params))?.filter(|_| counts_rows));
+        }
+        let (lease, mut added) = (self.lease.get_or_insert_with(|| run.lease()), 0);
+        let key = row.key(limit.partition.iter().copied());
+        let partition = self.partitions.entry(key).or_insert_with_key(|key| {
+            added = 2 * size_of::<(Key, Partition)>() + key.heap_size();
+            Partition::default()
+        });
+        let before = partition.heap_size();
+        partition.add(row, limit, self.end.flatten());
+        lease.resize(lease.used() + added + partition.heap_size() - before)?;
+        self.input.pop();
+        self.gathered += 1;
+        Ok(true)
+    }
+
+    /// Starts to give out the rows that have been gathered.
+    fn finish(&mut self) {
+        let partitions = std::mem::take(&mut self.partitions).into_values();
+        (self.complete, self.gathered) = (Some((partitions, Output::default())), 0);
     }
 }
 
 impl Cursor for Sorter<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        let presorted = &self.sort.limit.order[..self.sort.presorted];
-        while !run.must_yield() {
-            if let Some(row) = self.sorted.as_mut().and_then(Iterator::next) {
-                return Ok(give(&row, out));
-            }
-            if self.sorted.take().is_some() {
-                self.lease = None;
-            }
-            let next = match (self.held_back.take(), &mut self.input) {
-                (Some(row), _) => Next::Row(row),
-                (None, Some(input)) => input.next_row(run, out)?,
-                (None, None) => return Ok(Next::End),
-            };
-            match next {
-                Next::Pending => break,
-                Next::End => {
-                    self.input = None;
-                    self.finish();
+    fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
+        let order = &self.sort.limit.order;
+        while !run.must_yield_after(2 * PASSED_ROW_FUEL) {
+            if let Some((partitions, output)) = &mut self.complete {
+                if output.give(order, out) {
+                    return Ok(Next::Row(1));
                 }
-                Next::Row(row) => match self.first.get_or_insert_with(|| row.clone()) {
-                    first if compare_rows(presorted, first, &row).is_eq() => self.add(row, run)?,
-                    _ => {
-                        (self.first, self.held_back) = (None, Some(row));
+                match partitions.next() {
+                    Some(partition) => *output = Output::of(partition, order),
+                    None => (self.complete, self.lease) = (None, None),
+                }
+                continue;
+            }
+            let ahead = match self.sort.presorted {
+                0 => PULLED_ROWS,
+                _ => run.ahead(most.saturating_sub(self.gathered) + 1, self.gathered),
+            };
+            match self.input.peek(run, ahead)? {
+                Next::Pending => break,
+                Next::End if self.partitions.is_empty() => return Ok(Next::End),
+                Next::End => self.finish(),
+                Next::Row(_) => {
+                    if !self.add(run)? {
                         self.finish();
                     }
-                },
+                }
             }
         }
         Ok(Next::Pending)
     }
-}
 
-pub(super) struct Limiter<'a> {
-    input: BoxCursor<'a>,
-    limit: &'a Limit,
-    params: Row,
-    /// The offset and the end, once they have been computed.
-    edges: Option<(usize, Option<usize>)>,
-    /// The row number, rank and dense rank of the last row that was skipped or kept.
-    numbers: [usize; 3],
-    /// That row, if partitions or ties matter.
-    previous: Option<Vec<Value>>,
-}
-
-impl<'a> Limiter<'a> {
-    pub fn new(input: BoxCursor<'a>, limit: &'a Limit, params: Row) -> Self {
-        Limiter { input, limit, params, edges: None, previous: None, numbers: [0; 3] }
-    }
-}
-
-impl Cursor for Limiter<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        let Limit { partition, order, with_ties, numbering, .. } = self.limit;
-        if self.edges.is_none() {
-            let context = run.context(&self.params);
-            self.edges =
-                run.compute(|| Ok((self.limit.offset(&context)?, self.limit.end(&context)?)))?;
-        }
-        let Some((offset, end)) = self.edges else { return Ok(Next::Pending) };
-        let is_full = |seen: usize| end.is_some_and(|end| seen >= end);
-        loop {
-            // This is what spares the input from being read any further.
-            if end == Some(0) || is_full(self.numbers[0]) && partition.is_empty() && !with_ties {
-                return Ok(Next::End);
-            }
-            let start = pull!(self.input, run, out);
-            let row = &out[start..];
-            let is_apart = |previous: &Vec<Value>| {
-                partition.iter().any(|&c| previous[c].sql_cmp(&row[c]).is_ne())
-            };
-            if self.previous.as_ref().is_some_and(is_apart) {
-                (self.previous, self.numbers) = (None, [0; 3]);
-            }
-            let is_tied =
-                self.previous.as_ref().is_some_and(|p| compare_rows(order, p, row).is_eq());
-            let [number, rank, dense_rank] = &mut self.numbers;
-            let taken =
-                if *numbering == Some(Numbering::DenseRank) { *dense_rank } else { *number };
-            if is_full(taken) && !(*with_ties && is_tied) {
-                out.truncate(start);
-                if partition.is_empty() {
-                    return Ok(Next::End);
-                }
-                continue;
-            }
-            *number += 1;
-            if !is_tied {
-                (*rank, *dense_rank) = (*number, *dense_rank + 1);
-            }
-            let ranks = matches!(numbering, Some(Numbering::Rank | Numbering::DenseRank));
-            if ranks || *with_ties || !partition.is_empty() {
-                row.clone_into(self.previous.get_or_insert_default());
-            }
-            if *number <= offset {
-                out.truncate(start);
-                continue;
-            }
-            out.extend(numbering.map(|numbering| match numbering {
-                Numbering::RowNumber => Value::Int(*number as i64),
-                Numbering::Rank => Value::Int(*rank as i64),
-                Numbering::DenseRank => Value::Int(*dense_rank as i64),
-            }));
-            return Ok(Next::Row(()));
-        }
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes()
     }
 }

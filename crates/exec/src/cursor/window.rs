@@ -8,13 +8,13 @@ use weir_plan::{FrameEdge, Over, WindowCall};
 use weir_types::{Error, Lease, Result, Row, SqlState, Value, fuel};
 
 use super::frame::{Partition, Spans};
-use super::{BoxCursor, Cursor, Next, Run};
+use super::{Batch, Cursor, Input, Next, Run, give};
+use crate::limits::ROW_FUEL;
 
 pub(super) struct Window<'a> {
     over: &'a Over,
     params: Row,
-    /// Absent once it has ended.
-    input: Option<BoxCursor<'a>>,
+    input: Input<'a>,
     partition: Partition<'a>,
     /// The first row of the next partition.
     held_back: Option<Row>,
@@ -27,23 +27,24 @@ pub(super) struct Window<'a> {
 }
 
 impl<'a> Window<'a> {
-    pub fn new(input: BoxCursor<'a>, over: &'a Over, params: Row) -> Self {
+    pub fn new(input: Input<'a>, over: &'a Over, params: Row) -> Self {
         let (held_back, at, values, slides, lease) = Default::default();
         let partition = Partition::new(&over.order[..over.peer_keys]);
-        Window { over, params, input: Some(input), partition, held_back, at, values, slides, lease }
+        Window { over, params, input, partition, held_back, at, values, slides, lease }
     }
 
     /// Reads up to the end of the partition, and says whether it has come there.
-    fn gather(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<bool> {
+    fn gather(&mut self, run: &mut Run, most: usize) -> Result<bool> {
         if let Some(first) = self.held_back.take_if(|_| self.at == self.partition.rows.len()) {
             self.partition = Partition::new(&self.over.order[..self.over.peer_keys]);
             (self.at, self.slides, self.lease) = Default::default();
             self.hold(first, run)?;
         }
-        while let Some(input) = self.input.as_mut().filter(|_| self.held_back.is_none()) {
-            match input.next_row(run, out)? {
+        while self.held_back.is_none() {
+            fuel::count(ROW_FUEL);
+            match self.input.next_row(run, run.ahead(most, self.partition.rows.len()))? {
                 Next::Pending => return Ok(false),
-                Next::End => self.input = None,
+                Next::End => break,
                 Next::Row(row) => {
                     let is_apart = |last: &Row| {
                         self.over.partition.iter().any(|&c| last[c].sql_cmp(&row[c]).is_ne())
@@ -92,8 +93,8 @@ impl<'a> Window<'a> {
 }
 
 impl Cursor for Window<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
-        if run.must_yield() || !self.gather(run, out)? {
+    fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
+        if run.must_yield() || !self.gather(run, most)? {
             return Ok(Next::Pending);
         }
         if self.at == self.partition.rows.len() {
@@ -103,10 +104,14 @@ impl Cursor for Window<'_> {
             let Some(value) = self.value(self.values.len(), run)? else { return Ok(Next::Pending) };
             self.values.push(value);
         }
-        out.extend_from_slice(&self.partition.rows[self.at]);
-        out.append(&mut self.values);
+        give(&self.partition.rows[self.at], out);
+        self.values.drain(..).for_each(|value| out.push(value));
         self.at += 1;
-        Ok(Next::Row(()))
+        Ok(Next::Row(1))
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.input.held_bytes()
     }
 }
 

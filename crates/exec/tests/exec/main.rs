@@ -6,6 +6,7 @@ mod corpus;
 mod costs;
 mod database;
 mod differential;
+mod fills;
 mod generate;
 mod growth;
 mod isolation;

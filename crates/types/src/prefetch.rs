@@ -1,0 +1,38 @@
+//! Asks the processor for memory that is about to be read.
+//!
+//! A load that misses every cache takes 100 to 400 ns, but twenty such loads can be under way together. So a loop
+//! that knows its next addresses asks for all of them first, and then reads them.
+
+/// The bytes that the processor loads together.
+pub const CACHE_LINE: usize = 64;
+
+/// Starts to load the memory at `address`. Any number will do: nothing is read that the program could see.
+#[inline(always)]
+#[expect(unsafe_code, reason = "the standard library has no safe prefetch")]
+pub fn prefetch(address: usize) {
+    // SAFETY: these instructions are hints. They never fault, and change no memory, register or flag.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        std::arch::asm!("prefetcht0 [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+        #[cfg(target_arch = "aarch64")]
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+/// Starts to load all of `bytes`.
+#[inline]
+pub fn prefetch_bytes(bytes: &[u8]) {
+    let range = bytes.as_ptr_range();
+    (range.start.addr() & !(CACHE_LINE - 1)..range.end.addr())
+        .step_by(CACHE_LINE)
+        .for_each(prefetch);
+}
+
+#[test]
+fn any_address_may_be_prefetched() {
+    let bytes = vec![7; 1000];
+    [0, 1, 1 << 47, usize::MAX].into_iter().for_each(prefetch);
+    prefetch_bytes(&bytes);
+    prefetch_bytes(&[]);
+    assert_eq!(bytes, [7; 1000]);
+}
