@@ -4,7 +4,7 @@
 //! a run of rows that agree in those columns twice, however long the run is. So a count costs a comparison for each row.
 
 use smallvec::SmallVec;
-use weir_expr::{Aggregate, Context, Expr, evaluate_into};
+use weir_expr::{Context, Expr, evaluate_into};
 use weir_types::{Error, HashMap, Key, PackedRow, Result, SqlState, Value};
 
 use crate::{Found, Group, Reduce, Selection, total_order};
@@ -19,6 +19,8 @@ pub struct Collector<'a> {
     repeats: Option<i64>,
     picked: Vec<Value>,
     projected: Vec<Value>,
+    /// Whether the projection copies each of some columns once, and so cannot fail or make a row larger.
+    only_copies: bool,
 }
 
 struct Answer<'a> {
@@ -37,20 +39,40 @@ impl Selection {
     pub fn collector(&self) -> Collector<'_> {
         let (row, repeats, picked, projected) = Default::default();
         let answer = Answer::new(self, Found::default());
-        Collector { answer, wanted: self.columns(), row, repeats, picked, projected }
+        let copied = self.project.iter().flatten().map(Expr::as_column);
+        let only_copies =
+            copied.clone().all(|it| it.is_some()) && copied.is_sorted_by(|a, b| a < b);
+        Collector { answer, wanted: self.columns(), row, repeats, picked, projected, only_copies }
     }
 
     /// The columns of the table that it reads, in order, unless it keeps rows whole.
     fn columns(&self) -> Option<SmallVec<[usize; 8]>> {
         let mut columns = SmallVec::new();
         let mut read = |expr: &Expr| expr.visit(&mut |node| columns.extend(node.as_column()));
-        self.filter.iter().chain(self.project.iter().flatten()).for_each(&mut read);
+        self.filter.iter().for_each(&mut read);
+        let mut reduced = SmallVec::<[usize; 8]>::new();
         match (&self.project, &self.reduce) {
-            (Some(_), _) => {}
-            (None, Reduce::Aggregate { group, aggregates }) => {
-                columns.extend(aggregates.iter().flat_map(Aggregate::columns));
-                columns.extend_from_slice(group);
+            (project, Reduce::Aggregate { group, aggregates }) => {
+                reduced.extend_from_slice(group);
+                for aggregate in aggregates {
+                    reduced.extend(aggregate.order.iter().map(|by| by.column));
+                    aggregate
+                        .exprs()
+                        .for_each(|it| it.visit(&mut |it| reduced.extend(it.as_column())));
+                }
+                // What is computed may fail, even if nothing reads it.
+                let matters = |(at, expr): &(usize, &Expr)| {
+                    reduced.contains(at) || expr.as_column().is_none()
+                };
+                project
+                    .iter()
+                    .flatten()
+                    .enumerate()
+                    .filter(matters)
+                    .for_each(|(_, expr)| read(expr));
+                columns.extend(reduced.into_iter().filter(|_| project.is_none()));
             }
+            (Some(project), _) => project.iter().for_each(read),
             (None, _) => return None,
         }
         columns.sort_unstable();
@@ -80,7 +102,7 @@ impl Collector<'_> {
     }
 
     /// Takes in a packed row of the table. `missing` has what each column is in a row that is older than it.
-    /// Says how many bytes it made of the row, which can be far more than it was given.
+    /// Says how many bytes it computed from the row, which can be far more than it was given.
     #[inline]
     pub fn push_packed(&mut self, row: &[u8], missing: &[Value]) -> usize {
         let Some(wanted) = &self.wanted else {
@@ -134,11 +156,20 @@ impl Collector<'_> {
             }
             self.projected.clear();
             let Some(exprs) = project else { return Ok(true) };
+            if self.only_copies {
+                let columns = exprs.iter().filter_map(Expr::as_column);
+                self.projected.extend(columns.map(|column| self.row[column].clone()));
+                return Ok(true);
+            }
             evaluate_into(exprs, &self.row, &context, &mut self.projected).map(|()| true)
         };
         match select() {
-            Ok(true) if project.is_some() => self.answer.add(&self.projected, copies),
-            Ok(true) => self.answer.add(&self.row, copies),
+            Ok(true) => {
+                let row = if project.is_some() { &self.projected } else { &self.row };
+                self.answer.add(row, copies);
+                let sizes = row.iter().map(|value| size_of::<Value>() + value.heap_size());
+                if self.only_copies { 0 } else { sizes.sum() }
+            }
             Ok(false) => 0,
             Err(error) => {
                 let was_too_large = matches!(
@@ -169,8 +200,8 @@ impl<'a> Answer<'a> {
         Answer { selection, found, groups: HashMap::default(), latest: 0, is_cut: false }
     }
 
-    /// Adds a row that has been selected, and gives its size.
-    fn add(&mut self, row: &[Value], copies: i64) -> usize {
+    /// Adds a row that has been selected.
+    fn add(&mut self, row: &[Value], copies: i64) {
         match &self.selection.reduce {
             Reduce::Rows => self.found.rows.push(row.into()),
             Reduce::First { order, limit } => {
@@ -202,7 +233,6 @@ impl<'a> Answer<'a> {
                 }
             }
         }
-        row.iter().map(|value| size_of::<Value>() + value.heap_size()).sum()
     }
 
     /// Where the group with `key` is. If there is none, the caller must add it next.

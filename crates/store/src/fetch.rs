@@ -4,8 +4,8 @@
 //! the next replica, and the first page to come wins: at one position they are all the same. So a
 //! dead, paused or lagging replica costs a little time and nothing else.
 //!
-//! Once lookups prove to be more work than a request may do, the call is *in bulk*. It then spreads them over all their
-//! replicas, and keeps each one's threads busy.
+//! Once lookups prove to be more work than a request may do, the call is *in bulk*. It then keeps each replica's threads
+//! busy, and spreads scans of shards over all their replicas.
 //!
 //! Each unfinished lookup has exactly one live [`Token`], which is ready, resting, queued for a
 //! worker, or in a request that has not been hedged. No replica is asked twice at once for a page.
@@ -298,13 +298,14 @@ impl<'a> Fetch<'a> {
         let placement = &head.state.placement;
         let me = placement.worker_at(self.shared.endpoint.address());
         let mut routing = self.shared.routing.lock();
-        let (mut resting, mut last_choice, is_bulk) = (Vec::new(), None, self.bulk_batch.is_some());
+        let (mut resting, mut last_choice) = (Vec::new(), None);
         for token in self.ready.drain(..) {
             let Item { lookup, is_answered, round, .. } = &mut self.items[token.item];
             if *is_answered {
                 continue;
             }
             let shard = lookup.target.shard(placement.shard_count());
+            let is_bulk = self.bulk_batch.is_some() && matches!(lookup.target, Target::Shard(_));
             let queued = |worker| self.lanes.get(&worker).map_or(0, |lane| lane.queue.len());
             // A build asks for thousands of rows of one shard, which need only one choice.
             let is_new = round.tried.is_empty();
