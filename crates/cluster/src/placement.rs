@@ -115,6 +115,10 @@ pub struct Placement {
     pub(crate) capacities: Arc<BTreeMap<Address, u64>>,
 }
 
+fn affinity(first_column: &Key, worker: WorkerId) -> u64 {
+    xxh3_64_with_seed(first_column.as_bytes(), u64::from(worker.0))
+}
+
 impl Placement {
     pub(crate) fn new(initial_workers: u32) -> Self {
         Self { version: 1, initial_workers, ..Self::default() }
@@ -259,7 +263,15 @@ impl Placement {
     pub fn home(&self, key: &Key) -> Option<WorkerId> {
         let first = key.prefix(1);
         self.live_replicas(key.shard(self.shard_count()))
-            .max_by_key(|worker| xxh3_64_with_seed(first.as_bytes(), u64::from(worker.0)))
+            .max_by_key(|&worker| affinity(&first, worker))
+    }
+
+    /// All the live replicas of a key's shard, in the order in which they would be its [home](Self::home).
+    pub fn homes(&self, key: &Key) -> Vec<WorkerId> {
+        let (first, mut homes) =
+            (key.prefix(1), Vec::from_iter(self.live_replicas(key.shard(self.shard_count()))));
+        homes.sort_by_key(|&worker| std::cmp::Reverse(affinity(&first, worker)));
+        homes
     }
 
     /// The live replica that does a shard's chores, such as scanning it for a backfill.

@@ -22,6 +22,7 @@ use crate::cache::Cache;
 use crate::cell::{Cell, CellId};
 use crate::filter::Filter;
 use crate::head::Version;
+use crate::keeper::Keeper;
 use crate::limits::{CELL_FUEL, FLOW_SHARE, LEAST_FLOW_BYTES, MAX_FLOW_BYTES};
 use crate::live::{Followed, Live};
 use crate::metrics::Metrics;
@@ -48,6 +49,7 @@ pub struct Cells {
     pub metrics: Metrics,
     /// The routes of upqueries.
     pub upqueries: Upqueries,
+    pub(crate) keeper: Keeper,
     pub(crate) filter: Arc<Filter>,
     pub(crate) live: RwLock<Live>,
     pins: Arc<Pins>,
@@ -84,6 +86,7 @@ impl Cells {
             versions,
             metrics: Metrics::register(host),
             upqueries: Upqueries::default(),
+            keeper: Keeper::new(host),
             filter,
             pins: Arc::default(),
             position: head.position.0.into(),

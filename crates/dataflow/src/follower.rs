@@ -22,6 +22,7 @@ use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::limits::{CELL_FUEL, FILTER_FUEL, LEAST_ALLOWANCE, MAX_OPERATOR_WAIT, PATCHED_ROWS};
 use crate::live::{Followed, Following, Operator};
+use crate::miss::Had;
 use crate::operators::{Finished, Flow, patches_of};
 use crate::pins::Pin;
 use crate::quantum::Quantum;
@@ -31,6 +32,7 @@ use crate::shape::{Part, Patch};
 impl Cells {
     /// Applies the stream, for ever.
     pub async fn follow(self: Arc<Self>) {
+        self.serve_as_keeper();
         tokio::spawn(self.clone().collect_rent());
         let (mut quantum, mut reached) = (Quantum::new(), self.reach(Position(0)).await);
         loop {
@@ -268,7 +270,9 @@ impl Cells {
     async fn refill(self: Arc<Self>, range: Range) -> Option<()> {
         let step = self.reach(Position(0)).await;
         let (hole, _pin) = (self.open(&range, &step).await?, self.pin(step.position));
-        let (prefix, cost) = self.compute(&step, &[range]).await.ok()?.pop()?.done()?;
+        let least_rows = self.latest(&range).map_or(0, |(_, prefix, _)| prefix.rows.len()) + 1;
+        let computed = self.compute(&step, &[(range, least_rows)]).await.ok()?.pop()?;
+        let Had::Upquery(prefix, cost) = computed else { return None };
         hole.fill(prefix, step.position, cost).map(drop)
     }
 }

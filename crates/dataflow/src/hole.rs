@@ -90,6 +90,7 @@ pub struct Hole {
     from: Position,
     /// It has those up to there as well, from after this.
     bridged: (Position, Vec<Patch>),
+    awaited: Option<Arc<()>>,
 }
 
 impl Hole {
@@ -117,6 +118,7 @@ impl Hole {
             number,
             from,
             bridged: (from, Vec::new()),
+            awaited: None,
         }
     }
 
@@ -134,6 +136,47 @@ impl Hole {
             self.bridged = (position, patches);
         }
         Some(())
+    }
+
+    /// The position after which it has all the changes.
+    pub(crate) fn start(&self) -> Position {
+        self.bridged.0
+    }
+
+    /// Whether the changes to its key can be worked out with no lookup.
+    pub(crate) fn is_of_groups(&self) -> bool {
+        self.interest.followed.shape.groups().is_some()
+    }
+
+    /// Keeps its operator from being evicted for what it costs while a slow computation has saved nothing yet.
+    fn awaited(mut self) -> Hole {
+        self.awaited = self.interest.followed.operator.as_ref().map(|it| it.awaited.clone());
+        self
+    }
+
+    /// Takes its key's first rows back `from` one position `to` an earlier, once it has the changes in between.
+    pub(crate) async fn rewind(
+        &self,
+        prefix: &Prefix,
+        from: Position,
+        to: Position,
+    ) -> Option<Prefix> {
+        assert!(self.start() <= to, "it has the changes since");
+        let followed = &self.interest.followed;
+        self.cells.reach(from).await;
+        followed.operator.as_ref()?.reach(from).await;
+        let mut patches = self.bridged.1.clone();
+        {
+            let open = followed.holes.open.lock();
+            let gathered =
+                open.by_key.get(&self.id.key)?.iter().find(|it| it.number == self.number)?;
+            patches
+                .extend(gathered.patches.as_ref()?.iter().filter(|it| it.at > self.from).cloned());
+        }
+        followed.is_live().then_some(())?;
+        let undone = patches.into_iter().rev().filter(|it| to < it.at && it.at <= from);
+        let undone = Vec::from_iter(undone.map(|it| Patch { delta: it.delta.inverse(), ..it }));
+        self.cells.patched(&followed.shape, (prefix.clone(), self.wanted), &undone)
     }
 
     /// Makes a cell of its key's first rows, as they are `at` a position from the one on that it was opened for.
@@ -167,7 +210,13 @@ impl Cells {
     pub async fn open(self: &Arc<Self>, range: &Range, step: &Step) -> Option<Hole> {
         let id = CellId::of(range)?;
         let mut hole = Hole::open(self, self.followed(&id, step, u64::MAX)?, id, range.rows);
-        hole.bridge(step.position, u64::MAX).await.map(|()| hole)
+        hole.bridge(step.position, u64::MAX).await.map(|()| hole.awaited())
+    }
+
+    /// Likewise for a computation that will be at the hole's own [start](Hole::start), or later.
+    pub(crate) fn open_ahead(self: &Arc<Self>, range: &Range) -> Option<Hole> {
+        let (id, begun) = (CellId::of(range)?, self.live.read().begun.clone());
+        Some(Hole::open(self, self.followed(&id, &begun, u64::MAX)?, id, range.rows).awaited())
     }
 
     /// Makes a cell of the first rows of `range`, as they are at `step`. Computing them has had this `cost`.

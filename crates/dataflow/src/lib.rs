@@ -10,6 +10,7 @@ mod filter;
 mod follower;
 mod head;
 mod hole;
+mod keeper;
 mod limits;
 mod live;
 mod metrics;

@@ -72,6 +72,8 @@ pub struct Operator {
     pub credit: AtomicI64,
     /// Bounds the new cells that wait for lookups in order to catch up.
     pub bridges: Arc<Semaphore>,
+    /// Each hole that is open for a slow computation has a clone.
+    pub awaited: Arc<()>,
 }
 
 /// The primary indexes of all that a table's rows come from. `TRUNCATE` and a bulk load replace one, and change
@@ -178,6 +180,7 @@ impl Live {
             worth: 0.into(),
             credit: FIRST_CREDIT.into(),
             bridges: Arc::new(Semaphore::new(MAX_BRIDGES)),
+            awaited: Arc::default(),
         });
         self.debts.remove(&table);
         self.operators.insert(table, operator.clone());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{join_all, try_join};
+use futures::future::{join_all, try_join, try_join_all};
 use tokio::time::timeout;
 use weir_exec::{Page, Snapshot};
 use weir_log::Step;
@@ -18,12 +18,38 @@ use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::head::Version;
 use crate::limits::{COST_FUEL, LEAST_CARRIED_COST, LEAST_OPERATOR_PATIENCE, LOOKUP_COST};
-use crate::upquery::Outcome;
+use crate::upquery::{Outcome, Upquerier};
 
 /// The database at one step, as an upquery reads it. The rows behind a materialization's are not cached.
-struct Source<'a> {
+pub struct Source<'a> {
     cells: &'a Arc<Cells>,
     step: &'a Arc<Step>,
+    /// Whether it is for a heavy key, which gives way to other reads.
+    is_heavy: bool,
+}
+
+impl<'a> Source<'a> {
+    fn light(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
+        Source { cells, step, is_heavy: false }
+    }
+
+    pub fn heavy(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
+        Source { cells, step, is_heavy: true }
+    }
+
+    pub fn upquerier(&self) -> Upquerier<'_> {
+        self.cells.upqueries.over(&self.step.state.catalog, self, &self.cells.budget)
+    }
+}
+
+/// How a key of a materialization has been had.
+pub enum Had {
+    /// From a cell, which it may have only just become.
+    Cell(Version),
+    /// By an upquery, at this cost.
+    Upquery(Prefix, u64),
+    /// An expression fails for it.
+    Failed,
 }
 
 impl Cells {
@@ -48,25 +74,21 @@ impl Cells {
                 Ok(ranges.iter().zip(prefixes).map(keep).collect())
             },
             async |ranges| {
-                let recalled = self.recall_all(step, ranges).await;
-                let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
-                let missing = Vec::from_iter(missing.map(|(range, _)| range.clone()));
-                let computed = missing.iter().zip(self.compute(step, &missing).await?);
-                // A key that fails does not keep the others from being kept.
-                let keep = |(range, outcome): (_, Outcome<_>)| {
-                    outcome.done().map(|(prefix, cost)| self.keep(range, prefix, step, cost))
+                let keep = |(range, had)| match had {
+                    Had::Cell(version) => Ok(version),
+                    Had::Upquery(prefix, cost) => Ok(self.keep(range, prefix, step, cost)),
+                    Had::Failed => Err(unfit()),
                 };
-                let mut kept = Vec::from_iter(computed.map(keep)).into_iter();
-                recalled
+                // A key that fails does not keep the others from being kept.
+                Vec::from_iter(ranges.iter().zip(self.obtain(step, ranges).await?).map(keep))
                     .into_iter()
-                    .map(|it| it.or_else(|| kept.next()?).ok_or_else(unfit))
                     .collect()
             },
         )
         .await
     }
 
-    /// Likewise, but none is cached.
+    /// Likewise, but only heavy keys are cached.
     pub async fn read_through(
         self: &Arc<Self>,
         step: &Arc<Step>,
@@ -92,18 +114,59 @@ impl Cells {
         self.shards.ranges((at, &step.state), ranges, Priority::Miss).await
     }
 
-    /// The first rows of some ranges of materializations, by upqueries. Every key that is to be kept is computed here.
+    /// The first rows of some ranges of materializations: from cells, by upqueries, or else from [keepers](crate::keeper).
+    async fn obtain(self: &Arc<Self>, step: &Arc<Step>, ranges: &[Range]) -> Result<Vec<Had>> {
+        let recalled = self.recall_all(step, ranges).await;
+        let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
+        let missing = Vec::from_iter(missing.map(|(range, _)| (range.clone(), range.rows / 2 + 1)));
+        let mut computed = self.compute(step, &missing).await?.into_iter();
+        Ok(recalled
+            .into_iter()
+            .filter_map(|it| it.map(Had::Cell).or_else(|| computed.next()))
+            .collect())
+    }
+
+    /// Likewise for ranges that no cell here will do for. Each is with the fewest rows for which a keeper's would.
     pub(crate) async fn compute(
         self: &Arc<Self>,
         step: &Arc<Step>,
-        ranges: &[Range],
-    ) -> Result<Vec<Outcome<Prefix>>> {
+        ranges: &[(Range, usize)],
+    ) -> Result<Vec<Had>> {
         if ranges.is_empty() {
             return Ok(Vec::new());
         }
         self.metrics.keys_computed.inc_by(ranges.len() as u64);
-        let source = Source { cells: self, step };
-        self.upqueries.over(&step.state.catalog, &source, &self.budget).heads(ranges, None).await
+        let source = Source::light(self, step);
+        // A range with bounds is no key that anyone could keep.
+        let limit = |range: &Range| range.bounds.is_none().then(|| self.max_light_cost());
+        let is_heavy = |range: &Range| {
+            limit(range).is_some()
+                && (self.is_known_heavy(range)
+                    || self.churns(step.position, range.key.digest().0, 8))
+        };
+        let mut outcomes = vec![Outcome::Heavy; ranges.len()];
+        for most in [Some(self.max_light_cost()), None] {
+            let tried = ranges
+                .iter()
+                .zip(&mut outcomes)
+                .filter(|((it, _), _)| limit(it) == most && !is_heavy(it));
+            let (tried, places): (Vec<_>, Vec<_>) =
+                tried.map(|((it, _), place)| (it.clone(), place)).unzip();
+            if !tried.is_empty() {
+                let computed = source.upquerier().heads(&tried, most).await?;
+                places.into_iter().zip(computed).for_each(|(place, outcome)| *place = outcome);
+            }
+        }
+        let heavy = ranges.iter().zip(&outcomes).filter(|(_, outcome)| **outcome == Outcome::Heavy);
+        let heavy = heavy
+            .map(|((range, least_rows), _)| Box::pin(self.fetch_heavy(step, range, *least_rows)));
+        let mut heavy = try_join_all(Vec::from_iter(heavy)).await?.into_iter();
+        let had = |outcome| match outcome {
+            Outcome::Done { value, cost } => Had::Upquery(value, cost),
+            Outcome::Heavy => heavy.next().flatten().map_or(Had::Failed, Had::Cell),
+            Outcome::Failed => Had::Failed,
+        };
+        Ok(outcomes.into_iter().map(had).collect())
     }
 
     /// The value of a `min` or a `max` for some groups.
@@ -114,25 +177,21 @@ impl Cells {
         nth: usize,
         keys: &[Key],
     ) -> Result<Vec<Outcome<Value>>> {
-        let source = Source { cells: self, step };
-        self.upqueries
-            .over(&step.state.catalog, &source, &self.budget)
-            .extremes(table, nth, keys, None)
-            .await
+        Source::light(self, step).upquerier().extremes(table, nth, keys, None).await
     }
 
-    /// Like [`compute`](Self::compute), but it takes what cells have. That has no cost.
+    /// The first rows of some ranges of materializations. Those that cells have, or now have, are given with no cost.
     pub(crate) async fn recall_or_compute(
         self: &Arc<Self>,
         step: &Arc<Step>,
         ranges: &[Range],
     ) -> Result<Vec<Outcome<Prefix>>> {
-        let recalled = self.recall_all(step, ranges).await;
-        let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
-        let missing = Vec::from_iter(missing.map(|(range, _)| range.clone()));
-        let mut computed = self.compute(step, &missing).await?.into_iter();
-        let done = |version: Version| Outcome::Done { value: version.prefix, cost: 0 };
-        Ok(recalled.into_iter().filter_map(|it| it.map(done).or_else(|| computed.next())).collect())
+        let outcome = |had| match had {
+            Had::Cell(version) => Outcome::Done { value: version.prefix, cost: 0 },
+            Had::Upquery(value, cost) => Outcome::Done { value, cost },
+            Had::Failed => Outcome::Failed,
+        };
+        Ok(self.obtain(step, ranges).await?.into_iter().map(outcome).collect())
     }
 
     async fn recall_all(self: &Arc<Self>, step: &Step, ranges: &[Range]) -> Vec<Option<Version>> {
@@ -222,7 +281,7 @@ impl Snapshot for Source<'_> {
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let is_scan = lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_)));
-        let priority = if is_scan { Priority::Scan } else { Priority::Miss };
+        let priority = if is_scan || self.is_heavy { Priority::Scan } else { Priority::Miss };
         self.cells.metrics.upqueries.inc_by(lookups.len() as u64);
         let pages = self.cells.shards.pages(self.step.position, lookups, priority).await?;
         Ok(pages
@@ -233,7 +292,10 @@ impl Snapshot for Source<'_> {
 
     async fn pause(&self) -> Result<()> {
         self.cells.shards.keep(self.step.position);
-        tokio::task::yield_now().await;
+        match self.is_heavy {
+            true => self.cells.keeper.pause().await,
+            false => tokio::task::yield_now().await,
+        }
         Ok(())
     }
 

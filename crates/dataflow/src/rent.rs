@@ -86,7 +86,9 @@ impl Cells {
     pub(crate) async fn collect_rent(self: Arc<Self>) {
         loop {
             self.rent_due.notified().await;
-            let is_due = |operator: &&Arc<Operator>| operator.credit.load(Relaxed) < 0;
+            let is_due = |operator: &&Arc<Operator>| {
+                operator.credit.load(Relaxed) < 0 && Arc::strong_count(&operator.awaited) == 1
+            };
             let due = Vec::from_iter(self.live.read().operators.values().filter(is_due).cloned());
             let mut savings = BTreeMap::from_iter(due.iter().map(|operator| (operator.table, 0)));
             let mut cells = 0;

@@ -49,6 +49,10 @@ pub enum Bug {
     SkipBridge,
     /// An open hole gathers no changes.
     GatherNothing,
+    /// A keeper's head is taken to be of the position that its asker wants.
+    TakeHeadAsItComes,
+    /// A shared pass leaves out what one worker has found.
+    LoseShareOfPass,
 }
 
 impl Bug {

@@ -100,6 +100,16 @@ impl Shards {
         crate::repair::until_stranded(self.0.backfills.replica()).await;
     }
 
+    /// This worker's side of its calls.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.0.endpoint
+    }
+
+    /// How many cores reads may keep busy here.
+    pub fn cores(&self) -> usize {
+        self.0.local.cores
+    }
+
     /// How far this worker's own store has followed the stream.
     pub fn applied(&self) -> Position {
         self.0.local.history.applied()

@@ -20,7 +20,7 @@ use super::{Outcome, Upquery};
 /// How the keys of one length of one index are computed.
 pub(super) struct Heads {
     pub route: Arc<Route>,
-    order: RowOrder,
+    pub order: RowOrder,
     /// Whether a key has one row at most.
     is_single: bool,
     walk: Option<Walk>,
@@ -153,13 +153,13 @@ fn moved(bound: &Key, (from, to): (&Key, &Key)) -> (Key, bool) {
 }
 
 /// The first of the rows that have been offered for a range.
-struct Best<'r> {
+pub(super) struct Best<'r> {
     range: &'r Range,
     /// Each with its sort key.
     rows: Vec<(Key, PackedRow)>,
     /// The sort key of the first row that has been dropped. None after it may be kept.
     edge: Option<Key>,
-    seen: usize,
+    pub seen: usize,
     bytes: usize,
     max_rows: usize,
     max_bytes: usize,
@@ -167,7 +167,7 @@ struct Best<'r> {
 }
 
 impl<'r> Best<'r> {
-    fn new(range: &'r Range, replay: &Replay) -> Best<'r> {
+    pub fn new(range: &'r Range, replay: &Replay) -> Best<'r> {
         let budget = replay.sources.budget;
         let (max_rows, max_bytes) = match (&range.bounds, range.rows) {
             (Some(_), LEAST_PAGE_ROWS..) => {
@@ -180,8 +180,13 @@ impl<'r> Best<'r> {
         Best { range, rows, edge, seen, bytes, max_rows, max_bytes, lease: budget.lease() }
     }
 
+    /// The same, keeping no more than so many `rows`.
+    pub fn at_most(self, rows: usize) -> Best<'r> {
+        Best { max_rows: self.max_rows.min(rows), ..self }
+    }
+
     /// There is no `order` if it can be offered only one row.
-    fn offer(&mut self, rows: &[Row], order: Option<&RowOrder>) -> Result<()> {
+    pub fn offer(&mut self, rows: &[Row], order: Option<&RowOrder>) -> Result<()> {
         for row in rows {
             let mut key = Key::EMPTY;
             for by in order.iter().flat_map(|order| &order.columns) {
@@ -226,7 +231,7 @@ impl<'r> Best<'r> {
     }
 
     /// The head, which may be complete if it `has_all` been offered.
-    fn finish(mut self, has_all: bool) -> Prefix {
+    pub fn finish(mut self, has_all: bool) -> Prefix {
         let depth = self.range.rows.saturating_mul(2).saturating_add(self.seen.isqrt());
         self.keep_first(if self.max_rows == usize::MAX {
             usize::MAX

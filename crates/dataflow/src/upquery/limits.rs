@@ -38,5 +38,7 @@ pub const MAX_PAGE_BYTES: usize = 8 << 20;
 pub const MAX_WALKED_ROWS: usize = 4096;
 /// The first rows of a ranking in which a `min` or a `max` is looked for.
 pub const EXTREME_ROWS: usize = 16;
+/// The most keys whose rows are counted apart, in a sample.
+pub const MAX_COUNTED_KEYS: usize = 128 << 10;
 /// Routes are kept for so many versions of the catalog.
 pub const MAX_CATALOGS: usize = 4;

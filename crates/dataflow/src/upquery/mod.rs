@@ -16,6 +16,7 @@ mod limits;
 mod replay;
 mod routes;
 mod select;
+mod share;
 mod transaction;
 mod whole;
 
@@ -34,6 +35,7 @@ use weir_types::{Budget, Key, Result, Row, ShardId, TableId, Value};
 use self::limits::{EXTREME_ROWS, LOOKUP_COST, MAX_CATALOGS};
 use self::replay::{Pieces, Probe, Replay};
 use self::routes::Routes;
+pub use self::share::Share;
 
 /// What became of one key.
 #[derive(Clone, Debug, PartialEq, Eq)]

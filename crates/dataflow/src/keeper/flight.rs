@@ -1,0 +1,263 @@
+//! A keeper's side: gives the heads that it has, and gets each that it lacks in one *flight*, whoever else asks.
+//!
+//! A flight is a task of its own, so it goes on when its askers have given up. It first looks for a copy: at the other
+//! keepers, at those who took the key from here, and at the leader of a pass. So a worker that is new or has restarted
+//! computes nothing that another still has. A flight waits only for those that are computing, and those wait for none.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+use weir_cluster::WorkerId;
+use weir_log::Step;
+use weir_plan::Range;
+use weir_types::{HashMap, IndexId, Position, Result};
+
+use super::limits::{
+    BACKUP_FACTOR, COMPUTED_AT_ONCE, FULL_HEAD_BYTES, MAX_FLIGHTS, OPERATOR_PATIENCE, POLL,
+};
+use super::messages::{Head, Purpose, Reply, Seek};
+use super::{keepers_of, keepers_of_all};
+use crate::cell::CellId;
+use crate::cells::Cells;
+use crate::miss::Source;
+
+#[derive(Default)]
+pub struct Flights {
+    by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
+    /// Each index has its own turns, so a cold ranking does not hold up a count.
+    turns: Mutex<BTreeMap<IndexId, Weak<Semaphore>>>,
+}
+
+struct Flight {
+    /// How many rows it is for.
+    rows: usize,
+    /// Whether it has given up looking for a copy.
+    is_computing: AtomicBool,
+    outcome: watch::Sender<Option<Reply>>,
+}
+
+impl Flight {
+    async fn outcome(&self) -> Reply {
+        let mut outcome = self.outcome.subscribe();
+        let landed = outcome.wait_for(Option::is_some).await.expect("it has the sender");
+        landed.clone().expect("it has landed")
+    }
+}
+
+impl Flights {
+    fn turns(&self, index: IndexId) -> Arc<Semaphore> {
+        let mut all = self.turns.lock();
+        all.retain(|_, turns| turns.strong_count() > 0);
+        all.get(&index).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let turns = Arc::new(Semaphore::new(COMPUTED_AT_ONCE));
+            all.insert(index, Arc::downgrade(&turns));
+            turns
+        })
+    }
+}
+
+impl Cells {
+    /// Whether `range` is a head of a materialization that can be read at `step`. Only a member may look at its key.
+    pub(super) fn can_keep(&self, range: &Range, step: &Step) -> bool {
+        let catalog = &step.state.catalog;
+        self.me(&step.state.placement).is_some()
+            && range.bounds.is_none()
+            && catalog.index(range.index).is_some_and(|it| it.ready && !catalog.is_on_disk(it))
+    }
+
+    pub(super) fn answer(self: Arc<Self>, seek: Seek) -> BoxFuture<'static, Reply> {
+        Box::pin(async move {
+            let step = timeout(POLL, self.reach(seek.at)).await;
+            if !step.is_ok_and(|step| self.can_keep(&seek.range, &step)) {
+                return Reply::Absent;
+            }
+            let reply = timeout(POLL, self.find_head(&seek)).await.unwrap_or(Reply::Working);
+            if let Reply::Head(head) = &reply {
+                self.keeper.note(&seek.range, head.cost > self.max_light_cost(), seek.asker);
+            }
+            reply
+        })
+    }
+
+    async fn find_head(self: &Arc<Self>, seek: &Seek) -> Reply {
+        let id = CellId::of(&seek.range).expect("it can be kept");
+        let mut purpose = seek.purpose;
+        loop {
+            if let Some(head) = self.head_from(seek).await {
+                return if purpose == Purpose::BackUp { Reply::Absent } else { Reply::Head(head) };
+            }
+            let flight = match purpose {
+                Purpose::Read => self.flight(&id, seek),
+                Purpose::BackUp => {
+                    return self.flight(&id, seek).map_or(Reply::Absent, |_| Reply::Working);
+                }
+                Purpose::Copy | Purpose::CopyFromPass => {
+                    if std::mem::replace(&mut purpose, Purpose::Copy) == Purpose::CopyFromPass {
+                        self.note_cold(&seek.range);
+                    }
+                    if self.keeper.passes.wait_for(&id).await {
+                        continue;
+                    }
+                    let flights = self.keeper.flights.by_key.lock();
+                    flights.get(&id).filter(|flight| flight.is_computing.load(Relaxed)).cloned()
+                }
+            };
+            let Some(flight) = flight else { return Reply::Absent };
+            match flight.outcome().await {
+                _ if flight.rows < seek.range.rows => {}
+                // It was only a backup.
+                Reply::Absent if purpose == Purpose::Read && !flight.is_computing.load(Relaxed) => {
+                }
+                Reply::Head(head) => {
+                    return Reply::Head(self.head_from(seek).await.unwrap_or(head));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The head that a cell has for `seek`, once its operator has had a moment to reach the position.
+    async fn head_from(&self, Seek { range, at, least_rows, .. }: &Seek) -> Option<Head> {
+        let head = self.head_of(range, *least_rows)?;
+        if head.at >= *at {
+            return Some(head);
+        }
+        let shape = (range.index, range.key.columns().count(), CellId::of(range)?.part);
+        let operator = self.live.read().shape(shape)?.operator.clone()?;
+        let _ = timeout(OPERATOR_PATIENCE, operator.reach(*at)).await;
+        self.head_of(range, *least_rows)
+    }
+
+    /// All that a cell has of `range`, unless that is less than `least_rows` and computing it would give more.
+    pub(super) fn head_of(&self, range: &Range, least_rows: usize) -> Option<Head> {
+        let (id, (at, prefix, cost)) = (CellId::of(range)?, self.latest(range)?);
+        let is_full = || {
+            let wanted = self.cache.section(&id).peek(&id).map(|cell| cell.head.wanted());
+            prefix.rows.heap_size() >= FULL_HEAD_BYTES && wanted >= Some(range.rows)
+        };
+        (prefix.is_complete || prefix.rows.len() >= least_rows || is_full()).then_some(Head {
+            prefix,
+            at,
+            cost,
+        })
+    }
+
+    /// The flight for a key. It is started if there is none, and there is room.
+    fn flight(self: &Arc<Self>, id: &CellId, seek: &Seek) -> Option<Arc<Flight>> {
+        let mut flights = self.keeper.flights.by_key.lock();
+        if flights.contains_key(id) || flights.len() >= MAX_FLIGHTS {
+            return flights.get(id).cloned();
+        }
+        let (is_computing, outcome) = Default::default();
+        let flight = Arc::new(Flight { rows: seek.range.rows, is_computing, outcome });
+        flights.insert(id.clone(), flight.clone());
+        let (cells, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
+        tokio::spawn(async move {
+            let mut outcome = cells.copy(&seek).await.map(Reply::Head);
+            if outcome.is_none() && seek.purpose == Purpose::Read {
+                flown.is_computing.store(true, Relaxed);
+                outcome = cells.compute_and_keep(&seek).await;
+            }
+            cells.keeper.flights.by_key.lock().remove(&id);
+            flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
+        });
+        Some(flight)
+    }
+
+    /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
+    async fn copy(self: &Arc<Self>, seek: &Seek) -> Option<Head> {
+        let (range, hole) = (&seek.range, self.open_ahead(&seek.range)?);
+        let step = self.reach(hole.start()).await;
+        let (placement, at) = (&step.state.placement, hole.start());
+        let me = self.can_keep(range, &step).then(|| self.me(placement))?;
+        let mut peers = BTreeMap::<WorkerId, Purpose>::new();
+        if seek.purpose == Purpose::BackUp {
+            peers.extend(seek.asker.map(|asker| (asker, Purpose::Copy)));
+        } else {
+            let others = keepers_of(range, placement).into_iter().chain(self.keeper.takers(range));
+            peers.extend(others.filter(|&it| Some(it) != me).map(|it| (it, Purpose::Copy)));
+            let leader = keepers_of_all(range.index, placement).into_iter().next();
+            let may_share = Source::heavy(self, &step).upquerier().may_share(range);
+            peers.extend(leader.filter(|_| may_share).map(|it| (it, Purpose::CopyFromPass)));
+        }
+        peers.retain(|&peer, _| placement.is_up(peer));
+        let (peer, head) = loop {
+            let ask = async |(&peer, &purpose)| {
+                let seek = Seek { at, purpose, asker: me, ..seek.clone() };
+                (peer, self.seek(peer, placement, seek).await)
+            };
+            let (replies, mut head) = (join_all(Vec::from_iter(peers.iter().map(ask))).await, None);
+            peers.clear();
+            for (peer, reply) in replies {
+                match reply {
+                    Reply::Head(it) => head = Some((peer, it)),
+                    Reply::Working => _ = peers.insert(peer, Purpose::Copy),
+                    Reply::Absent | Reply::Failed => {}
+                }
+            }
+            if head.is_some() || peers.is_empty() {
+                break head?;
+            }
+        };
+        let head = match head.at < at {
+            true => Head { prefix: self.move_head(range, &head, at, None).await?, at, ..head },
+            false => head,
+        };
+        if Some(peer) != me {
+            hole.fill(head.prefix.clone(), head.at, head.cost);
+        }
+        self.keeper.backed_up.inc_by((seek.purpose == Purpose::BackUp).into());
+        Some(head)
+    }
+
+    /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
+    async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
+        let (range, turns) = (&seek.range, self.keeper.flights.turns(seek.range.index));
+        let _turn = turns.acquire().await.expect("it is never closed");
+        if let Some(head) = self.head_of(range, seek.least_rows) {
+            return Some(Reply::Head(head));
+        }
+        let hole = self.open_ahead(range)?;
+        let step = self.reach(hole.start()).await;
+        let _pin = self.can_keep(range, &step).then(|| self.pin(step.position))?;
+        let head = match self.compute_by_shares(&step, range).await {
+            Some(head) => Some(head),
+            None => self.compute_here(&step, range).await.ok()?,
+        };
+        let Some(head) = head else { return Some(Reply::Failed) };
+        hole.fill(head.prefix.clone(), head.at, head.cost);
+        if head.cost > BACKUP_FACTOR * self.max_light_cost() {
+            tokio::spawn(self.clone().back_up(seek.clone(), head.at));
+        }
+        Some(Reply::Head(head))
+    }
+
+    async fn back_up(self: Arc<Self>, seek: Seek, at: Position) {
+        let head = self.stream.head().outline();
+        let (placement, asker) = (&head.state.placement, self.me(&head.state.placement));
+        if let Some(next) =
+            keepers_of(&seek.range, placement).into_iter().find(|&it| Some(it) != asker)
+        {
+            self.seek(next, placement, Seek { at, purpose: Purpose::BackUp, asker, ..seek }).await;
+        }
+    }
+
+    /// Computes a key at `step` on this worker, whatever it costs, unless an expression fails for it.
+    pub(super) async fn compute_here(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        range: &Range,
+    ) -> Result<Option<Head>> {
+        let source = Source::heavy(self, step);
+        let upquerier = source.upquerier();
+        let outcome = Box::pin(upquerier.heads(std::slice::from_ref(range), None)).await?.remove(0);
+        self.keeper.computed.inc();
+        Ok(outcome.done().map(|(prefix, cost)| Head { prefix, at: step.position, cost }))
+    }
+}

@@ -1,0 +1,149 @@
+//! Keepers: a key that is dear to compute is computed once, for the whole cluster.
+//!
+//! A worker computes a light key itself. One that passes [`MAX_LIGHT_COST`] is *heavy*, and is [asked](ask) of its
+//! *keepers*: the replicas of its shard, in the order in which they are its home. The first that answers computes it in
+//! one [flight], which outlives its askers. It keeps the key as a cell of its own, and has the next keeper copy that.
+//! When many keys of one ranking are cold, or a key draws on every shard, one [pass] over all shards computes them.
+//!
+//! A head always travels with the position at which it is true, and whoever gets it takes it to the position that it
+//! wants. So workers need not agree on what is heavy, or on who keeps it. A keeper that is lost, behind or mistaken
+//! costs time and nothing else: in the end the asker computes the key itself.
+
+mod ask;
+mod flight;
+mod limits;
+mod messages;
+mod pass;
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use weir_cluster::{Placement, WorkerId};
+use weir_net::Host;
+use weir_plan::Range;
+use weir_types::{FixedState, HashMap, IndexId, Key, Value};
+
+use self::flight::Flights;
+use self::limits::{CHURNED_LIGHT_COST, MAX_KNOWN_KEYS, MAX_LIGHT_COST};
+use self::messages::{Reply, Seek};
+use self::pass::Passes;
+use crate::cells::Cells;
+
+/// What a worker has, in order to ask for heavy keys and to keep them.
+pub struct Keeper {
+    /// The keys that have proved heavy, by their hashes, each with the last workers that took it from here.
+    known: Mutex<HashMap<u64, [Option<WorkerId>; 2]>>,
+    flights: Flights,
+    passes: Passes,
+    /// Taken after each slice of a heavy computation, so that all of those together have one slice in a round of tasks.
+    turn: tokio::sync::Mutex<()>,
+    computed: Counter,
+    copied: Counter,
+    backed_up: Counter,
+    passes_made: Counter,
+}
+
+impl Keeper {
+    pub fn new(host: &Host) -> Keeper {
+        let counter = |name, help| host.metric(name, help);
+        Keeper {
+            known: Mutex::default(),
+            flights: Flights::default(),
+            passes: Passes::default(),
+            turn: tokio::sync::Mutex::default(),
+            computed: counter("heavy_keys_computed", "Heavy keys that this worker has computed"),
+            copied: counter("heavy_keys_copied", "Heavy keys that it has had from another worker"),
+            backed_up: counter(
+                "heavy_keys_backed_up",
+                "Heavy keys that it has copied as their second keeper",
+            ),
+            passes_made: counter(
+                "shared_passes",
+                "Scans of all shards that it has led, for heavy keys",
+            ),
+        }
+    }
+
+    /// Lets other tasks run, between two slices of a heavy computation.
+    pub async fn pause(&self) {
+        let _turn = self.turn.lock().await;
+        tokio::task::yield_now().await;
+    }
+
+    /// Notes whether a key `is_heavy`, and who is taking a copy of it.
+    fn note(&self, range: &Range, is_heavy: bool, taker: Option<WorkerId>) {
+        let mut known = self.known.lock();
+        if !is_heavy {
+            known.remove(&hash_of(range));
+            return;
+        }
+        if known.len() >= MAX_KNOWN_KEYS {
+            known.clear();
+        }
+        let takers = known.entry(hash_of(range)).or_default();
+        if taker.is_some() && !takers.contains(&taker) {
+            *takers = [taker, takers[0]];
+        }
+    }
+
+    /// The workers that may still have a copy of a key, which they took from here.
+    fn takers(&self, range: &Range) -> impl Iterator<Item = WorkerId> + use<> {
+        self.known.lock().get(&hash_of(range)).copied().into_iter().flatten().flatten()
+    }
+}
+
+fn hash_of(range: &Range) -> u64 {
+    FixedState::default().hash_one((range.index, &range.key, range.reverse))
+}
+
+/// The keepers of a key that are up, the first of them first.
+fn keepers_of(range: &Range, placement: &Placement) -> Vec<WorkerId> {
+    if range.key.is_empty() {
+        keepers_of_all(range.index, placement)
+    } else {
+        placement.homes(&range.key)
+    }
+}
+
+/// Those of a whole index. The first leads its passes.
+fn keepers_of_all(index: IndexId, placement: &Placement) -> Vec<WorkerId> {
+    placement.homes(&Key::of([Value::Int(index.0.into())]))
+}
+
+impl Cells {
+    /// Answers other workers, for the life of the node.
+    pub(crate) fn serve_as_keeper(self: &Arc<Self>) {
+        let (keeper, scanner) = (self.clone(), self.clone());
+        self.shards.endpoint().serve(move |seek| keeper.clone().answer(seek));
+        self.shards.endpoint().serve(move |share| scanner.clone().scan_share(share));
+    }
+
+    /// The most that a key may cost before it is left to its keepers.
+    pub(crate) fn max_light_cost(&self) -> u64 {
+        if self.tuning.is_churned { CHURNED_LIGHT_COST } else { MAX_LIGHT_COST }
+    }
+
+    /// Whether a key has proved heavy before, so that there is no need to try it.
+    pub(crate) fn is_known_heavy(&self, range: &Range) -> bool {
+        let known = self.keeper.known.lock();
+        !known.is_empty() && known.contains_key(&hash_of(range))
+    }
+
+    fn me(&self, placement: &Placement) -> Option<WorkerId> {
+        placement.worker_at(self.shards.endpoint().address())
+    }
+
+    /// Asks a worker, which may be this one. One that cannot be reached has nothing.
+    async fn seek(self: &Arc<Self>, worker: WorkerId, placement: &Placement, seek: Seek) -> Reply {
+        let (endpoint, address) = (self.shards.endpoint(), placement.address(worker));
+        if address == endpoint.address() {
+            return self.clone().answer(seek).await;
+        }
+        let reply =
+            endpoint.call(address, seek, limits::CALL_PATIENCE).await.unwrap_or(Reply::Absent);
+        self.keeper.copied.inc_by(matches!(reply, Reply::Head(_)).into());
+        reply
+    }
+}
