@@ -46,7 +46,7 @@ impl<'a> Encoder<'a> {
         }
         for (index, (value, column)) in fields.enumerate() {
             if index > 0 {
-                out.put_u8(self.format.delimiter);
+                out.extend_from_slice(&[self.format.delimiter]);
             }
             if value.is_null() {
                 out.put_slice(self.format.null.as_bytes());
@@ -99,6 +99,11 @@ impl<'a> Encoder<'a> {
     fn escape(&self, field: &[u8], is_forced: bool, out: &mut BytesMut) {
         let delimiter = self.format.delimiter;
         let CopyEncoding::Csv { quote, escape } = self.format.encoding else {
+            let is_special = |byte: u8| (byte < 0x0e) | (byte == b'\\') | (byte == delimiter);
+            // With no way out of the loop, it looks at many bytes at once.
+            if !field.iter().fold(false, |any, &byte| any | is_special(byte)) {
+                return out.extend_from_slice(field);
+            }
             for &byte in field {
                 match byte {
                     0x08..=0x0d => out.put_slice(&[b'\\', b"btnvfr"[usize::from(byte - 0x08)]]),

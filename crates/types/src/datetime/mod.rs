@@ -195,22 +195,36 @@ fn write_day<W: Write>(
         i32::MAX => out.write_str("infinity"),
         _ => {
             let civil = Civil::of(date.into());
-            write_padded(out, "", civil.year_of_era() as u64, 4)?;
-            write_padded(out, "-", civil.month as u64, 2)?;
-            write_padded(out, "-", civil.day as u64, 2)?;
+            let year = civil.year_of_era() as u64;
+            write_leading(out, year / 10_000)?;
+            let mut text = *b"0000-00-00";
+            put_digits(&mut text[..4], year);
+            put_digits(&mut text[5..7], civil.month as u64);
+            put_digits(&mut text[8..], civil.day as u64);
+            out.write_str(ascii(&text))?;
             rest(out)?;
             out.write_str(if civil.year > 0 { "" } else { " BC" })
         }
     }
 }
 
-/// Timestamps are in most rows that clients read, and `write!` pads slowly.
-fn write_padded(out: &mut impl Write, before: &str, number: u64, width: usize) -> fmt::Result {
-    let mut buffer = itoa::Buffer::new();
-    let digits = buffer.format(number);
-    out.write_str(before)?;
-    out.write_str(&"000000"[..width.saturating_sub(digits.len())])?;
-    out.write_str(digits)
+/// Fills `text` with the last digits of `number`. Timestamps are in most rows that clients read, and `write!` pads slowly.
+#[inline]
+fn put_digits(text: &mut [u8], mut number: u64) {
+    for digit in text.iter_mut().rev() {
+        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+}
+
+/// Writes the digits that come before those of a field's usual width, if there are any.
+#[inline]
+fn write_leading(out: &mut impl Write, number: u64) -> fmt::Result {
+    if number == 0 { Ok(()) } else { write!(out, "{number}") }
+}
+
+#[inline]
+fn ascii(text: &[u8]) -> &str {
+    std::str::from_utf8(text).expect("digits are ASCII")
 }
 
 pub(crate) fn write_date(out: &mut impl Write, date: i32) -> fmt::Result {
@@ -243,15 +257,15 @@ fn write_local(
 }
 
 pub(crate) fn write_time(out: &mut impl Write, micros: u64) -> fmt::Result {
-    let (seconds, mut fraction, mut width) = (micros / SECOND as u64, micros % SECOND as u64, 6);
-    write_padded(out, "", seconds / 3600, 2)?;
-    write_padded(out, ":", seconds / 60 % 60, 2)?;
-    write_padded(out, ":", seconds % 60, 2)?;
+    let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
+    write_leading(out, seconds / 3600 / 100)?;
+    let mut text = *b"00:00:00.000000";
+    put_digits(&mut text[..2], seconds / 3600);
+    put_digits(&mut text[3..5], seconds / 60 % 60);
+    put_digits(&mut text[6..8], seconds % 60);
     if fraction == 0 {
-        return Ok(());
+        return out.write_str(ascii(&text[..8]));
     }
-    while fraction % 10 == 0 {
-        (fraction, width) = (fraction / 10, width - 1);
-    }
-    write_padded(out, ".", fraction, width)
+    put_digits(&mut text[9..], fraction);
+    out.write_str(ascii(&text).trim_end_matches('0'))
 }

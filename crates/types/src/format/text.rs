@@ -154,16 +154,12 @@ impl Value {
             (Self::Bytes(bytes), Type::Cidr) => write!(out, "{:#}", Inet::of(bytes)),
             (Self::Bytes(bytes), _) => write!(out, "\\x{}", hex::encode(bytes)),
             (Self::Uuid(uuid), _) => {
-                let hex = hex::encode(uuid);
-                write!(
-                    out,
-                    "{}-{}-{}-{}-{}",
-                    &hex[..8],
-                    &hex[8..12],
-                    &hex[12..16],
-                    &hex[16..20],
-                    &hex[20..]
-                )
+                let mut text = [b'-'; 36];
+                for (nth, part) in [0..4, 4..6, 6..8, 8..10, 10..16].into_iter().enumerate() {
+                    let digits = &mut text[2 * part.start + nth..2 * part.end + nth];
+                    hex::encode_to_slice(&uuid[part], digits).expect("a byte takes two digits");
+                }
+                out.write_str(std::str::from_utf8(&text).expect("digits are ASCII"))
             }
             (Self::Date(date), _) => write_date(out, *date),
             (Self::Timestamp(micros), _) => write_timestamp(
@@ -211,6 +207,10 @@ where
 {
     let mut buffer = ryu::Buffer::new();
     let shortest = buffer.format(float);
+    // Most floats are far from where either the library or PostgreSQL turns to exponents.
+    if float.abs().to_f64().is_some_and(|size| (1e-3..1e5).contains(&size)) {
+        return out.write_str(shortest.strip_suffix(".0").unwrap_or(shortest));
+    }
     let longer = (float.abs() * F::epsilon() >= F::one()).then(|| unambiguous(float, shortest));
     let shortest = longer.as_deref().unwrap_or(shortest);
     let (mantissa, exponent) = shortest.split_once('e').unwrap_or((shortest, "0"));

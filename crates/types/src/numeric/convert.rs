@@ -282,10 +282,12 @@ impl fmt::Display for Numeric {
         };
         let (sign, scale) = (if self.signum() < 0 { "-" } else { "" }, usize::from(self.scale()));
         let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
-        if scale == 0 {
-            write!(f, "{sign}{whole}")
-        } else {
-            write!(f, "{sign}{whole:0>1}.{fraction:0>scale$}")
+        f.write_str(sign)?;
+        f.write_str(if whole.is_empty() { "0" } else { whole })?;
+        if scale > 0 {
+            f.write_str(".")?;
+            (fraction.len()..scale).try_for_each(|_| f.write_str("0"))?;
         }
+        f.write_str(fraction)
     }
 }
