@@ -177,6 +177,9 @@ pub struct Record {
     pub acknowledgements: Vec<bool>,
     /// Why requests outside the subject had to be sent again, and how often.
     pub refusals: BTreeMap<String, u64>,
+    /// For each view, the ms that its slow reads took in all. Only those that had no other ahead of them count.
+    #[serde(default)]
+    pub slow_ms: BTreeMap<String, u64>,
     /// How many keys were found equal or unequal to their recomputation, under load.
     pub audits: u64,
     /// Over the whole trial.
@@ -231,6 +234,9 @@ impl AddAssign<&Record> for Record {
         }
         for (why, count) in &other.refusals {
             *self.refusals.entry(why.clone()).or_default() += count;
+        }
+        for (view, ms) in &other.slow_ms {
+            *self.slow_ms.entry(view.clone()).or_default() += ms;
         }
         self.audits += other.audits;
         self.warm_up += &other.warm_up;

@@ -13,7 +13,7 @@ use crate::record::{Record, Span};
 
 pub(crate) const WINDOW_S: usize = 10;
 const MOST_WINDOWS_SHOWN: usize = 18;
-const READ_P99_MS: f64 = 10.0;
+pub(crate) const READ_P99_MS: f64 = 10.0;
 const READ_P999_MS: f64 = 100.0;
 const WRITE_P99_MS: f64 = 50.0;
 
@@ -116,6 +116,19 @@ impl Report {
         starts.map(|from| (from, self.record.span(from..from + WINDOW_S)))
     }
 
+    /// Says when reads were slow, and of which views.
+    fn explain_tail(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "  read p99 in each second:")?;
+        for second in 0..self.seconds.min(MOST_WINDOWS_SHOWN * WINDOW_S) {
+            write!(f, " {:.0}", self.record.span(second..second + 1).reads.p99_ms())?;
+        }
+        let mut views = Vec::from_iter(&self.record.slow_ms);
+        views.sort_by_key(|&(_, ms)| std::cmp::Reverse(ms));
+        write!(f, "\n  slow reads took {} ms:", self.record.slow_ms.values().sum::<u64>())?;
+        views.iter().take(6).try_for_each(|(view, ms)| write!(f, " {view} {ms}"))?;
+        writeln!(f)
+    }
+
     /// Misses per answer. Hits are left out of it, since a worker may look at a held key twice.
     fn miss_ratio(&self) -> Option<f64> {
         let share_of_load = self.parts.len() as f64 / self.of_parts as f64;
@@ -203,6 +216,9 @@ impl fmt::Display for Report {
             self.miss_ratio().map_or("n/a".to_owned(), |ratio| format!("{:.1}%", ratio * 100.0)),
             self.load_cores,
         )?;
+        if self.rate.is_some() && !within_bounds(&total) {
+            self.explain_tail(f)?;
+        }
         let (flaws, checked) = (&self.record.flaws, total.answers + self.record.warm_up.answers);
         write!(f, "  {} answers checked: {} wrong, ", HumanCount(checked), flaws.wrong)?;
         write!(f, "{} stale; {} errors", flaws.stale, flaws.errors)?;

@@ -10,6 +10,7 @@ use crate::check::{Cell, Checker, Flaw};
 use crate::event::Event;
 use crate::keys::Domain;
 use crate::record::{Record, Span};
+use crate::report::READ_P99_MS;
 use crate::site::SHUFFLE;
 use crate::target::is_retryable;
 use crate::trial::Stage;
@@ -122,6 +123,13 @@ impl Stage<'_> {
             (_, Operation::Store) => {}
             (Ok(()), Operation::Read { view, key }) => {
                 let rows = self.check(view, key, request.sent, &cells, record);
+                let ms = (now - request.sent).as_millis() as u64;
+                if ms as f64 > READ_P99_MS
+                    && request.depth == 1
+                    && request.due >= self.measured_from
+                {
+                    *record.slow_ms.entry(self.views[view].name.to_owned()).or_default() += ms;
+                }
                 let span = self.span(request, record);
                 span.reads.record(now - request.due);
                 span.answers += 1;
