@@ -273,7 +273,8 @@ impl ReadsAhead {
     /// Starts the read at `index` of the queue, which is not running.
     fn start(&mut self, index: usize, views: &Views, floor: Position) {
         let Started { query, params, .. } = &self.queue[index];
-        self.go_on(index, views.begin_read(query, params, floor), views, floor);
+        let begin = if index == 0 { Views::begin_read } else { Views::begin_read_ahead };
+        self.go_on(index, begin(views, query, params, floor), views, floor);
     }
 
     /// Keeps the answer of the read at `index`, which has `begun`, or has it wait.

@@ -22,6 +22,7 @@ mod query;
 mod read;
 mod scans;
 mod scheduler;
+mod storm;
 mod usage;
 
 use std::collections::BTreeMap;

@@ -33,6 +33,16 @@ enum Obstacle {
     Flight(Flight),
 }
 
+/// What a read's fill may do if it does not fit in this round.
+#[derive(Clone, Copy, PartialEq)]
+enum Claim {
+    /// Wait, unless its view has a storm.
+    Weak,
+    Wait,
+    /// Start, since it has waited.
+    Turn,
+}
+
 impl Views {
     /// The answer, if it is cached or can be computed without waiting.
     #[inline]
@@ -42,7 +52,18 @@ impl Views {
         params: &[Value],
         floor: Position,
     ) -> Result<Outcome, Wait> {
-        self.attempt(query, params, floor, false).map_err(Wait)
+        self.attempt(query, params, floor, Claim::Wait).map_err(Wait)
+    }
+
+    /// Likewise, for a read that is behind another of its connection. A client that waits for each answer cannot
+    /// overload a view, so it is only these that a [storm](crate::storm) loses.
+    pub fn begin_read_ahead(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> Result<Outcome, Wait> {
+        self.attempt(query, params, floor, Claim::Weak).map_err(Wait)
     }
 
     /// The answer, computed if need be.
@@ -72,7 +93,7 @@ impl Views {
         floor: Position,
         mut obstacle: Obstacle,
     ) -> Outcome {
-        let mut has_turn = false;
+        let mut claim = Claim::Wait;
         loop {
             match obstacle {
                 Obstacle::Lag => {
@@ -83,20 +104,20 @@ impl Views {
                 }
                 Obstacle::Turn(turn) => {
                     self.await_turn(turn).await?;
-                    has_turn = true;
+                    claim = Claim::Turn;
                 }
                 Obstacle::Flight(mut flight) => {
                     let outcome =
                         flight.changed().await.ok().and_then(|()| flight.borrow().clone());
                     match outcome {
                         // Only a fill that had begun before the read can be too early.
-                        Some(Ok(answer)) if answer.upto < floor => has_turn = true,
+                        Some(Ok(answer)) if answer.upto < floor => claim = Claim::Turn,
                         Some(outcome) => return outcome,
-                        None => has_turn = true,
+                        None => claim = Claim::Turn,
                     }
                 }
             }
-            obstacle = match self.attempt(query, params, floor, has_turn) {
+            obstacle = match self.attempt(query, params, floor, claim) {
                 Ok(outcome) => return outcome,
                 Err(obstacle) => obstacle,
             };
@@ -109,7 +130,7 @@ impl Views {
         query: &Arc<ViewQuery>,
         params: &[Value],
         floor: Position,
-        has_turn: bool,
+        claim: Claim,
     ) -> Result<Outcome, Obstacle> {
         thread_local!(static NAME: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
         let missed = NAME.with_borrow_mut(|name| {
@@ -131,7 +152,7 @@ impl Views {
         missed.or_else(|name| match self.0.cells.now().0 < floor {
             _ if !query.is_admitted(params) => Ok(Err(ReadError::TooLarge)),
             true => Err(Obstacle::Lag),
-            false => self.start_fill(query, params, name, has_turn),
+            false => self.start_fill(query, params, name, claim),
         })
     }
 
@@ -156,13 +177,20 @@ impl Views {
         query: &Arc<ViewQuery>,
         params: &[Value],
         name: Name,
-        has_turn: bool,
+        claim: Claim,
     ) -> Result<Outcome, Obstacle> {
         if let Some(flight) = self.0.flights.lock().get(&name) {
             return Err(Obstacle::Flight(flight.subscribe()));
         }
         let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
-        if !has_turn && let Some(turn) = self.0.scheduler.ask(work, fuel) {
+        let held_by_writes = || self.0.shards.held_by_writes();
+        if claim == Claim::Weak && self.0.scheduler.is_excess(query.reader, held_by_writes) {
+            self.0.metrics.shed.inc();
+            return Ok(Err(ReadError::Shed));
+        }
+        if claim != Claim::Turn
+            && let Some(turn) = self.0.scheduler.ask(work, fuel)
+        {
             return Err(Obstacle::Turn(turn));
         }
         let fill = self.clone().fill(query.clone(), params.into(), name).boxed();
@@ -204,10 +232,10 @@ impl Views {
     fn refresh(&self, query: &Arc<ViewQuery>, params: &[Value], name: Name) {
         let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
         tokio::spawn(async move {
-            let mut begun = views.start_fill(&query, &params, name.clone(), false);
+            let mut begun = views.start_fill(&query, &params, name.clone(), Claim::Wait);
             if let Err(Obstacle::Turn(turn)) = begun {
                 let Ok(()) = views.await_turn(turn).await else { return };
-                begun = views.start_fill(&query, &params, name, true);
+                begun = views.start_fill(&query, &params, name, Claim::Turn);
             }
             if let Err(Obstacle::Flight(mut flight)) = begun {
                 let _ = timeout(MAX_UNREAD_REFRESH, flight.changed()).await;

@@ -12,12 +12,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use weir_types::{HashMap, ReaderId};
 
 use crate::limits::{
     MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE, ROUND_FUEL, SHORT_QUEUE,
 };
+use crate::storm::Storm;
 
 /// What a turn is for. Each has a queue of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,9 +35,12 @@ trait Waiter {
     fn has_left(&self) -> bool;
 }
 
-impl Waiter for oneshot::Sender<()> {
+/// A task that waits, and since when.
+struct Task(oneshot::Sender<()>, Instant);
+
+impl Waiter for Task {
     fn has_left(&self) -> bool {
-        self.is_closed()
+        self.0.is_closed()
     }
 }
 
@@ -131,7 +135,9 @@ impl<W: Waiter> FairQueue<W> {
 }
 
 pub struct Scheduler {
-    queue: Mutex<FairQueue<oneshot::Sender<()>>>,
+    queue: Mutex<FairQueue<Task>>,
+    /// The views whose queues have been long, and the count of holds by writes that those go with.
+    storms: Mutex<(HashMap<ReaderId, Storm>, u64)>,
     /// Is told when another round may be of use.
     wanted: Notify,
 }
@@ -148,8 +154,8 @@ pub struct InFlight(Arc<Scheduler>, ReaderId);
 impl Scheduler {
     /// Starts one that gives out a round at a time for each of so many threads.
     pub fn start(threads: usize) -> Arc<Scheduler> {
-        let scheduler =
-            Arc::new(Scheduler { queue: Mutex::new(FairQueue::new()), wanted: Notify::new() });
+        let (queue, (storms, wanted)) = (Mutex::new(FairQueue::new()), Default::default());
+        let scheduler = Arc::new(Scheduler { queue, storms, wanted });
         (0..threads).for_each(|_| _ = tokio::spawn(scheduler.clone().give_rounds()));
         scheduler
     }
@@ -167,10 +173,27 @@ impl Scheduler {
             return None;
         }
         let (sender, signal) = oneshot::channel();
-        let place = queue.wait(work, fuel, sender);
+        let place = queue.wait(work, fuel, Task(sender, Instant::now()));
         drop(queue);
         self.wanted.notify_one();
         Some(Turn { signal, place })
+    }
+
+    /// Whether one more fill of `view` would be the excess of a [storm](Storm). None is while `held_by_writes` rises.
+    pub fn is_excess(&self, view: ReaderId, held_by_writes: impl FnOnce() -> u64) -> bool {
+        let queues = self.queue.lock();
+        let Some(Queue { waiters, .. }) = queues.queues.get(&Work::Fill(view)) else {
+            return false;
+        };
+        let Some(&(_, Task(_, since))) = waiters.front() else { return false };
+        let (waiters, now) = (waiters.len(), Instant::now());
+        drop(queues);
+        let (holds, (storms, known_holds)) = (held_by_writes(), &mut *self.storms.lock());
+        if std::mem::replace(known_holds, holds) != holds {
+            storms.clear();
+        }
+        storms.retain(|_, storm| !storm.is_calm(now));
+        storms.entry(view).or_default().refuses(now, waiters, now - since)
     }
 
     /// Notes that a fill of `view` has outlasted its turn.
@@ -187,7 +210,7 @@ impl Scheduler {
             if waiters.is_empty() {
                 self.wanted.notified().await;
             }
-            waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+            waiters.into_iter().for_each(|waiter| _ = waiter.0.send(()));
         }
     }
 }
