@@ -564,20 +564,19 @@ impl Connection {
             if implicit {
                 self.transcript.begin(&mut self.session);
             }
-            let result = if statement.is_abandonable() {
-                let interrupt = self.session.interrupt().clone();
-                // Pinned here, or each function that awaits it would have room for a copy.
-                let watched = {
-                    let work = pin!(self.session.execute(statement, input, company));
-                    self.wire.watching(work, &interrupt).await
-                };
-                self.after_watch(watched)
-            } else {
-                self.wire.meanwhile(pin!(self.session.execute(statement, input, company))).await
+            let interrupt = statement.is_abandonable().then(|| self.session.interrupt().clone());
+            let watched = {
+                // Whoever takes a future by value makes room for it twice.
+                let work = pin!(self.session.execute(statement, input, company));
+                match &interrupt {
+                    Some(interrupt) => self.wire.watching(work, interrupt).await,
+                    None => (self.wire.meanwhile(work).await, false),
+                }
             };
+            let result = self.after_watch(watched);
             match result {
                 Err(error) if error == Prepared::outdated() => return Ok(Ran::Outdated),
-                Err(error) if implicit => self.start_over(error, false).await?,
+                Err(error) if implicit => Box::pin(self.start_over(error, false)).await?,
                 result => break result?,
             }
         };

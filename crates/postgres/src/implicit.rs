@@ -319,7 +319,8 @@ impl Connection {
 
     pub(crate) async fn commit_implicit(&mut self) -> Result<()> {
         loop {
-            match self.wire.meanwhile(self.session.commit_implicit()).await {
+            let outcome = self.wire.meanwhile(std::pin::pin!(self.session.commit_implicit())).await;
+            match outcome {
                 Ok(()) => break,
                 Err(error) => self.start_over(error, true).await?,
             }

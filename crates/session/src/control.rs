@@ -33,7 +33,7 @@ impl Session {
             }
             Statement::CancelMigration(id) => {
                 self.check_writable("CALL")?;
-                ("CALL", self.worker.migrations().cancel(MigrationId(*id)).await)
+                ("CALL", Box::pin(self.worker.migrations().cancel(MigrationId(*id))).await)
             }
             Statement::Reset(Some(name)) => ("RESET", self.set(name, None, false)),
             Statement::Reset(None) => {

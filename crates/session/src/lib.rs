@@ -257,7 +257,7 @@ impl Session {
             }
         }
         if statement.may_change_what_queries_give() {
-            self.start_portals().await?;
+            Box::pin(self.start_portals()).await?;
             self.start_clock();
         }
         self.check_role(&binding)?;
@@ -279,14 +279,14 @@ impl Session {
                 Outcome::CopyOut(Box::new(CopyOut { format, columns, rows }))
             }
             Statement::Truncate(_) if self.transaction.is_none() => {
-                self.truncate(statement).await?
+                Box::pin(self.truncate(statement)).await?
             }
             Statement::Insert(_)
             | Statement::Update(_)
             | Statement::Delete(_)
             | Statement::Chain { .. }
             | Statement::Truncate(_)
-            | Statement::CopyIn(_) => self.write(statement, input).await?,
+            | Statement::CopyIn(_) => Box::pin(self.write(statement, input)).await?,
             Statement::Lock { .. } => Box::pin(self.lock_explicitly(statement)).await?,
             Statement::Ddl(_) => Box::pin(self.change_schema(statement, input)).await?,
             Statement::Execute { name, arguments } => {
@@ -506,7 +506,8 @@ impl Drop for Session {
     }
 }
 
-/// Thousands of statements may be running, and each is counted at a fixed size.
+/// Thousands of statements may be running, and each is counted at a fixed size. And a future is copied whole on its
+/// way to the heap, so every read would pay for the largest kind of statement.
 #[test]
 fn a_running_statement_is_small() {
     fn size_of_future<'a, F>(
@@ -515,5 +516,5 @@ fn a_running_statement_is_small() {
         size_of::<F>()
     }
     let bytes = size_of_future(Session::execute);
-    assert!(bytes <= 24 << 10, "{bytes}");
+    assert!(bytes <= 5 << 10, "{bytes}");
 }
