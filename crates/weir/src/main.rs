@@ -16,6 +16,8 @@ mod backup;
 mod certs;
 mod client;
 mod container;
+#[cfg(target_os = "linux")]
+mod cores;
 mod folder;
 mod gate;
 mod http;
@@ -25,6 +27,8 @@ mod node;
 mod output;
 mod resources;
 mod security;
+#[cfg(training)]
+mod training;
 mod up;
 mod upgrade;
 
@@ -112,11 +116,17 @@ fn block_on(threads: usize, main: impl Future<Output = Result<()>>) -> Result<()
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
+    #[cfg(target_os = "linux")]
+    builder.on_thread_start(cores::unpin);
     let runtime = builder
         .worker_threads(threads)
         .thread_stack_size(STACK_BYTES)
         .thread_keep_alive(IDLE_THREAD_LIFETIME)
-        .on_thread_park(resources::tidy_thread)
+        .on_thread_park(|| {
+            #[cfg(target_os = "linux")]
+            cores::note_serving();
+            resources::tidy_thread();
+        })
         .enable_all()
         .build()?;
     weir_net::Host::after_blocking(resources::tidy_thread);

@@ -215,6 +215,10 @@ impl Node {
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
         }
+        #[cfg(target_os = "linux")]
+        if let Err(error) = crate::cores::start() {
+            tracing::warn!(%error, "cannot give threads cores of their own");
+        }
         let sessions = self.max_connections.min(connections(&memory).sessions);
         if sessions < self.max_connections {
             tracing::info!(sessions, "the limit on open files allows fewer than --max-connections");
@@ -236,6 +240,8 @@ fn start_over(folder: &Folder, head: u64) -> Result<()> {
 
 /// Runs this program again in the same process. It returns only if that fails.
 fn run_again() -> Result<()> {
+    #[cfg(target_os = "linux")]
+    crate::cores::unpin();
     // Its file has no name any more if it has been replaced, as by an upgrade.
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut again = std::process::Command::new(program.unwrap_or(OWN_PROGRAM.into()));
@@ -297,6 +303,9 @@ fn forced_keeping() -> Result<weir_worker::Keeping> {
 
 /// Sets up what belongs to the whole process: its ways to end and open files.
 fn prepare_process() {
+    #[cfg(training)]
+    crate::training::start();
+
     if std::env::var_os(EXIT_WITH_STDIN).is_some() {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());

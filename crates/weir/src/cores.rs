@@ -1,0 +1,152 @@
+//! Gives each busy thread of a worker a core of its own.
+//!
+//! Linux tends to wake a thread on the core of whoever wakes it. Two that serve clients then take turns there, for
+//! milliseconds each, while another core has less urgent work or none. See `journal/a-core-for-each-thread.md`.
+//!
+//! The workers of one machine know nothing of each other, so a core is claimed by binding a socket's name, which ends
+//! with its process. Other programs claim nothing. So a thread keeps its core only while it is busy, and seldom waits for it.
+
+use std::cell::Cell;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::{LazyLock, Mutex};
+use std::time::Duration;
+
+use rustix::process::{Pid, getpid};
+use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
+
+/// If this is set, every thread may run on every core.
+const UNPINNED: &str = "WEIR_UNPINNED";
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// A thread that has lost a core to others does without for so many looks.
+const LOOKS_WITHOUT: u32 = 8;
+
+static SERVING: LazyLock<Mutex<Vec<Serving>>> = LazyLock::new(Mutex::default);
+
+struct Serving {
+    id: Pid,
+    /// At the last look.
+    times: Times,
+    claim: Option<UnixDatagram>,
+    looks_without: u32,
+}
+
+/// How long a thread has run, and has waited for a core.
+#[derive(Clone, Copy, Default)]
+struct Times {
+    ran: Duration,
+    waited: Duration,
+}
+
+impl Times {
+    fn of(thread: Pid) -> Option<Times> {
+        let text = read(thread, "schedstat")?;
+        let mut times = text.split(' ').map(|nanos| nanos.parse().map(Duration::from_nanos));
+        Some(Times { ran: times.next()?.ok()?, waited: times.next()?.ok()? })
+    }
+
+    /// Whether a thread that spent one interval so should have a core, which it `has` or not.
+    fn calls_for_core(self, has: bool) -> bool {
+        let is_busy = self.ran > LOOK_INTERVAL / if has { 8 } else { 4 };
+        is_busy && !(has && self.is_crowded())
+    }
+
+    /// Whether it has had about as little of its core as if another busy thread had been there.
+    fn is_crowded(self) -> bool {
+        self.waited > self.ran * 3 / 4
+    }
+}
+
+fn read(thread: Pid, file: &str) -> Option<String> {
+    std::fs::read_to_string(format!("/proc/self/task/{}/{file}", thread.as_raw_nonzero())).ok()
+}
+
+/// The cores of the process. Its first thread is never pinned, and shows what an operator has set.
+fn allowed() -> Option<CpuSet> {
+    sched_getaffinity(Some(getpid())).ok()
+}
+
+/// Notes that the calling thread runs tasks.
+pub fn note_serving() {
+    thread_local!(static IS_NOTED: Cell<bool> = const { Cell::new(false) });
+    if !IS_NOTED.replace(true) {
+        let thread =
+            Serving { id: gettid(), times: Times::default(), claim: None, looks_without: 0 };
+        SERVING.lock().expect("a panic ends the process").push(thread);
+    }
+}
+
+/// Lets the calling thread run anywhere. A new thread, or a new program, would inherit the one core of its parent.
+pub fn unpin() {
+    allowed().map(|cores| sched_setaffinity(None, &cores));
+}
+
+/// Starts to give cores to the threads that run tasks.
+pub fn start() -> std::io::Result<()> {
+    let watch = || {
+        while std::env::var_os(UNPINNED).is_none() {
+            std::thread::sleep(LOOK_INTERVAL);
+            let mut threads = SERVING.lock().expect("a panic ends the process");
+            threads.iter_mut().for_each(|thread| _ = thread.look());
+        }
+    };
+    std::thread::Builder::new().name("cores".to_owned()).spawn(watch).map(drop)
+}
+
+impl Serving {
+    fn look(&mut self) -> Option<()> {
+        let now = Times::of(self.id)?;
+        let before = std::mem::replace(&mut self.times, now);
+        let times = Times { ran: now.ran - before.ran, waited: now.waited - before.waited };
+        self.looks_without = self.looks_without.saturating_sub(1);
+        match (self.claim.is_some(), times.calls_for_core(self.claim.is_some())) {
+            (true, false) => {
+                sched_setaffinity(Some(self.id), &allowed()?).ok()?;
+                self.claim = None;
+                self.looks_without = if times.is_crowded() { LOOKS_WITHOUT } else { 0 };
+            }
+            (false, true) if self.looks_without == 0 => self.claim = self.pin(),
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// It starts from the core that the system has chosen, since that knows what else is running.
+    fn pin(&self) -> Option<UnixDatagram> {
+        let stat = read(self.id, "stat")?;
+        let current: usize = stat.rsplit_once(") ")?.1.split(' ').nth(36)?.parse().ok()?;
+        let (allowed, mut own) = (allowed()?, CpuSet::new());
+        let mut cores = (current..CpuSet::MAX_CPU).chain(0..current).filter(|&n| allowed.is_set(n));
+        let (core, claim) =
+            cores.find_map(|core| Some((core, claim(&format!("weir-core-{core}"))?)))?;
+        own.set(core);
+        sched_setaffinity(Some(self.id), &own).ok().map(|()| claim)
+    }
+}
+
+fn claim(name: &str) -> Option<UnixDatagram> {
+    UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name).ok()?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_keeps_a_core_only_while_it_is_busy_and_has_it_to_itself() {
+        let verdicts = [(5, 0), (20, 0), (60, 10), (50, 50)].map(|(ran, waited)| {
+            let [ran, waited] = [ran, waited].map(|percent| LOOK_INTERVAL * percent / 100);
+            [false, true].map(|has| Times { ran, waited }.calls_for_core(has))
+        });
+        assert_eq!(verdicts, [[false, false], [false, true], [true, true], [true, false]]);
+    }
+
+    #[test]
+    fn a_claim_is_exclusive_for_as_long_as_it_is_kept() {
+        let name = format!("weir-test-{}", std::process::id());
+        let first = claim(&name).unwrap();
+        assert!(claim(&name).is_none());
+        drop(first);
+        assert!(claim(&name).is_some());
+    }
+}
