@@ -27,6 +27,7 @@ use crate::limits::{CELL_FUEL, FLOW_SHARE, LEAST_FLOW_BYTES, MAX_FLOW_BYTES};
 use crate::live::{Followed, Live};
 use crate::metrics::Metrics;
 use crate::pins::{Pin, Pins};
+use crate::upcoming::Upcoming;
 use crate::upquery::Upqueries;
 use crate::version::Versions;
 
@@ -52,6 +53,7 @@ pub struct Cells {
     pub(crate) keeper: Keeper,
     pub(crate) filter: Arc<Filter>,
     pub(crate) live: RwLock<Live>,
+    pub(crate) upcoming: Upcoming,
     pins: Arc<Pins>,
     /// The last step that has been applied in full. Its position and its time can be had without a lock.
     applied: watch::Sender<Arc<Step>>,
@@ -88,6 +90,7 @@ impl Cells {
             upqueries: Upqueries::default(),
             keeper: Keeper::new(host),
             filter,
+            upcoming: Upcoming::default(),
             pins: Arc::default(),
             position: head.position.0.into(),
             time: head.entry.time.into(),

@@ -21,6 +21,7 @@ mod quantum;
 mod rent;
 mod run;
 mod shape;
+mod upcoming;
 mod upquery;
 mod version;
 

@@ -69,6 +69,13 @@ pub const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
 /// The most groups that become cells because one flow has looked them up.
 pub const MAX_LEARNED_ROWS: usize = 4096;
 
+/// A window reads the rows that will cross its edges so far ahead. The most that are kept for one edge, for how
+/// many edges, and in how much memory.
+pub const LOOKAHEAD_MICROS: i64 = 400_000;
+pub const MAX_STRETCH_ROWS: usize = 32 << 10;
+pub const MAX_STRETCHES: usize = 256;
+pub const MAX_UPCOMING_BYTES: usize = 8 << 20;
+
 /// How long the other cells wait for an operator, before they leave it behind.
 pub const MAX_OPERATOR_WAIT: Duration = Duration::from_millis(4);
 /// A read waits this long for an operator that is behind, or as long as computing its key would take.

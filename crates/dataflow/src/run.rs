@@ -47,7 +47,8 @@ impl Kept for Demand {
     }
 
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
-        self.cells.get(range, at).map(|version| version.prefix)
+        let cached = self.cells.get(range, at).map(|version| version.prefix);
+        cached.or_else(|| self.cells.upcoming.get(range, at, &self.cells.stream))
     }
 }
 
@@ -137,6 +138,10 @@ impl Run {
                 && self.learned.len() < MAX_LEARNED_ROWS
             {
                 self.learned.push((range.clone(), cost));
+            }
+            if let (Question::List(range, at, _), Fact::Rows(pages)) = (&question, &fact) {
+                let steps = self.flow.steps();
+                self.demand.cells.upcoming.keep(range, &steps[(at.0 - steps[0].position.0) as usize], pages);
             }
             self.flow.answer(question, fact);
         }

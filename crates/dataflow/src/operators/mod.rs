@@ -17,6 +17,8 @@ mod join;
 mod output;
 mod referrers;
 mod table;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,7 +1,7 @@
 //! Windows of time: groups that count a row only while it is within edges which move with the time.
 //!
 //! The window time moves by a bare tick in the log. To its groups, a row that leaves a window then is a row that
-//! is deleted. Those rows are a range of an index on the window's column, and none is read while the edge stays
+//! is deleted. Those rows are a range of an index on the window's column, which is [read ahead](crate::upcoming). None is read while the edge stays
 //! where it is, as that of `current_date` does all day.
 
 use weir_expr::{Comparison, SortKey};
@@ -11,7 +11,7 @@ use weir_types::{HashSet, IndexId, Key, Position, Value};
 
 use super::flow::{Stop, Work};
 use super::groups::Plan;
-use crate::limits::LIST_PAGE_ROWS;
+use crate::limits::{LIST_PAGE_ROWS, LOOKAHEAD_MICROS};
 
 /// The index in which to find the rows that cross an edge of the window of `groups`, with the columns that are `read`.
 pub(super) fn index_for(groups: &Groups, read: &[usize], catalog: &Catalog) -> Option<IndexId> {
@@ -31,6 +31,12 @@ pub(super) fn index_for(groups: &Groups, read: &[usize], catalog: &Catalog) -> O
 fn start_of(edge: &Edge, place: &Value) -> Result<Key, Stop> {
     let key = Key::of([Some(place).filter(|place| !place.is_null()).ok_or(Stop::Unknown)?]);
     Ok(if matches!(edge.comparison, Comparison::Ge | Comparison::Lt) { key } else { key.past() })
+}
+
+/// The rows of `index` from the least of some sort keys to the greatest.
+fn span(index: IndexId, ends: &[Key]) -> Range {
+    let bounds = ends.iter().min().cloned().zip(ends.iter().max().cloned()).map(Box::new);
+    Range { bounds, ..Range::head(index, Key::EMPTY, LIST_PAGE_ROWS) }
 }
 
 impl Work<'_> {
@@ -61,17 +67,24 @@ impl Work<'_> {
         let (before, after) = (&self.steps[step - 1], &self.steps[step]);
         let [from, to] = [before, after].map(|step| window.edges_at(step.state.window_time));
         let (from, to) = from.ok().zip(to.ok()).ok_or(Stop::Unknown)?;
-        let mut lists = Vec::new();
+        let (source, mut lists) = (&self.graph.nodes[self.graph.nodes[number].sources[0]], Vec::new());
         for (nth, edge) in window.edges.iter().enumerate().filter(|&(nth, _)| from[nth] != to[nth])
         {
-            let mut ends = [start_of(edge, &from[nth])?, start_of(edge, &to[nth])?];
-            ends.sort();
-            let head = Range::head(plan.by_time.ok_or(Stop::Unknown)?, Key::EMPTY, LIST_PAGE_ROWS);
-            let range = Range { bounds: Some(Box::new(ends.into())), ..head };
-            lists.push(self.list(number, range, before.position));
+            let index = plan.by_time.ok_or(Stop::Unknown)?;
+            let mut ends = vec![start_of(edge, &from[nth])?, start_of(edge, &to[nth])?];
+            let crossing = self.kept.at_hand(&span(index, &ends), before.position);
+            if let Some(prefix) = crossing.filter(|prefix| prefix.is_complete) {
+                lists.push(Ok([prefix.rows].into()));
+                continue;
+            }
+            // Of a table, the rows for the next moves are kept.
+            let soon = edge.at(after.state.window_time.saturating_add(LOOKAHEAD_MICROS)).ok();
+            let soon = soon.filter(|_| source.table.derivation.is_none());
+            ends.extend(soon.and_then(|place| start_of(edge, &place).ok()));
+            lists.push(self.list(number, span(index, &ends), before.position));
         }
         let lists = lists.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let primary = &self.graph.nodes[self.graph.nodes[number].sources[0]].primary;
+        let primary = &source.primary;
         let (mut seen, mut row) = (HashSet::default(), Vec::new());
         for packed in lists.iter().flatten().flat_map(|page| page.iter()) {
             plan.picker.unpack(packed, &mut row);

@@ -1,0 +1,316 @@
+//! The operators against recomputation, with keys that are kept and evicted at random, and answers that come late,
+//! out of order or not at all.
+
+mod model;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use weir_log::Step;
+use weir_plan::{Catalog, Prefix, Range};
+use weir_types::{Change, Digest, IndexId, Key, PackedRow, Position, Row, TableId, Value};
+
+use self::model::{Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
+use super::{Fact, Finished, Flow, Graph, Kept, Question};
+use crate::head::{Effect, Head};
+use crate::shape::{Part, Patch, Shape};
+use crate::version::Versions;
+
+/// A database at each position so far, and some cells of it.
+struct World {
+    rng: StdRng,
+    /// What the operators go by, and what the model does.
+    catalog: Arc<Catalog>,
+    lenient: Arc<Catalog>,
+    history: Vec<(Arc<Step>, Database)>,
+    /// Where the cells are.
+    reached: usize,
+    shapes: Vec<Arc<Shape>>,
+    cells: Vec<(Arc<Shape>, Range, Head)>,
+    /// How often an expression or a lookup fails.
+    failures: f64,
+    tally: Tally,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    questions: usize,
+    changed: usize,
+    /// The cells that were evicted because of a change that could not be followed, and the operators.
+    unknown: usize,
+    lost: usize,
+}
+
+impl Kept for World {
+    fn may_have(&self, shape: &Shape, digest: Digest, _: Position) -> bool {
+        self.cells.iter().any(|(of, range, _)| std::ptr::eq(&**of, shape) && range.key.digest() == digest)
+    }
+
+    fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
+        let is_cached = self.history.len().is_multiple_of(2) && range.key.digest().0.is_multiple_of(2);
+        is_cached.then(|| self.history[at.0 as usize].1.read(range, &self.catalog))
+    }
+}
+
+impl World {
+    fn new(seed: u64, failures: f64) -> World {
+        let (catalog, lenient) = (model::catalog(true), model::catalog(false));
+        let (history, reached, shapes, cells, tally) = Default::default();
+        let rng = StdRng::seed_from_u64(seed);
+        let mut world = World { rng, catalog, lenient, history, reached, shapes, cells, failures, tally };
+        world.append(Database::default(), Vec::new());
+        world
+    }
+
+    fn append(&mut self, mut database: Database, changes: Vec<Change>) {
+        database.recompute(&self.lenient);
+        let position = Position(self.history.len() as u64);
+        let mut step = Step { position, entry: Default::default(), state: Arc::default() };
+        let state = Arc::make_mut(&mut step.state);
+        (state.catalog, state.window_time) = (self.catalog.clone(), database.window_time);
+        step.entry.changes = changes.into_iter().collect();
+        self.history.push((Arc::new(step), database));
+    }
+
+    fn latest(&self) -> &Database {
+        &self.history.last().unwrap().1
+    }
+
+    /// Appends an entry that puts rows in tables, or takes away those with the same keys.
+    fn write(&mut self, writes: Vec<(TableId, Row, bool)>, window_time: i64) {
+        let (mut database, mut changes) = (Database { window_time, ..self.latest().clone() }, Vec::new());
+        for (table, row, is_put) in writes {
+            let primary = &self.catalog.primary_key(self.catalog.table(table).unwrap()).columns;
+            let (rows, key) = (database.tables.get_mut(&table).unwrap(), row.key(primary));
+            let before = if is_put { rows.insert(key, row.clone()) } else { rows.remove(&key) };
+            let [before, after] = [before, is_put.then_some(row)].map(|row| Some(PackedRow::pack(&row?)));
+            changes.extend((before.is_some() || is_put).then_some(Change { table, before, after }));
+        }
+        self.append(database, changes);
+    }
+
+    fn write_at_random(&mut self) {
+        let (time, rng, failures) = (self.latest().window_time, &mut self.rng, self.failures);
+        let mut writes = Vec::new();
+        for _ in 0..rng.random_range(0..6) {
+            let &(table, primary, width) = TABLES.choose(rng).unwrap();
+            let value = |column| match rng.random_range(0..12) {
+                _ if column >= 2 && rng.random_bool(failures) => Value::Int(POISON),
+                0 if column >= primary => Value::Null,
+                number => Value::Int(number % 5),
+            };
+            writes.push((table, (0..width).map(value).collect(), rng.random_bool(0.8)));
+        }
+        let time = if rng.random_bool(0.2) { rng.random_range(0..8) } else { time };
+        self.write(writes, time);
+    }
+
+    fn add_shape(&mut self, index: IndexId, columns: usize, part: Part) -> Arc<Shape> {
+        let shape = Shape::new(self.catalog.index(index).unwrap(), columns, part, &self.catalog);
+        self.shapes.push_mut(Arc::new(shape)).clone()
+    }
+
+    fn keep(&mut self, shape: Arc<Shape>, key: Key, (wanted, spare): (usize, usize)) {
+        let reverse = shape.part == Part::Last;
+        let range = Range { reverse, ..Range::head(shape.index, key, wanted + spare) };
+        let prefix = self.history[self.reached].1.read(&range, &self.catalog);
+        let version = Arc::new(Versions::default()).begin(None);
+        let head = Head::new(version, prefix, Position(self.reached as u64), wanted);
+        self.cells.push((shape.clone(), range, head.with_reserve(&shape.rank)));
+    }
+
+    fn keep_at_random(&mut self) {
+        let shape = self.shapes.choose(&mut self.rng).unwrap().clone();
+        let row = self.history[self.reached].1.tables[&shape.table].values().choose(&mut self.rng);
+        let key = match row.filter(|_| self.rng.random_bool(0.8)) {
+            Some(row) => shape.key_of(row),
+            None => Key::of((0..shape.columns).map(|_| Value::Int(self.rng.random_range(0..5)))),
+        };
+        let rows = (self.rng.random_range(1..4), self.rng.random_range(0..4));
+        self.keep(shape, key, rows);
+    }
+
+    fn fact(&mut self, question: &Question) -> Fact {
+        let all = |range: &Range, at: usize| {
+            let prefix = self.history[at].1.read(&Range { rows: 1000, ..range.clone() }, &self.catalog);
+            Fact::Rows([prefix.rows].into())
+        };
+        self.tally.questions += 1;
+        match question {
+            _ if self.rng.random_bool(self.failures) => Fact::Unknown,
+            Question::Row(range) => all(range, self.reached),
+            Question::List(range, at, _) => all(range, at.0 as usize),
+            Question::Extreme(table, nth, key, at) => {
+                let row = self.history[at.0 as usize].1.tables[table].get(key);
+                Fact::Extreme(row.map_or(Value::Null, |row| row[key.columns().count() + nth].clone()))
+            }
+        }
+    }
+
+    /// Takes the entries that the cells lack through a flow, and checks every cell at every position.
+    fn follow(&mut self, allowance: u64) {
+        let graph = Arc::new(Graph::new(&self.catalog, self.shapes.iter().cloned()));
+        let steps = self.history[self.reached..].iter().map(|(step, _)| step.clone()).collect();
+        let outputs = self.shapes.iter().map(|shape| (shape.table, allowance));
+        let (mut flow, mut asked) = (Flow::new(graph, steps, outputs, usize::MAX), Vec::new());
+        let mut finished = flow.take_finished();
+        while !flow.is_done() {
+            let much = self.rng.random_range(1..200);
+            let cost = flow.advance(self, much);
+            asked.extend(flow.take_questions());
+            assert!(cost > 0 || flow.is_done() || !asked.is_empty(), "it waits for nothing");
+            asked.shuffle(&mut self.rng);
+            for question in asked.split_off(self.rng.random_range(0..=asked.len())) {
+                let fact = self.fact(&question);
+                flow.answer(question, fact);
+            }
+            finished.extend(flow.take_finished());
+        }
+        finished.into_iter().for_each(|finished| self.patch(finished));
+        self.reached = self.history.len() - 1;
+    }
+
+    fn patch(&mut self, Finished { table, patches, .. }: Finished) {
+        let Some(patches) = patches else {
+            self.tally.lost += 1;
+            return self.cells.retain(|(shape, ..)| shape.table != table);
+        };
+        let shapes = self.shapes.iter().filter(|shape| shape.table == table);
+        let patches = BTreeMap::from_iter(shapes.map(Arc::as_ptr).zip(patches));
+        let is_groups = self.catalog.table(table).unwrap().derivation.iter().any(|it| it.as_groups().is_some());
+        for at in self.reached + 1..self.history.len() {
+            let position = Position(at as u64);
+            self.cells.retain_mut(|(shape, range, head)| {
+                if shape.table != table {
+                    return true;
+                }
+                let is_ours = |patch: &&Patch| patch.key == range.key && patch.at == position;
+                let ours = patches.get(&Arc::as_ptr(shape)).into_iter().flatten().filter(is_ours);
+                let deltas = ours.map(|patch| &patch.delta);
+                match head.apply(shape, deltas.clone(), (position, &[])) {
+                    Effect::Unseen => {}
+                    Effect::Changed => self.tally.changed += 1,
+                    Effect::Lost => {
+                        self.tally.unknown += usize::from(head.depth() > 0);
+                        return false;
+                    }
+                }
+                let (held, _) = head.whole();
+                let truth = Range { rows: held.rows.len(), ..range.clone() };
+                let truth = self.history[at].1.read(&truth, &self.catalog);
+                let [held_rows, true_rows] = [&held, &truth].map(|it| shown(it, is_groups));
+                assert_eq!(held_rows, true_rows, "{range:?} at {at}, after {:?}", Vec::from_iter(deltas));
+                assert!(truth.is_complete || !held.is_complete, "{range:?} at {at} lacks rows");
+                true
+            });
+        }
+    }
+}
+
+/// The values of some rows, but for the states of groups, which can be encoded in several ways.
+fn shown(prefix: &Prefix, is_groups: bool) -> Vec<Vec<Value>> {
+    let values = |row| {
+        let mut values = Vec::from_iter(PackedRow::values_of(row));
+        values.truncate(values.len() - usize::from(is_groups));
+        values
+    };
+    prefix.rows.iter().map(values).collect()
+}
+
+fn play(seed: u64, failures: f64) -> Tally {
+    println!("seed {seed}");
+    let mut world = World::new(seed, failures);
+    let (catalog, count) = (world.catalog.clone(), world.rng.random_range(1..8));
+    for index in catalog.indexes().choose_multiple(&mut world.rng, count) {
+        let most = index.columns.len() - index.reordered.len();
+        let (columns, is_last) = (world.rng.random_range(0..=most * 3).div_ceil(3), world.rng.random());
+        world.add_shape(index.id, columns, if is_last { Part::Last } else { Part::First });
+    }
+    for _ in 0..24 {
+        (0..world.rng.random_range(0..4)).for_each(|_| world.keep_at_random());
+        world.cells.retain(|_| world.rng.random_bool(0.9));
+        (0..world.rng.random_range(1..5)).for_each(|_| world.write_at_random());
+        world.follow(u64::MAX);
+    }
+    world.tally
+}
+
+fn sum(tallies: impl Iterator<Item = Tally>) -> Tally {
+    tallies.fold(Tally::default(), |a, b| Tally {
+        questions: a.questions + b.questions,
+        changed: a.changed + b.changed,
+        unknown: a.unknown + b.unknown,
+        lost: a.lost + b.lost,
+    })
+}
+
+#[test]
+fn every_kept_key_is_exact_at_every_position() {
+    let tally = sum((0..400).map(|seed| play(seed, 0.0)));
+    assert!(tally.changed > 10_000 && tally.unknown == 0 && tally.lost == 0, "{tally:?}");
+}
+
+#[test]
+fn what_cannot_be_followed_is_evicted_and_the_rest_stays_exact() {
+    let tally = sum((400..800).map(|seed| play(seed, 0.03)));
+    assert!(tally.changed > 5_000 && tally.unknown > 100 && tally.lost > 100, "{tally:?}");
+}
+
+fn put(table: TableId, values: [i64; 4]) -> (TableId, Row, bool) {
+    (table, values.map(Value::Int).into(), true)
+}
+
+/// Stories 0 to 9, each by the author and in the topic with its own number, and a cell of `key` in each index.
+fn site(indexes: &[u32], key: i64) -> World {
+    let mut world = World::new(0, 0.0);
+    world.write((0..10).map(|id| put(STORIES, [id, id, id, 0])).collect(), 0);
+    world.reached = 1;
+    for &index in indexes {
+        let shape = world.add_shape(IndexId(index), 1, Part::First);
+        world.keep(shape, Key::of([Value::Int(key)]), (5, 0));
+    }
+    world
+}
+
+#[test]
+fn groups_of_a_table_are_patched_with_no_lookup() {
+    let mut world = site(&[100 * TALLIES.0], 3);
+    world.write((0..1000).map(|voter| put(VOTES, [voter, voter % 10, voter, 0])).collect(), 0);
+    world.follow(u64::MAX);
+    assert_eq!((world.tally.questions, world.tally.changed), (0, 1));
+}
+
+#[test]
+fn a_change_to_a_hole_costs_only_the_lookup_of_its_key() {
+    let (by_story, by_topic) = (100 * RANKING.0, 100 * RANKING.0 + 3);
+    for (index, questions) in [(by_story, 0), (by_topic, 1), (100 * KARMA.0, 1)] {
+        let mut world = site(&[index], 3);
+        world.write(vec![put(VOTES, [0, 7, 0, 0])], 0);
+        world.follow(u64::MAX);
+        assert_eq!((world.tally.questions, world.tally.changed), (questions, 0), "index {index}");
+    }
+}
+
+/// Law 14.
+#[test]
+fn a_row_that_fails_evicts_its_own_keys_and_no_others() {
+    for (key, left) in [(3, 2), (7, 0)] {
+        let mut world = site(&[100 * TALLIES.0, 100 * RANKING.0 + 3], key);
+        world.write(vec![put(VOTES, [0, 7, POISON, 0]), put(VOTES, [0, 3, 1, 0])], 0);
+        world.follow(u64::MAX);
+        assert_eq!((world.cells.len(), world.tally.lost), (left, 0));
+    }
+}
+
+#[test]
+fn a_large_write_is_followed_unless_that_costs_more_than_is_allowed() {
+    for (allowance, lost) in [(10_000, 0), (100, 1)] {
+        let mut world = site(&[100 * RANKING.0 + 3], 3);
+        world.write((0..1000).map(|voter| put(VOTES, [voter, 3, 0, 0])).collect(), 0);
+        world.follow(allowance);
+        assert_eq!((world.tally.lost, world.tally.changed), (lost, 1 - lost));
+    }
+}
