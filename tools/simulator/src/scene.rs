@@ -1,6 +1,7 @@
 //! Fixed orders of events that random faults seldom line up, or that take minutes of real time.
 
 mod commits;
+mod following;
 mod outages;
 mod precedence;
 mod time;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use weir_checker::{Config, Workload};
+use weir_worker::Keeping;
 
 use crate::convergence::await_health;
 use crate::faults::LEASE;
@@ -122,6 +124,9 @@ pub enum Scene {
     RaisedBound,
     /// The checker's views are read in every way in which an answer can be made.
     EveryWayToAnswer,
+    /// Operators of every kind stay exact beside racing writes, migrations and crashes. With an odd seed, their keys
+    /// are also evicted at random.
+    Following,
     /// Every voter comes back on an old disk, and the log goes on from the workers.
     RolledBackLog,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
@@ -132,7 +137,15 @@ pub enum Scene {
 
 impl Scene {
     pub fn run(self, seed: u64) -> Result<String> {
-        let world = &mut World::new(seed, |shape| Shape {
+        let world = &mut World::new(seed, |shape| self.adjust(shape, seed));
+        world.create_cluster()?;
+        await_health(world)?;
+        SCHEMA.iter().try_for_each(|text| execute(world, 0, text))?;
+        self.play(world)
+    }
+
+    fn adjust(self, shape: Shape, seed: u64) -> Shape {
+        let shape = Shape {
             voters: if matches!(self, Scene::ClockJumps) && seed.is_multiple_of(2) {
                 1
             } else {
@@ -145,10 +158,13 @@ impl Scene {
             max_latency: 2,
             max_blocking: 0,
             ..shape
-        });
-        world.create_cluster()?;
-        await_health(world)?;
-        SCHEMA.iter().try_for_each(|text| execute(world, 0, text))?;
+        };
+        let Scene::Following = self else { return shape };
+        let keeping = if seed.is_multiple_of(2) { Keeping::Usual } else { Keeping::Churned };
+        Shape { keeping, view_memory_bytes: 16 << 20, rows_per_page: None, ..shape }
+    }
+
+    fn play(self, world: &mut World) -> Result<String> {
         match self {
             Scene::LongTransaction => long_transaction(world),
             Scene::SlowScan => slow_scan(world),
@@ -194,6 +210,7 @@ impl Scene {
             Scene::WriteBesideMoves => time::write_beside_moves(world),
             Scene::RaisedBound => raised_bound(world),
             Scene::EveryWayToAnswer => every_way_to_answer(world),
+            Scene::Following => following::following(world),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
             Scene::PartedWorker => crate::rollback::parted_worker(world),
             Scene::DeafLeader => deaf_leader(world),

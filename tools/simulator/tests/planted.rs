@@ -100,6 +100,29 @@ fn skipping_the_check_of_ranges() {
     is_caught(Bug::SkipCheckOfRanges, "step-a-clock --only-contests", &[Unserializable]);
 }
 
+/// Each step of following the stream has a bug that makes some kept key differ from its query.
+#[test]
+fn following_wrongly() {
+    let is_seen = |bug: Bug, seed: u64| {
+        let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
+        simulate.args([&seed.to_string(), "--log", "off", "--scene", "following"]);
+        let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
+        String::from_utf8(output.stderr).unwrap().contains("WrongAnswer: key")
+    };
+    for bug in [
+        Bug::KeepLostExtreme,
+        Bug::KeepKeyThatFailed,
+        Bug::KeepRowsThatLeaveWindow,
+        Bug::MissNewReferrers,
+        Bug::KeepKeysOverTruncate,
+        Bug::ReadOperatorThatIsBehind,
+        Bug::SkipBridge,
+        Bug::GatherNothing,
+    ] {
+        assert!((0..SEEDS).any(|seed| is_seen(bug, seed)), "{bug:?}");
+    }
+}
+
 /// Here it is the comparison of the workers' cached answers that is on trial.
 #[test]
 fn a_wrong_answer_is_seen_in_the_cache() {

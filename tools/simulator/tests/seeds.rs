@@ -59,6 +59,7 @@ fn every_scene_passes() {
         "writer-on-down-worker",
         "raised-bound",
         "every-way-to-answer",
+        "following",
         "rolled-back-log",
         "parted-worker",
         "deaf-leader",
