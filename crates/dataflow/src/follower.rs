@@ -6,7 +6,7 @@
 //! An operator that is still waiting after [`MAX_OPERATOR_WAIT`] is left behind, and only its own readers wait
 //! for it. It finishes by itself, and joins the next batch with all the entries that it has missed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use weir_log::Step;
 use weir_plan::Range;
 use weir_planted::Bug;
-use weir_types::Position;
+use weir_types::{Position, TableId};
 
 use crate::cell::CellId;
 use crate::cells::Cells;
@@ -35,6 +35,8 @@ impl Cells {
         self.serve_as_keeper();
         tokio::spawn(self.clone().collect_rent());
         let (mut quantum, mut reached) = (Quantum::new(), self.reach(Position(0)).await);
+        // The operators that have been left behind, and may still be.
+        let mut behind = BTreeSet::new();
         loop {
             let steps = tokio::select! {
                 biased;
@@ -44,7 +46,7 @@ impl Cells {
             reached = match steps {
                 Ok(mut steps) => {
                     steps.insert(0, reached);
-                    self.apply(steps, &mut quantum).await
+                    self.apply(steps, &mut behind, &mut quantum).await
                 }
                 Err(gap) => {
                     self.live.write().restart(gap.restart.clone());
@@ -57,13 +59,13 @@ impl Cells {
     }
 
     /// Applies all `steps` but the first, which the cells have reached. Gives the last.
-    async fn apply(self: &Arc<Self>, steps: Vec<Arc<Step>>, quantum: &mut Quantum) -> Arc<Step> {
+    async fn apply(self: &Arc<Self>, steps: Vec<Arc<Step>>, behind: &mut BTreeSet<TableId>, quantum: &mut Quantum) -> Arc<Step> {
         let last = steps.last().expect("there is the first").outline();
         let (following, has_dropped) = self.live.write().begin(&last);
         if has_dropped {
             self.rent_due.notify_one();
         }
-        let mut runs = self.start_runs(&following, &steps);
+        let mut runs = self.start_runs(&following, &steps, behind);
         if runs.iter().any(|run| !run.flow.is_done()) && !self.churns(last.position, 0, 4) {
             let _ = timeout(MAX_OPERATOR_WAIT, join_all(runs.iter_mut().map(Run::finish))).await;
         }
@@ -71,6 +73,7 @@ impl Cells {
         let (mut finished, mut late) = (Vec::new(), Vec::new());
         for run in &mut runs {
             finished.extend(run.flow.take_finished());
+            behind.extend(run.flow.unfinished());
             late.push((!run.flow.is_done()).then(|| self.leave_behind(&following, run)));
         }
         for step in &steps[1..] {
@@ -92,19 +95,34 @@ impl Cells {
     }
 
     /// A run up to the last of `steps`, for the operators at each position that are not at work already.
-    fn start_runs(self: &Arc<Self>, following: &Following, steps: &[Arc<Step>]) -> Vec<Run> {
+    fn start_runs(
+        self: &Arc<Self>,
+        following: &Following,
+        steps: &[Arc<Step>],
+        behind: &mut BTreeSet<TableId>,
+    ) -> Vec<Run> {
         let (reached, end) = (steps[0].position, steps[steps.len() - 1].position);
-        let mut starts = BTreeMap::<Position, Vec<Arc<Operator>>>::new();
-        for (operator, _) in following.operators.values() {
-            if self.churns(end, operator.table.0.into(), 32) {
-                self.evict(operator);
-            }
-            if !operator.is_busy.load(Acquire)
-                && let Some(frontier) = operator.frontier.get()
-            {
-                starts.entry(frontier.min(reached)).or_default().push(operator.clone());
-            }
+        let Some(graph) = following.graph() else { return Vec::new() };
+        if self.tuning.is_churned {
+            let operators = following.operators.values().map(|(operator, _)| operator);
+            operators.filter(|it| self.churns(end, it.table.0.into(), 32)).for_each(|it| self.evict(it));
         }
+        let mut starts = BTreeMap::<Position, Vec<Arc<Operator>>>::new();
+        behind.retain(|table| {
+            let Some((operator, _)) = following.operators.get(table) else { return false };
+            let is_busy = operator.is_busy.load(Acquire);
+            let start = operator.frontier.get().filter(|&start| start <= reached);
+            if let Some(start) = start.filter(|_| !is_busy) {
+                starts.entry(start).or_default().push(operator.clone());
+            }
+            is_busy || start.is_some()
+        });
+        // Beyond this, computing its keys afresh is cheaper than following.
+        let allowance = |operator: &Operator| LEAST_ALLOWANCE + operator.worth.load(Relaxed);
+        let in_step = |table| (!behind.contains(&table)).then(|| allowance(&following.operators[&table].0));
+        let demand = Demand { cells: self.clone(), only: None };
+        let flow = Flow::of_affected(graph.clone(), steps.to_vec(), in_step, Some(&demand), self.flow_bytes);
+        let first = (!flow.is_done()).then(|| Run::new(self.clone(), flow, None));
         let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
             let missed = if start < reached {
                 self.steps(start, reached)
@@ -116,14 +134,12 @@ impl Cells {
                 return None;
             };
             all.extend_from_slice(&steps[1..]);
-            // Beyond this, computing its keys afresh is cheaper than following.
-            let allowance =
-                |it: &Arc<Operator>| (it.table, LEAST_ALLOWANCE + it.worth.load(Relaxed));
-            let graph = following.graph(&all[0].state.catalog, &operators);
-            let flow = Flow::new(graph, all, operators.iter().map(allowance), self.flow_bytes);
+            let graph = following.graph_for(&all[0].state.catalog, &operators);
+            let outputs = operators.iter().map(|operator| (operator.table, allowance(operator)));
+            let flow = Flow::new(graph, all, outputs, self.flow_bytes);
             Some(Run::new(self.clone(), flow, None))
         };
-        starts.into_iter().filter_map(start).collect()
+        first.into_iter().chain(starts.into_iter().filter_map(start)).collect()
     }
 
     /// Holds the operators that `run` has not finished where it began. Gives a pin of where it ends.

@@ -18,7 +18,7 @@ use weir_types::{HashMap, IndexId, Position, TableId};
 use crate::filter::Filter;
 use crate::hole::Holes;
 use crate::limits::{FIRST_CREDIT, MAX_BRIDGES};
-use crate::operators::Graph;
+use crate::operators::{Graph, Nodes, Output};
 use crate::pins::Pin;
 use crate::shape::{Part, Shape};
 use crate::version::{Frontier, Versions};
@@ -105,14 +105,20 @@ impl Operator {
 pub struct Following {
     pub tables: HashMap<TableId, Vec<Arc<Followed>>>,
     pub operators: BTreeMap<TableId, (Arc<Operator>, Vec<Arc<Followed>>)>,
-    graph: Arc<Graph>,
+    /// Absent if there are none.
+    graph: Option<Arc<Graph>>,
 }
 
 impl Following {
-    /// The graph of its operators, or at least of some `wanted` ones, for lookups under `catalog`.
-    pub fn graph(&self, catalog: &Arc<Catalog>, wanted: &[Arc<Operator>]) -> Arc<Graph> {
-        if Arc::ptr_eq(&self.graph.catalog, catalog) {
-            return self.graph.clone();
+    /// The graph of its operators, for lookups where the cells were when it was given.
+    pub fn graph(&self) -> Option<&Arc<Graph>> {
+        self.graph.as_ref()
+    }
+
+    /// One that has at least some `wanted` operators, for lookups under `catalog`.
+    pub fn graph_for(&self, catalog: &Arc<Catalog>, wanted: &[Arc<Operator>]) -> Arc<Graph> {
+        if let Some(graph) = self.graph().filter(|graph| Arc::ptr_eq(&graph.nodes.catalog, catalog)) {
+            return graph.clone();
         }
         let shapes = wanted.iter().flat_map(|operator| &self.operators[&operator.table].1);
         Arc::new(Graph::new(catalog, shapes.map(|followed| followed.shape.clone())))
@@ -127,14 +133,17 @@ pub struct Live {
     /// For each operator that did not pay for itself, what its upqueries must cost before it is tried again.
     pub debts: HashMap<TableId, u64>,
     following: Option<Arc<Following>>,
+    /// What of that outlasts a change to other operators.
+    nodes: Option<Arc<Nodes>>,
+    outputs: HashMap<TableId, Arc<Output>>,
     filter: Arc<Filter>,
     versions: Arc<Versions>,
 }
 
 impl Live {
     pub fn new(begun: Arc<Step>, filter: Arc<Filter>, versions: Arc<Versions>) -> Live {
-        let (shapes, operators, debts, following) = Default::default();
-        Live { begun, shapes, operators, debts, following, filter, versions }
+        let (shapes, operators, debts, following, nodes, outputs) = Default::default();
+        Live { begun, shapes, operators, debts, following, nodes, outputs, filter, versions }
     }
 
     pub fn shape(&self, id: ShapeId) -> Option<Arc<Followed>> {
@@ -162,6 +171,7 @@ impl Live {
             is_dropped: false.into(),
         });
         self.shapes.insert(id, followed.clone());
+        self.outputs.remove(&index.table);
         self.following = None;
         Some(followed)
     }
@@ -205,6 +215,7 @@ impl Live {
     fn drop_shapes(&mut self, is_dropped: impl Fn(&Shape) -> bool) {
         for (_, followed) in self.shapes.extract_if(|_, followed| is_dropped(&followed.shape)) {
             followed.is_dropped.store(true, SeqCst);
+            self.outputs.remove(&followed.shape.table);
         }
         self.following = None;
     }
@@ -225,12 +236,17 @@ impl Live {
             }
             // No read can be past the end of its index.
             self.drop_shapes(|shape| catalog.index(shape.index).is_none());
+            let is_idle = |it: &&Arc<Operator>| self.shapes.values().all(|of| of.shape.table != it.table);
+            if self.shapes.len() < count {
+                let idle = Vec::from_iter(self.operators.values().filter(is_idle).cloned());
+                idle.iter().for_each(|operator| self.evict(operator));
+            }
             self.debts.retain(|&table, _| catalog.table(table).is_some());
         }
         self.begun = last.outline();
-        let current = self.following.take().filter(|it| Arc::ptr_eq(&it.graph.catalog, &before));
-        let following = current.unwrap_or_else(|| Arc::new(self.compile(&before)));
-        (self.following.insert(following).clone(), self.shapes.len() < count)
+        let following = self.following.take().unwrap_or_else(|| Arc::new(self.compile(&before)));
+        self.following = Arc::ptr_eq(&before, catalog).then(|| following.clone());
+        (following, self.shapes.len() < count)
     }
 
     /// Forgets everything, and goes on from `step`.
@@ -240,7 +256,7 @@ impl Live {
         self.begun = step;
     }
 
-    fn compile(&self, catalog: &Arc<Catalog>) -> Following {
+    fn compile(&mut self, catalog: &Arc<Catalog>) -> Following {
         let mut tables = HashMap::<_, Vec<_>>::default();
         let empty =
             |(&table, operator): (_, &Arc<Operator>)| (table, (operator.clone(), Vec::new()));
@@ -251,9 +267,19 @@ impl Live {
                 None => tables.entry(followed.shape.table).or_default().push(followed.clone()),
             }
         }
-        operators.retain(|_, (_, shapes)| !shapes.is_empty());
-        let shapes = operators.values().flat_map(|(_, shapes)| shapes);
-        let graph = Arc::new(Graph::new(catalog, shapes.map(|followed| followed.shape.clone())));
+        if self.nodes.take_if(|nodes| !Arc::ptr_eq(&nodes.catalog, catalog)).is_some() {
+            self.outputs.clear();
+        }
+        let graph = (!operators.is_empty()).then(|| {
+            let nodes = self.nodes.get_or_insert_with(|| Arc::new(Nodes::new(catalog)));
+            let outputs = operators.iter_mut().map(|(&table, (_, shapes))| {
+                // An output has its shapes in this order, whenever it was made.
+                shapes.sort_by_key(|it| (it.shape.index, it.shape.columns, it.shape.part as u8));
+                let output = || nodes.output(shapes.iter().map(|followed| followed.shape.clone()));
+                self.outputs.entry(table).or_insert_with(output).clone()
+            });
+            Arc::new(Graph::over(nodes.clone(), outputs))
+        });
         Following { tables, operators, graph }
     }
 }

@@ -141,7 +141,11 @@ impl Run {
             }
             if let (Question::List(range, at, _), Fact::Rows(pages)) = (&question, &fact) {
                 let steps = self.flow.steps();
-                self.demand.cells.upcoming.keep(range, &steps[(at.0 - steps[0].position.0) as usize], pages);
+                self.demand.cells.upcoming.keep(
+                    range,
+                    &steps[(at.0 - steps[0].position.0) as usize],
+                    pages,
+                );
             }
             self.flow.answer(question, fact);
         }

@@ -59,13 +59,17 @@ impl Upcoming {
     pub fn get(&self, range: &Range, at: Position, stream: &Stream) -> Option<Prefix> {
         let ((start, end), mut all) = (range.bounds.as_deref()?, self.0.lock());
         let nth = all.iter().position(|Stretch { index, span, positions, .. }| {
-            *index == range.index && span.start <= *start && *end <= span.end && *positions.start() <= at
+            *index == range.index
+                && span.start <= *start
+                && *end <= span.end
+                && *positions.start() <= at
         })?;
         let mut stretch = all.remove(nth)?;
         stretch.advance(at, stream)?;
         let versions = stretch.rows.range((start.clone(), Position(0))..(end.clone(), Position(0)));
         let versions = Vec::from_iter(versions.filter(|((_, since), _)| *since <= at));
-        let latest = versions.chunk_by(|a, b| a.0.0 == b.0.0).filter_map(|it| it.last()?.1.as_deref());
+        let latest =
+            versions.chunk_by(|a, b| a.0.0 == b.0.0).filter_map(|it| it.last()?.1.as_deref());
         let prefix = Prefix { rows: latest.collect(), is_complete: true };
         all.push_front(stretch);
         trim(&mut all);

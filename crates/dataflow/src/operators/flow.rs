@@ -3,20 +3,16 @@
 //! Nearly every lookup is made at the position *before* the entries, where the cells still are, and the entries'
 //! own changes are laid over it. So many entries share their rounds of lookups, and yet each gets its own
 //! patches: a cell is exact at every position, and not only at the last.
-//!
-//! An operator's work is a list of tasks. One that lacks an answer asks for it, changes nothing, and is tried
-//! again later, while the others go on.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
-use weir_types::{Digest, HashMap, HashSet, Key, PackedRows, Position, Row, TableId, Value, fuel};
+use weir_types::{Digest, Key, PackedRows, Position, Row, TableId, Value};
 
-use super::{Difference, Graph, Kind, Sketch};
-use crate::limits::{COST_FUEL, LOOKUP_COST, MAX_FOLLOWED_ROW_FUEL, TASK_COST};
+use super::Graph;
+use super::work::{Facts, Phase, State, States, Work};
 use crate::shape::{Patch, Shape};
 
 /// What a flow needs to know of the cells.
@@ -58,110 +54,19 @@ pub struct Finished {
     pub cost: u64,
 }
 
-/// Why a row cannot be given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stop {
-    /// A question has yet to be answered.
-    Waiting,
-    /// An expression fails, or a lookup has.
-    Unknown,
-}
-
-pub(super) type Known = Result<Option<Row>, Stop>;
-
-/// One row, before the entries and after each of its changes that is known so far.
-pub(super) struct History {
-    pub first: Known,
-    pub later: SmallVec<[(Position, Known); 1]>,
-}
-
-impl History {
-    pub fn at(&self, position: Position) -> Known {
-        let count = self.later.partition_point(|(at, _)| *at <= position);
-        self.later[..count].last().map_or(&self.first, |(_, row)| row).clone()
-    }
-}
-
-pub(super) enum Task {
-    /// Some of a table's changed rows: the number of a step, and that of the first.
-    Rows(usize, usize),
-    /// The move of the window time at the step with this number.
-    Tick(usize),
-    /// A row of the source with this number may have changed.
-    Change(usize, Position, Key),
-    /// A row that has changed may now refer to the part with this number.
-    Newcomer(usize, Position, Key),
-    /// The rows that refer to a row of the part with this number may have changed.
-    Referrers(usize, Position, Key),
-    /// One of its own rows may have changed, and its cells must be told.
-    Output(Position, Key),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Phase {
-    Fresh,
-    Preparing,
-    Gathering,
-    Patching,
-    #[default]
-    Done,
-}
-
-/// What one operator has worked out so far.
-#[derive(Default)]
-pub(super) struct State {
-    phase: Phase,
-    /// Whether it has given up.
-    is_lost: bool,
-    /// Whether its patches are wanted, and have yet to be taken.
-    is_output: bool,
-    pub tasks: VecDeque<Task>,
-    waiting: Vec<Task>,
-    /// The rows that may have changed.
-    pub touched: Vec<(Position, Key)>,
-    pub rows: HashMap<Key, History>,
-    /// For groups, what is added to each, by position.
-    pub differences: HashMap<Key, Vec<(Position, Arc<Difference>)>>,
-    /// For a join, the rows of each part that are known to have changed.
-    pub reached: HashSet<(usize, Position, Key)>,
-    /// For a join, the rows that have come to refer to each key of each part.
-    pub newcomers: HashMap<(usize, Key), Vec<Key>>,
-    /// Those of each shape.
-    pub patches: Vec<Vec<Patch>>,
-    /// What it has cost, and what it may.
-    cost: u64,
-    pub allowance: u64,
-}
-
 pub struct Flow {
     graph: Arc<Graph>,
     /// The step before the entries, and then theirs.
     steps: Vec<Arc<Step>>,
-    states: Vec<State>,
+    states: States,
     facts: Facts,
     /// The nodes that have work left, sources first.
     open: Vec<usize>,
+    /// The outputs that have none, and have yet to be taken.
+    finished: Vec<usize>,
     /// About the memory that it holds, and the most that it may.
     bytes: usize,
     max_bytes: usize,
-}
-
-#[derive(Default)]
-struct Facts {
-    known: HashMap<Question, Option<Fact>>,
-    unasked: Vec<Question>,
-    is_any_new: bool,
-}
-
-/// A flow, while it works for one operator.
-pub(super) struct Work<'a> {
-    pub graph: &'a Graph,
-    pub steps: &'a [Arc<Step>],
-    pub states: &'a mut [State],
-    pub kept: &'a dyn Kept,
-    facts: &'a mut Facts,
-    pub cost: u64,
-    pub bytes: usize,
 }
 
 impl Flow {
@@ -173,35 +78,54 @@ impl Flow {
         outputs: impl IntoIterator<Item = (TableId, u64)>,
         max_bytes: usize,
     ) -> Flow {
-        let mut states = Vec::from_iter(graph.nodes.iter().map(|_| State::default()));
-        for (table, allowance) in outputs {
-            let state = &mut states[graph.number_of(table).expect("an output is in the graph")];
-            (state.is_output, state.allowance) = (true, allowance.max(1));
-        }
-        for (number, node) in graph.nodes.iter().enumerate().rev() {
-            let allowance = states[number].allowance;
-            for &source in &node.sources {
-                states[source].allowance = states[source].allowance.max(allowance);
+        let outputs = std::collections::BTreeMap::from_iter(outputs);
+        let mut flow = Flow::of_affected(graph, steps, |it| outputs.get(&it).copied(), None, max_bytes);
+        let all = outputs.keys().map(|&it| flow.graph.nodes.number_of(it).expect("it is an output"));
+        flow.finished.extend(all.filter(|&number| !flow.states[number].is_output));
+        flow
+    }
+
+    /// Likewise, but only for the outputs that the entries may affect, which are asked for their `allowance`, if
+    /// they are wanted. It costs nothing for the others, nor for groups none of whose keys are `kept`.
+    pub fn of_affected(
+        graph: Arc<Graph>,
+        steps: Vec<Arc<Step>>,
+        allowance: impl Fn(TableId) -> Option<u64>,
+        kept: Option<&dyn Kept>,
+        max_bytes: usize,
+    ) -> Flow {
+        let has_tick = steps.iter().any(|it| it.state.window_time != steps[0].state.window_time);
+        let changed = steps[1..].iter().flat_map(|step| step.entry.changes.tables());
+        let changed = changed.filter_map(|table| graph.nodes.number_of(table));
+        let windows = graph.windows.iter().copied().filter(|_| has_tick);
+        let (mut open, mut is_affected) = (Vec::new(), vec![false; graph.uses.len()]);
+        let mut unvisited = Vec::from_iter(changed.chain(windows));
+        while let Some(number) = unvisited.pop() {
+            let is_skipped = |kept| {
+                !(has_tick && graph.uses[number].is_window) && graph.drops_all(number, &steps[1..], kept)
+            };
+            if !std::mem::replace(&mut is_affected[number], true) && !kept.is_some_and(is_skipped) {
+                unvisited.extend(graph.uses[number].consumers.iter().map(|&it| it as usize));
+                open.push(number);
             }
         }
-        let changed = steps[1..].iter().flat_map(|step| step.entry.changes.tables());
-        for number in changed.filter_map(|table| graph.number_of(table)) {
-            states[number].phase = Phase::Fresh;
-        }
-        let has_tick =
-            steps.iter().any(|step| step.state.window_time != steps[0].state.window_time);
-        let mut open = Vec::new();
-        for (number, node) in graph.nodes.iter().enumerate() {
-            let is_affected = match &node.kind {
-                Kind::Table => states[number].phase == Phase::Fresh,
-                _ if has_tick && node.derivation().window().is_some() => true,
-                _ => node.sources.iter().any(|&source| states[source].phase == Phase::Fresh),
+        // A source may cost what its dearest consumer may.
+        open.sort_unstable_by(|a, b| b.cmp(a));
+        let mut states = States::new(graph.uses.len(), 2 * open.len());
+        open.retain(|&number| {
+            let uses = &graph.uses[number];
+            let own = uses.output.as_ref().and_then(|_| allowance(graph.nodes.table(number)));
+            let others = uses.consumers.iter().map(|&it| states[it as usize].allowance);
+            let Some(most) = own.into_iter().chain(others).max().filter(|&most| most > 0) else {
+                return false;
             };
-            let is_open = is_affected && states[number].allowance > 0;
-            states[number].phase = if is_open { Phase::Fresh } else { Phase::Done };
-            open.extend(is_open.then_some(number));
-        }
-        Flow { graph, steps, states, facts: Facts::default(), open, bytes: 0, max_bytes }
+            let state = &mut states[number];
+            (state.phase, state.is_output, state.allowance) = (Phase::Fresh, own.is_some(), most);
+            true
+        });
+        open.reverse();
+        let (facts, finished, bytes) = Default::default();
+        Flow { graph, steps, states, facts, open, finished, bytes, max_bytes }
     }
 
     /// The step before its entries, and then theirs.
@@ -217,7 +141,7 @@ impl Flow {
     /// Gives each operator about so `much` work, if it has any that need not wait. Says what that has cost, which
     /// is nothing once all must wait.
     pub fn advance(&mut self, kept: &dyn Kept, much: u64) -> u64 {
-        let Flow { graph, steps, states, facts, open, bytes, max_bytes } = self;
+        let Flow { graph, steps, states, facts, open, finished, bytes, max_bytes } = self;
         if std::mem::take(&mut facts.is_any_new) {
             for &number in open.iter() {
                 let State { tasks, waiting, .. } = &mut states[number];
@@ -230,7 +154,9 @@ impl Flow {
                 let State { is_output, cost, .. } = work.states[number];
                 work.states[number] = State { is_lost: true, is_output, cost, ..State::default() };
             }
-            work.states[number].phase != Phase::Done
+            let State { phase, is_output, .. } = work.states[number];
+            finished.extend((phase == Phase::Done && is_output).then_some(number));
+            phase != Phase::Done
         });
         *bytes = work.bytes;
         work.cost
@@ -251,257 +177,29 @@ impl Flow {
 
     /// The outputs that have finished since it was last asked.
     pub fn take_finished(&mut self) -> Vec<Finished> {
-        let mut finished = Vec::new();
-        for (number, node) in self.graph.nodes.iter().enumerate() {
+        let take = |number: usize| {
             let state = &mut self.states[number];
-            if state.phase != Phase::Done || !std::mem::take(&mut state.is_output) {
-                continue;
-            }
             let patches = (!state.is_lost).then(|| std::mem::take(&mut state.patches));
-            let shared = node.sources.iter().map(|&source| self.states[source].cost);
+            let shared = self.graph.node(number).sources.iter().map(|&it| self.states[it].cost);
             let cost = self.states[number].cost + shared.sum::<u64>();
-            finished.push(Finished { table: node.table.id, patches, cost });
-        }
-        finished
+            Finished { table: self.graph.nodes.table(number), patches, cost }
+        };
+        self.finished.drain(..).map(take).collect()
     }
 
     /// The outputs that have not.
     pub fn unfinished(&self) -> impl Iterator<Item = TableId> {
         let open = self.open.iter().filter(|&&number| self.states[number].is_output);
-        open.map(|&number| self.graph.nodes[number].table.id)
+        open.map(|&number| self.graph.nodes.table(number))
     }
 
     /// A group that has been looked up, as it is after the entries, if that is known.
     pub fn last_row(&self, table: TableId, key: &Key) -> Option<Option<Row>> {
-        let number = self.graph.number_of(table)?;
+        let number = self.graph.nodes.number_of(table)?;
         let state = &self.states[number];
-        let history = state.rows.get(key).filter(|_| self.graph.nodes[number].is_consumed)?;
+        let history = state.rows.get(key).filter(|_| self.graph.uses[number].is_consumed)?;
         let is_whole = state.differences.get(key).map_or(0, Vec::len) == history.later.len();
         history.at(Position(u64::MAX)).ok().filter(|_| is_whole)
     }
 }
 
-impl<'a> Work<'a> {
-    /// Works for one operator until it must wait, or has done about so `much`. Fails if it must give up.
-    fn run(&mut self, number: usize, much: u64, max_bytes: usize) -> Result<(), Stop> {
-        let (node, end) = (&self.graph.nodes[number], self.cost + much);
-        // A source that gives up has no rows to give either.
-        if node.sources.iter().any(|&source| self.states[source].is_lost) {
-            return Err(Stop::Unknown);
-        }
-        while self.cost < end {
-            let Some(task) = self.states[number].tasks.pop_front() else {
-                if !self.states[number].waiting.is_empty() || !self.begin_phase(number) {
-                    break;
-                }
-                continue;
-            };
-            let (before, meter) = (self.cost, fuel::Meter::start());
-            match self.perform(number, &task) {
-                Err(Stop::Waiting) => self.states[number].waiting.push(task),
-                outcome => {
-                    outcome?;
-                    self.cost += TASK_COST + meter.spent() / COST_FUEL / 4;
-                }
-            }
-            let state = &mut self.states[number];
-            state.cost += self.cost - before;
-            // Trying again is no fault of the operator's.
-            self.cost += u64::from(self.cost == before);
-            if state.cost > state.allowance || self.bytes > max_bytes {
-                return Err(Stop::Unknown);
-            }
-        }
-        Ok(())
-    }
-
-    /// Lists the tasks of an operator's next phase, unless it has none, or must wait for its sources.
-    fn begin_phase(&mut self, number: usize) -> bool {
-        let node = &self.graph.nodes[number];
-        let is_gathered = |&source: &usize| self.states[source].phase > Phase::Gathering;
-        self.states[number].phase = match (self.states[number].phase, &node.kind) {
-            (Phase::Fresh, _) if !node.sources.iter().all(is_gathered) => return false,
-            (Phase::Fresh, kind) => {
-                self.states[number].patches.resize_with(node.shapes.len(), Vec::new);
-                if let Kind::Join(plan) = kind {
-                    self.list_newcomers(number, plan);
-                }
-                Phase::Preparing
-            }
-            (Phase::Preparing, _) => {
-                self.list_changes(number);
-                Phase::Gathering
-            }
-            (Phase::Gathering, kind) => {
-                if let Kind::Groups(_) = kind {
-                    self.list_groups(number);
-                }
-                let State { tasks, touched, is_output, .. } = &mut self.states[number];
-                if *is_output && !matches!(kind, Kind::Table) {
-                    tasks.extend(touched.iter().map(|(at, key)| Task::Output(*at, key.clone())));
-                }
-                Phase::Patching
-            }
-            (Phase::Patching, _) => Phase::Done,
-            (Phase::Done, _) => return false,
-        };
-        true
-    }
-
-    /// Gives an operator a task for each change of its sources.
-    fn list_changes(&mut self, number: usize) {
-        let (node, mut tasks) = (&self.graph.nodes[number], VecDeque::new());
-        let steps = 1..self.steps.len();
-        let reads_entries = match &node.kind {
-            Kind::Table => node.is_consumed || self.states[number].is_output,
-            Kind::Groups(_) => matches!(self.graph.nodes[node.sources[0]].kind, Kind::Table),
-            Kind::Join(_) => false,
-        };
-        if reads_entries {
-            let table = node.sources.first().map_or(node, |&source| &self.graph.nodes[source]);
-            let has_rows = |&step: &usize| self.changed_rows(step, table.table.id).is_some();
-            tasks.extend(steps.clone().filter(has_rows).map(|step| Task::Rows(step, 0)));
-        } else {
-            for (nth, &source) in node.sources.iter().enumerate() {
-                let touched = self.states[source].touched.iter();
-                tasks.extend(touched.map(|(at, key)| Task::Change(nth, *at, key.clone())));
-            }
-        }
-        if node.table.derivation.as_ref().is_some_and(|it| it.window().is_some()) {
-            let time = |step: usize| self.steps[step].state.window_time;
-            tasks.extend(steps.filter(|&step| time(step - 1) != time(step)).map(Task::Tick));
-        }
-        self.states[number].tasks = tasks;
-    }
-
-    fn perform(&mut self, number: usize, task: &Task) -> Result<(), Stop> {
-        match (task, &self.graph.nodes[number].kind) {
-            (&Task::Rows(step, first), Kind::Table) => self.gather_rows(number, step, first),
-            (&Task::Rows(step, first), Kind::Groups(plan)) => {
-                self.count_rows(number, plan, step, first)
-            }
-            (&Task::Tick(step), Kind::Groups(plan)) => self.count_crossing(number, plan, step),
-            (Task::Change(_, at, key), Kind::Groups(plan)) => {
-                self.count_change(number, plan, *at, key)
-            }
-            (Task::Change(nth, at, key), Kind::Join(plan)) => {
-                self.join_change(number, plan, (*nth, *at, key))
-            }
-            (Task::Newcomer(nth, at, key), Kind::Join(plan)) => {
-                self.note_newcomer(number, plan, (*nth, *at, key))
-            }
-            (Task::Referrers(nth, at, key), Kind::Join(plan)) => {
-                self.reach_referrers(number, plan, (*nth, *at, key))
-            }
-            (Task::Output(at, key), Kind::Groups(_)) => self.output_group(number, *at, key),
-            (Task::Output(at, key), _) => self.output_row(number, (*at, key), |_| true),
-            _ => unreachable!("no such operator is given that task"),
-        }
-    }
-
-    /// The position before the entries.
-    pub(super) fn start(&self) -> Position {
-        self.steps[0].position
-    }
-
-    /// The step `at` one of its positions.
-    pub(super) fn step(&self, at: Position) -> &'a Step {
-        &self.steps[(at.0 - self.start().0) as usize]
-    }
-
-    /// The row of a node that has a primary `key`, as it is `at` a position.
-    pub(super) fn row(&mut self, number: usize, key: &Key, at: Position) -> Known {
-        match &self.graph.nodes[number].kind {
-            _ if self.states[number].is_lost => Err(Stop::Unknown),
-            Kind::Table => match self.states[number].rows.get(key) {
-                Some(history) => history.at(at),
-                None => self.look_up(number, key)?.first.clone(),
-            },
-            Kind::Groups(_) => self.group_row(number, key, at),
-            Kind::Join(plan) => self.join_row(number, plan, (key, at), None),
-        }
-    }
-
-    /// A row that has at least the columns of a `sketch`.
-    pub(super) fn sketch(&mut self, number: usize, key: &Key, at: Position, how: &Sketch) -> Known {
-        match (how, &self.graph.nodes[number].kind) {
-            (Sketch::Key, _) => Ok(Some(key.values().into())),
-            (Sketch::Parts(columns, parts), Kind::Join(plan)) => {
-                self.join_row(number, plan, (key, at), Some((columns, parts)))
-            }
-            _ => self.row(number, key, at),
-        }
-    }
-
-    /// That row before the change `at` a position, and after it. What both lack is asked for at once.
-    pub(super) fn sides(
-        &mut self,
-        number: usize,
-        (at, key): (Position, &Key),
-        how: &Sketch,
-    ) -> Result<[Option<Row>; 2], Stop> {
-        match [Position(at.0 - 1), at].map(|at| self.sketch(number, key, at, how)) {
-            [Ok(old), Ok(new)] => Ok([old, new]),
-            [Err(Stop::Unknown), _] | [_, Err(Stop::Unknown)] => Err(Stop::Unknown),
-            _ => Err(Stop::Waiting),
-        }
-    }
-
-    /// Begins the history of a row with what it was before the entries.
-    pub(super) fn look_up(&mut self, number: usize, key: &Key) -> Result<&mut History, Stop> {
-        let node = &self.graph.nodes[number];
-        let range = Range::head(node.table.primary, key.clone(), 1);
-        let rows = match self.kept.at_hand(&range, self.start()) {
-            Some(prefix) => Ok(prefix.rows),
-            None => match self.ask(Question::Row(range)) {
-                Ok(Fact::Rows(pages)) => Ok(pages.into_iter().next().unwrap_or_default()),
-                Err(Stop::Waiting) => return Err(Stop::Waiting),
-                _ => Err(Stop::Unknown),
-            },
-        };
-        let first = rows.map(|rows| rows.iter().next().map(|row| node.picker.row(row)));
-        self.hold(key, first.iter().flatten());
-        self.cost += TASK_COST;
-        let history = History { first, later: SmallVec::new() };
-        Ok(self.states[number].rows.entry(key.clone()).or_insert(history))
-    }
-
-    /// All the rows of a range `at` a position, unless following them would cost an operator more than it may spend.
-    pub(super) fn list(
-        &mut self,
-        number: usize,
-        range: Range,
-        at: Position,
-    ) -> Result<SmallVec<[PackedRows; 1]>, Stop> {
-        if let Some(prefix) = self.kept.at_hand(&range, at).filter(|prefix| prefix.is_complete) {
-            return Ok([prefix.rows].into());
-        }
-        // Operators whose allowances are alike share the lookup.
-        let most = 1 << (self.states[number].allowance / (2 * TASK_COST)).max(1).ilog2();
-        match self.ask(Question::List(range, at, most))? {
-            Fact::Rows(pages) => Ok(pages),
-            _ => Err(Stop::Unknown),
-        }
-    }
-
-    pub(super) fn ask(&mut self, question: Question) -> Result<Fact, Stop> {
-        if let Some(fact) = self.facts.known.get(&question) {
-            return fact.clone().ok_or(Stop::Waiting);
-        }
-        (self.cost, self.bytes) = (self.cost + LOOKUP_COST, self.bytes + 3 * size_of::<Question>());
-        self.facts.known.insert(question.clone(), None);
-        self.facts.unasked.push(question);
-        Err(Stop::Waiting)
-    }
-
-    /// Counts the memory of a key in some map and some lists, and that of its `rows`.
-    pub(super) fn hold<'r>(&mut self, key: &Key, rows: impl IntoIterator<Item = &'r Row>) {
-        let rows = rows.into_iter().map(Row::heap_size).sum::<usize>();
-        self.bytes += size_of::<(Key, History, Task)>() + 3 * key.heap_size() + rows;
-    }
-}
-
-/// What `work` makes of one row, unless that fails, or would hold up the others.
-pub(super) fn evaluated<T>(work: impl FnOnce() -> weir_types::Result<T>) -> Result<T, Stop> {
-    fuel::attempt(MAX_FOLLOWED_ROW_FUEL, work).and_then(Result::ok).ok_or(Stop::Unknown)
-}

@@ -6,54 +6,89 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use weir_expr::{Aggregate, Context, evaluate_into};
-use weir_plan::{Groups, Table};
+use weir_log::Step;
+use weir_plan::{Catalog, ChangedRows, Derivation, Groups};
 use weir_planted::Bug;
-use weir_types::{IndexId, Key, Position, Value};
+use weir_types::{IndexId, Key, Position, TableId, Value};
 
-use super::flow::{Fact, Known, Question, Stop, Work, evaluated};
+use super::graph::{Graph, Node, Sketch};
 use super::table::Picker;
-use super::{Difference, Graph, Node, Sketch, window};
+use super::work::{Known, Stop, Work, evaluated};
+use super::{Difference, Fact, Kept, Question, window};
+use crate::limits::ROWS_PER_TASK;
 use crate::shape::{Delta, Patch, Shape};
 
 pub(super) struct Plan {
     linear: Vec<Aggregate>,
     pub picker: Picker,
-    /// If only its own cells want its changes: for each shape, the source's column that its keys begin with.
-    firsts: Option<Vec<usize>>,
-    /// What tells those of a source's row, if that is cheaper than the row.
-    digests: Option<Sketch>,
     /// What tells the group of a source's row.
     key: Sketch,
     /// The source's index on the column that its window tests.
     pub by_time: Option<IndexId>,
 }
 
-impl Plan {
-    /// That for the groups of `table`. It is given their `shapes` if they have no consumer.
-    pub fn new(table: &Table, source: &Node, shapes: Option<&[Arc<Shape>]>, graph: &Graph) -> Plan {
-        let derivation = table.derivation.as_deref().expect("it is an operator");
-        let groups = derivation.as_groups().expect("of groups");
+/// Tells that a row of the source is in no cell of its groups.
+pub(super) struct EarlyTest {
+    /// For each shape, the source's column that its keys begin with.
+    firsts: SmallVec<[usize; 2]>,
+    /// What tells those of another operator's row, if that is cheaper than the row.
+    sketch: Option<Sketch>,
+    /// The source, if it is a table.
+    table: Option<TableId>,
+}
+
+impl EarlyTest {
+    pub fn of(groups: &Groups, source: &Node, shapes: &[Arc<Shape>]) -> Option<EarlyTest> {
         let first = |shape: &Arc<Shape>| groups.key.get(shape.first_column()?)?.as_column();
-        let firsts = shapes.and_then(|it| it.iter().map(first).collect::<Option<Vec<_>>>());
+        let firsts = shapes.iter().map(first).collect::<Option<SmallVec<_>>>()?;
+        let table = source.table.derivation.is_none().then_some(groups.source);
+        Some(EarlyTest { sketch: source.shortcut(&firsts), firsts, table })
+    }
+
+    /// Whether one of a table's `rows`, which changed `at` a position, may be in a cell. Every shape is asked.
+    #[inline]
+    fn passes(&self, shapes: &[Arc<Shape>], (rows, nth): (ChangedRows, usize), at: Position, kept: &dyn Kept) -> bool {
+        let tests = shapes.iter().zip(&self.firsts);
+        tests.filter(|&(it, &first)| kept.may_have(it, rows.digests(first)[nth], at)).count() > 0
+    }
+}
+
+impl Graph {
+    /// Whether a node is of groups that have no use for the changes of some `steps`, as far as can be told at once.
+    pub(super) fn drops_all(&self, number: usize, steps: &[Arc<Step>], kept: &dyn Kept) -> bool {
+        let Some((early, table)) = self.early_test(number).and_then(|it| Some((it, it.table?))) else {
+            return false;
+        };
+        steps.iter().all(|step| {
+            step.entry.changes.by_table(&step.state.catalog, |id| id == table).all(|rows| {
+                let passes = |nth| early.passes(self.shapes(number), (rows, nth), step.position, kept);
+                rows.numbers().len() <= ROWS_PER_TASK && !rows.numbers().any(passes)
+            })
+        })
+    }
+}
+
+impl Plan {
+    pub fn new(derivation: &Derivation, source: &Node, catalog: &Catalog) -> Plan {
+        let groups = derivation.as_groups().expect("it is of groups");
         let of_key = Vec::from_iter(groups.key.iter().flat_map(|expr| expr.columns()));
         // A key's values need not be spelled as its row has them, which an expression might tell.
         let is_plain = groups.key.iter().all(|it| it.as_column().is_some() || it.is_constant());
         let read = derivation.columns_of(groups.source);
         Plan {
             linear: groups.accumulated().into_owned(),
-            digests: firsts.as_ref().and_then(|firsts| source.shortcut(firsts)),
-            firsts,
             key: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
-            by_time: window::index_for(groups, &read, &graph.catalog),
-            picker: Picker::new(&source.table, read.into_iter().chain(source.primary.clone())),
+            by_time: window::index_for(groups, &read, catalog),
+            picker: Picker::new(&source.table, read.into_iter().chain(source.primary.iter().copied())),
         }
     }
 }
 
 impl<'a> Work<'a> {
     pub(super) fn groups(&self, number: usize) -> &'a Groups {
-        self.graph.nodes[number].derivation().as_groups().expect("it is an operator of groups")
+        self.graph.node(number).derivation().as_groups().expect("it is an operator of groups")
     }
 
     /// Counts some changed rows of a table.
@@ -66,16 +101,11 @@ impl<'a> Work<'a> {
     ) -> Result<(), Stop> {
         let (groups, at) = (self.groups(number), self.steps[step].position);
         let (rows, numbers) = self.some_rows(number, groups.source, (step, first));
-        let (shapes, kept) = (&self.graph.nodes[number].shapes, self.kept);
+        let (shapes, early) = (self.graph.shapes(number), self.graph.early_test(number));
         let (mut edges, mut row) = (None, Vec::new());
         for nth in numbers {
-            if let Some(firsts) = &plan.firsts {
-                let tests = shapes.iter().zip(firsts);
-                let tests =
-                    tests.map(|(it, &first)| kept.may_have(it, rows.digests(first)[nth], at));
-                if tests.filter(|&is_kept| is_kept).count() == 0 {
-                    continue;
-                }
+            if early.is_some_and(|early| !early.passes(shapes, (rows, nth), at, self.kept)) {
+                continue;
             }
             plan.picker.unpack(rows.bytes(nth), &mut row);
             if self.is_within_window(groups, &row, at, &mut edges)? {
@@ -93,12 +123,12 @@ impl<'a> Work<'a> {
         at: Position,
         key: &Key,
     ) -> Result<(), Stop> {
-        let (node, groups) = (&self.graph.nodes[number], self.groups(number));
+        let (node, groups) = (self.graph.node(number), self.groups(number));
         let source = node.sources[0];
-        if let (Some(sketch), Some(firsts)) = (&plan.digests, &plan.firsts) {
+        if let Some(EarlyTest { firsts, sketch: Some(sketch), .. }) = self.graph.early_test(number) {
             let (sides, mut is_kept) = (self.sides(source, (at, key), sketch)?, false);
             for row in sides.iter().flatten() {
-                for (shape, &first) in node.shapes.iter().zip(firsts) {
+                for (shape, &first) in self.graph.shapes(number).iter().zip(firsts) {
                     is_kept |= self.kept.may_have(shape, Key::of([&row[first]]).digest(), at);
                 }
             }
@@ -181,7 +211,7 @@ impl<'a> Work<'a> {
 
     /// The row of the group with `key`, as it is `at` a position.
     pub(super) fn group_row(&mut self, number: usize, key: &Key, at: Position) -> Known {
-        let (table, groups) = (self.graph.nodes[number].table.id, self.groups(number));
+        let (table, groups) = (self.graph.node(number).table.id, self.groups(number));
         loop {
             let state = &self.states[number];
             let Some(history) = state.rows.get(key) else {
@@ -221,7 +251,7 @@ impl<'a> Work<'a> {
         if difference.is_unknown && Bug::KeepKeyThatFailed.is_planted() {
             return Ok(());
         }
-        let shapes = &self.graph.nodes[number].shapes;
+        let shapes = self.graph.shapes(number);
         let needs_row = |shape: &Shape| shape.groups().is_none() || difference.may_lose_extreme();
         if shapes.iter().any(|shape| needs_row(shape)) {
             self.output_row(number, (at, key), needs_row)?;

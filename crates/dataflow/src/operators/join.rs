@@ -8,9 +8,9 @@ use weir_expr::{Context, Expr};
 use weir_plan::{Derivation, Part, StoredJoin};
 use weir_types::{Key, Position, Row, Value};
 
-use super::flow::{Known, Stop, Work, evaluated};
+use super::work::{Known, Stop, Work, evaluated};
 use super::referrers::Link;
-use super::{Graph, Kind, Sketch};
+use super::graph::{Kind, Nodes, Sketch};
 
 pub(super) struct Plan {
     pub parts: Vec<PartPlan>,
@@ -30,10 +30,10 @@ pub(super) struct PartPlan {
 
 impl Plan {
     /// That for a `join` of these `sources`, whose primary key has so many columns.
-    pub fn new(join: &StoredJoin, primary: usize, sources: &[usize], graph: &Graph) -> Plan {
+    pub fn new(join: &StoredJoin, primary: usize, sources: &[usize], nodes: &Nodes) -> Plan {
         let plan = |(nth, part): (usize, &Part)| {
             let given = part.key.iter().filter(|&&column| column >= primary);
-            let (source, link) = (&graph.nodes[sources[nth]], Link::of(join, nth, sources, graph));
+            let (source, link) = (nodes.get(sources[nth]), Link::of(join, nth, sources, nodes));
             // A count changes with each of its rows, but whether it is there seldom does.
             let read = part.filter.iter().chain(&part.columns).flat_map(Expr::columns);
             let is_steady = { read }.all(|column| column < source.primary.len());
@@ -79,7 +79,7 @@ pub(super) fn sketch(join: &StoredJoin, columns: &[usize]) -> Sketch {
 
 impl<'a> Work<'a> {
     pub(super) fn join(&self, number: usize) -> &'a StoredJoin {
-        let Derivation::Join(join) = self.graph.nodes[number].derivation() else {
+        let Derivation::Join(join) = self.graph.node(number).derivation() else {
             unreachable!("it is the operator of a join")
         };
         join
@@ -94,7 +94,7 @@ impl<'a> Work<'a> {
     ) -> Result<(), Stop> {
         if plan.parts[nth].is_compared {
             let (part, source) =
-                (&self.join(number).parts[nth], self.graph.nodes[number].sources[nth]);
+                (&self.join(number).parts[nth], self.graph.node(number).sources[nth]);
             let kept = |row: Option<Row>| {
                 let mut columns = Vec::new();
                 append(part, row.as_ref(), (None, false), &mut columns)
@@ -123,7 +123,7 @@ impl<'a> Work<'a> {
         (key, at): (&Key, Position),
         only: Option<(&[bool], &[bool])>,
     ) -> Known {
-        let (join, sources) = (self.join(number), &self.graph.nodes[number].sources);
+        let (join, sources) = (self.join(number), &self.graph.node(number).sources);
         // The parts that wait for a lookup. Those that do not depend on them ask for theirs in the same round.
         let (mut row, mut waiting) = (Vec::with_capacity(plan.width), Vec::new());
         for (nth, (part, PartPlan { start, after, .. })) in

@@ -5,8 +5,8 @@
 
 use weir_types::{Key, PackedRow, Position};
 
-use super::Sketch;
-use super::flow::{Stop, Work};
+use super::graph::Sketch;
+use super::work::{Stop, Work};
 use crate::shape::{Delta, Patch, Shape};
 
 impl Work<'_> {
@@ -17,9 +17,9 @@ impl Work<'_> {
         (at, key): (Position, &Key),
         chosen: impl Fn(&Shape) -> bool,
     ) -> Result<(), Stop> {
-        let (node, kept) = (&self.graph.nodes[number], self.kept);
-        let shapes = || node.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape));
-        if let Some(sketch) = &node.digests {
+        let (output, kept) = (self.graph.uses[number].output.as_ref().expect("it has cells"), self.kept);
+        let shapes = || output.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape));
+        if let Some(sketch) = &output.digests {
             let mut is_kept = false;
             for row in self.sides(number, (at, key), sketch)?.iter().flatten() {
                 shapes().for_each(|(_, shape)| {
@@ -32,7 +32,7 @@ impl Work<'_> {
         }
         let (sides, is_known) = match self.sides(number, (at, key), &Sketch::Whole) {
             Ok([old, new]) if old == new => return Ok(()),
-            Err(Stop::Unknown) => (self.sides(number, (at, key), &node.keys)?, false),
+            Err(Stop::Unknown) => (self.sides(number, (at, key), &output.keys)?, false),
             sides => (sides?, true),
         };
         let mut packed = [None, None];

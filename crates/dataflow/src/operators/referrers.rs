@@ -10,10 +10,10 @@ use weir_plan::{Index, Range, StoredJoin};
 use weir_planted::Bug;
 use weir_types::{IndexId, Key, Position};
 
-use super::flow::{Stop, Task, Work};
+use super::work::{Stop, Task, Work};
 use super::join::{Plan, part_with};
 use super::table::Picker;
-use super::{Graph, Sketch};
+use super::graph::{Nodes, Sketch};
 use crate::limits::FIRST_LIST_ROWS;
 
 /// The way from a partner's row to those of an earlier part.
@@ -39,7 +39,7 @@ struct List {
 
 impl Link {
     /// The link of part `nth`, unless no index leads from it.
-    pub fn of(join: &StoredJoin, nth: usize, sources: &[usize], graph: &Graph) -> Option<Link> {
+    pub fn of(join: &StoredJoin, nth: usize, sources: &[usize], nodes: &Nodes) -> Option<Link> {
         let key = &join.parts[nth].key;
         let given = |&column: &usize| {
             let part = part_with(join, column);
@@ -49,7 +49,7 @@ impl Link {
         let fixed = given.iter().enumerate().filter(|(_, (part, _))| *part == 0);
         let fixed = fixed.filter_map(|(at, (_, expr))| Some((at, Key::of([expr.as_literal()?]))));
         let through = |part: usize| {
-            let node = &graph.nodes[sources[part]];
+            let node = nodes.get(sources[part]);
             let place = |&column: &usize| {
                 given.iter().position(|(of, expr)| *of == part && expr.as_column() == Some(column))
             };
@@ -58,7 +58,7 @@ impl Link {
             }
             let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
             let indexes =
-                graph.catalog.indexes_of(node.table.id).iter().filter(|index| index.ready);
+                nodes.catalog.indexes_of(node.table.id).iter().filter(|index| index.ready);
             let index = indexes.rev().max_by_key(|index| lead(index).len())?;
             let key = Some(lead(index)).filter(|key| !key.is_empty())?;
             let columns = index.columns[..key.len()].to_vec();
@@ -89,7 +89,7 @@ impl Link {
 impl Work<'_> {
     /// Gives a join a task for each changed row that a later change may have to be followed to.
     pub(super) fn list_newcomers(&mut self, number: usize, plan: &Plan) {
-        let sources = &self.graph.nodes[number].sources;
+        let sources = &self.graph.node(number).sources;
         let (mut tasks, mut latest) = (Vec::new(), Position(0));
         for (nth, part) in plan.parts.iter().enumerate().skip(1).rev() {
             // A change to a later part may reach this one.
@@ -115,7 +115,7 @@ impl Work<'_> {
     ) -> Result<(), Stop> {
         let link = plan.parts[nth].link.as_ref().expect("it has a task");
         let List { columns, sketch, .. } = link.list.as_ref().expect("for a list");
-        let source = self.graph.nodes[number].sources[link.part];
+        let source = self.graph.node(number).sources[link.part];
         if let Some(row) = self.sketch(source, key, at, sketch)? {
             self.hold(key, []);
             let newcomers =
@@ -166,7 +166,7 @@ impl Work<'_> {
         let Some(held) = link.key_for(key) else { return Ok(()) };
         let range = Range::head(*index, held.clone(), FIRST_LIST_ROWS);
         let pages = self.list(number, range, self.start())?;
-        let primary = &self.graph.nodes[self.graph.nodes[number].sources[link.part]].primary;
+        let primary = &self.graph.node(self.graph.node(number).sources[link.part]).primary;
         let mut row = Vec::new();
         for packed in pages.iter().flat_map(|page| page.iter()) {
             picker.unpack(packed, &mut row);

@@ -10,7 +10,7 @@ use weir_plan::{ChangedRows, Table};
 use weir_types::{Key, PackedRow, Position, Row, TableId, Value};
 
 use super::Kept;
-use super::flow::{History, Stop, Task, Work};
+use super::work::{History, Stop, Task, Work};
 use crate::limits::{ROWS_PER_TASK, TASK_COST};
 use crate::shape::{Delta, Patch, Shape};
 
@@ -91,15 +91,16 @@ impl<'a> Work<'a> {
         step: usize,
         first: usize,
     ) -> Result<(), Stop> {
-        let (node, at) = (&self.graph.nodes[number], self.steps[step].position);
+        let (node, at) = (self.graph.node(number), self.steps[step].position);
         let (rows, numbers) = self.some_rows(number, node.table.id, (step, first));
-        for (shape, patches) in node.shapes.iter().zip(&mut self.states[number].patches) {
+        for (shape, patches) in self.graph.shapes(number).iter().zip(&mut self.states[number].patches) {
             let count = patches.len();
             patches_of(shape, (rows, numbers.clone()), at, self.kept, patches);
             self.cost += (patches.len() - count) as u64;
             self.bytes += (patches.len() - count) * size_of::<Patch>();
         }
-        for nth in numbers.filter(|_| node.is_consumed) {
+        let is_consumed = self.graph.uses[number].is_consumed;
+        for nth in numbers.filter(|_| is_consumed) {
             let (row, is_added) = (node.picker.row(rows.bytes(nth)), rows.sign(nth) > 0);
             let key = row.key(&node.primary);
             self.hold(&key, [&row]);

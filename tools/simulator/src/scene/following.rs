@@ -57,10 +57,15 @@ fn create_views(world: &mut World) -> Result<()> {
     }
     for (nth, view) in VIEWS.iter().enumerate() {
         let view = view.replace("COUNTS", COUNTS);
-        let plain = |text: String, (name, _): &(&str, _)| text.replace(name, &format!("plain_{name}"));
+        let plain =
+            |text: String, (name, _): &(&str, _)| text.replace(name, &format!("plain_{name}"));
         let twin = TABLES.iter().fold(view.clone(), plain);
         let create = "CREATE MATERIALIZED VIEW";
-        execute(world, 0, &format!("{create} kept_{nth} WITH (key = 'k') AS {view} ORDER BY a DESC, b"))?;
+        execute(
+            world,
+            0,
+            &format!("{create} kept_{nth} WITH (key = 'k') AS {view} ORDER BY a DESC, b"),
+        )?;
         execute(world, 0, &format!("{create} twin_{nth} AS {twin}"))?;
     }
     Ok(())
@@ -71,7 +76,8 @@ fn write(random: &mut StdRng) -> String {
     let [story, id, a, b] = [story, 60, KEYS, KEYS].map(|end| random.random_range(0..end));
     let weight = if random.random_ratio(1, 60) { 0 } else { random.random_range(1..20) };
     let put = |table: &str, id: i32, columns: &[&str], values: String| {
-        let sets = Vec::from_iter(columns.iter().map(|it| format!("{it} = excluded.{it}"))).join(", ");
+        let sets =
+            Vec::from_iter(columns.iter().map(|it| format!("{it} = excluded.{it}"))).join(", ");
         format!("INSERT INTO {table} VALUES ({id}, {values}) ON CONFLICT (id) DO UPDATE SET {sets}")
     };
     match random.random_range(0..20) {
@@ -90,8 +96,9 @@ fn write(random: &mut StdRng) -> String {
 /// Reads one key of one view, and says whether it could.
 async fn compare(client: &Client, random: &mut StdRng) -> Result<bool> {
     let (nth, key) = (random.random_range(0..VIEWS.len()), random.random_range(0..KEYS));
-    let [kept, twin] = ["kept", "twin"]
-        .map(|kind| format!("(SELECT a, b FROM {kind}_{nth} WHERE k = {key} ORDER BY a DESC, b LIMIT 3)"));
+    let [kept, twin] = ["kept", "twin"].map(|kind| {
+        format!("(SELECT a, b FROM {kind}_{nth} WHERE k = {key} ORDER BY a DESC, b LIMIT 3)")
+    });
     let text = format!("({kept} EXCEPT ALL {twin}) UNION ALL ({twin} EXCEPT ALL {kept})");
     match client.simple_query(&text).await {
         Ok(messages) => {
@@ -137,7 +144,11 @@ pub fn following(world: &mut World) -> Result<String> {
         let victim = Name::Worker(world.random.random_range(1..4));
         match round % 6 {
             0 | 2 => world.network.congest(victim, 15),
-            1 => execute(world, 0, &format!("CREATE INDEX index_{round} ON stories (topic, author)"))?,
+            1 => execute(
+                world,
+                0,
+                &format!("CREATE INDEX index_{round} ON stories (topic, author)"),
+            )?,
             3 => execute(world, 0, if round < 6 { "TRUNCATE votes" } else { "TRUNCATE stories" })?,
             4 => world.node(victim).kill(),
             _ => execute(world, 0, &format!("ALTER TABLE votes ADD extra_{round} int DEFAULT 1"))?,

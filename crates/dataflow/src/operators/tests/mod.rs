@@ -46,11 +46,14 @@ struct Tally {
 
 impl Kept for World {
     fn may_have(&self, shape: &Shape, digest: Digest, _: Position) -> bool {
-        self.cells.iter().any(|(of, range, _)| std::ptr::eq(&**of, shape) && range.key.digest() == digest)
+        self.cells
+            .iter()
+            .any(|(of, range, _)| std::ptr::eq(&**of, shape) && range.key.digest() == digest)
     }
 
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
-        let is_cached = self.history.len().is_multiple_of(2) && range.key.digest().0.is_multiple_of(2);
+        let is_cached =
+            self.history.len().is_multiple_of(2) && range.key.digest().0.is_multiple_of(2);
         is_cached.then(|| self.history[at.0 as usize].1.read(range, &self.catalog))
     }
 }
@@ -60,7 +63,8 @@ impl World {
         let (catalog, lenient) = (model::catalog(true), model::catalog(false));
         let (history, reached, shapes, cells, tally) = Default::default();
         let rng = StdRng::seed_from_u64(seed);
-        let mut world = World { rng, catalog, lenient, history, reached, shapes, cells, failures, tally };
+        let mut world =
+            World { rng, catalog, lenient, history, reached, shapes, cells, failures, tally };
         world.append(Database::default(), Vec::new());
         world
     }
@@ -81,12 +85,14 @@ impl World {
 
     /// Appends an entry that puts rows in tables, or takes away those with the same keys.
     fn write(&mut self, writes: Vec<(TableId, Row, bool)>, window_time: i64) {
-        let (mut database, mut changes) = (Database { window_time, ..self.latest().clone() }, Vec::new());
+        let (mut database, mut changes) =
+            (Database { window_time, ..self.latest().clone() }, Vec::new());
         for (table, row, is_put) in writes {
             let primary = &self.catalog.primary_key(self.catalog.table(table).unwrap()).columns;
             let (rows, key) = (database.tables.get_mut(&table).unwrap(), row.key(primary));
             let before = if is_put { rows.insert(key, row.clone()) } else { rows.remove(&key) };
-            let [before, after] = [before, is_put.then_some(row)].map(|row| Some(PackedRow::pack(&row?)));
+            let [before, after] =
+                [before, is_put.then_some(row)].map(|row| Some(PackedRow::pack(&row?)));
             changes.extend((before.is_some() || is_put).then_some(Change { table, before, after }));
         }
         self.append(database, changes);
@@ -135,7 +141,8 @@ impl World {
 
     fn fact(&mut self, question: &Question) -> Fact {
         let all = |range: &Range, at: usize| {
-            let prefix = self.history[at].1.read(&Range { rows: 1000, ..range.clone() }, &self.catalog);
+            let prefix =
+                self.history[at].1.read(&Range { rows: 1000, ..range.clone() }, &self.catalog);
             Fact::Rows([prefix.rows].into())
         };
         self.tally.questions += 1;
@@ -145,7 +152,9 @@ impl World {
             Question::List(range, at, _) => all(range, at.0 as usize),
             Question::Extreme(table, nth, key, at) => {
                 let row = self.history[at.0 as usize].1.tables[table].get(key);
-                Fact::Extreme(row.map_or(Value::Null, |row| row[key.columns().count() + nth].clone()))
+                Fact::Extreme(
+                    row.map_or(Value::Null, |row| row[key.columns().count() + nth].clone()),
+                )
             }
         }
     }
@@ -180,7 +189,8 @@ impl World {
         };
         let shapes = self.shapes.iter().filter(|shape| shape.table == table);
         let patches = BTreeMap::from_iter(shapes.map(Arc::as_ptr).zip(patches));
-        let is_groups = self.catalog.table(table).unwrap().derivation.iter().any(|it| it.as_groups().is_some());
+        let is_groups =
+            self.catalog.table(table).unwrap().derivation.iter().any(|it| it.as_groups().is_some());
         for at in self.reached + 1..self.history.len() {
             let position = Position(at as u64);
             self.cells.retain_mut(|(shape, range, head)| {
@@ -202,7 +212,12 @@ impl World {
                 let truth = Range { rows: held.rows.len(), ..range.clone() };
                 let truth = self.history[at].1.read(&truth, &self.catalog);
                 let [held_rows, true_rows] = [&held, &truth].map(|it| shown(it, is_groups));
-                assert_eq!(held_rows, true_rows, "{range:?} at {at}, after {:?}", Vec::from_iter(deltas));
+                assert_eq!(
+                    held_rows,
+                    true_rows,
+                    "{range:?} at {at}, after {:?}",
+                    Vec::from_iter(deltas)
+                );
                 assert!(truth.is_complete || !held.is_complete, "{range:?} at {at} lacks rows");
                 true
             });
@@ -226,7 +241,8 @@ fn play(seed: u64, failures: f64) -> Tally {
     let (catalog, count) = (world.catalog.clone(), world.rng.random_range(1..8));
     for index in catalog.indexes().choose_multiple(&mut world.rng, count) {
         let most = index.columns.len() - index.reordered.len();
-        let (columns, is_last) = (world.rng.random_range(0..=most * 3).div_ceil(3), world.rng.random());
+        let (columns, is_last) =
+            (world.rng.random_range(0..=most * 3).div_ceil(3), world.rng.random());
         world.add_shape(index.id, columns, if is_last { Part::Last } else { Part::First });
     }
     for _ in 0..24 {

@@ -92,7 +92,11 @@ fn derivations(fails: bool) -> Vec<Derivation> {
         Derivation::Groups(groups(15, &[7, 1], vec![count()])),
         Derivation::Groups(groups(18, &[0], vec![sum(Expr::Column(2)), of(Max, 2)])),
         join(
-            vec![root(1, &[0, 1]), Part { null_safe: true, ..partner(19, &[1], &[1]) }, partner(14, &[0], &[1, 2])],
+            vec![
+                root(1, &[0, 1]),
+                Part { null_safe: true, ..partner(19, &[1], &[1]) },
+                partner(14, &[0], &[1, 2]),
+            ],
             Vec::new(),
         ),
         Derivation::Groups(Groups {
@@ -128,7 +132,10 @@ pub fn catalog(fails: bool) -> Arc<Catalog> {
         let has_state = derivation.as_ref().is_some_and(|it| it.as_groups().is_some());
         let columns = vec![Column::new("", Type::Unknown); width + usize::from(has_state)];
         let table = Table::new(id, format!("t{id}"), columns, index(0, Vec::new()).id);
-        edits.extend([Table { derivation, ..table }.into(), index(0, (0..primary).collect()).into()]);
+        edits.extend([
+            Table { derivation, ..table }.into(),
+            index(0, (0..primary).collect()).into(),
+        ]);
         for column in 0..width {
             let next = (column + 1 + width / 2) % width;
             let columns = if next == column { vec![column] } else { vec![column, next] };
@@ -164,7 +171,8 @@ impl Database {
     }
 
     fn groups(&self, groups: &Groups) -> BTreeMap<Key, Row> {
-        let (context, test, mut all) = (Context::at(self.window_time), groups.test(), BTreeMap::new());
+        let (context, test, mut all) =
+            (Context::at(self.window_time), groups.test(), BTreeMap::new());
         for row in self.tables[&groups.source].values() {
             if test.as_ref().is_none_or(|test| test.holds(row, &context).unwrap()) {
                 let key = evaluate(&groups.key, row, &context).unwrap();
@@ -179,13 +187,16 @@ impl Database {
     fn joined(&self, join: &StoredJoin, root: &Key) -> Option<Row> {
         let (context, mut row) = (Context::default(), Vec::new());
         for (nth, part) in join.parts.iter().enumerate() {
-            let key = if nth == 0 { root.clone() } else { Key::of(part.key.iter().map(|&it| &row[it])) };
+            let key =
+                if nth == 0 { root.clone() } else { Key::of(part.key.iter().map(|&it| &row[it])) };
             let found = self.tables[&part.table].get(&key).filter(|found| {
                 (nth == 0 || part.null_safe || !key.has_null())
                     && part.filter.as_ref().is_none_or(|it| it.holds(found, &context).unwrap())
             });
             match found {
-                Some(found) => row.extend_from_slice(&evaluate(&part.columns, found, &context).unwrap()),
+                Some(found) => {
+                    row.extend_from_slice(&evaluate(&part.columns, found, &context).unwrap())
+                }
                 None if nth == 0 => return None,
                 None => row.resize(row.len() + part.columns.len(), Value::Null),
             }
@@ -203,6 +214,9 @@ impl Database {
         rows.retain(|(key, _)| (&start..&end).contains(&key));
         rows.sort_by(|a, b| if range.reverse { b.cmp(a) } else { a.cmp(b) });
         let is_complete = rows.len() <= range.rows;
-        Prefix { rows: rows.iter().take(range.rows).map(|(_, row)| row.as_bytes()).collect(), is_complete }
+        Prefix {
+            rows: rows.iter().take(range.rows).map(|(_, row)| row.as_bytes()).collect(),
+            is_complete,
+        }
     }
 }
