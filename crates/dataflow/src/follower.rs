@@ -59,7 +59,12 @@ impl Cells {
     }
 
     /// Applies all `steps` but the first, which the cells have reached. Gives the last.
-    async fn apply(self: &Arc<Self>, steps: Vec<Arc<Step>>, behind: &mut BTreeSet<TableId>, quantum: &mut Quantum) -> Arc<Step> {
+    async fn apply(
+        self: &Arc<Self>,
+        steps: Vec<Arc<Step>>,
+        behind: &mut BTreeSet<TableId>,
+        quantum: &mut Quantum,
+    ) -> Arc<Step> {
         let last = steps.last().expect("there is the first").outline();
         let (following, has_dropped) = self.live.write().begin(&last);
         if has_dropped {
@@ -105,7 +110,9 @@ impl Cells {
         let Some(graph) = following.graph() else { return Vec::new() };
         if self.tuning.is_churned {
             let operators = following.operators.values().map(|(operator, _)| operator);
-            operators.filter(|it| self.churns(end, it.table.0.into(), 32)).for_each(|it| self.evict(it));
+            operators
+                .filter(|it| self.churns(end, it.table.0.into(), 32))
+                .for_each(|it| self.evict(it));
         }
         let mut starts = BTreeMap::<Position, Vec<Arc<Operator>>>::new();
         behind.retain(|table| {
@@ -119,9 +126,16 @@ impl Cells {
         });
         // Beyond this, computing its keys afresh is cheaper than following.
         let allowance = |operator: &Operator| LEAST_ALLOWANCE + operator.worth.load(Relaxed);
-        let in_step = |table| (!behind.contains(&table)).then(|| allowance(&following.operators[&table].0));
+        let in_step =
+            |table| (!behind.contains(&table)).then(|| allowance(&following.operators[&table].0));
         let demand = Demand { cells: self.clone(), only: None };
-        let flow = Flow::of_affected(graph.clone(), steps.to_vec(), in_step, Some(&demand), self.flow_bytes);
+        let flow = Flow::of_affected(
+            graph.clone(),
+            steps.to_vec(),
+            in_step,
+            Some(&demand),
+            self.flow_bytes,
+        );
         let first = (!flow.is_done()).then(|| Run::new(self.clone(), flow, None));
         let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
             let missed = if start < reached {

@@ -117,7 +117,8 @@ impl Following {
 
     /// One that has at least some `wanted` operators, for lookups under `catalog`.
     pub fn graph_for(&self, catalog: &Arc<Catalog>, wanted: &[Arc<Operator>]) -> Arc<Graph> {
-        if let Some(graph) = self.graph().filter(|graph| Arc::ptr_eq(&graph.nodes.catalog, catalog)) {
+        if let Some(graph) = self.graph().filter(|graph| Arc::ptr_eq(&graph.nodes.catalog, catalog))
+        {
             return graph.clone();
         }
         let shapes = wanted.iter().flat_map(|operator| &self.operators[&operator.table].1);
@@ -236,7 +237,8 @@ impl Live {
             }
             // No read can be past the end of its index.
             self.drop_shapes(|shape| catalog.index(shape.index).is_none());
-            let is_idle = |it: &&Arc<Operator>| self.shapes.values().all(|of| of.shape.table != it.table);
+            let is_idle =
+                |it: &&Arc<Operator>| self.shapes.values().all(|of| of.shape.table != it.table);
             if self.shapes.len() < count {
                 let idle = Vec::from_iter(self.operators.values().filter(is_idle).cloned());
                 idle.iter().for_each(|operator| self.evict(operator));

@@ -46,6 +46,10 @@ impl Kept for Demand {
         self.only.map_or_else(|| self.cells.filter.test(shape, digest, at), |only| only == digest)
     }
 
+    fn is_private(&self) -> bool {
+        self.only.is_some()
+    }
+
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
         let cached = self.cells.get(range, at).map(|version| version.prefix);
         cached.or_else(|| self.cells.upcoming.get(range, at, &self.cells.stream))

@@ -20,6 +20,12 @@ pub trait Kept {
     /// Whether a key of `shape` with this digest may have a cell. It has changed `at` a position.
     fn may_have(&self, shape: &Shape, digest: Digest, at: Position) -> bool;
 
+    /// Whether it is one key that is being moved to another position. Its own groups are then not looked up for
+    /// their extremes, which would take moving it.
+    fn is_private(&self) -> bool {
+        false
+    }
+
     /// The first rows of a range `at` a position, if they can be had without waiting.
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix>;
 }
@@ -79,8 +85,10 @@ impl Flow {
         max_bytes: usize,
     ) -> Flow {
         let outputs = std::collections::BTreeMap::from_iter(outputs);
-        let mut flow = Flow::of_affected(graph, steps, |it| outputs.get(&it).copied(), None, max_bytes);
-        let all = outputs.keys().map(|&it| flow.graph.nodes.number_of(it).expect("it is an output"));
+        let mut flow =
+            Flow::of_affected(graph, steps, |it| outputs.get(&it).copied(), None, max_bytes);
+        let all =
+            outputs.keys().map(|&it| flow.graph.nodes.number_of(it).expect("it is an output"));
         flow.finished.extend(all.filter(|&number| !flow.states[number].is_output));
         flow
     }
@@ -102,7 +110,8 @@ impl Flow {
         let mut unvisited = Vec::from_iter(changed.chain(windows));
         while let Some(number) = unvisited.pop() {
             let is_skipped = |kept| {
-                !(has_tick && graph.uses[number].is_window) && graph.drops_all(number, &steps[1..], kept)
+                !(has_tick && graph.uses[number].is_window)
+                    && graph.drops_all(number, &steps[1..], kept)
             };
             if !std::mem::replace(&mut is_affected[number], true) && !kept.is_some_and(is_skipped) {
                 unvisited.extend(graph.uses[number].consumers.iter().map(|&it| it as usize));
@@ -202,4 +211,3 @@ impl Flow {
         history.at(Position(u64::MAX)).ok().filter(|_| is_whole)
     }
 }
-

@@ -108,7 +108,8 @@ impl Nodes {
     fn plan(&self, id: TableId) -> Node {
         let catalog = &self.catalog;
         let table = catalog.table(id).expect("it is beneath a materialization").clone();
-        let (derivation, primary) = (table.derivation.as_deref(), &catalog.primary_key(&table).columns);
+        let (derivation, primary) =
+            (table.derivation.as_deref(), &catalog.primary_key(&table).columns);
         let sources = derivation.into_iter().flat_map(Derivation::sources);
         let sources = SmallVec::from_iter(sources.map(|id| self.number_of(id).expect("a source")));
         let picker = if derivation.is_some() {
@@ -139,7 +140,8 @@ impl Nodes {
         let digests = firsts.collect::<Option<Vec<_>>>().and_then(|it| node.shortcut(&it));
         let keys = node.sketch(&Vec::from_iter(shapes.iter().flat_map(|it| it.key_columns())));
         let groups = node.table.derivation.as_deref().and_then(Derivation::as_groups);
-        let early = groups.and_then(|it| groups::EarlyTest::of(it, self.get(node.sources[0]), &shapes));
+        let early =
+            groups.and_then(|it| groups::EarlyTest::of(it, self.get(node.sources[0]), &shapes));
         Arc::new(Output { number, shapes, digests, keys, early })
     }
 }
@@ -167,8 +169,10 @@ impl Graph {
             let node = nodes.get(number);
             for &source in &node.sources {
                 uses[source].consumers.push(number as u32);
-                uses[source].is_consumed |=
-                    !matches!((&node.kind, &nodes.get(source).kind), (Kind::Groups(_), Kind::Table));
+                uses[source].is_consumed |= !matches!(
+                    (&node.kind, &nodes.get(source).kind),
+                    (Kind::Groups(_), Kind::Table)
+                );
             }
             uses[number].is_window = node.table.derivation.iter().any(|it| it.window().is_some());
             windows.extend(uses[number].is_window.then_some(number));

@@ -49,7 +49,13 @@ impl EarlyTest {
 
     /// Whether one of a table's `rows`, which changed `at` a position, may be in a cell. Every shape is asked.
     #[inline]
-    fn passes(&self, shapes: &[Arc<Shape>], (rows, nth): (ChangedRows, usize), at: Position, kept: &dyn Kept) -> bool {
+    fn passes(
+        &self,
+        shapes: &[Arc<Shape>],
+        (rows, nth): (ChangedRows, usize),
+        at: Position,
+        kept: &dyn Kept,
+    ) -> bool {
         let tests = shapes.iter().zip(&self.firsts);
         tests.filter(|&(it, &first)| kept.may_have(it, rows.digests(first)[nth], at)).count() > 0
     }
@@ -58,12 +64,14 @@ impl EarlyTest {
 impl Graph {
     /// Whether a node is of groups that have no use for the changes of some `steps`, as far as can be told at once.
     pub(super) fn drops_all(&self, number: usize, steps: &[Arc<Step>], kept: &dyn Kept) -> bool {
-        let Some((early, table)) = self.early_test(number).and_then(|it| Some((it, it.table?))) else {
+        let Some((early, table)) = self.early_test(number).and_then(|it| Some((it, it.table?)))
+        else {
             return false;
         };
         steps.iter().all(|step| {
             step.entry.changes.by_table(&step.state.catalog, |id| id == table).all(|rows| {
-                let passes = |nth| early.passes(self.shapes(number), (rows, nth), step.position, kept);
+                let passes =
+                    |nth| early.passes(self.shapes(number), (rows, nth), step.position, kept);
                 rows.numbers().len() <= ROWS_PER_TASK && !rows.numbers().any(passes)
             })
         })
@@ -81,7 +89,10 @@ impl Plan {
             linear: groups.accumulated().into_owned(),
             key: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
             by_time: window::index_for(groups, &read, catalog),
-            picker: Picker::new(&source.table, read.into_iter().chain(source.primary.iter().copied())),
+            picker: Picker::new(
+                &source.table,
+                read.into_iter().chain(source.primary.iter().copied()),
+            ),
         }
     }
 }
@@ -125,7 +136,8 @@ impl<'a> Work<'a> {
     ) -> Result<(), Stop> {
         let (node, groups) = (self.graph.node(number), self.groups(number));
         let source = node.sources[0];
-        if let Some(EarlyTest { firsts, sketch: Some(sketch), .. }) = self.graph.early_test(number) {
+        if let Some(EarlyTest { firsts, sketch: Some(sketch), .. }) = self.graph.early_test(number)
+        {
             let (sides, mut is_kept) = (self.sides(source, (at, key), sketch)?, false);
             for row in sides.iter().flatten() {
                 for (shape, &first) in self.graph.shapes(number).iter().zip(firsts) {
@@ -252,7 +264,8 @@ impl<'a> Work<'a> {
             return Ok(());
         }
         let shapes = self.graph.shapes(number);
-        let needs_row = |shape: &Shape| shape.groups().is_none() || difference.may_lose_extreme();
+        let seeks_extreme = difference.may_lose_extreme() && !self.kept.is_private();
+        let needs_row = |shape: &Shape| shape.groups().is_none() || seeks_extreme;
         if shapes.iter().any(|shape| needs_row(shape)) {
             self.output_row(number, (at, key), needs_row)?;
         }

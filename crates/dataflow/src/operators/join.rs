@@ -8,9 +8,9 @@ use weir_expr::{Context, Expr};
 use weir_plan::{Derivation, Part, StoredJoin};
 use weir_types::{Key, Position, Row, Value};
 
-use super::work::{Known, Stop, Work, evaluated};
-use super::referrers::Link;
 use super::graph::{Kind, Nodes, Sketch};
+use super::referrers::Link;
+use super::work::{Known, Stop, Work, evaluated};
 
 pub(super) struct Plan {
     pub parts: Vec<PartPlan>,

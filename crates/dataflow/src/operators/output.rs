@@ -17,7 +17,8 @@ impl Work<'_> {
         (at, key): (Position, &Key),
         chosen: impl Fn(&Shape) -> bool,
     ) -> Result<(), Stop> {
-        let (output, kept) = (self.graph.uses[number].output.as_ref().expect("it has cells"), self.kept);
+        let (output, kept) =
+            (self.graph.uses[number].output.as_ref().expect("it has cells"), self.kept);
         let shapes = || output.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape));
         if let Some(sketch) = &output.digests {
             let mut is_kept = false;

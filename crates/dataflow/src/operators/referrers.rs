@@ -10,10 +10,10 @@ use weir_plan::{Index, Range, StoredJoin};
 use weir_planted::Bug;
 use weir_types::{IndexId, Key, Position};
 
-use super::work::{Stop, Task, Work};
+use super::graph::{Nodes, Sketch};
 use super::join::{Plan, part_with};
 use super::table::Picker;
-use super::graph::{Nodes, Sketch};
+use super::work::{Stop, Task, Work};
 use crate::limits::FIRST_LIST_ROWS;
 
 /// The way from a partner's row to those of an earlier part.

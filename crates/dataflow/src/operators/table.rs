@@ -93,7 +93,9 @@ impl<'a> Work<'a> {
     ) -> Result<(), Stop> {
         let (node, at) = (self.graph.node(number), self.steps[step].position);
         let (rows, numbers) = self.some_rows(number, node.table.id, (step, first));
-        for (shape, patches) in self.graph.shapes(number).iter().zip(&mut self.states[number].patches) {
+        for (shape, patches) in
+            self.graph.shapes(number).iter().zip(&mut self.states[number].patches)
+        {
             let count = patches.len();
             patches_of(shape, (rows, numbers.clone()), at, self.kept, patches);
             self.cost += (patches.len() - count) as u64;

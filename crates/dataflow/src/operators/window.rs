@@ -9,8 +9,8 @@ use weir_plan::{Catalog, Edge, Groups, Index, Range, RowOrder};
 use weir_planted::Bug;
 use weir_types::{HashSet, IndexId, Key, Position, Value};
 
-use super::work::{Stop, Work};
 use super::groups::Plan;
+use super::work::{Stop, Work};
 use crate::limits::{LIST_PAGE_ROWS, LOOKAHEAD_MICROS};
 
 /// The index in which to find the rows that cross an edge of the window of `groups`, with the columns that are `read`.
@@ -67,8 +67,7 @@ impl Work<'_> {
         let (before, after) = (&self.steps[step - 1], &self.steps[step]);
         let [from, to] = [before, after].map(|step| window.edges_at(step.state.window_time));
         let (from, to) = from.ok().zip(to.ok()).ok_or(Stop::Unknown)?;
-        let (source, mut lists) =
-            (self.graph.node(self.graph.node(number).sources[0]), Vec::new());
+        let (source, mut lists) = (self.graph.node(self.graph.node(number).sources[0]), Vec::new());
         for (nth, edge) in window.edges.iter().enumerate().filter(|&(nth, _)| from[nth] != to[nth])
         {
             let index = plan.by_time.ok_or(Stop::Unknown)?;
