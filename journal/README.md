@@ -37,6 +37,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs.
 - [plans-for-real-views](plans-for-real-views.md): what a corpus of natural SQL showed the planner to lack, and what is built at once or only on evidence.
 - [three-more-applications](three-more-applications.md): the plans, the caches and the waits that failed when whole applications were run under load.
+- [queries-find-their-views](queries-find-their-views.md): planning a query as if it were a view, which scans to cache, and counting statements.
 - [learning-by-waste](learning-by-waste.md): which wasteful reads are worth a build, in what order, and how a build is paced.
 - [keeping-plans](keeping-plans.md): every step of a migration had each worker plan all its statements again, which set the held rate.
 - [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge. **Partly superseded:** a window that holds up the others is now suspended, and a read has a floor in time.

@@ -28,3 +28,11 @@ Now a correction is charged by its rows, and those that are waiting share the al
 
 Compaction took 27% of one five-second profile, and we meant to try RocksDB's universal style. Over longer stretches it took 1% to 16%, mostly under 7%: it comes in bursts, about every fourth flush, and the profile had caught
 several workers at once. Halving that would gain about 3%, and the universal style would rewrite the whole store to reclaim one dropped index.
+
+## Reads that taught nothing
+
+Waste was judged when a fill ended, by the rows that came back. A read that timed out never ended, and one whose test ran at the store got one row back for a whole table. A fill is now judged when it is dropped, by the rows that were scanned.
+The limit of eight reads for a key became 64. Having none was rejected, since any reader can add to them. Replacing the oldest was too, since a reader could then keep Weir building for ever.
+
+`feed_unopened` counts the stories of a reader's authors that have no marker. Keeping it would fan each story out to all followers. It is now the sum of the authors' counts, less the reader's markers on their stories, so a miss reads no unopened story.
+A reader with far more markers than stories in the feed now pays more than before.

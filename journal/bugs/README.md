@@ -327,3 +327,5 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [write-larger-than-the-disks](new-write-larger-than-the-disks.md): One write that is larger than the room on the disks froze the cluster until they were grown
 - [writers-that-a-copy-passed](new-writers-that-a-copy-passed.md): The copy of a column passed writers that PostgreSQL would have waited for
 - [writes-that-a-rename-missed](new-writes-that-a-rename-missed.md): A value that a default or a foreign key wrote was lost across a rename
+- [collation-of-a-column](new-collation-of-a-column.md): `COLLATE "C"` on a column was forgotten
+- [unread-lock-calls](new-unread-lock-calls.md): A lock whose result nothing read was not taken

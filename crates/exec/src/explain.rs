@@ -4,18 +4,21 @@ use std::fmt::Write;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use weir_expr::{Expr, SortKey};
+use weir_expr::{Expr, SortKey, with_names};
 use weir_plan::{Catalog, Derivation, Index, Plan, Reader, Staleness, Table, View};
 use weir_types::{Result, TableId, panics};
 
 use crate::caveat::caveats;
+use crate::names::{Name, columns_given, columns_read, shown};
 use crate::planner::{Compiled, Planner, read_of};
-use crate::step::{Access, Limit, Method, Step};
+use crate::step::{Access, Join, Limit, Method, Step};
 
 /// How a plan would be run.
 pub struct Explanation {
     /// One step to a line, its inputs indented below it.
     pub steps: String,
+    /// The same, with names in place of the numbers of columns.
+    pub named_steps: String,
     /// The stored tables that it reads, and those beneath them, oldest first.
     pub stored: Vec<TableId>,
     /// Why it would cost more than its answer.
@@ -41,8 +44,14 @@ impl Explanation {
             writeln!(steps, "Let {} = {}", Expr::Param(number), constant.expr)
                 .expect("strings grow");
         }
+        let named_steps = steps.clone() + &named_lines(&compiled.step, catalog, 0).0;
         write_step(&mut steps, &compiled.step, catalog, 0);
-        Explanation { steps, stored: stored_beneath(&compiled.step, catalog), caveats: Vec::new() }
+        Explanation {
+            steps,
+            named_steps,
+            stored: stored_beneath(&compiled.step, catalog),
+            caveats: Vec::new(),
+        }
     }
 
     /// That of a read of one key of `view`.
@@ -127,6 +136,22 @@ fn write_step(out: &mut String, step: &Step, catalog: &Catalog, depth: usize) {
     step.inputs().into_iter().for_each(|input| write_step(out, input, catalog, depth + 1));
 }
 
+/// The lines of `step` and its inputs, and the names of its columns.
+fn named_lines(step: &Step, catalog: &Catalog, depth: usize) -> (String, Vec<Name>) {
+    let inputs = step.inputs().into_iter().map(|input| named_lines(input, catalog, depth + 1));
+    let (below, inputs): (String, Vec<Vec<Name>>) = inputs.unzip();
+    let read = columns_read(step, &inputs, catalog);
+    let shown = shown(&read);
+    let (left, right) = shown.split_at(inputs.first().map_or(0, Vec::len).min(shown.len()));
+    let line = match step {
+        Step::Join(join) => {
+            describe_join(join, |text, side| with_names(text, [left, right, &shown][side]))
+        }
+        _ => with_names(&describe_step(step, catalog), &shown),
+    };
+    (format!("{:1$}{line}\n{below}", "", 2 * depth), columns_given(step, read))
+}
+
 fn describe_step(step: &Step, catalog: &Catalog) -> String {
     match step {
         Step::Scan(scan) => {
@@ -160,14 +185,7 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
         ),
         Step::Filter { tests, .. } => format!("Filter {}", tests.iter().join(", ")),
         Step::Project { exprs, .. } => format!("Project ({})", exprs.iter().join(", ")),
-        Step::Join(join) => {
-            let method = join_method(&join.method);
-            format!(
-                "Join ({}) {method}{}",
-                format!("{:?}", join.kind).to_lowercase(),
-                clause("where", &join.residual)
-            )
-        }
+        Step::Join(join) => describe_join(join, |text, _| text.to_owned()),
         Step::Aggregate(grouping) => {
             let group = clause("by", grouping.group.iter().copied().map(Expr::Column));
             format!("Aggregate ({}){group}", grouping.aggregates.iter().join(", "))
@@ -192,22 +210,26 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
     }
 }
 
-fn join_method(method: &Method) -> String {
-    match method {
-        Method::Probe(arguments) => format!("by lookups{}", clause("of", arguments)),
+/// `named` is given each part, with whether that sees the left row (0), the right one (1) or both (2).
+fn describe_join(join: &Join, named: impl Fn(&str, usize) -> String) -> String {
+    let of = |expr: &Expr, side| named(&expr.to_string(), side);
+    let keys = |arguments: &[Expr]| clause("of", arguments.iter().map(|it| of(it, 0)));
+    let method = match &join.method {
+        Method::Probe(arguments) => format!("by lookups{}", keys(arguments)),
         Method::Merge(arguments, order) => {
-            format!(
-                "by merging lists{}{}",
-                clause("of", arguments),
-                clause("in order", order.iter().map(sort_key))
-            )
+            let order = clause("in order", order.iter().map(|key| named(&sort_key(key), 1)));
+            format!("by merging lists{}{order}", keys(arguments))
         }
         Method::Hash(keys, seek) => {
-            let keys = keys.iter().map(|key| format!("left {} = right {}", key.left, key.right));
-            let sought = seek.iter().map(|seek| &seek.right);
+            let keys = keys
+                .iter()
+                .map(|key| format!("left {} = right {}", of(&key.left, 0), of(&key.right, 1)));
+            let sought = seek.iter().map(|seek| of(&seek.right, 1));
             format!("by hashing{}{}", clause("on", keys), clause("and seeking right", sought))
         }
-    }
+    };
+    let residual = clause("where", join.residual.iter().map(|test| of(test, 2)));
+    format!("Join ({}) {method}{residual}", format!("{:?}", join.kind).to_lowercase())
 }
 
 fn clause(keyword: &str, items: impl IntoIterator<Item: ToString>) -> String {

@@ -17,6 +17,7 @@ mod lock_calls;
 mod locking;
 mod materializations;
 mod memory;
+mod names;
 mod overlay;
 mod pass;
 mod plan_cache;
@@ -34,7 +35,7 @@ mod violation;
 mod windows;
 mod write;
 
-pub use crate::planner::query::QueryPlan;
+pub use crate::planner::query::{QueryPlan, Wanted};
 pub use chain::Chain;
 pub use deferral::Due;
 pub use effects::{LastValues, Recording, SavedValues};

@@ -4,6 +4,28 @@ use std::fmt::{self, Display, Formatter};
 
 use crate::{Aggregate, Expr, SortKey};
 
+/// `text`, which shows expressions, with each `#n` outside its strings replaced by the name of that column.
+pub fn with_names(text: &str, names: &[impl Display]) -> String {
+    let mut named = String::new();
+    for (nth, stretch) in text.split_inclusive('\'').enumerate() {
+        if nth % 2 == 1 {
+            named += stretch;
+            continue;
+        }
+        let mut parts = stretch.split('#');
+        named.extend(parts.next());
+        for part in parts {
+            let rest = part.trim_start_matches(|c: char| c.is_ascii_digit());
+            let column = part[..part.len() - rest.len()].parse::<usize>().ok();
+            named += &match column.and_then(|column| names.get(column)) {
+                Some(name) => format!("{name}{rest}"),
+                None => format!("#{part}"),
+            };
+        }
+    }
+    named
+}
+
 fn list(
     f: &mut Formatter,
     open: &str,

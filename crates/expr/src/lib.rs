@@ -20,6 +20,7 @@ mod rewrite;
 mod sort;
 mod sum;
 
+pub use crate::display::with_names;
 pub use accumulator::Accumulator;
 pub use aggregate::{Aggregate, AggregateFunction, Split};
 pub use builtins::{LockFunction, quote_ident};

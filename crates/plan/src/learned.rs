@@ -1,7 +1,7 @@
 //! The reads that a view has been provided for, beyond those of a key.
 
 use serde::{Deserialize, Serialize};
-use weir_expr::{Aggregate, Expr, SortKey};
+use weir_expr::{Aggregate, Expr, SortKey, with_names};
 
 use crate::{Plan, Top, View};
 
@@ -15,7 +15,62 @@ pub struct LearnedRead {
     pub is_thorough: bool,
 }
 
+/// The size of the page that a declared read asks for.
+const PAGE_ROWS: i64 = 20;
+
 impl LearnedRead {
+    /// The page that an index of `view` on these `columns` is made for, if any. Its order starts at the first column
+    /// with one of the `orders`, or else after the view's own key. The columns before that are given.
+    pub fn declared(view: &View, columns: &[usize], orders: &[SortKey]) -> Option<LearnedRead> {
+        let order_of = |column: &usize| orders.iter().find(|key| key.column == *column).copied();
+        let own = view.readers.first().map(|reader| &reader.key).filter(|key| !key.is_empty());
+        let after_key = own.filter(|key| columns.starts_with(key)).map(Vec::len);
+        let directed = columns.iter().position(|column| order_of(column).is_some());
+        let (given, sorted) = columns.split_at(after_key.into_iter().chain(directed).min()?);
+        let pins = given.iter().enumerate().map(|(at, &c)| Expr::Column(c).equals(Expr::Param(at)));
+        let order = sorted.iter().map(|c| order_of(c).unwrap_or(SortKey::ascending(*c))).collect();
+        let top = Top { order, limit: Some(Expr::literal(PAGE_ROWS)), ..Top::default() };
+        let rows = Plan::View { id: view.id, width: view.query.plan.width() };
+        let rows = if given.is_empty() { rows } else { rows.filter(Expr::and(pins)) };
+        (!sorted.is_empty()).then(|| LearnedRead { pattern: rows.top_k(top), is_thorough: false })
+    }
+
+    /// The read, much as SQL would have it. It is of `view`.
+    pub fn describe(&self, view: &View) -> String {
+        let columns = view.query.columns.iter();
+        let mut names = Vec::from_iter(columns.map(|column| column.name.clone()));
+        let (mut selected, mut clauses) = ("*".to_owned(), Vec::new());
+        let list = |items: Vec<String>, names: &[String]| with_names(&items.join(", "), names);
+        let mut last = "";
+        for operator in Vec::from_iter(self.pattern.operators()).into_iter().rev() {
+            match operator {
+                Plan::Filter { predicate, .. } if *predicate != Expr::TRUE => {
+                    last = match last {
+                        "WHERE" | "HAVING" | "AND" => "AND",
+                        "GROUP BY" => "HAVING",
+                        _ => "WHERE",
+                    };
+                    clauses.push(format!(" {last} {}", with_names(&predicate.to_string(), &names)));
+                }
+                Plan::TopK { top, .. } if !top.order.is_empty() => {
+                    let order = top.order.iter().map(SortKey::to_string).collect();
+                    clauses.push(format!(" ORDER BY {} LIMIT n", list(order, &names)));
+                }
+                Plan::Aggregate { group, aggregates, .. } => {
+                    let keys = group.iter().map(|&column| Expr::Column(column).to_string());
+                    if !group.is_empty() {
+                        clauses.push(format!(" GROUP BY {}", list(keys.clone().collect(), &names)));
+                    }
+                    let all = keys.chain(aggregates.iter().map(Aggregate::to_string));
+                    names = all.map(|text| with_names(&text, &names)).collect();
+                    (selected, last) = (names.join(", "), "GROUP BY");
+                }
+                _ => {}
+            }
+        }
+        format!("SELECT {selected} FROM {}{}", view.name, clauses.concat())
+    }
+
     /// The same read of the view `new`, which replaces `old`, if that has the columns which it uses.
     pub fn carried_over(&self, old: &View, new: &View) -> Option<LearnedRead> {
         let place = |column: usize| {

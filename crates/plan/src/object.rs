@@ -469,7 +469,7 @@ pub struct Reader {
 
 impl Reader {
     /// The most reads that one reader learns. Each may cost every write an index or a stored table.
-    pub const MAX_LEARNED: usize = 8;
+    pub const MAX_LEARNED: usize = 64;
 
     /// What there is yet to learn from a wasteful read with this `pattern`, if anything.
     pub fn to_learn(&self, pattern: crate::Plan) -> Option<LearnedRead> {

@@ -169,15 +169,21 @@ impl Connection {
     }
 
     async fn converse(&mut self) -> Result<()> {
-        loop {
+        'input: loop {
             if self.is_ending {
                 return Err(terminated());
             }
             let is_clear = !self.skipping && self.tentative.is_none() && self.unconfirmed.is_none();
             let mut hit = if is_clear { self.take_hit(None) } else { Err(Miss::Other) };
-            if let Err(Miss::Waiting(bytes)) = hit {
+            // A read may wait for a proof, and then for its fill.
+            for _ in 0..2 {
+                let awaited = match hit {
+                    Err(Miss::Waiting(bytes)) => self.await_read(bytes).await,
+                    Err(Miss::Unproved) => self.await_proof().await,
+                    _ => break,
+                };
                 self.is_idle = false;
-                let stopped = match self.await_read(bytes).await {
+                let stopped = match awaited {
                     Err(error) if self.is_fatal(&error) => return Err(error),
                     awaited => awaited.err(),
                 };
@@ -186,7 +192,7 @@ impl Connection {
                 if let (Err(_), Some(error)) = (&hit, stopped) {
                     let first = self.wire.take_frame()?.expect("the read has arrived");
                     self.refuse(Header::of(&first), error);
-                    continue;
+                    continue 'input;
                 }
             }
             if let Ok(hit) = hit {

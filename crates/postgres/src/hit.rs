@@ -38,6 +38,8 @@ pub(crate) enum Miss {
     Other,
     /// It starts with a read that is waiting, whose messages up to its Sync take so many bytes.
     Waiting(usize),
+    /// It starts with a strict read, which needs a new proof first.
+    Unproved,
 }
 
 /// Takes the frame that `input` starts with, if it has this tag and is whole.
@@ -98,6 +100,10 @@ impl Connection {
         if self.session.is_read_waiting() && statement.is_query() {
             self.session.show_running(statement.text());
             return Err(Miss::Waiting(bytes));
+        }
+        if self.session.lacks_proof(statement) {
+            self.session.show_running(statement.text());
+            return Err(Miss::Unproved);
         }
         self.session.try_refuse(statement, params, company).map(Err).ok_or(Miss::Other)
     }

@@ -142,6 +142,12 @@ impl Connection {
         self.after_watch(watched)
     }
 
+    /// Waits for the proof that a strict read needs. One that is late is left to the longer way, which watches the client.
+    pub(crate) async fn await_proof(&mut self) -> Result<()> {
+        self.session.await_client(self.wire.flush_replies()).await?;
+        tokio::time::timeout(UNWATCHED, self.session.await_proof()).await.unwrap_or(Ok(()))
+    }
+
     /// Starts the reads that have arrived behind the first, which ends at `offset`, so that their waits overlap. This
     /// is only a guess at what will be asked; anything amiss is reported when its turn comes.
     fn read_ahead(&mut self, offset: usize) {

@@ -176,6 +176,7 @@ impl Session {
                 Ok(())
             };
             self.guard.run(wait).await?;
+            self.waited += since.elapsed();
             self.worker.traffic().reads.record(since.elapsed());
         }
         Ok(())

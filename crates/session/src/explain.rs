@@ -34,9 +34,9 @@ pub(crate) async fn explain(
     worker: &Worker,
     guard: &Guard,
     may_read: impl Fn(TableId) -> bool,
-) -> Result<Rows> {
+) -> Result<String> {
     let head = worker.stream().head();
-    let text = match statement {
+    Ok(match statement {
         Statement::Ddl(ddl) => guard.run_aside(|| dry_run(ddl, &head)).await?,
         Statement::Chain { steps, .. } => {
             let mut text = String::new();
@@ -46,9 +46,13 @@ pub(crate) async fn explain(
             text
         }
         _ => describe((statement, Some(params)), catalog, (worker, &head), may_read).await?,
-    };
+    })
+}
+
+/// The result of an `EXPLAIN` that says `text`.
+pub(crate) fn rows(text: &str) -> Rows {
     let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();
-    Ok(Rows::selected(lines).tagged(Tag { verb: "EXPLAIN", count: None }))
+    Rows::selected(lines).tagged(Tag { verb: "EXPLAIN", count: None })
 }
 
 /// What a schema change would scan and build. Nothing is changed.
@@ -75,7 +79,7 @@ fn dry_run(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
     built.assume_built();
     for reader in readers {
         let (view, _) = catalog.reader(reader.id).expect("the reader is the draft's");
-        let steps = Explanation::of_reader(view, reader, &built)?.steps;
+        let steps = Explanation::of_reader(view, reader, &built)?.named_steps;
         section(&mut text, &format!("Read {}", title(view, reader)), steps);
     }
     Ok(text)
@@ -101,7 +105,7 @@ async fn describe(
             false => "cached until its rows change",
         };
         let condition = condition.map(|it| format!(" if {it}")).unwrap_or_default();
-        section(&mut text, &format!("Read tables{condition}, {kept}"), explanation.steps);
+        section(&mut text, &format!("Read tables{condition}, {kept}"), explanation.named_steps);
         let source = match served_by {
             Some((view, reader)) => format!("Served by what is kept for {}", title(view, reader)),
             None => "No view serves it: it looks up keys in the tables' own indexes".to_owned(),
@@ -134,7 +138,7 @@ async fn describe(
     let mut caveats = Vec::new();
     if !is_complete {
         let explanation = aside::if_long(|| Explanation::of(plan, order, catalog)).await?;
-        section(&mut text, &heading, explanation.steps);
+        section(&mut text, &heading, explanation.named_steps);
         if let Some(program) = of_tables {
             section(&mut text, &format!("No view serves it: {}", why_unserved(program)), "");
         }

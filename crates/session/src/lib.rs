@@ -9,6 +9,7 @@ mod ahead;
 mod batch;
 mod configure;
 mod control;
+mod costs;
 mod cursor;
 mod effect;
 mod explain;
@@ -115,6 +116,9 @@ pub struct Session {
     /// Reads that are not yet in the worker's counter, which every thread shares.
     uncounted_reads: u64,
     sampler: Sampler,
+    statement_sampler: Sampler,
+    /// How long the statement that is next has waited already, having been started ahead.
+    waited: std::time::Duration,
     batching: write::Batching,
     locks: locks::Locking,
     /// Those of its transaction, or of the autocommit write that it is running.
@@ -160,6 +164,8 @@ impl Session {
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
             sampler: Sampler::default(),
+            statement_sampler: Sampler::default(),
+            waited: Default::default(),
             batching: write::Batching::default(),
             lost_locks: Relations::default(),
             first_deadline: None,
@@ -236,6 +242,18 @@ impl Session {
         input: &Input,
         company: Company,
     ) -> Result<Outcome> {
+        let began = Instant::now();
+        let mut outcome = self.run(statement, input, company).await;
+        self.note_run(statement, began, outcome.as_mut().ok());
+        outcome
+    }
+
+    async fn run(
+        &mut self,
+        statement: &Arc<Prepared>,
+        input: &Input,
+        company: Company,
+    ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
         // A script or a pipeline of statements that never wait must not keep the thread either.
         pace(STATEMENT_FUEL).await;
@@ -301,7 +319,7 @@ impl Session {
             Statement::Perform { effect, arguments, .. } => {
                 Box::pin(self.perform(*effect, arguments, statement, input.params())).await?
             }
-            Statement::Explain(_) => {
+            Statement::Explain(..) => {
                 Outcome::Rows(Box::pin(self.explain(statement, input.params())).await?)
             }
             other => self.control(other).await?,
@@ -378,18 +396,16 @@ impl Session {
         params: &[weir_types::Value],
     ) -> Result<Rows> {
         let binding = self.current_binding(statement).await?;
-        let Statement::Explain(subject) = &binding.statement else { unreachable!() };
+        let Statement::Explain(subject, analyzed) = &binding.statement else { unreachable!() };
+        let actual = match analyzed {
+            Some(query) => self.analyze(query, &binding.params, params).await?,
+            None => String::new(),
+        };
         let (readable, guard) = (self.readable(), &self.guard);
         let may_read = |table| readable(Some(weir_plan::ObjectId::Table(table)));
-        guard
-            .run(explain::explain(
-                (subject, params),
-                &binding.catalog,
-                &self.worker,
-                guard,
-                may_read,
-            ))
-            .await
+        let text =
+            explain::explain((subject, params), &binding.catalog, &self.worker, guard, may_read);
+        Ok(explain::rows(&(guard.run(text).await? + &actual)))
     }
 
     async fn change_schema(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {

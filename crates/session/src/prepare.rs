@@ -503,7 +503,7 @@ impl Session {
             Statement::Fetch { name, returns_rows: true, .. } => {
                 Some(self.portal(name)?.statement.columns().unwrap_or_default().to_vec())
             }
-            Statement::Explain(_) => Some(explain::columns()),
+            Statement::Explain(..) => Some(explain::columns()),
             Statement::Execute { name, .. } => self.statement(name)?.columns().map(<[_]>::to_vec),
             other => other.columns().map(<[_]>::to_vec),
         })

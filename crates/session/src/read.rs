@@ -84,6 +84,7 @@ impl Session {
         }
         self.uncounted_reads += 1;
         self.sampler.note(self.worker.views().meter(), read.reader, || read.key(params));
+        self.note_hit(statement, binding);
         Some(rows)
     }
 
@@ -111,6 +112,36 @@ impl Session {
             _ = statement.rebind(binding);
         }
         statement.binding.lock()
+    }
+
+    /// Whether all that keeps [`try_execute`](Self::try_execute) from running `statement` may be that it is strict.
+    pub fn lacks_proof(&self, statement: &Prepared) -> bool {
+        let binding = statement.binding.lock();
+        let is_strict = match &self.horizon {
+            Some(horizon) => !horizon.is_latest && self.needs_latest(&binding),
+            None => self.settings.current.consistency == Consistency::Strict,
+        };
+        is_strict
+            && self.transaction.is_none()
+            && self.batch.is_none()
+            && self.ahead.is_empty()
+            && binding.view_read.is_some()
+            && !binding.is_locking()
+    }
+
+    /// Makes the reads that have arrived so far strict, by a new proof.
+    pub async fn await_proof(&mut self) -> Result<()> {
+        self.start_clock();
+        let (guard, began) = (self.guard.clone(), Instant::now());
+        let prove = async {
+            let fresh = self.prove_latest().await?;
+            Ok((fresh, self.worker.reach(self.floor_for(fresh)).await?))
+        };
+        let (fresh, step) = guard.run(prove).await?;
+        self.horizon =
+            Some(Horizon { fresh, is_latest: true, step: step.outline(), now: self.worker.now() });
+        self.waited = began.elapsed();
+        Ok(())
     }
 
     /// Whether the statement that is about to run in this `company` is a transaction of its own.

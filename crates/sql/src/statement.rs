@@ -194,7 +194,9 @@ pub enum Statement {
     /// `DEALLOCATE` of one prepared statement, or of all.
     Deallocate(Option<String>),
     /// `EXPLAIN` of a query, a write or a view's definition.
-    Explain(Box<Statement>),
+    ///
+    /// With `ANALYZE` it also has the query as it was written, for the session to run.
+    Explain(Box<Statement>, Option<Parsed>),
 }
 
 /// A function that only a session can call.

@@ -89,6 +89,7 @@ struct Parts {
     sessions: Sessions,
     shares: Shares,
     scripts: ScriptCache,
+    queries: crate::queries::Queries,
     claims: Claims,
     pins: Pins,
     threads: usize,
@@ -150,6 +151,7 @@ impl Gateway {
             system,
             sequences: Sequences::default(),
             sessions: Sessions::default(),
+            queries: Default::default(),
             scripts: ScriptCache::new(shares.script_bytes),
             shares,
             threads,
@@ -253,6 +255,11 @@ impl Gateway {
     /// The statements that its sessions have parsed lately.
     pub fn scripts(&self) -> &ScriptCache {
         &self.0.scripts
+    }
+
+    /// What its statements have cost.
+    pub fn queries(&self) -> &crate::queries::Queries {
+        &self.0.queries
     }
 
     pub(crate) fn claims(&self) -> &Claims {

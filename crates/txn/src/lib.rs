@@ -21,6 +21,7 @@ pub mod metrics;
 pub mod outcome;
 pub mod pins;
 mod prefetch;
+pub mod queries;
 pub mod refresh;
 pub mod relation_locks;
 mod reread;

@@ -1,9 +1,11 @@
 //! What a statement gives back. A cached answer is lent in its packed form, never copied.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use tokio::time::Instant;
 use weir_plan::{CopyFormat, OutputColumn};
 use weir_types::{Budget, Error, Lease, PackedRow, PackedRows, Result, Row, SqlState, Value};
 
@@ -155,6 +157,32 @@ impl Rows {
     /// Rows that are computed as they are fetched.
     pub fn streamed(batches: BoxStream<'static, Result<Vec<Row>>>) -> Rows {
         Rows { rest: Some(batches), ..Rows::selected([]) }
+    }
+
+    /// Whether they are a cached answer.
+    pub fn is_cached(&self) -> bool {
+        matches!(self.at_hand, AtHand::Packed(..))
+    }
+
+    /// Calls `done` once they have all been computed or are given up, with how long fetching them has taken.
+    pub fn when_done(&mut self, done: impl FnOnce(Duration) + Send + 'static) {
+        struct Timer<F: FnOnce(Duration)>(Duration, Option<F>);
+        impl<F: FnOnce(Duration)> Drop for Timer<F> {
+            fn drop(&mut self) {
+                self.1.take().into_iter().for_each(|done| done(self.0));
+            }
+        }
+        let timer = Timer(Duration::ZERO, Some(done));
+        let Some(mut rest) = self.rest.take() else { return };
+        let (mut timer, mut asked_at) = (timer, None);
+        let timed = futures::stream::poll_fn(move |context| {
+            let began = *asked_at.get_or_insert_with(Instant::now);
+            let (next, timer) = (rest.poll_next_unpin(context), &mut timer);
+            let now = Instant::now();
+            (timer.0, asked_at) = (timer.0 + (now - began), next.is_pending().then_some(now));
+            next
+        });
+        self.rest = Some(timed.boxed());
     }
 
     /// Notes the statement of the cursor that these come from.

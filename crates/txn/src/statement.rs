@@ -53,9 +53,15 @@ pub struct Source {
     latest: Mutex<Vec<Arc<Binding>>>,
     /// Its memory, from when a session first keeps it under a name.
     kept: OnceLock<Lease>,
+    shape: OnceLock<Arc<str>>,
 }
 
 impl Source {
+    /// Its text without its values.
+    pub fn shape(&self) -> Arc<str> {
+        self.shape.get_or_init(|| weir_sql::shape_of(self.parsed.text()).into()).clone()
+    }
+
     /// One that is bound in the session's time zone.
     pub fn new(parsed: Parsed, declared: Vec<Type>) -> Arc<Source> {
         Source::in_zone(parsed, declared, None)
@@ -70,6 +76,7 @@ impl Source {
             literal_zone,
             bytes,
             latest: Mutex::default(),
+            shape: OnceLock::new(),
             kept: OnceLock::new(),
         })
     }
@@ -185,6 +192,11 @@ pub struct Binding {
 }
 
 impl Binding {
+    /// The database, role and search path that it is for.
+    pub fn path(&self) -> &SearchPath {
+        &self.path
+    }
+
     /// Whether it is right for `catalog`, in a session with this `zone` and `path`.
     pub fn suits(&self, catalog: &Arc<Catalog>, zone: &Zone, path: &SearchPath) -> bool {
         Arc::ptr_eq(&self.catalog, catalog)
@@ -240,7 +252,7 @@ impl Binding {
             }
             Fetch { .. } => Tag::counted("FETCH", 0),
             Show(_) => Tag { verb: "SHOW", count: None },
-            Explain(_) => Tag { verb: "EXPLAIN", count: None },
+            Explain(..) => Tag { verb: "EXPLAIN", count: None },
             _ => Tag::counted("SELECT", 0),
         }
     }

@@ -72,7 +72,9 @@ impl Recorder {
         parts.cells.metrics.upqueries.inc_by(lookups.len() as u64);
         let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
         let used = &mut *self.used.lock();
-        used.rows += pages.iter().map(|page| page.found.rows.len()).sum::<usize>();
+        // The rows that the store has dropped or added up were read all the same.
+        let read = pages.iter().map(|page| page.found.rows.len().max(page.scanned as usize));
+        used.rows += read.sum::<usize>();
         used.fuel +=
             pages.iter().map(|page| FETCH_FUEL + FETCHED_ROW_FUEL * page.scanned).sum::<u64>();
         Ok(pages
@@ -108,6 +110,37 @@ impl Recorder {
         }
         self.used.lock().had_scan_turn = true;
         Ok(turn)
+    }
+}
+
+/// Judges a fill when it is dropped, so that one which is given up, as after a timeout, teaches what it has wasted too.
+struct Review<'a> {
+    query: &'a ViewQuery,
+    recorder: &'a Recorder,
+    /// The fuel that it has spent here.
+    spent: u64,
+    /// How many rows it gave, if it came to that.
+    kept: Option<usize>,
+}
+
+impl Drop for Review<'_> {
+    fn drop(&mut self) {
+        let (parts, used) = (&self.recorder.views.0, self.recorder.used.lock());
+        let (rows, fuel) = (used.rows, FILL_FUEL + used.fuel + self.spent);
+        // It may have been stopped while it waited for the first pages of a scan.
+        let was_scanning = self.kept.is_none() && !used.whole.is_empty();
+        let is_wasteful =
+            was_scanning || self.query.program.is_wasteful(rows, self.kept.unwrap_or(1));
+        if is_wasteful || used.had_scan_turn {
+            parts.metrics.wasted_fuel.inc_by(fuel);
+        }
+        drop(used);
+        self.query.fills.add(rows);
+        let spent = parts.metrics.fuel.inc_by(fuel) + fuel;
+        let lesson = self.query.lesson.as_ref().filter(|_| is_wasteful);
+        if lesson.is_some_and(|it| parts.lessons.lock().note(it, fuel, spent)) {
+            parts.has_lesson.notify_one();
+        }
     }
 }
 
@@ -229,17 +262,6 @@ impl Views {
         };
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
-        let spent = parts.metrics.fuel.inc_by(fuel) + fuel;
-        let kept = rows.iter().flatten().map(PackedRows::len).sum();
-        let is_wasteful = query.program.is_wasteful(used.rows, kept);
-        // The rows that a scan's filter drops at the store are not among those that were read.
-        if is_wasteful || used.had_scan_turn {
-            parts.metrics.wasted_fuel.inc_by(fuel);
-        }
-        let lesson = query.lesson.as_ref().filter(|_| is_wasteful);
-        if lesson.is_some_and(|it| parts.lessons.lock().note(it, fuel, spent)) {
-            parts.has_lesson.notify_one();
-        }
         for index in std::mem::take(&mut used.whole) {
             let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, &step);
             (used.since, used.is_outdated) =
@@ -278,7 +300,7 @@ impl Views {
     async fn compute(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Computed {
         let Config { fills, keeping, .. } = &self.0.config;
         let now = query.own_time(&params).unwrap_or_else(|| query.time_at(step));
-        let (context, mut spent) = (Context::new(&params, now), 0);
+        let context = Context::new(&params, now);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
         let recorder = Arc::new(Recorder {
             views: self.clone(),
@@ -288,15 +310,24 @@ impl Views {
             used,
             scan_turn: OnceCell::new(),
         });
+        let mut review = Review { query, recorder: &recorder, spent: 0, kept: None };
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
         let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));
         // A meter is the thread's, so it is read around each poll.
         let metered = poll_fn(|context| {
             let (meter, poll) = (Meter::start(), run.poll_unpin(context));
-            spent += meter.spent();
+            review.spent += meter.spent();
             poll
         });
         let rows = aside::once_long(pin!(metered)).await;
+        review.kept = match &rows {
+            Ok(Some(rows)) => Some(rows.len()),
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY => None,
+            // An answer that is too large, or a row that fails, is no fault of the plan's.
+            Ok(None) | Err(_) => Some(recorder.used.lock().rows),
+        };
+        let spent = review.spent;
+        drop(review);
         let used = std::mem::take(&mut *recorder.used.lock());
         (rows, Used { fuel: used.fuel + spent, ..used })
     }

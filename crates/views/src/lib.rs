@@ -55,7 +55,7 @@ use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
 pub use crate::read::Wait;
 use crate::scheduler::{Scheduler, Work};
-pub use crate::usage::{Meter, Sampler, Usage};
+pub use crate::usage::{Meter, Pace, Sampler, Usage};
 
 /// How much of a worker the views may use.
 pub struct Config {

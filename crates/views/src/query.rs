@@ -28,11 +28,32 @@ pub struct ViewQuery {
     pub(crate) lesson: Option<Lesson>,
     /// About what its fills have spent in their first turns.
     pub(crate) usual_fuel: AtomicU64,
+    /// What its fills have done since anybody last [asked](Self::take_fills).
+    pub(crate) fills: Fills,
     /// Which of its runs go through the caches, if it names no view.
     pub(crate) admission: Option<Admission>,
 }
 
+#[derive(Default)]
+pub(crate) struct Fills {
+    count: AtomicU64,
+    rows: AtomicU64,
+}
+
+impl Fills {
+    /// Counts one that has read so many `rows`.
+    pub fn add(&self, rows: usize) {
+        self.count.fetch_add(1, Relaxed);
+        self.rows.fetch_add(rows as u64, Relaxed);
+    }
+}
+
 impl ViewQuery {
+    /// How many answers have been computed for it since this was last called, and how many rows those have read.
+    pub fn take_fills(&self) -> (u64, u64) {
+        (self.fills.count.swap(0, Relaxed), self.fills.rows.swap(0, Relaxed))
+    }
+
     /// That of `query`, if it reads a relation and its rows depend only on its parameters, the data and the time.
     pub fn of(query: &Query, catalog: &Arc<Catalog>) -> Option<ViewQuery> {
         let program = Program::of(query, catalog)?;
@@ -78,6 +99,7 @@ impl ViewQuery {
             key,
             lesson,
             usual_fuel: AtomicU64::new(FILL_FUEL),
+            fills: Fills::default(),
             admission: None,
         })
     }
@@ -92,6 +114,7 @@ impl ViewQuery {
             key: Vec::new(),
             lesson: None,
             usual_fuel: AtomicU64::new(FILL_FUEL),
+            fills: Fills::default(),
             admission: Some(Admission::of(&program)),
             program,
         }
@@ -114,6 +137,7 @@ impl ViewQuery {
             key: self.key.clone(),
             lesson: self.lesson.clone(),
             usual_fuel: self.usual_fuel.load(Relaxed).into(),
+            fills: Fills::default(),
             admission: None,
         })
     }

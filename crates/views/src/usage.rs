@@ -87,21 +87,44 @@ impl Sampler {
         }
     }
 
+    /// How many events this one stands for: zero, unless it is a sample of those that `pace` is for.
+    #[inline]
+    pub fn weigh(&mut self, pace: &Pace) -> u32 {
+        match self.skip {
+            0 => self.take(&mut pace.0.lock()),
+            _ => {
+                self.skip -= 1;
+                0
+            }
+        }
+    }
+
+    #[cold]
+    fn take(&mut self, stride: &mut Stride) -> u32 {
+        if self.weight == 0 {
+            *self = stride.draw();
+            if self.skip > 0 {
+                self.skip -= 1;
+                return 0;
+            }
+        }
+        stride.count(self.weight);
+        std::mem::replace(self, stride.draw()).weight
+    }
+
     #[cold]
     fn sample(&mut self, meter: &Meter, reader: ReaderId, key: Option<Key>) {
         let mut recent = meter.0.lock();
-        if self.weight == 0 {
-            *self = recent.stride.draw();
-            if self.skip > 0 {
-                self.skip -= 1;
-                return;
-            }
+        let weight = self.take(&mut recent.stride);
+        if weight > 0 {
+            recent.period().read(reader, key, weight.into());
         }
-        recent.stride.count(self.weight);
-        recent.period().read(reader, key, self.weight.into());
-        *self = recent.stride.draw();
     }
 }
+
+/// How often a worker's sessions sample some other kind of event.
+#[derive(Default)]
+pub struct Pace(Mutex<Stride>);
 
 /// A worker's recent reads and misses.
 pub struct Meter(Mutex<Recent>);
@@ -129,11 +152,16 @@ struct Stride {
     draws: u64,
 }
 
+impl Default for Stride {
+    fn default() -> Self {
+        Stride { length: 1, set_at: Instant::now(), samples: 0, reads: 0, draws: 0 }
+    }
+}
+
 impl Default for Meter {
     fn default() -> Self {
         let (now, current, previous) = (Instant::now(), Period::default(), Period::default());
-        let stride = Stride { length: 1, set_at: now, samples: 0, reads: 0, draws: 0 };
-        Self(Mutex::new(Recent { stride, began: now, current, previous }))
+        Self(Mutex::new(Recent { stride: Stride::default(), began: now, current, previous }))
     }
 }
 

@@ -220,3 +220,153 @@ fn a_cached_answer_is_not_for_a_role_that_may_not_read_its_tables() {
     client.batch_execute("SET ROLE guest").unwrap();
     assert_eq!(text_rows(&mut client, query).unwrap(), answer[0]);
 }
+
+fn column(client: &mut Client, query: &str) -> Vec<String> {
+    let rows = text_rows(client, query).unwrap();
+    rows.into_iter().map(|mut row| row.remove(0).unwrap_or_default()).collect()
+}
+
+#[test]
+fn each_shape_is_counted_and_what_is_suggested_for_it_ends_its_scans() {
+    let (cluster, mut client) = start();
+    let mut other = cluster.workers[1].connect().unwrap();
+    let counted = "SELECT s.title, count(v.id) FROM stories s LEFT JOIN votes v ON v.story_id = s.id WHERE s.id = {} GROUP BY s.id";
+    let shapes = [
+        (counted, "CREATE MATERIALIZED VIEW"),
+        (
+            "SELECT id FROM stories WHERE author = {} ORDER BY title LIMIT 3",
+            "CREATE INDEX ON public.stories (author, title",
+        ),
+        (
+            "UPDATE votes SET kind = 'x' WHERE weight = 100{}",
+            "CREATE INDEX ON public.votes (weight)",
+        ),
+    ];
+    for (shape, start) in shapes {
+        for key in ["1", "2", "3"] {
+            client.batch_execute(&shape.replace("{}", key)).unwrap();
+        }
+        other.batch_execute(&shape.replace("{}", "4")).unwrap();
+        let ask = |what: &str| {
+            format!("SELECT {what} FROM weir_queries WHERE query LIKE '{}%'", &shape[..16])
+        };
+        assert_eq!(
+            column(&mut client, &ask("calls = 4 AND p99_ms > 0 AND total_ms > 0")),
+            ["t"],
+            "{shape}"
+        );
+        let suggestion = column(&mut client, &ask("suggestion")).remove(0);
+        assert!(suggestion.starts_with(start), "{suggestion}");
+        client.batch_execute(&suggestion).unwrap();
+        let [rows_read] = cost(&cluster, [ROWS_READ], || {
+            client.batch_execute(&shape.replace("{}", "0")).unwrap()
+        });
+        assert!(rows_read < 100, "{rows_read} rows were read after {suggestion}");
+        assert_eq!(column(&mut client, &ask("suggestion")), [""]);
+    }
+    (0..5).for_each(|_| client.batch_execute(&counted.replace("{}", "0")).unwrap());
+    let served =
+        "SELECT view || ' ' || hit_ratio FROM weir_queries WHERE query LIKE 'SELECT s.title%'";
+    assert_eq!(column(&mut client, served), ["stories_view_1 0.5"]);
+}
+
+#[test]
+fn explain_names_columns_and_analyze_tells_a_miss_from_a_hit() {
+    let (_cluster, mut client) = start();
+    let query = "ANALYZE SELECT upper(title) FROM stories WHERE id = {7} AND author > {0}";
+    let [miss, hit] = [(); 2].map(|()| explain(&mut client, query));
+    assert!(
+        miss.contains("Project (upper(title))") && miss.contains("Filter (author > $2)"),
+        "{miss}"
+    );
+    assert!(miss.contains("Actual rows: 1, a miss, which read 1 rows"), "{miss}");
+    assert!(hit.contains("Actual rows: 1, a hit") && hit.contains("Execution Time"), "{hit}");
+    let scan = explain(&mut client, "ANALYZE SELECT * FROM votes");
+    assert!(scan.contains("No view serves it: none reads just these tables"), "{scan}");
+    assert!(scan.contains("Actual rows: 8000, computed from a snapshot"), "{scan}");
+}
+
+#[test]
+fn a_prefix_or_a_range_of_an_indexs_first_column_reads_only_its_rows() {
+    let (cluster, mut client) = start();
+    client
+        .batch_execute("CREATE INDEX ON stories (title); CREATE INDEX ON stories (upper(title))")
+        .unwrap();
+    let tests = [
+        "title LIKE 'story 12%'",
+        "upper(title) LIKE 'STORY 12%'",
+        "title ~ '^story 12'",
+        "starts_with(title, 'story 12')",
+        "title >= 'story 12' AND title < 'story 13'",
+        "id BETWEEN 20 AND 30",
+    ];
+    for test in tests {
+        let query = format!("SELECT count(*) FROM stories WHERE {test}");
+        let [rows_read] =
+            cost(&cluster, [ROWS_READ], || assert_eq!(column(&mut client, &query), ["11"]));
+        assert!(rows_read < 100, "{test} read {rows_read} of 400 rows");
+    }
+}
+
+#[test]
+fn an_order_is_declared_by_an_index_or_learned_from_a_scan_and_is_listed() {
+    let (_cluster, mut client) = start();
+    client.batch_execute(VIEWS).unwrap();
+    client.batch_execute("CREATE INDEX heaviest ON story_votes (status, weight DESC, id)").unwrap();
+    let page =
+        "SELECT id FROM story_votes WHERE status = {'live'} ORDER BY weight DESC, id LIMIT 5";
+    let plan = explain(&mut client, page);
+    assert!(!plan.contains("Sort") && !plan.contains("Note"), "{plan}");
+    let declared = "SELECT * FROM story_votes WHERE (status = $1) ORDER BY weight DESC, id LIMIT n";
+    assert_eq!(
+        column(&mut client, "SELECT read FROM weir_advice WHERE index = 'heaviest'"),
+        [declared]
+    );
+
+    // The store drops all rows but one, so few come back.
+    client
+        .batch_execute("CREATE MATERIALIZED VIEW all_votes AS SELECT *, id + 1 AS next FROM votes")
+        .unwrap();
+    weir_harness::wait_for("the read to be learned", || {
+        client.batch_execute("SELECT count(*) FROM all_votes WHERE weight = 3")?;
+        let learned = column(&mut client, "SELECT read FROM weir_advice WHERE name = 'all_votes'");
+        anyhow::ensure!(
+            learned == ["SELECT count(*) FROM all_votes WHERE (weight = $1)"],
+            "{learned:?}"
+        );
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_count_of_unopened_stories_reads_the_markers_and_not_the_stories() {
+    let ((cluster, mut client), postgres) = (start(), Postgres::start().unwrap());
+    let mut oracle = postgres.connect().unwrap();
+    oracle.batch_execute(TABLES).unwrap();
+    let tables =
+        "CREATE TABLE follows (reader int, story_id bigint, PRIMARY KEY (reader, story_id));
+        CREATE TABLE seen (reader int, vote bigint, at int, PRIMARY KEY (reader, vote));
+        INSERT INTO follows VALUES (1, 1), (1, 2), (2, 3), (3, 1);
+        INSERT INTO seen VALUES (1, 2, 0), (1, 4, NULL), (1, 3, 0), (4, 2, 0);
+        INSERT INTO seen SELECT 2, id, 0 FROM votes WHERE story_id = 3";
+    let query = "SELECT f.reader, count(*) FROM follows f JOIN votes v ON v.story_id = f.story_id
+        LEFT JOIN seen m ON m.reader = f.reader AND m.vote = v.id WHERE m.at IS NULL GROUP BY f.reader";
+    client.batch_execute(tables).unwrap();
+    client
+        .batch_execute(&format!("CREATE MATERIALIZED VIEW unseen WITH (key = 'reader') AS {query}"))
+        .unwrap();
+    oracle.batch_execute(&format!("{tables}; CREATE VIEW unseen AS {query}")).unwrap();
+    for (round, reader) in [1, 3, 1, 2, 4].into_iter().enumerate() {
+        let read = format!("SELECT * FROM unseen WHERE reader = {reader}");
+        let right = text_rows(&mut oracle, &read).unwrap();
+        let [rows_read] = cost(&cluster, [ROWS_READ], || {
+            assert_eq!(text_rows(&mut client, &read).unwrap(), right)
+        });
+        // The first read may have to count the 4,000 votes of story 1.
+        assert!(round == 0 || rows_read < 500, "reader {reader} read {rows_read} rows");
+        let mark = format!("INSERT INTO seen VALUES (1, {}, 0)", 100 + 2 * round);
+        client.batch_execute(&mark).unwrap();
+        oracle.batch_execute(&mark).unwrap();
+    }
+}

@@ -33,6 +33,7 @@ impl weir_txn::SystemTables for Tables {
         Ok(match table.name() {
             "pg_stat_activity" => survey::sessions(worker, table, catalog).await,
             "pg_locks" => crate::locks::rows(worker).await?,
+            "weir_advice" => survey::advice(step),
             "weir_backup" => vec![backup::row(step)?],
             "weir_health" => survey::health(worker, step).await,
             "weir_homes" => homes(worker, step),
@@ -41,6 +42,7 @@ impl weir_txn::SystemTables for Tables {
                 progress(&step.state).into_iter().map(MigrationFacts::row).collect()
             }
             "weir_operators" => survey::operators(step),
+            "weir_queries" => survey::queries(worker, catalog).await,
             "weir_views" => survey::views(worker, step).await,
             "weir_worker_activity" => survey::worker_activity(worker, step).await,
             "weir_workers" => workers(step),

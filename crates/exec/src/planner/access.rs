@@ -55,21 +55,13 @@ impl Planner<'_> {
         self.count_try(tests.len())?;
         fuel::foresee(PLANNED_OPERATOR_FUEL)?;
         let table = self.table(id)?.clone();
-        let rows_with = |pin: &Pin| match table.columns[pin.column].ty {
-            Type::Bool if self.is_query => FLAG_ROWS,
-            _ => self.rows_with(&pin.value),
-        };
-        let pins = tests.iter().filter_map(as_pin).map(|pin| (rows_with(&pin), pin));
-        let mut pins = pins.collect_vec();
-        // A part of a key leads to a short list if the table is laid out by it, or has another part too.
-        let first = self.catalog.primary_key(&table).columns[0];
-        let parts = pins.iter_mut().filter(|(rows, _)| *rows == PART_OF_KEY_ROWS).collect_vec();
-        if parts.len() > 1 || parts.iter().any(|(_, pin)| pin.column == first) {
-            parts.into_iter().for_each(|(rows, _)| *rows = KEY_ROWS);
+        // No index is made for a view's constant pattern.
+        if self.advisor.is_none() || self.is_query {
+            tests.extend(
+                risky.iter().flat_map(|test| super::prefix::bounds_of_prefix(test, &table)),
+            );
         }
-        let pins =
-            pins.into_iter().sorted_by(|a, b| a.0.total_cmp(&b.0)).unique_by(|(_, pin)| pin.column);
-        let pins = pins.map(|(rows, pin)| (pin, rows)).collect();
+        let pins = self.pins(&table, &tests);
         let request = Request { table: &table, tests: &tests, pins, want };
         let (fit, rows) = self.best_fit(&request);
         let rows = rows * if risky.is_empty() { 1.0 } else { FILTER_SHARE };
@@ -136,6 +128,25 @@ impl Planner<'_> {
         let step = step.filter(left.iter().map(placed).collect());
         let Fit { cost, ordered, is_single, .. } = fit;
         Ok((Planned { step, rows, cost, startup: 1.0, ordered, is_single }, columns))
+    }
+
+    /// A pin for each column that `tests` give a value, with the rows that it leaves. The fewest come first.
+    fn pins(&self, table: &Table, tests: &[Expr]) -> Vec<(Pin, f64)> {
+        let rows_with = |pin: &Pin| match table.columns[pin.column].ty {
+            Type::Bool if self.is_query => FLAG_ROWS,
+            _ => self.rows_with(&pin.value),
+        };
+        let pins = tests.iter().filter_map(as_pin).map(|pin| (rows_with(&pin), pin));
+        let mut pins = pins.collect_vec();
+        // A part of a key leads to a short list if the table is laid out by it, or has another part too.
+        let first = self.catalog.primary_key(table).columns[0];
+        let parts = pins.iter_mut().filter(|(rows, _)| *rows == PART_OF_KEY_ROWS).collect_vec();
+        if parts.len() > 1 || parts.iter().any(|(_, pin)| pin.column == first) {
+            parts.into_iter().for_each(|(rows, _)| *rows = KEY_ROWS);
+        }
+        let pins =
+            pins.into_iter().sorted_by(|a, b| a.0.total_cmp(&b.0)).unique_by(|(_, pin)| pin.column);
+        pins.map(|(rows, pin)| (pin, rows)).collect()
     }
 
     /// How many rows are taken to have `value` in a column.

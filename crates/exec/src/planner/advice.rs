@@ -137,6 +137,17 @@ pub(crate) fn advised(pattern: Plan, catalog: &Catalog) -> Result<(Compiled, Cat
 }
 
 fn as_if_advised(read: Plan, catalog: &Catalog, is_thorough: bool) -> Result<(Compiled, Catalog)> {
+    with_advisor(catalog, is_thorough, |mut planner| {
+        Ok((planner.compile(read, &[])?, planner.catalog))
+    })
+}
+
+/// Lends out a planner that makes whatever it could use, in a catalog of its own.
+pub(super) fn with_advisor<T>(
+    catalog: &Catalog,
+    is_thorough: bool,
+    plan: impl FnOnce(Planner) -> T,
+) -> T {
     // A catalog that is being advised has objects whose ids it does not yet know to be taken.
     let mut ids = catalog.ids();
     let is_free =
@@ -145,7 +156,7 @@ fn as_if_advised(read: Plan, catalog: &Catalog, is_thorough: bool) -> Result<(Co
         &mut || std::iter::repeat_with(|| ids.allocate()).find(is_free).expect("it never ends");
     let mut planner = Planner::new(catalog, None);
     planner.advisor = Some(Advisor::new(fresh_id, is_thorough));
-    Ok((planner.compile(read, &[])?, planner.catalog))
+    plan(planner)
 }
 
 fn has_outer_limit(plan: &Plan) -> bool {

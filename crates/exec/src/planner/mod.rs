@@ -21,6 +21,7 @@ mod narrow;
 mod needs;
 mod pages;
 mod pattern;
+mod prefix;
 pub(crate) mod query;
 mod recursion;
 mod seek;

@@ -214,9 +214,13 @@ impl Planner<'_> {
                 aggregates.is_empty() && input.operators().any(is_join) && place.is_joined;
             let stored = match place.in_view {
                 true if are_arguments => None,
-                true => self.mostly_stored(input, group, aggregates),
+                true => self.mostly_stored(input, group, aggregates).or_else(|| {
+                    self.by_complement((input, group, aggregates), Self::mostly_stored)
+                }),
                 false if self.is_query && !are_arguments => {
-                    self.stored_for_query(input, group, aggregates)
+                    self.stored_for_query(input, group, aggregates).or_else(|| {
+                        self.by_complement((input, group, aggregates), Self::stored_for_query)
+                    })
                 }
                 false if reads_view => self.stored_for_any_key(input, group, aggregates),
                 false => None,

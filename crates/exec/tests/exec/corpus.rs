@@ -73,7 +73,7 @@ fn failures(case: &str, databases: &[Database; 2]) -> Vec<String> {
         let [(small, small_bytes, _), (large, large_bytes, explanation)] =
             [0, 1].map(|nth| measure(&mut databases[nth], &expand(sql, SIZES[nth])));
         let grows = large > FEW_ROWS && large * small_bytes > 2 * small * large_bytes;
-        let Explanation { steps, stored, caveats } = explanation;
+        let Explanation { steps, stored, caveats, .. } = explanation;
         let is_explained = match mark.split_once(": ") {
             Some((_, words)) => caveats.iter().any(|caveat| caveat.contains(words)),
             None => caveats.is_empty(),

@@ -21,7 +21,7 @@ use crate::differential::{chosen_seeds, query_of, rows_of};
 use crate::windows::{HOUR, move_to};
 
 /// Each read may take two lessons.
-const READS_PER_READER: usize = Reader::MAX_LEARNED / 2;
+const READS_PER_READER: usize = 4;
 
 /// The columns of a table or a view, and its rows, from which values are drawn.
 struct Sample<'a> {

@@ -220,18 +220,27 @@ impl Binder<'_> {
     }
 
     pub(super) fn explain(&mut self, explain: &ExplainStmt, parsed: &Parsed) -> Result<Statement> {
+        let mut analyzes = false;
         for option in &explain.options {
             let option = cast!(option, DefElem);
-            // What is shown is the only form there is: text, with no costs and no measurements.
+            // What is shown is the only form there is: text, with no costs.
             let differs = match option.defname.as_str() {
                 "format" => ast::option_text(option)? != "text",
+                "analyze" => {
+                    analyzes = ast::option_flag(option)?;
+                    false
+                }
                 _ => ast::option_flag(option)?,
             };
             refuse(differs, &format!("EXPLAIN ({})", option.defname.to_uppercase()))?;
         }
-        let statement = self.statement(ast::node(ast::required(&explain.query)?)?, parsed)?;
+        let subject = ast::node(ast::required(&explain.query)?)?;
+        let statement = self.statement(subject, parsed)?;
         refuse(matches!(statement, Statement::Execute { .. }), "EXPLAIN EXECUTE")?;
-        Ok(Statement::Explain(Box::new(statement)))
+        let is_query = matches!(statement, Statement::Query { .. });
+        refuse(analyzes && !is_query, "EXPLAIN ANALYZE of anything but a plain query")?;
+        let analyzed = analyzes.then(|| Parsed::new(subject.clone(), parsed.text()));
+        Ok(Statement::Explain(Box::new(statement), analyzed))
     }
 }
 

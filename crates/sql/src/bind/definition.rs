@@ -466,7 +466,7 @@ pub(super) fn names(object: &Object, viewpoint: &Viewpoint) -> Names {
 }
 
 /// The text of a query. An expression is written as the query that selects it.
-fn write(node: &Node) -> Result<String> {
+pub(crate) fn write(node: &Node) -> Result<String> {
     let text = match ast::node(node)? {
         query @ NodeEnum::SelectStmt(_) => query.deparse(DeparseOptions::default()),
         _ => {

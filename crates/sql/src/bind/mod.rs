@@ -60,7 +60,7 @@ pub use self::control::Arguments;
 pub(crate) use self::control::set;
 use self::deferred::Deferred;
 pub(crate) use self::definition::{
-    Text, ViewQuery, check, default, is_untyped, new_view, predicate, view,
+    Text, ViewQuery, check, default, is_untyped, new_view, predicate, view, write,
 };
 use self::name::Headings;
 use self::order::Order;

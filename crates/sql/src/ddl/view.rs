@@ -245,8 +245,9 @@ impl Editor {
         let all = || view.query.columns.iter().enumerate();
         let keys = columns.iter().filter_map(|name| all().find(|(_, it)| it.name == *name));
         let clauses = clauses(create, included, keys.map(|(number, it)| (number, &it.ty)))?;
+        let learned = Vec::from_iter(LearnedRead::declared(view, &key, &clauses.orders));
         let mut view = view.clone();
-        view.readers.push(Reader { clauses, ..self.reader(&view, Some(name), key, None) });
+        view.readers.push(Reader { clauses, learned, ..self.reader(&view, Some(name), key, None) });
         self.put_view(view)
     }
 

@@ -102,6 +102,13 @@ static WEIR: &[Declaration] = &[
         Source::Worker,
     ),
     Declaration(
+        12516,
+        "weir_queries",
+        "database:text query:text calls:int8 total_ms:float8 p99_ms:float8 hit_ratio:float8 view:text suggestion:text",
+        Source::Worker,
+    ),
+    Declaration(12517, "weir_advice", "name:text key:text read:text index:text", Source::Worker),
+    Declaration(
         12073,
         "pg_locks",
         "locktype:text database:oid relation:oid page:int4 tuple:int2 virtualxid:text transactionid:int8 classid:oid objid:oid objsubid:int2 virtualtransaction:text pid:int4 mode:text granted:bool fastpath:bool waitstart:timestamptz",

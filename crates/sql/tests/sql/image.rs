@@ -195,3 +195,25 @@ fn an_image_that_is_nested_without_end_is_refused() {
     assert_eq!(error.message, "the schema is damaged");
     assert!(error.detail.as_ref().unwrap().contains("nested too deeply"), "{error:?}");
 }
+
+#[test]
+fn what_a_view_has_learned_is_restored_however_many_reads_that_is() {
+    let (mut made, mut restored) = (Database::default(), Database::default());
+    let columns = Vec::from_iter((0..12).map(|nth| format!("c{nth} int NOT NULL"))).join(", ");
+    made.run(&format!("CREATE TABLE t (id int PRIMARY KEY, {columns})")).unwrap();
+    made.run("CREATE MATERIALIZED VIEW v AS TABLE t").unwrap();
+    let reader = |database: &Database| database.catalog().views().next().unwrap().readers[0].clone();
+    for nth in 0..12 {
+        let read = made.bind(&format!("SELECT id FROM v ORDER BY c{nth} LIMIT 5")).unwrap();
+        let weir_sql::Statement::Query { query, .. } = read.statement else { unreachable!() };
+        let lesson = reader(&made).to_learn(weir_exec::pattern_of(&query.plan).unwrap()).unwrap();
+        let learned = weir_sql::ddl::learn(made.catalog(), reader(&made).id, &lesson, weir_exec::advise);
+        made.set_catalog(learned.unwrap().expect("it needs an index"));
+    }
+    let image = weir_sql::ddl::image(made.catalog()).unwrap();
+    for (call, runs) in [("weir_begin_restore", "1, 0"), ("weir_finish_restore", "1")] {
+        restored.run(&format!("CALL {call}('{image}', {runs})")).unwrap();
+    }
+    assert_eq!(reader(&restored).learned, reader(&made).learned);
+    assert_eq!(restored.catalog().indexes().count(), 13);
+}

@@ -3,7 +3,9 @@
 //! Any worker can take a [`Survey`]: it has a tally brought up the fan-out tree, and puts the names of
 //! its catalog to it. The dashboard, the system views and the cluster's metrics all show that.
 
+mod queries;
 mod sessions;
+mod suggestion;
 mod tables;
 mod tally;
 pub(crate) mod tree;
@@ -20,8 +22,9 @@ use weir_txn::Gateway;
 use weir_types::{Key, ReaderId};
 use weir_views::Usage;
 
+pub(crate) use self::queries::queries;
 pub(crate) use self::sessions::sessions;
-pub(crate) use self::tables::{health, hot_keys, operators, views, worker_activity};
+pub(crate) use self::tables::{advice, health, hot_keys, operators, views, worker_activity};
 pub use self::tally::WorkerFacts;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -162,6 +165,7 @@ impl ViewFacts {
 /// Answers those who ask `worker` for a survey, or for its part in one.
 pub(crate) fn serve(worker: &Gateway) {
     tree::serve::<tally::Count>(worker);
+    tree::serve::<queries::ListQueries>(worker);
     tree::serve::<sessions::ListSessions>(worker);
     let surveyor = worker.clone();
     worker.endpoint().serve(move |TakeSurvey| {

@@ -1,5 +1,7 @@
 //! A survey as the rows of system tables. Unlike all other rows, these are of the moment, not of a position.
 
+use std::collections::BTreeSet;
+
 use weir_log::Step;
 use weir_txn::Gateway;
 use weir_types::{Row, Value};
@@ -62,6 +64,19 @@ pub(crate) fn operators(step: &Step) -> Vec<Row> {
     rows
 }
 
+pub(crate) fn advice(step: &Step) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for (view, reader) in readers(step) {
+        // A read is listed twice once it has proved to need more.
+        let reads = BTreeSet::from_iter(reader.learned.iter().map(|read| read.describe(view)));
+        rows.extend(reads.into_iter().map(|read| {
+            let (name, key) = (Value::text(&view.name), key_columns(view, reader));
+            Row::from([name, key.into(), read.into(), reader.name.clone().into()])
+        }));
+    }
+    rows
+}
+
 pub(crate) async fn health(worker: &Gateway, step: &Step) -> Vec<Row> {
     let status = weir_log::status(worker.endpoint(), step.state.voters.seats()).await;
     let count = |n: usize| Value::Int(n as i64);
@@ -80,7 +95,7 @@ fn keeping(whole: bool) -> Value {
     Value::text(if whole { "whole" } else { "partial" })
 }
 
-fn round(number: f64) -> Value {
+pub(super) fn round(number: f64) -> Value {
     Value::Float((number * 1e3).round() / 1e3)
 }
 

@@ -9,6 +9,7 @@
 
 mod keys;
 mod respell;
+mod wanted;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use weir_plan::{Catalog, Plan, Query, Reader, View};
 use weir_types::{IndexId, Result, TableId, Value, fuel};
 
 use self::respell::{Choice, Sites};
+pub use self::wanted::Wanted;
 use super::{Compiled, Planner};
 use crate::limits::{MAX_QUERY_PLANS, MAX_SPELLINGS_TRIED};
 use crate::{Explanation, Program};

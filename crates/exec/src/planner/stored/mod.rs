@@ -6,6 +6,7 @@
 //! A stored table is used only if it is exact, and the transaction has written nothing beneath it. The
 //! plan that would be used otherwise gives the same rows.
 
+mod complement;
 mod covering;
 mod groups;
 mod ranges;

@@ -30,13 +30,15 @@ pub(super) struct Image {
     pub namespaces: Namespaces,
 }
 
-/// What a reader was asked to be.
+/// What a reader was asked to be, and has been found to need.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Key {
     pub name: Option<String>,
     pub columns: Vec<usize>,
     #[serde(default)]
     pub clauses: IndexClauses,
+    #[serde(default)]
+    pub learned: Vec<weir_plan::LearnedRead>,
 }
 
 /// The argument with which the two calls restore `catalog`, in which no migration has a part.
@@ -57,7 +59,12 @@ pub fn image(catalog: &Catalog) -> Result<String> {
     });
     let views = catalog.views().map(|view| {
         let mut view = View::clone(view);
-        let key = |r: Reader| Key { name: r.name, columns: r.key, clauses: r.clauses };
+        let key = |r: Reader| Key {
+            name: r.name,
+            columns: r.key,
+            clauses: r.clauses,
+            learned: r.learned,
+        };
         let keys = view.readers.drain(..).map(key).collect();
         (view, keys)
     });

@@ -208,8 +208,12 @@ impl Editor {
             }
         }
         for (mut view, keys) in image.views {
-            for Key { name, columns, clauses } in keys {
-                view.readers.push(Reader { clauses, ..self.reader(&view, name, columns, None) });
+            for Key { name, columns, clauses, learned } in keys {
+                view.readers.push(Reader {
+                    clauses,
+                    learned,
+                    ..self.reader(&view, name, columns, None)
+                });
             }
             self.put_view(view)?;
         }

@@ -7,6 +7,7 @@ mod host;
 mod migrations;
 mod one_offs;
 mod probe;
+mod queries;
 mod rig;
 mod rows;
 mod run;
@@ -44,6 +45,8 @@ enum Command {
     Migrations(migrations::Migrations),
     /// Times queries that are not reads of one view, beside PostgreSQL.
     OneOffs(one_offs::OneOffs),
+    /// Compares a view's query, sent against the tables, with reading the view.
+    Queries(queries::Queries),
     /// Runs another program's load, on an empty system that has cores of its own.
     Host(host::Host),
     /// Creates the site in a system that is running.
@@ -96,6 +99,7 @@ fn main() -> ExitCode {
         Command::Storm(storm) => storm.run(),
         Command::Rows(rows) => rows.run(),
         Command::OneOffs(one_offs) => one_offs.run(),
+        Command::Queries(queries) => queries.run(),
         Command::Host(host) => host.run(),
         Command::Load(create) => create.run(),
         Command::Migrations(migrations) => migrations.run(),

@@ -1,0 +1,155 @@
+//! What each shape of statement has cost this worker, for `weir_queries`.
+//!
+//! Statements are sampled, so all that most pay is a count in their session. A worker that runs fewer than a thousand
+//! a second samples every one, and a slow statement is always noted. The shapes that have cost least give way to new ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use weir_plan::{NamespaceId, SearchPath};
+use weir_types::{HashMap, ReaderId, Type};
+use weir_views::Pace;
+
+use crate::statement::{Binding, Source};
+
+/// A statement that takes this long is noted whether or not it is a sample.
+pub const SLOW_STATEMENT: Duration = Duration::from_millis(50);
+/// The most that a worker keeps, and what a shape takes of that apart from its texts.
+const MAX_BYTES: usize = 2 << 20;
+const SHAPE_BYTES: usize = 640;
+/// A longer statement is not kept as an example.
+const MAX_EXAMPLE_BYTES: usize = 8 << 10;
+/// Times are counted in so many steps for each doubling, from a microsecond to over an hour.
+const STEPS_PER_DOUBLING: f64 = 2.0;
+const STEPS: usize = 64;
+
+/// The costs of one shape, at one worker or added up over several.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Costs {
+    /// How often it has been run.
+    pub calls: u64,
+    /// How many of those runs had no cached answer.
+    pub misses: u64,
+    /// How long they took in all.
+    pub time: Duration,
+    /// How many took each step of time.
+    steps: Vec<u64>,
+    /// The way of reading a view that served the last, if one did.
+    pub reader: Option<ReaderId>,
+}
+
+impl Costs {
+    /// Adds the costs of the same shape elsewhere.
+    pub fn add(&mut self, other: &Costs) {
+        (self.calls, self.misses) = (self.calls + other.calls, self.misses + other.misses);
+        (self.time, self.reader) = (self.time + other.time, self.reader.or(other.reader));
+        self.steps.resize(self.steps.len().max(other.steps.len()), 0);
+        self.steps.iter_mut().zip(&other.steps).for_each(|(own, count)| *own += count);
+    }
+
+    /// A time that 99% of the runs were within, rounded up by at most two fifths.
+    pub fn p99(&self) -> Duration {
+        let mut left = self.calls / 100;
+        let is_reached = |&count: &u64| left.checked_sub(count).map(|rest| left = rest).is_none();
+        let step = self.steps.iter().rposition(is_reached).unwrap_or(0);
+        Duration::from_secs_f64((step as f64 / STEPS_PER_DOUBLING).exp2() / 1e6)
+    }
+}
+
+/// One statement of a shape, from which it can be bound again.
+pub struct Example {
+    /// Its text.
+    pub text: String,
+    /// The types of its parameters.
+    pub params: Vec<Type>,
+    /// What its names mean.
+    pub path: SearchPath,
+}
+
+/// A shape of statement in one database.
+pub type Shape = (NamespaceId, Arc<str>);
+
+/// The shapes that a worker has run.
+#[derive(Default)]
+pub struct Queries {
+    /// By which sessions choose their samples.
+    pub pace: Pace,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    shapes: HashMap<Shape, (Costs, Option<Arc<Example>>)>,
+    bytes: usize,
+}
+
+fn bytes_of((_, shape): &Shape, example: Option<&Example>) -> usize {
+    let example = example.map_or(0, |it| it.text.len() + size_of_val(&it.params[..]));
+    SHAPE_BYTES + shape.len() + example
+}
+
+impl Queries {
+    /// Notes a run of `source` that stands for so many `calls`. Unless it `is_cached`, it came from a snapshot.
+    pub fn note(
+        &self,
+        (source, binding): (&Source, &Binding),
+        calls: u32,
+        time: Duration,
+        is_cached: bool,
+    ) {
+        let (shape, calls) = ((binding.path().database, source.shape()), u64::from(calls));
+        let read = binding.view_read.as_ref().or(binding.timed_read.as_ref());
+        let forms = [binding].into_iter().chain(binding.without_ties.as_deref());
+        let reads = forms.filter_map(|form| form.view_read.as_ref().or(form.timed_read.as_ref()));
+        let fills: u64 = reads.map(|read| read.take_fills().0).sum();
+
+        let known = &mut *self.known.lock();
+        if known.bytes > MAX_BYTES {
+            known.forget_cheaper_half();
+        }
+        let (costs, _) = known.shapes.entry(shape).or_insert_with_key(|shape| {
+            let text = source.parsed.text();
+            let example = (text.len() <= MAX_EXAMPLE_BYTES).then(|| Example {
+                text: text.to_owned(),
+                params: binding.params.clone(),
+                path: binding.path().clone(),
+            });
+            known.bytes += bytes_of(shape, example.as_ref());
+            (Costs::default(), example.map(Arc::new))
+        });
+        costs.calls += calls;
+        costs.misses += fills + if is_cached { 0 } else { calls };
+        costs.time += time.mul_f64(calls as f64);
+        costs.reader = read.map(|read| read.reader);
+        let step = ((time.as_secs_f64() * 1e6).log2() * STEPS_PER_DOUBLING).ceil() as usize;
+        let step = step.min(STEPS - 1);
+        costs.steps.resize(costs.steps.len().max(step + 1), 0);
+        costs.steps[step] += calls;
+    }
+
+    /// Every shape, the costliest first.
+    pub fn all(&self) -> Vec<(Shape, Costs, Option<Arc<Example>>)> {
+        let known = self.known.lock();
+        let copy = |(shape, (costs, example)): (&Shape, &(Costs, Option<_>))| {
+            (shape.clone(), costs.clone(), example.clone())
+        };
+        let mut all = Vec::from_iter(known.shapes.iter().map(copy));
+        drop(known);
+        all.sort_by_key(|(_, costs, _)| std::cmp::Reverse(costs.time));
+        all
+    }
+}
+
+impl Known {
+    fn forget_cheaper_half(&mut self) {
+        let mut all = Vec::from_iter(self.shapes.drain());
+        // Even a hit takes about a microsecond.
+        all.sort_by_key(|(_, (costs, _))| costs.time + Duration::from_micros(costs.calls));
+        self.shapes.extend(all.drain(all.len() / 2..));
+        let bytes =
+            self.shapes.iter().map(|(shape, (_, example))| bytes_of(shape, example.as_deref()));
+        self.bytes = bytes.sum();
+    }
+}
