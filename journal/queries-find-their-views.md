@@ -28,6 +28,11 @@ under the name of the general plan, which read only a materialization. The name 
 A pipelined batch locks the rows that it has looked up before its replies are sent. A cached answer does not list those, so a test of that failed, and such a batch now computes them first.
 For the same reason a transaction takes no cached answer for a plain lookup: it would have to repeat the lookup before its first write.
 
+## Prefixes
+
+The planner adds bounds to `LIKE 'prefix%'`. That alone still read 400 of 400 rows: the store puts a first column's length before its value, and narrowed only ranges of positive integers, times and uuids.
+Changing the layout would cost the bloom filters their prefix. A page now seeks to the bounds within each length, twice for each at most.
+
 ## What statements cost
 
 Counting every statement in a shared table would put a lock on the path of a hit. Each session samples instead, with the stride that views already use, so a hit pays one decrement. Noting every statement of over a millisecond was rejected, since every write is one; the threshold is 50 ms.
@@ -35,4 +40,4 @@ A suggested view is made from the query's own tree, staged on a draft, and kept 
 
 ## Measured
 
-MEASURED
+Not yet, in a release build.

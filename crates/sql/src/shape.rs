@@ -38,10 +38,11 @@ pub fn shape_of(text: &str) -> String {
         let is_operand = word == "?" && shape.ends_with(['=', '<', '>']);
         shape.extend((!is_near && (is_spaced || is_operand)).then_some(' '));
         shape += word;
-        for (repeated, once) in [("?, ?", "?, ..."), ("?, ..., ?", "?, ...")] {
-            if shape.ends_with(repeated) {
-                shape.replace_range(shape.len() - repeated.len().., once);
-            }
+        if word == ")"
+            && let Some(at) = shape.rfind("(?, ")
+            && shape[at + 2..shape.len() - 1].split(", ?").all(str::is_empty)
+        {
+            shape.replace_range(at.., "(?, ...)");
         }
         if word == ")"
             && let Some(at) = shape.rfind("), (")

@@ -20,6 +20,16 @@ pub struct Range<'a> {
     end: Option<Vec<u8>>,
     /// The next column, and how many rows are wanted, if they are the first by it.
     first: Option<(usize, usize)>,
+    /// The bounds of an index's first column, if they are to be applied to each of its lengths in turn.
+    each_length: Option<EachLength>,
+}
+
+struct EachLength {
+    /// The stored columns to start at, and to end before.
+    start: Option<Vec<u8>>,
+    end: Option<Vec<u8>>,
+    /// Whether rows with a NULL there must be seen.
+    keeps_nulls: bool,
 }
 
 impl<'a> Range<'a> {
@@ -27,7 +37,8 @@ impl<'a> Range<'a> {
     pub fn of(lookup: &Lookup, layout: &'a Layout, shard: ShardId) -> Range<'a> {
         let key = if let Target::Key(key) = &lookup.target { key.clone() } else { Key::EMPTY };
         let (selection, column) = (&*lookup.selection, layout.columns[key.columns().count()]);
-        let mut range = Range { layout, shard, key, start: None, end: None, first: None };
+        let mut range =
+            Range { layout, shard, key, start: None, end: None, first: None, each_length: None };
         if layout.order.columns[range.key.columns().count()]
             != weir_expr::SortKey::ascending(column)
         {
@@ -35,7 +46,8 @@ impl<'a> Range<'a> {
         }
         // A false test outweighs a failure, but a NULL one does not, and failures must be counted.
         let filter_can_fail = selection.filter.iter().any(Expr::can_fail);
-        if filter_can_fail && !layout.table.columns[column].not_null {
+        let keeps_nulls = filter_can_fail && !layout.table.columns[column].not_null;
+        if keeps_nulls && !range.key.is_empty() {
             return range;
         }
         let tests = selection.filter.iter().flat_map(Expr::conjuncts);
@@ -50,7 +62,10 @@ impl<'a> Range<'a> {
             least,
             Some(Value::Int(0..) | Value::Date(_) | Value::Timestamp(_) | Value::Uuid(_))
         );
-        if range.key.is_empty() && !is_in_order {
+        if range.key.is_empty() && (keeps_nulls || !is_in_order) {
+            let start = least.map(|value| range.prefix_with(value).split_off(keys::COLUMNS_AT));
+            let end = most.map(|value| range.past(value).split_off(keys::COLUMNS_AT));
+            range.each_length = least.or(most).map(|_| EachLength { start, end, keeps_nulls });
             return range;
         }
         range.start = least.map(|value| range.prefix_with(value));
@@ -80,6 +95,20 @@ impl<'a> Range<'a> {
     /// Whether the row with this key of the engine's, and all later ones, are of no use.
     pub fn ends_before(&self, key: &[u8]) -> bool {
         self.end.as_ref().is_some_and(|end| key >= &end[..])
+    }
+
+    /// A later key of the engine's to go on from, if the row with this one and all up to there are of no use.
+    #[inline]
+    pub fn skip_from(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let EachLength { start, end, keeps_nulls } = self.each_length.as_ref()?;
+        let (length, columns) = key.split_at(keys::COLUMNS_AT);
+        match (start, end) {
+            // A NULL takes one byte.
+            _ if *keeps_nulls && length[keys::HEADER] == 1 => None,
+            (Some(start), _) if columns < &start[..] => Some([length, start].concat()),
+            (_, Some(end)) if columns >= &end[..] => Some(keys::past(length)),
+            _ => None,
+        }
     }
 
     /// Takes note that `held` rows have been selected, up to the packed `row`. Only its ties may yet be wanted.

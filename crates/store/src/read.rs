@@ -152,8 +152,14 @@ impl Version {
         let (mut next, mut room) = (None, self.rows.rows_per_page());
         let mut range = (!is_whole_key).then(|| Range::of(lookup, layout, shard));
         let start = range.as_mut().and_then(|range| range.start.take());
+        let skip = std::cell::Cell::new(None);
         let mut visit = |key: &[u8], value: &[u8]| {
             if range.as_ref().is_some_and(|range| range.ends_before(key)) {
+                return ControlFlow::Break(());
+            }
+            if let Some(later) = range.as_ref().and_then(|range| range.skip_from(key)) {
+                // There are at most two of these for each length, so a page may overspend by that much.
+                skip.set(Some(later));
                 return ControlFlow::Break(());
             }
             if budget.is_spent() || room == 0 {
@@ -173,6 +179,9 @@ impl Version {
             let resume = resume.filter(|cursor| !cursor.is_empty());
             let from = resume.map(|cursor| keys::stored_under(layout.index, cursor)).or(start);
             self.rows.scan(&prefix, from.as_ref().unwrap_or(&prefix), &mut visit)?;
+            while let Some(later) = skip.take() {
+                self.rows.scan(&prefix, &later, &mut visit)?;
+            }
         } else if let Some(row) = self.rows.get(&prefix)? {
             let _ = visit(&prefix, &row);
         }

@@ -267,7 +267,8 @@ fn each_shape_is_counted_and_what_is_suggested_for_it_ends_its_scans() {
     (0..5).for_each(|_| client.batch_execute(&counted.replace("{}", "0")).unwrap());
     let served =
         "SELECT view || ' ' || hit_ratio FROM weir_queries WHERE query LIKE 'SELECT s.title%'";
-    assert_eq!(column(&mut client, served), ["stories_view_1 0.5"]);
+    // Four runs had no view, one followed its creation, and one that of the indexes.
+    assert_eq!(column(&mut client, served), ["stories_view_1 0.4"]);
 }
 
 #[test]
@@ -299,6 +300,8 @@ fn a_prefix_or_a_range_of_an_indexs_first_column_reads_only_its_rows() {
         "starts_with(title, 'story 12')",
         "title >= 'story 12' AND title < 'story 13'",
         "id BETWEEN 20 AND 30",
+        "id BETWEEN -5 AND 11",
+        "id < 12",
     ];
     for test in tests {
         let query = format!("SELECT count(*) FROM stories WHERE {test}");

@@ -202,12 +202,14 @@ fn what_a_view_has_learned_is_restored_however_many_reads_that_is() {
     let columns = Vec::from_iter((0..12).map(|nth| format!("c{nth} int NOT NULL"))).join(", ");
     made.run(&format!("CREATE TABLE t (id int PRIMARY KEY, {columns})")).unwrap();
     made.run("CREATE MATERIALIZED VIEW v AS TABLE t").unwrap();
-    let reader = |database: &Database| database.catalog().views().next().unwrap().readers[0].clone();
+    let reader =
+        |database: &Database| database.catalog().views().next().unwrap().readers[0].clone();
     for nth in 0..12 {
         let read = made.bind(&format!("SELECT id FROM v ORDER BY c{nth} LIMIT 5")).unwrap();
         let weir_sql::Statement::Query { query, .. } = read.statement else { unreachable!() };
         let lesson = reader(&made).to_learn(weir_exec::pattern_of(&query.plan).unwrap()).unwrap();
-        let learned = weir_sql::ddl::learn(made.catalog(), reader(&made).id, &lesson, weir_exec::advise);
+        let learned =
+            weir_sql::ddl::learn(made.catalog(), reader(&made).id, &lesson, weir_exec::advise);
         made.set_catalog(learned.unwrap().expect("it needs an index"));
     }
     let image = weir_sql::ddl::image(made.catalog()).unwrap();

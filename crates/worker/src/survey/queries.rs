@@ -29,7 +29,8 @@ impl Question for ListQueries {
 
     async fn answer(self, worker: &Gateway) -> Shapes {
         let (head, mut shapes) = (worker.stream().head(), Shapes::new());
-        for ((database, shape), costs, example) in worker.queries().all() {
+        for ((database, shape), mut costs, example) in worker.queries().all() {
+            costs.reader.take_if(|id| head.state.catalog.reader(*id).is_none());
             let suggestion = match example.filter(|_| shapes.len() < MAX_SUGGESTIONS) {
                 Some(example) => {
                     weir_txn::pace(weir_types::fuel::SLICE).await;
