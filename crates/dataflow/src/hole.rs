@@ -21,8 +21,8 @@ use crate::cells::Cells;
 use crate::head::{Effect, Head, Version};
 use crate::limits::{LEAST_ALLOWANCE, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES};
 use crate::live::{Basis, Followed};
-use crate::operators::{Flow, Graph};
-use crate::run::Run;
+use crate::operators::{Flow, Graph, patches_of};
+use crate::run::{Demand, Run};
 use crate::shape::{Part, Patch, Shape};
 use crate::version::Dependency;
 
@@ -363,11 +363,25 @@ impl Cells {
         let is_same = Arc::ptr_eq(first, last)
             || Basis::of(shape.table, first) == Basis::of(shape.table, last);
         (is_same && first.index(shape.index).is_some()).then_some(())?;
-        let graph = Arc::new(Graph::new(first, [shape.clone()]));
-        let flow = Flow::new(graph, steps, [(shape.table, allowance)], self.flow_bytes);
-        let mut run = Run::new(self.clone(), flow, Some(key.digest()));
-        run.finish().await;
-        let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();
+        let mut patches = Vec::new();
+        if first.is_virtual(shape.table) {
+            let graph = Arc::new(Graph::new(first, [shape.clone()]));
+            let flow = Flow::new(graph, steps, [(shape.table, allowance)], self.flow_bytes);
+            let mut run = Run::new(self.clone(), flow, Some(key.digest()));
+            run.finish().await;
+            patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();
+        } else {
+            // A table's changes are in the entries, and take no operator.
+            let demand = Demand { cells: self.clone(), only: Some(key.digest()) };
+            for step in &steps[1..] {
+                for rows in step.entry.changes.by_table(&step.state.catalog, |it| it == shape.table)
+                {
+                    let count = if key.is_empty() { rows.numbers().len() } else { 0 };
+                    ((patches.len() + count) as u64 <= allowance).then_some(())?;
+                    patches_of(shape, (rows, rows.numbers()), step.position, &demand, &mut patches);
+                }
+            }
+        }
         patches.retain(|patch| patch.key == *key);
         patches.sort_by_key(|patch| patch.at);
         Some(patches)
