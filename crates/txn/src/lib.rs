@@ -34,6 +34,7 @@ pub mod statement;
 #[doc(hidden)]
 pub mod testing;
 pub mod traffic;
+mod unchanged;
 pub mod upkeep;
 pub mod workspace;
 pub mod writes;

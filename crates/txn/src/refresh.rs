@@ -7,6 +7,8 @@ use weir_plan::{Amendment, Read, Relations};
 use weir_types::{Result, TableId};
 
 use crate::follow::concurrent_change;
+use crate::locks::Locker;
+use crate::unchanged::is_unchanged;
 use crate::workspace::Workspace;
 
 /// How often a statement or a commit is refreshed because no replica has its snapshot any more.
@@ -32,6 +34,13 @@ impl Workspace {
     /// Fails with `40001` unless the transaction would have done and seen the same at the committed `step`.
     /// Gives the updates that [`move_to`](Self::move_to) must redo there.
     pub async fn validate(&self, step: &Step, also: &Validation<'_>) -> Result<Vec<Amendment>> {
+        // Its rows are locked, so its updates need not be kept fit for being redone.
+        if also.tables.is_empty()
+            && self.locker.as_ref().is_some_and(Locker::is_in_transaction)
+            && is_unchanged(&self.transaction.reads(), (self.step(), step), self.worker().stream())
+        {
+            return Ok(Vec::new());
+        }
         self.check_relations(step)?;
         let mut may_outlive = true;
         loop {

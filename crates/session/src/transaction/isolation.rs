@@ -3,8 +3,14 @@
 //! `READ COMMITTED` is the same machinery as `SERIALIZABLE`, with fewer reads. Its queries record none, and a write
 //! keeps only those that its [locks](super::row_locks) stand for, each with its position. So nothing stops it from
 //! being [refreshed](super::refresh) before each statement.
+//!
+//! That takes a proof of freshness from a majority of the voters. A write of given keys goes without: it locks all that
+//! it reads, and the grant says whether that has changed.
 
-use weir_sql::Isolation;
+use weir_expr::Expr;
+use weir_plan::{Catalog, Insert, Plan, Update};
+use weir_sql::{Isolation, Statement};
+use weir_txn::statement::Binding;
 use weir_txn::workspace::Workspace;
 use weir_types::{Error, Position, Result, SqlState};
 
@@ -52,6 +58,30 @@ impl Session {
         }
     }
 
+    /// Whether a write is likely to read only what it locks, and tells nothing of that but its count of rows.
+    pub(super) fn may_go_by_locks(&self, binding: &Binding) -> bool {
+        self.is_read_committed()
+            && is_by_key(&binding.statement, &binding.catalog)
+            && !self.has_changed_catalog()
+            && self.worker.stream().has_all_news()
+    }
+
+    /// Gives such a write the newest snapshot that this worker has, which may lack acknowledged writes.
+    pub(super) async fn ensure_unproved_snapshot(&mut self) -> Result<()> {
+        self.promote_batch();
+        let floor = self.floor_of_locks().max(self.floor);
+        let step = self.guard.run(self.worker.reach(floor)).await?;
+        if self.pinned_catalog().is_none() {
+            self.pin(step);
+        } else {
+            self.check_can_go_on().await?;
+            self.data().workspace.show_latest_schema();
+            self.refresh(step).await?;
+        }
+        self.data().may_be_stale = true;
+        Ok(())
+    }
+
     /// Moves the snapshot on for the next statement, as far as its level asks and its reads allow.
     pub(super) async fn renew_snapshot(&mut self) -> Result<()> {
         let (floor, guard) = (self.floor_of_locks(), self.guard.clone());
@@ -67,6 +97,33 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// Whether `statement` returns no rows, and inserts given ones or updates the one with a given primary key.
+pub(super) fn is_by_key(statement: &Statement, catalog: &Catalog) -> bool {
+    let (Statement::Insert(Insert { table, source, returning: None, .. })
+    | Statement::Update(Update { table, source, returning: None, .. })) = statement
+    else {
+        return false;
+    };
+    let (table, mut source) = (*table, source);
+    while let Plan::Project { input, .. } = source {
+        source = input;
+    }
+    if let Statement::Insert(_) = statement {
+        return matches!(source, Plan::Constant { .. });
+    }
+    let Plan::Filter { input, predicate } = source else { return false };
+    let is_given = |&column: &usize| {
+        let mut sides = predicate.conjuncts().into_iter().filter_map(Expr::as_equality);
+        let pins =
+            |name: &Expr, value: &Expr| name.as_column() == Some(column) && value.is_constant();
+        sides.any(|(a, b)| pins(a, b) || pins(b, a))
+    };
+    matches!(**input, Plan::Table { id, .. } if id == table)
+        && catalog
+            .table(table)
+            .is_some_and(|it| catalog.primary_key(it).columns.iter().all(is_given))
 }
 
 impl Transaction {

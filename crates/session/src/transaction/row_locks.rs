@@ -11,15 +11,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_exec::{Savepoint, WantedLocks};
-use weir_plan::{Read, WaitPolicy};
+use weir_exec::{SavedValues, Savepoint, WantedLocks};
+use weir_plan::{KeyLock, Read, WaitPolicy};
+use weir_sql::Statement;
 use weir_txn::contention::{MAX_IDLE, are_wide};
-use weir_txn::locks::{RowRequest, RowsLocked};
+use weir_txn::locks::{RowRequest, RowsLocked, SessionLocks};
 use weir_txn::outcome::{Outcome, Secured};
 use weir_txn::refresh::MAX_LOST_SNAPSHOTS;
 use weir_txn::statement::{Binding, Prepared};
-use weir_types::{Position, Result, SqlState};
+use weir_types::{HashSet, Position, Result, SqlState};
 
+use super::isolation::is_by_key;
 use super::{depends_on_rows, expired};
 use crate::view_reads::ViewReads;
 use crate::{Input, Session};
@@ -31,6 +33,21 @@ const RUNS_WITH_READ_LOCKS: u32 = 2;
 /// A statement that waits for longer than this gives up its place among those that are running, which the
 /// lock's holder may need.
 const SHORT_WAIT: Duration = Duration::from_millis(100);
+
+/// Whether a write by key has succeeded on rows that its `wanted` locks all stand for, those of its constraints'
+/// `reads` included. It then does the same on any snapshot at which those are unchanged.
+fn are_all_locked(
+    (binding, result): (&Binding, &Result<Outcome>),
+    reads: &[Read],
+    wanted: &WantedLocks,
+) -> bool {
+    let is_insert = matches!(binding.statement, Statement::Insert(_));
+    let locked = HashSet::from_iter(wanted.waiting.iter().map(KeyLock::read));
+    result.is_ok()
+        && is_by_key(&binding.statement, &binding.catalog)
+        && (is_insert || wanted.waiting.iter().any(|lock| lock.is_on_row))
+        && reads.iter().all(|read| locked.contains(read))
+}
 
 impl Session {
     /// Runs a write in the open transaction. It `is_fresh` if that has only just taken its snapshot.
@@ -91,7 +108,7 @@ impl Session {
         input: &Input,
         is_fresh: bool,
     ) -> Result<Outcome> {
-        let (values, advisory) = (self.last_values.save(), self.locks.locker.session_locks());
+        let before = (self.last_values.save(), self.locks.locker.session_locks());
         let is_serializable = !self.is_read_committed();
         // A batch is run again if its commit loses, but the client of any other transaction may not do that.
         let most_checked =
@@ -113,13 +130,21 @@ impl Session {
                 {
                     return result.map_err(expired);
                 }
-                self.last_values.restore(&values);
-                self.locks.locker.rewind(&advisory);
+                self.rewind(&before);
                 binding = self.admit(statement, Some(input)).await?;
                 continue;
             }
             let (wanted, reads) =
                 (transaction.take_wanted_locks(&start).await, transaction.reads());
+            let is_unproved = !is_serializable && self.data().may_be_stale;
+            if is_unproved && !are_all_locked((&binding, &result), &reads, &wanted) {
+                drop((result, wanted));
+                self.data().workspace.transaction.undo(trial);
+                self.rewind(&before);
+                Box::pin(self.renew_snapshot()).await?;
+                binding = self.admit(statement, Some(input)).await?;
+                continue;
+            }
             let is_checked = !is_serializable || runs <= most_checked;
             let insists = is_serializable
                 && match runs {
@@ -146,8 +171,7 @@ impl Session {
             drop((result, wanted));
             self.data().workspace.transaction.undo(trial);
             let changed = changed?;
-            self.last_values.restore(&values);
-            self.locks.locker.rewind(&advisory);
+            self.rewind(&before);
             self.worker.metrics().statements_repeated.inc();
             if is_serializable && is_checked && runs >= RUNS_BEFORE_READ_LOCKS && are_wide(&reads) {
                 let to_log = (self.worker.stream(), &self.guard);
@@ -157,6 +181,12 @@ impl Session {
             binding = self.admit(statement, Some(input)).await?;
         }
         unreachable!("the runs have no end")
+    }
+
+    /// Has the next run of a statement start from the same draws and advisory locks as the first.
+    fn rewind(&self, (values, advisory): &(SavedValues, SessionLocks)) {
+        self.last_values.restore(values);
+        self.locks.locker.rewind(advisory);
     }
 
     /// Takes the `wanted` locks, and learns whether their rows or those of `reads` have changed.
@@ -264,7 +294,7 @@ impl Session {
         statement: &Prepared,
         input: &Input,
     ) -> Result<Outcome> {
-        let (values, advisory) = (self.last_values.save(), self.locks.locker.session_locks());
+        let before = (self.last_values.save(), self.locks.locker.session_locks());
         loop {
             self.open_implicit();
             self.locks.is_batch_locking = true;
@@ -278,8 +308,7 @@ impl Session {
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => self.roll_back(),
                 result => return result,
             }
-            self.last_values.restore(&values);
-            self.locks.locker.rewind(&advisory);
+            self.rewind(&before);
             self.guard.check().and(self.locks.contention.check_hope())?;
             self.locks.locker.check_held()?;
         }

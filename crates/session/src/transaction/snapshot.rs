@@ -47,7 +47,8 @@ pub(super) struct Data {
     pub load: Option<Box<Load>>,
     /// The tables that such a `COPY` was checked against, as they were later than the snapshot.
     pub seen_later: Vec<TableId>,
-    /// Whether it began as a pipeline of reads, or without the log, and so on a snapshot that may lack acknowledged writes.
+    /// Whether its snapshot may lack acknowledged writes: it began as a pipeline of reads or without the log, or its
+    /// statement [goes by locks](Session::may_go_by_locks).
     pub may_be_stale: bool,
     /// The relations that have changed between two versions of the catalog: the snapshot's, and the latest.
     changed: ((u64, u64), Relations),
@@ -198,6 +199,12 @@ impl Session {
             self.pin(step);
             return Ok(());
         }
+        self.check_can_go_on().await?;
+        Box::pin(self.renew_snapshot()).await
+    }
+
+    /// Fails if a transaction that has a snapshot can only end.
+    pub(super) async fn check_can_go_on(&mut self) -> Result<()> {
         if self.data().is_torn {
             return Err(concurrent_change());
         }
@@ -206,8 +213,7 @@ impl Session {
                 .with_hint("Commit the COPY first."));
         }
         self.confirm_undone_load().await?;
-        self.locks.locker.check_held()?;
-        Box::pin(self.renew_snapshot()).await
+        self.locks.locker.check_held()
     }
 
     /// Likewise for a read that locks nothing, which a raised staleness bound allows while the log is lost.

@@ -56,7 +56,10 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         let is_fresh = self.pinned_catalog().is_none() || self.is_read_committed();
-        self.ensure_snapshot().await?;
+        match self.may_go_by_locks(&statement.last_binding()) {
+            true => self.ensure_unproved_snapshot().await?,
+            false => self.ensure_snapshot().await?,
+        }
         let binding = self.admit(statement, Some(input)).await?;
         match self.has_changed_catalog() {
             true => Box::pin(self.write_in_migration(statement, binding, input)).await,

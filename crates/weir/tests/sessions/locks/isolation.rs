@@ -54,6 +54,75 @@ fn at_serializable_a_lock_does_not_excuse_an_earlier_read() {
     );
 }
 
+/// A worker that is paused has yet to hear of the other's writes when it wakes and finds the statement.
+#[test]
+fn a_write_by_key_acts_on_the_latest_commits_though_its_worker_lags() {
+    let cluster = crate::cluster();
+    for (rival, write, expected, rows) in [
+        ("UPDATE t SET n = 5", "UPDATE t SET n = n + 1 WHERE id = 1", "UPDATE 1", "(6) (5) (5)"),
+        ("DELETE FROM t", "UPDATE t SET n = 1 WHERE id = 1", "UPDATE 0", "SELECT 0"),
+        (
+            "UPDATE t SET id = 4 WHERE id = 1",
+            "UPDATE t SET n = 1 WHERE id = 4",
+            "UPDATE 1",
+            "(0) (0) (1)",
+        ),
+        (
+            "UPDATE t SET n = 5",
+            "UPDATE t SET n = 1 WHERE id = 1 AND n = 5",
+            "UPDATE 1",
+            "(1) (5) (5)",
+        ),
+        ("DELETE FROM t", "INSERT INTO t VALUES (1, 7)", "INSERT 0 1", "(7)"),
+        (
+            "DELETE FROM t",
+            "INSERT INTO t VALUES (1, 7) ON CONFLICT DO NOTHING",
+            "INSERT 0 1",
+            "(7)",
+        ),
+        ("DELETE FROM t", "INSERT INTO child VALUES (1, 1)", "23503", "SELECT 0"),
+    ] {
+        let mut sessions = Sessions::on(&cluster, READ_COMMITTED);
+        sessions.play("a: BEGIN; SELECT FROM t");
+        cluster.workers[0].pause().unwrap();
+        sessions.clients[0].send(&[query("SELECT 1")]);
+        sessions.play(&format!("b: {rival}"));
+        sessions.clients[0].send(&[query(write)]);
+        cluster.workers[0].resume().unwrap();
+        sessions.play(&format!("a: => (1)\n a: => {expected}\n a: COMMIT"));
+        sessions.play(&format!("b: SELECT n FROM t ORDER BY id => {rows}"));
+    }
+}
+
+/// One that has a lock is refreshed by its worker's own record of the log, if that shows no change near its reads.
+#[test]
+fn a_refresh_notices_each_kind_of_change_to_what_was_read() {
+    let script = |(read, rival, outcome): (&str, &str, &str)| {
+        format!(
+            "a: BEGIN; UPDATE t SET n = 1 WHERE id = 3; {read}
+             b: {rival}
+             b: UPDATE t SET n = 5 WHERE id = 2
+             a: UPDATE t SET n = n + 1 WHERE id = 2 RETURNING n  => {outcome}"
+        )
+    };
+    let (by_id, by_name) = ("SELECT n FROM t WHERE id = 1", "SELECT n FROM t WHERE name = 'new'");
+    let cases = [
+        (by_id, "INSERT INTO t VALUES (4, 0)", "(6)"),
+        (by_id, "UPDATE t SET n = 1 WHERE id = 1", "40001"),
+        (by_id, "DELETE FROM t WHERE id = 1", "40001"),
+        (by_name, "UPDATE t SET name = 'other' WHERE id = 1", "(6)"),
+        (by_name, "UPDATE t SET name = 'new' WHERE id = 1", "40001"),
+        ("SELECT count(*) FROM child", "INSERT INTO child VALUES (1, 1)", "40001"),
+        (
+            "SELECT id FROM child WHERE parent = 1 ORDER BY id LIMIT 1",
+            "INSERT INTO child VALUES (1, 1)",
+            "40001",
+        ),
+        ("INSERT INTO child VALUES (1, 1)", "UPDATE t SET n = 1 WHERE id = 1", "(6)"),
+    ];
+    on_weir(&[SERIALIZABLE], &cases.map(script).join("\n\n"));
+}
+
 #[test]
 fn a_materialized_view_follows_a_transaction_at_read_committed() {
     on_weir(
