@@ -40,4 +40,12 @@ A suggested view is made from the query's own tree, staged on a draft, and kept 
 
 ## Measured
 
-Not yet, in a release build.
+`lanternpost queries --cores 3 --trial-seconds 1.5`, with three voters and three workers on three cores of a busy machine. The view itself gave 118,000 to 155,000 reads a second. Each figure is one round's share of that.
+
+| The query | Goal | 64 clients, prepared | as text | 512 clients, prepared | as text |
+|---|--:|--:|--:|--:|--:|
+| with `session` | 90% | 103, 87, 100 | 87, 105, 84 | 112 | 106 |
+| by default | 50% | 21, 18, 18 | 20, 22, 17 | 40 | 48 |
+
+With `session` the two are alike within the noise. **By default the goal is missed.** A strict read costs 64 to 104 µs of all nodes' time where a hit costs 20, and 49 with eight times the clients. That suggests the cost is in the proofs, which the reads at a worker share, but it was not profiled.
+A strict read waits for its proof and then takes the path of a hit. What that gains by itself was not measured, and the old 105 reads a second were of another load.
