@@ -1,19 +1,28 @@
 //! A cache of bounded size that many threads share.
 //!
-//! It is divided into sections by a hash, each with its own lock and its own eviction. That is a variant
-//! of CLOCK-Pro, so what is read once does not push out what is read often.
+//! It is divided into [sections](section) by a hash, each with its own lock and its own eviction. A large cache is far
+//! out of the processor's, so whoever has several keys to look up should [prefetch](Cache::prefetch) them together.
+
+mod section;
 
 use std::hash::{BuildHasher, Hash};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_types::FixedState;
+use weir_types::{CACHE_LINE, prefetch};
 
-use crate::limits::{ENTRY_BYTES, MAX_SECTIONS, MIN_SECTION_BYTES};
+use self::section::Section;
+use crate::limits::{MAX_SECTIONS, MIN_SECTION_BYTES};
 
 /// Something that knows how many bytes it points to.
 pub trait Weigh {
     /// Those bytes.
     fn heap_size(&self) -> usize;
+
+    /// Where those of them start that a reader will want first.
+    fn address(&self) -> Option<usize> {
+        None
+    }
 
     /// Whether it has lately been of use without being looked up. Asking uses that up.
     fn take_use(&self) -> bool {
@@ -27,70 +36,92 @@ impl Weigh for Box<[u8]> {
     }
 }
 
-/// How entries are weighed, and which are passed over when one must go.
-#[derive(Clone)]
-pub struct Policy;
-
-impl<K, V: Weigh> quick_cache::Lifecycle<K, V> for Policy {
-    type RequestState = ();
-
-    fn is_pinned(&self, _: &K, value: &V) -> bool {
-        value.take_use()
-    }
+/// The hash by which a cache finds `key`. A section's own table goes by the lower half.
+#[inline]
+pub fn hash_of(key: &(impl Hash + ?Sized)) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(key)
 }
-
-impl<K: Weigh, V: Weigh> quick_cache::Weighter<K, V> for Policy {
-    fn weight(&self, key: &K, value: &V) -> u64 {
-        (ENTRY_BYTES + key.heap_size() + value.heap_size()) as u64
-    }
-}
-
-pub type Section<K, V> = quick_cache::unsync::Cache<K, V, Policy, FixedState, Policy>;
 
 /// Aligned, so that no two locks share a cache line.
 #[repr(align(128))]
 struct Locked<K, V>(Mutex<Section<K, V>>);
 
 /// A map from `K` to `V` that evicts to stay within its size.
-pub struct Cache<K, V>(Box<[Locked<K, V>]>);
+pub struct Cache<K, V> {
+    sections: Box<[Locked<K, V>]>,
+    /// The [layout](Section::layout) that each was last seen to have. It is only for prefetching, so it may be wrong.
+    layouts: Box<[[AtomicUsize; 2]]>,
+}
 
 impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
     /// A cache that will never be given more than `bytes`.
     pub fn new(bytes: usize) -> Self {
         let count = (bytes / MIN_SECTION_BYTES / 8).clamp(1, MAX_SECTIONS);
-        let section =
-            |_| Section::with((bytes / count) as u64, Policy, FixedState::default(), Policy);
-        Cache((0..count).map(section).map(Mutex::new).map(Locked).collect())
+        Cache {
+            sections: (0..count).map(|_| Locked(Mutex::new(Section::new(bytes / count)))).collect(),
+            layouts: (0..count).map(|_| Default::default()).collect(),
+        }
+    }
+
+    #[inline]
+    fn number_of(&self, hash: u64) -> usize {
+        ((hash >> 48) as usize * self.sections.len()) >> 16
     }
 
     /// The section that has `key`, if any has.
+    #[inline]
     pub fn section(&self, key: &(impl Hash + ?Sized)) -> MutexGuard<'_, Section<K, V>> {
-        // A section's own table goes by the lowest and the highest bits.
-        let hash = FixedState::default().hash_one(key) >> 32;
-        self.0[((hash & 0xffff) as usize * self.0.len()) >> 16].0.lock()
+        self.section_of(hash_of(key))
+    }
+
+    /// Likewise for the key with this [hash](hash_of).
+    #[inline]
+    pub fn section_of(&self, hash: u64) -> MutexGuard<'_, Section<K, V>> {
+        self.sections[self.number_of(hash)].0.lock()
+    }
+
+    /// Starts to load the entries with these hashes, and what they point to. It waits for memory once in all, and
+    /// for no lock. More than about a hundred would push each other out of the processor's cache.
+    pub fn prefetch(&self, hashes: &[u64]) {
+        for &hash in hashes {
+            let number = self.number_of(hash);
+            let [start, count] = self.layouts[number].each_ref().map(|it| it.load(Relaxed));
+            let slot = start
+                + (hash as u32 as usize & count.saturating_sub(1)) * Section::<K, V>::SLOT_BYTES;
+            prefetch(slot);
+            prefetch(slot + CACHE_LINE / 2);
+            prefetch(std::ptr::from_ref(&self.sections[number]).addr());
+        }
+        for &hash in hashes {
+            let number = self.number_of(hash);
+            let Some(section) = self.sections[number].0.try_lock() else { continue };
+            section.prefetch(hash);
+            let (start, count) = section.layout();
+            for (seen, now) in self.layouts[number].iter().zip([start, count]) {
+                if seen.load(Relaxed) != now {
+                    seen.store(now, Relaxed);
+                }
+            }
+        }
     }
 
     /// Each section in turn.
     pub fn sections(&self) -> impl Iterator<Item = MutexGuard<'_, Section<K, V>>> {
-        self.0.iter().map(|locked| locked.0.lock())
+        self.sections.iter().map(|locked| locked.0.lock())
     }
 
     /// Evicts down to `bytes` if need be, and lets it grow to that. Gives its entries and their bytes.
     pub async fn resize(&self, bytes: usize) -> (usize, usize) {
-        let (each, mut entries, mut held) = ((bytes / self.0.len()) as u64, 0, 0);
-        for Locked(section) in &self.0 {
+        let (each, mut entries, mut held) = (bytes / self.sections.len(), 0, 0);
+        for Locked(section) in &self.sections {
             loop {
                 {
                     let mut section = section.lock();
                     // A little at a time, since reads wait for the lock.
-                    let next = each.max(section.weight().saturating_sub(MIN_SECTION_BYTES as u64));
-                    // An earlier try may have evicted nothing, if every entry had lately been of use.
-                    if next != section.capacity() || next < section.weight() {
-                        section.set_capacity(next);
-                    }
-                    if next == each {
-                        (entries, held) =
-                            (entries + section.len(), held + section.weight() as usize);
+                    let next = each.max(section.weight().saturating_sub(MIN_SECTION_BYTES));
+                    section.set_capacity(next);
+                    if next == each && section.weight() <= each {
+                        (entries, held) = (entries + section.len(), held + section.weight());
                         break;
                     }
                 }

@@ -94,7 +94,13 @@ impl Cell {
     /// What it was `at` a position that the cache has reached, if that is known and will do for `rows` rows.
     #[inline]
     pub fn read(&self, at: Position, rows: usize) -> Option<Version> {
-        let version = self.head.version.has_reached(at).then(|| self.head.read(at, rows))??;
+        self.lend(at, rows).map(Version::cloned)
+    }
+
+    /// Likewise, borrowed.
+    #[inline]
+    pub fn lend(&self, at: Position, rows: usize) -> Option<Version<&Prefix>> {
+        let version = self.head.version.has_reached(at).then(|| self.head.lend(at, rows))??;
         self.note_read();
         Some(version)
     }
@@ -144,6 +150,10 @@ impl Drop for Cell {
 impl Weigh for Cell {
     fn heap_size(&self) -> usize {
         self.head.heap_size()
+    }
+
+    fn address(&self) -> Option<usize> {
+        self.head.address()
     }
 
     fn take_use(&self) -> bool {

@@ -20,13 +20,21 @@ use crate::version::{Current, Dependency};
 mod reserve;
 
 /// Some rows, and the positions at which they are true.
-pub struct Version {
+pub struct Version<Rows = Prefix> {
     /// The rows.
-    pub prefix: Prefix,
+    pub prefix: Rows,
     /// The first such position.
     pub since: Position,
     /// Absent if it has ended already.
     pub dependency: Option<Dependency>,
+}
+
+impl Version<&Prefix> {
+    /// The same, with a share in its rows.
+    #[inline]
+    pub fn cloned(self) -> Version {
+        Version { prefix: self.prefix.clone(), since: self.since, dependency: self.dependency }
+    }
 }
 
 /// What some changes have done to a head.
@@ -83,6 +91,12 @@ impl Head {
     /// What it was `at` a position that it has reached, if that is known and will do for `rows` rows.
     #[inline]
     pub fn read(&self, at: Position, rows: usize) -> Option<Version> {
+        self.lend(at, rows).map(Version::cloned)
+    }
+
+    /// Likewise, borrowed.
+    #[inline]
+    pub fn lend(&self, at: Position, rows: usize) -> Option<Version<&Prefix>> {
         let (prefix, since, dependency) = if self.since <= at {
             (&self.prefix, self.since, Some(self.version.dependency))
         } else {
@@ -92,11 +106,13 @@ impl Head {
         // A reader asks for some rows to spare, so it is given a head that has lost a few.
         let is_long =
             self.wanted as usize >= rows && prefix.rows.len() > rows.min(self.fetched as usize) / 2;
-        (prefix.is_complete || is_long).then(|| Version {
-            prefix: prefix.clone(),
-            since,
-            dependency,
-        })
+        (prefix.is_complete || is_long).then_some(Version { prefix, since, dependency })
+    }
+
+    /// Where its rows start in memory, if it has any.
+    #[inline]
+    pub fn address(&self) -> Option<usize> {
+        self.prefix.rows.as_bytes().first().map(|byte| std::ptr::from_ref(byte).addr())
     }
 
     /// The version that it is made with.

@@ -18,6 +18,7 @@ mod miss;
 mod operators;
 mod pins;
 mod quantum;
+mod read;
 mod rent;
 mod run;
 mod shape;

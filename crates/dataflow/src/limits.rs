@@ -21,7 +21,10 @@ pub const MAX_BRIDGED_STEPS: u64 = 512;
 /// How often a cell is spared from eviction after a hit has relied on it. That is as for one that is read.
 pub const REPRIEVES: u8 = 2;
 /// What looking for one cell costs, to read it or to apply a change.
-pub const CELL_FUEL: u64 = 1024;
+pub const CELL_FUEL: u64 = 512;
+/// How many cells are prefetched together, and what reading one of those costs.
+pub const PREFETCHED_CELLS: usize = 32;
+pub const PREFETCHED_CELL_FUEL: u64 = 96;
 /// After it has yielded, patching goes on for one part in this many of the time that it waited, up to so much fuel.
 pub const PATCHING_SHARE: u64 = 4;
 pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;

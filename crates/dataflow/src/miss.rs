@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join, try_join_all};
 use tokio::time::timeout;
 use weir_exec::{Page, Snapshot};
 use weir_log::Step;
-use weir_plan::{Lookup, Prefix, Range, Target, unfit};
+use weir_plan::{Heads, Lookup, Prefix, Range, Target, unfit};
 use weir_planted::Bug;
 use weir_store::Priority;
 use weir_types::{Key, Position, Result, TableId, Value};
@@ -264,6 +264,14 @@ impl Snapshot for Source<'_> {
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
         self.cells.get(range, self.step.position).map(|version| version.prefix)
+    }
+
+    fn prefetch(&self, heads: Heads) {
+        self.cells.prefetch(heads);
+    }
+
+    fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, &Prefix)) {
+        self.cells.lend(heads, self.step.position, |nth, version| take(nth, version.prefix));
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {

@@ -25,6 +25,7 @@ pub trait Snapshot: Send + Sync {
     /// Shows `take` each of `heads` that is [at hand](Self::at_hand), with its number, in order. That may be under
     /// a lock, so `take` must be quick.
     fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, &Prefix)) {
+        self.prefetch(heads);
         for nth in 0..heads.keys.len() {
             self.at_hand(&heads.range(nth)).inspect(|head| take(nth, head));
         }

@@ -460,6 +460,10 @@ impl Snapshot for StoreAt {
         prefetched.or_else(|| self.worker.views().cell(range, self.step.position))
     }
 
+    fn prefetch(&self, heads: weir_plan::Heads) {
+        self.worker.views().prefetch_cells(heads);
+    }
+
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
         if let Purpose::Reading = self.purpose {
             return self.worker.views().fetch_cells(&self.step, &ranges).await;

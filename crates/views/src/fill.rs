@@ -1,5 +1,6 @@
 //! Computes an answer from cells, and notes which versions of them it used.
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -16,7 +17,7 @@ use weir_dataflow::{Dependency, Version};
 use weir_exec::{Materializations, Page, Snapshot, Sources};
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Lookup, Prefix, Range, Target};
+use weir_plan::{Heads, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
 use weir_types::{
@@ -172,8 +173,10 @@ impl Used {
         }
     }
 
-    fn add(&mut self, index: IndexId, Version { prefix, since, dependency }: Version) -> Prefix {
-        (self.since, self.rows) = (self.since.max(since), self.rows + prefix.rows.len());
+    #[inline]
+    fn add<P: Borrow<Prefix>>(&mut self, index: IndexId, version: Version<P>) -> P {
+        let Version { prefix, since, dependency } = version;
+        (self.since, self.rows) = (self.since.max(since), self.rows + prefix.borrow().rows.len());
         match dependency {
             None => self.is_outdated = true,
             Some(dependency) if self.dependencies.len() < self.max_dependencies => {
@@ -198,6 +201,16 @@ impl Snapshot for Recorder {
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
         let version = self.views.0.cells.get(range, self.step.position)?;
         Some(self.used.lock().add(range.index, version))
+    }
+
+    fn prefetch(&self, heads: Heads) {
+        self.views.0.cells.prefetch(heads);
+    }
+
+    fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, &Prefix)) {
+        let used = &mut *self.used.lock();
+        let add = |nth, version: Version<&Prefix>| take(nth, used.add(heads.index, version));
+        self.views.0.cells.lend(heads, self.step.position, add);
     }
 
     async fn ranges(&self, mut ranges: Vec<Range>) -> Result<Vec<Prefix>> {

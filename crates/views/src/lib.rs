@@ -165,6 +165,11 @@ impl Views {
         self.0.cells.get(range, at).map(|version| version.prefix)
     }
 
+    /// Starts to load the cells of `heads` from memory.
+    pub fn prefetch_cells(&self, heads: weir_plan::Heads) {
+        self.0.cells.prefetch(heads);
+    }
+
     /// What computes the holes of materializations.
     pub fn upqueries(&self) -> &weir_dataflow::Upqueries {
         &self.0.cells.upqueries
