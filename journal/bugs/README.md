@@ -207,7 +207,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [idle-tables-keep-the-history](new-idle-tables-keep-the-history.md): A short transaction on a busy table got `40001` with no rival
 - [index-of-whole-rows](new-index-of-whole-rows.md): An index whose predicate takes the whole row missed a column that was added while it was made
 - [init-shuts-the-workers-out](new-init-shuts-the-workers-out.md): `weir init`, run again, created a second cluster over the workers' own
-- [join-fetches-past-memory](new-join-fetches-past-memory.md) (**open**): Rows that joins fetch ahead take a small worker past `--memory`
+- [join-fetches-past-memory](new-join-fetches-past-memory.md): Rows that joins fetch ahead took a small worker past `--memory`
 - [key-deferred-by-its-old-name](new-key-deferred-by-its-old-name.md): `SET CONSTRAINTS` forgot a key that was then renamed
 - [lagging-writer-passes-a-waiting-commit](new-lagging-writer-passes-a-waiting-commit.md): A write from a worker that lags defeated a commit that was waiting for a migration
 - [large-ddl-outlasts-its-timeout](new-large-ddl-outlasts-its-timeout.md): DDL with thousands of constraints outlasted `statement_timeout`

@@ -153,6 +153,34 @@ fn bulk_inserts_from_many_clients_stay_within_memory() {
     site.assert_within_memory("inserting");
 }
 
+/// Each row is costly, so a batch ends before it has used up what the join has fetched ahead.
+#[test]
+fn open_cursors_over_a_join_stay_within_memory() {
+    const KEYS: usize = 15;
+    let (mut site, mut clients, mut opened) = (Site::start(), Vec::new(), 0);
+    for first in (0..2000).step_by(100) {
+        let ids = format!("generate_series({first}, {first} + 99) n");
+        site.run(&format!("INSERT INTO stories SELECT n, 0, repeat('x', 15000) FROM {ids}"));
+    }
+    for nth in 0..400 {
+        let declare = |number: usize| {
+            let first = (4 * nth + number) * KEYS % (2000 - KEYS);
+            format!(
+                "DECLARE c{number} CURSOR FOR SELECT length(repeat(title, 40))
+                 FROM generate_series({first}, {first} + {KEYS} - 1) k JOIN stories ON id = k; FETCH 1 FROM c{number};"
+            )
+        };
+        let Ok(mut client) = site.cluster.workers[0].connect() else { break };
+        match code_of(&mut client, &format!("BEGIN; {}", String::from_iter((0..4).map(declare)))) {
+            None => opened += 1,
+            Some(code) => assert_eq!(code, SqlState::OUT_OF_MEMORY),
+        }
+        clients.push(client);
+    }
+    assert!(opened >= 10, "{opened}");
+    site.assert_within_memory("holding cursors open");
+}
+
 #[test]
 fn writes_that_fit_one_at_a_time_wait_for_each_other() {
     let site = Site::start();
