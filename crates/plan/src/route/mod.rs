@@ -8,14 +8,15 @@
 mod access;
 mod computed;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_expr::{Expr, SortKey};
-use weir_types::{Key, TableId, Value};
+use weir_types::{IndexId, Key, TableId, Value};
 
 pub use self::access::{Access, Given, Need};
 use self::access::{IDENTIFIER, selectivity};
-use crate::{Catalog, Derivation, Groups, Reduce, RowOrder, Selection, StoredJoin, Table};
+use crate::{Catalog, Derivation, Groups, Index, Reduce, RowOrder, Selection, StoredJoin, Table};
 
 /// A way to find rows. It is followed for many *probes* at once, each of which has a value for every pin.
 #[derive(Debug)]
@@ -161,6 +162,17 @@ impl Route {
             Way::Each(anchor) => vec![&anchor.values, &anchor.then],
         };
         inner.into_iter().flat_map(|route| route.leaves(is_for_nulls)).collect()
+    }
+
+    /// Every index that an upquery of a key with so many `columns` of `index` may read.
+    pub fn indexes_beneath(index: &Index, columns: usize, catalog: &Catalog) -> BTreeSet<IndexId> {
+        let route = Route::new(catalog, index.table, &index.columns[..columns]);
+        let next = RowOrder::of(index, catalog).columns.get(columns).copied();
+        let walk = next.and_then(|next| route.walk(next, catalog));
+        let anchor = (columns == 0).then(|| route.anchor(catalog)).flatten();
+        let of_anchor = anchor.iter().flat_map(|anchor| [&anchor.values, &anchor.then]);
+        let routes = of_anchor.chain(walk.iter().map(|walk| &walk.then)).chain([&route]);
+        routes.flat_map(|route| route.leaves(true)).map(|leaf| leaf.driver().access.index).collect()
     }
 
     /// The indexes that would let it look up all that it otherwise tests.
