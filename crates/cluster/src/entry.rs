@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
 use weir_net::Address;
-use weir_plan::{
-    Amendment, Catalog, Changes, Derived, Edit, LockStrength, Read, Relations, Upkeep,
-};
+use weir_plan::{Amendment, Catalog, Changes, Edit, LockStrength, Read, Relations};
 use weir_types::{Change, Error, IndexId, Key, PackedRow, Position, SequenceId, TableId};
 
 use crate::{
@@ -106,8 +104,6 @@ pub struct Submission {
     pub changes: Vec<Change>,
     /// The rows whose changes the leader may redo, if they are all that has changed.
     pub amendments: Vec<Amendment>,
-    /// What follows from its changes for the stored tables.
-    pub derived: Derived,
     /// What it read at earlier snapshots, each with its position. That must not have changed either.
     pub earlier_reads: Vec<(Position, Vec<Read>)>,
     /// The indexes that must still exist. A bulk load replaces those of its table, and takes no row locks.
@@ -132,7 +128,6 @@ impl Submission {
             commands: vec![],
             changes: vec![],
             amendments: vec![],
-            derived: Derived::default(),
             earlier_reads: vec![],
             indexes: vec![],
             unchanged: vec![],
@@ -161,11 +156,9 @@ impl Submission {
         })
     }
 
-    /// Whether it writes rows, and does not take away more than it adds. Stored tables count only in their
-    /// builds: what follows for them from a deletion, or from a move of the windows, cannot be helped.
+    /// Whether it writes rows, and does not take away more than it adds.
     pub fn needs_room(&self) -> bool {
-        let is_build = self.derived.corrections.is_some();
-        let changes = if is_build { &self.derived.changes } else { &self.changes };
+        let changes = &self.changes;
         let size = |row: &Option<PackedRow>| row.as_ref().map_or(0, |row| row.as_bytes().len());
         let added: usize = changes.iter().map(|change| size(&change.after)).sum();
         added > 0 && added >= changes.iter().map(|change| size(&change.before)).sum()
@@ -184,17 +177,13 @@ impl Submission {
             commands,
             changes,
             amendments,
-            derived,
             earlier_reads: _,
             indexes: _,
             unchanged: _,
             holder: _,
         } = self;
         // An update that changed nothing at its snapshot may change the newer row that it is redone on.
-        commands.is_empty()
-            && changes.is_empty()
-            && amendments.is_empty()
-            && *derived == Derived::default()
+        commands.is_empty() && changes.is_empty() && amendments.is_empty()
     }
 }
 
@@ -276,13 +265,11 @@ pub enum Command {
     Load(MigrationId, Loaded),
     /// Completes a bulk load. It comes with a `Declare` that renews the table's indexes.
     Absorb(Absorption),
-    /// Changes whether a stored table can be read.
-    KeepUp(TableId, Upkeep),
     /// Sets the strong locks that a transaction holds and waits for.
     Lock(LockRequest),
     /// Ends them. A commit that has this is refused if they have been taken from it.
     Unlock(SubmissionId),
-    /// Moves the window time to this. It comes with the changes that follow for stored tables.
+    /// Moves the window time to this. Each worker works out for itself which rows that takes out of its windows.
     MoveWindows(i64),
     /// Begins a term, with this entry. Nobody submits it: each voter puts it in a leader's first entry.
     Lead(Stamp),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
-use weir_plan::{Catalog, Constraint, Edit, Object, ObjectId, Sequence, SequenceState, Upkeep};
+use weir_plan::{Catalog, Constraint, Edit, Object, ObjectId, Sequence, SequenceState};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
@@ -52,7 +52,7 @@ pub struct ClusterState {
     pub locks: Arc<StrongLocks>,
     /// Settings of the whole cluster.
     pub settings: Settings,
-    /// The `now()` for which stored windows are exact. While there are any, it follows the log's time in steps.
+    /// The `now()` for which materialized windows are exact. While there are any, it follows the log's time in steps.
     pub window_time: i64,
     /// Of the migrations that ended last, newest first: why each was aborted, or that it was published.
     outcomes: Arc<VecDeque<(MigrationId, Option<Arc<Error>>)>>,
@@ -185,11 +185,8 @@ impl ClusterState {
             Command::Restart { sequence, .. } => {
                 expect(self.knows_draws_of(*sequence), "the sequence has been dropped")
             }
-            Command::KeepUp(table, Upkeep::Rebuild) => {
-                expect(self.can_build(*table), "a source is being indexed")
-            }
             Command::MoveWindows(to) => expect(*to != self.window_time, "the windows have moved"),
-            Command::Set(_) | Command::KeepUp(..) => Ok(()),
+            Command::Set(_) => Ok(()),
             Command::Lock(request) => expect(self.locks.admits(request), "the lock is taken"),
             Command::Unlock(owner) => {
                 expect(self.locks.of(*owner).is_some(), "the transaction has lost its locks")
@@ -242,20 +239,6 @@ impl ClusterState {
         self.backfill(index).is_some_and(|backfill| !backfill.done)
     }
 
-    /// The indexes that have all their rows, though their migrations have yet to publish them.
-    pub fn backfilled(&self) -> Vec<IndexId> {
-        let all = self.migrations.values().flat_map(|running| &running.backfills);
-        all.filter(|(_, backfill)| backfill.done).map(|(&index, _)| index).collect()
-    }
-
-    /// Whether the indexes that a stored table is built and kept by are complete. They are declared with it.
-    pub fn can_build(&self, table: TableId) -> bool {
-        let makes = |running: &&Arc<RunningMigration>| {
-            running.migration.undo.contains(&Edit::Remove(ObjectId::Table(table)))
-        };
-        self.migrations.values().filter(makes).all(|running| running.is_backfilled())
-    }
-
     /// About how much memory this state, the one after `entry`, does not share with the one before.
     pub fn bytes_added_by(&self, entry: &Entry) -> usize {
         let copied = |command: &Command| match command {
@@ -265,7 +248,7 @@ impl ClusterState {
                 let whole = EDIT_BYTES + self.catalog.object_count() * OBJECT_BYTES;
                 (edits.len() * EDIT_BYTES).min(whole) + (later * EDIT_BYTES).min(whole)
             }
-            Command::KeepUp(..) | Command::Abort(..) => EDIT_BYTES,
+            Command::Abort(..) => EDIT_BYTES,
             Command::Lock(_) | Command::Unlock(_) => {
                 let requests = self.locks.all().iter();
                 requests
@@ -347,14 +330,6 @@ impl ClusterState {
                 self.migrations.remove(id);
                 if !doubted.is_empty() {
                     Arc::make_mut(&mut self.placement).doubt(doubted);
-                }
-            }
-            Command::KeepUp(table, upkeep) => {
-                let mut catalog = Catalog::clone(&self.catalog);
-                catalog.keep_up(*table, *upkeep);
-                // Whoever has a plan tells by the address whether the catalog is still the same.
-                if catalog.version() != self.catalog.version() {
-                    self.catalog = Arc::new(catalog);
                 }
             }
             Command::MoveWindows(to) => self.window_time = *to,

@@ -8,23 +8,20 @@
 mod locking;
 
 use std::borrow::Borrow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Command, Entry, Roster, Submission, SubmissionId};
-use weir_plan::{LockMode, ObjectId, Read, Staleness};
+use weir_plan::{Index, LockMode, ObjectId, Read};
 use weir_planted::Bug;
 use weir_types::{Change, IndexId, Key, Position, TableId};
 
 use super::History;
-use super::dropped::Dropped;
 use super::latest::LatestRows;
 use super::ranges::{RecentWrites, Search, Steps};
 use super::space::{Rooms, Space};
 use super::span::{Span, Token};
-use super::stored::{Builds, Coalesced, Known, with_all_above};
-use super::windows::Recent;
 use crate::encoded::Encoded;
 use crate::locks::LockService;
 use crate::verdict::{Envelope, Refusal, Verdict};
@@ -61,8 +58,6 @@ pub struct Checker {
     proposed: VecDeque<Span>,
     latest: LatestRows,
     writes: RecentWrites,
-    builds: Builds,
-    recent: Recent,
     space: Space,
     last_work: u64,
     locks: LockService,
@@ -74,10 +69,9 @@ struct Batch<'a> {
     history: &'a History,
     entry: Entry,
     changes: Vec<Change>,
-    stored: Coalesced,
     span: Span,
     /// The indexes that were dropped within the memory of the history.
-    dropped: Vec<Arc<Dropped>>,
+    dropped: Vec<Arc<Index>>,
     refused: Vec<(SubmissionId, Refusal)>,
 }
 
@@ -90,8 +84,6 @@ impl Checker {
             proposed: VecDeque::new(),
             latest: LatestRows::default(),
             writes: RecentWrites::new(position),
-            builds: Builds::new(position),
-            recent: Recent::new(position),
             space: Space::new(position),
             last_work: 0,
             locks: LockService::new(position),
@@ -126,8 +118,8 @@ impl Checker {
         let verdicts =
             envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
         batch.with_locks(|locks, log| locks.settle(log));
-        let Batch { mut entry, changes, stored, span, refused, .. } = batch;
-        entry.changes = changes.into_iter().chain(stored.finish()).collect();
+        let Batch { mut entry, changes, span, refused, .. } = batch;
+        entry.changes = changes.into_iter().collect();
         self.writes.close(position, &entry.changes, history.max_row_bytes());
         self.proposed.push_back(span);
         self.last_work = entry.work(&self.state.catalog);
@@ -143,7 +135,6 @@ impl Checker {
             dropped: spans.flat_map(|span| &span.dropped).cloned().collect(),
             entry: Entry { time: wall_clock_micros, ..Entry::default() },
             changes: Vec::new(),
-            stored: Coalesced::default(),
             span: Span::new(self.position),
             refused: Vec::new(),
             checker: self,
@@ -194,16 +185,12 @@ impl Batch<'_> {
         self.check_own_locks(&mut submission)?;
         let mut conflict =
             self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
-        let mut is_amended = false;
         if conflict.is_some()
             && let Some(amended) =
                 self.checker.latest.amend(&submission, &self.checker.state.catalog)
             && self.conflict(&amended).is_none()
         {
-            (submission.changes, conflict, is_amended) = (amended.changes, None, true);
-        }
-        if conflict.is_none() {
-            conflict = self.rederive(&mut submission, is_amended).err();
+            (submission.changes, conflict) = (amended.changes, None);
         }
         if let Some(at) = conflict {
             return Err(Refusal::Conflict { at });
@@ -226,86 +213,20 @@ impl Batch<'_> {
         self.release_locks(&submission);
         self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
-        let mut derived = submission.derived;
         submission.changes.retain(|change| state.catalog.table(change.table).is_some());
-        derived.changes.retain(|change| state.catalog.table(change.table).is_some());
         self.span.edit(&self.checker.state.catalog, &state.catalog);
         self.dropped.extend(self.span.dropped.iter().cloned());
         let indexes = (&*state.catalog, &self.dropped[..]);
         self.span.write(&submission.changes, indexes, self.history.max_tokens());
-        self.span.write(&derived.changes, indexes, self.history.max_tokens());
         // A new catalog may give a table other columns, or other rows.
         if state.catalog.version() != self.checker.state.catalog.version() {
             self.checker.latest = LatestRows::default();
         }
         self.checker.latest.record(&submission.changes, &state.catalog);
-        self.checker.latest.record(&derived.changes, &state.catalog);
-        self.checker.recent.record(&submission.changes, self.span.last, &state.catalog);
-        self.checker.recent.record(&derived.changes, self.span.last, &state.catalog);
-        self.checker.builds.record(derived.corrections.as_ref(), self.span.last, &state.catalog);
-        self.stored.extend(derived.changes, &state.catalog);
         self.checker.state = state;
         self.entry.commands.append(&mut submission.commands);
         self.changes.append(&mut submission.changes);
         Ok(())
-    }
-
-    /// Makes sure that the submission's changes to stored tables follow from their latest rows. If they
-    /// cannot be worked out again here, gives the position to retry from.
-    fn rederive(&self, submission: &mut Submission, is_amended: bool) -> Result<(), Position> {
-        let Checker { state, latest, builds, recent, .. } = &*self.checker;
-        let (catalog, snapshot) = (&*state.catalog, submission.snapshot);
-        let is_source = |change: &Change| {
-            !weir_plan::is_partial() && !catalog.derived_from(change.table).is_empty()
-        };
-        let corrections = submission.derived.corrections.as_ref();
-        let is_move = submission.derived.time.is_move();
-        if corrections.is_none() && !is_move && !submission.changes.iter().any(is_source) {
-            submission.derived.changes.clear();
-            return Ok(());
-        }
-        let is_outdated =
-            snapshot < self.history.writes_known_after() || self.is_kept_otherwise(submission);
-        let now = Position(self.span.last.0 - 1);
-        if let Some(corrections) = corrections
-            && (catalog.stale().get(&corrections.table)
-                != Some(&Staleness::Building(corrections.began))
-                || builds.has_rival(corrections))
-        {
-            return Err(now);
-        }
-        // A move has listed rows only for the windows that its snapshot had.
-        if is_move && is_outdated {
-            return Err(now);
-        }
-        let has_crossed = recent.catch_up(submission, state).ok_or(now)?;
-        let written = |table, token| {
-            let last = |token| self.after(snapshot).find_map(|span| span.written(table, token));
-            // `TRUNCATE` and bulk loads replace every row without a change for each.
-            let last = last(token).max(last(Token::of_renewal(table)));
-            last.max(Some(self.history.writes_known_after())).filter(|&at| at > snapshot)
-        };
-        let known = Known { catalog, latest, written: &written, is_amended };
-        known.redo(submission, is_amended || is_outdated || has_crossed).ok_or(now)
-    }
-
-    /// Whether the catalog has changed since the snapshot in a way that bears on the submission's changes to stored tables.
-    fn is_kept_otherwise(&self, submission: &Submission) -> bool {
-        let (Submission { snapshot, changes, derived, .. }, catalog) =
-            (submission, &self.checker.state.catalog);
-        if self.after(*snapshot).all(|span| span.catalog <= *snapshot) {
-            return false;
-        }
-        let mut inputs =
-            BTreeSet::from_iter(changes.iter().chain(&derived.changes).map(|c| c.table));
-        inputs.extend(derived.corrections.as_ref().map(|corrections| corrections.table));
-        inputs.extend(catalog.windows().map(|(id, ..)| id).filter(|_| derived.time.is_move()));
-        // A table that is gone is missing here, but the sources that it had are not.
-        let above = with_all_above(catalog, Vec::from_iter(inputs));
-        BTreeSet::from_iter(above.into_iter().flat_map(|id| catalog.beneath(id))).iter().any(|id| {
-            catalog.table(*id).is_none()
-                || self.after(*snapshot).any(|span| span.upkeep.get(id) > Some(snapshot))
-        })
     }
 
     /// The last write after the snapshot to anything that the submission depends on. That includes
@@ -333,8 +254,9 @@ impl Batch<'_> {
         let mut tables: Vec<TableId> = submission.changes.iter().map(|c| c.table).collect();
         let mut last = self.change_of_relations(submission);
         let mut depend = |table: TableId, written: Option<Position>| {
-            let is_users = || catalog.table(table).is_some_and(|t| t.derivation.is_none());
-            tables.extend((!submission.reads_any_schema || !is_users()).then_some(table));
+            tables.extend(
+                (!submission.reads_any_schema || catalog.table(table).is_none()).then_some(table),
+            );
             last = last.max(written.filter(|&at| at > submission.read_at(table)));
         };
         let mut steps = Steps::default();
@@ -364,8 +286,8 @@ impl Batch<'_> {
                             }
                             depend(index.table, written);
                         }
-                        None => match self.written_beneath_dropped(read, (*id, key), snapshot) {
-                            Some(sources) => sources.for_each(|(table, at)| depend(table, at)),
+                        None => match self.written_in_dropped(read, (*id, key), snapshot) {
+                            Some((table, at)) => depend(table, at),
                             None => return Some(self.span.last),
                         },
                     }
@@ -378,14 +300,9 @@ impl Batch<'_> {
 
     /// The last write into a range, whose key or table was last written `at` this position.
     fn written_in(&self, search: &Search, at: Position, steps: &mut Steps) -> Option<Position> {
-        let Checker { writes, state, .. } = &*self.checker;
+        let writes = &self.checker.writes;
         (at > search.since && !Bug::SkipCheckOfRanges.is_planted()).then_some(())?;
-        // The changes to stored tables are listed only once the entry is complete.
-        let is_stored =
-            || state.catalog.table(search.index.table).is_none_or(|it| it.derivation.is_some());
-        if at == self.span.last
-            && (is_stored() || writes.is_being_written(search, &self.changes, steps))
-        {
+        if at == self.span.last && writes.is_being_written(search, &self.changes, steps) {
             return Some(at);
         }
         Some(writes.last_write(search, steps)?.min(at))
@@ -418,34 +335,23 @@ impl Batch<'_> {
         relations.iter().filter_map(changed).max()
     }
 
-    /// For a `read` of `key` in an index that is [gone](super::dropped): each table that it rests on, with the
-    /// last write there that may have altered it. `None` if the index is unknown.
-    fn written_beneath_dropped(
+    /// For a `read` of `key` in an index that has been dropped: its table, and the last write there that may have
+    /// altered the read. `None` if the index is unknown.
+    fn written_in_dropped(
         &self,
         read: &Read,
         (index, key): (IndexId, &Key),
         snapshot: Position,
-    ) -> Option<impl Iterator<Item = (TableId, Option<Position>)>> {
-        let recent = self.dropped.iter().find(|dropped| dropped.index.id == index);
-        let dropped = recent.or_else(|| self.history.faded_index(index))?;
-        let (spans, owner) = (self.after(snapshot), dropped.index.table);
-        // A stored table that was stale for a while wrote no tokens then. Of faded spans that is not known.
-        let has_lapsed = dropped.sources.iter().any(|source| source.table != owner)
-            && (snapshot < self.history.verdicts_known_after()
-                || spans.clone().any(|span| span.schemas.get(&owner) > Some(&snapshot)));
-        let has_tokens = recent.is_some() && !has_lapsed;
-        Some(dropped.sources.iter().map(move |source| {
-            let table = source.table;
-            let key = key.prefix(if has_tokens { source.columns.len() } else { 0 });
-            if key.is_empty() {
-                return (table, spans.clone().find_map(|span| span.tables.get(&table).copied()));
-            }
-            let (before, after) =
-                (Token::of_read(read, index, &key), Token::of_read(read, source, &key));
-            let written = |(of, token)| spans.clone().find_map(|span| span.written(of, token));
-            // A renewal replaces the table's indexes, but not those that it had lost.
-            let tokens = [(owner, before), (table, after), (table, Token::of_renewal(table))];
-            (table, tokens.into_iter().filter_map(written).max())
-        }))
+    ) -> Option<(TableId, Option<Position>)> {
+        let recent = self.dropped.iter().find(|dropped| dropped.id == index);
+        let table = recent.or_else(|| self.history.faded_index(index))?.table;
+        let mut spans = self.after(snapshot);
+        if recent.is_none() || key.is_empty() {
+            return Some((table, spans.find_map(|span| span.tables.get(&table).copied())));
+        }
+        let written = |token| spans.clone().find_map(|span| span.written(table, token));
+        // A renewal replaces the table's indexes, but not those that it had lost.
+        let tokens = [Token::of_read(read, index, key), Token::of_renewal(table)];
+        Some((table, tokens.into_iter().filter_map(written).max()))
     }
 }

@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use weir_cluster::{ClusterState, Entry, SubmissionId};
 use weir_plan::Catalog;
+use weir_plan::Index;
 use weir_types::{IndexId, Position, TableId};
 
-use super::dropped::Dropped;
 use super::span::Span;
 use crate::verdict::Refusal;
 
@@ -38,7 +38,7 @@ pub struct History {
     /// All that is left of the spans that have expired.
     faded: Span,
     /// The indexes that were dropped in those spans.
-    faded_indexes: BTreeMap<IndexId, Arc<Dropped>>,
+    faded_indexes: BTreeMap<IndexId, Arc<Index>>,
     /// Oldest first, each with the age of the log when it was opened.
     spans: VecDeque<(i64, Span)>,
     age_micros: i64,
@@ -112,7 +112,7 @@ impl History {
     }
 
     /// An index that was dropped so long ago that its keys are no longer recorded.
-    pub(super) fn faded_index(&self, index: IndexId) -> Option<&Arc<Dropped>> {
+    pub(super) fn faded_index(&self, index: IndexId) -> Option<&Arc<Index>> {
         self.faded_indexes.get(&index)
     }
 
@@ -146,7 +146,7 @@ impl History {
             kept += 1;
         }
         for (_, span) in self.spans.drain(..self.spans.len() - kept) {
-            self.faded_indexes.extend(span.dropped.iter().map(|it| (it.index.id, it.clone())));
+            self.faded_indexes.extend(span.dropped.iter().map(|it| (it.id, it.clone())));
             self.faded.absorb(span, catalog);
         }
         while self.faded_indexes.len() > MAX_FADED_INDEXES {

@@ -1,5 +1,4 @@
-//! The latest versions of the rows that changed last, on which the leader redoes what a rival has outrun:
-//! an amendment, or a change to a stored table.
+//! The latest versions of the rows that changed last, on which the leader redoes an amendment that a rival has outrun.
 //!
 //! A checker sees every change after its start, so a row that is here is that row as of the end of
 //! the log. One that is not here costs its writer a conflict, and is here after the retry.
@@ -13,10 +12,6 @@ use super::span::Token;
 const ROWS_PER_GENERATION: usize = 16 << 10;
 const BYTES_PER_GENERATION: usize = 4 << 20;
 const MAX_ROW_BYTES: usize = 1024;
-/// Writers of a table's wide row take turns at their gateways. Those beneath a stored row cannot, since
-/// each writes a row of its own, so they would all conflict.
-const MAX_STORED_ROW_BYTES: usize = 64 << 10;
-
 /// Each row, or its absence, is under the token of its primary key, in one generation at most.
 #[derive(Default)]
 pub struct LatestRows {
@@ -39,13 +34,10 @@ impl LatestRows {
     pub fn record(&mut self, changes: &[Change], catalog: &Catalog) {
         for change in changes {
             let Some(token) = token_of(change, catalog) else { continue };
-            let is_stored =
-                catalog.table(change.table).is_some_and(|table| table.derivation.is_some());
             let bytes = change.after.as_ref().map_or(0, |row| row.as_bytes().len());
             self.old.remove(&token);
             // A new row of a table is seldom updated at once, and a load would crowd out those that are.
-            let max_bytes = if is_stored { MAX_STORED_ROW_BYTES } else { MAX_ROW_BYTES };
-            if bytes > max_bytes || change.before.is_none() && !is_stored {
+            if bytes > MAX_ROW_BYTES || change.before.is_none() {
                 self.young.remove(&token);
                 continue;
             }

@@ -8,7 +8,6 @@
 //! leader's [`Checker`] adds the entries that it has proposed since, and is thrown away with them.
 
 mod checker;
-mod dropped;
 mod encoded;
 mod history;
 mod latest;
@@ -16,11 +15,9 @@ pub mod locks;
 mod ranges;
 mod space;
 mod span;
-mod stored;
 #[cfg(test)]
 mod tests;
 mod verdict;
-mod windows;
 
 pub use checker::{Checker, Proposal};
 pub use encoded::Encoded;

@@ -86,7 +86,7 @@ impl Space {
         state: &ClusterState,
         (born, position): (Position, Position),
     ) -> Result<(), Refusal> {
-        let changes = || submission.changes.iter().chain(&submission.derived.changes);
+        let changes = || submission.changes.iter();
         let mut bytes: u64 = changes().map(|change| rough_size(change, &state.catalog)).sum();
         if bytes == 0 {
             return Ok(());

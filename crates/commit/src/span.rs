@@ -6,17 +6,15 @@
 //! one more, which is all that a read of the key's presence meets. A span may shed a table's tokens to save
 //! memory, and then any write to that table meets every read of it, and any loss of a key every read of a presence.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
-use weir_plan::{Catalog, Constraint, LockMode, ObjectId, Read, Relations, Table};
+use weir_plan::{Catalog, Constraint, Index, LockMode, ObjectId, Read, Relations, Table};
 use weir_planted::Bug;
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::dropped::{Dropped, Source};
 use crate::verdict::Verdict;
 
 /// Stands for the rows with certain values in the leading columns of an index.
@@ -30,14 +28,6 @@ pub struct Salt(u64);
 impl From<IndexId> for Salt {
     fn from(index: IndexId) -> Self {
         Self(u64::from(index.0))
-    }
-}
-
-impl From<&Source> for Salt {
-    /// Dropped indexes that rest on the same columns have the same tokens, so a write pays for them once.
-    fn from(source: &Source) -> Self {
-        let mix = |salt, column: &usize| xxh3_64_with_seed(&column.to_le_bytes(), salt);
-        Self(source.columns.iter().fold(u64::from(source.table.0), mix))
     }
 }
 
@@ -99,11 +89,9 @@ pub struct Span {
     pub tables: HashMap<TableId, Position>,
     /// The tables in which a row has given up its key in a unique index.
     pub losses: HashMap<TableId, Position>,
-    /// The tables that changed in a way that deriving goes by: in their definitions, their indexes, whether they are
-    /// stale, or which stored tables read them.
-    pub upkeep: HashMap<TableId, Position>,
-    /// The indexes that were dropped here, from tables that kept their rows or with stored tables.
-    pub dropped: Vec<Arc<Dropped>>,
+    /// The indexes that were dropped here, from tables that kept their rows. Open transactions may have read through
+    /// them, so changes go on writing their tokens for as long as that is remembered.
+    pub dropped: Vec<Arc<Index>>,
     /// For each of `tables`, unless they have been shed.
     pub tokens: HashMap<TableId, HashMap<Token, Position>>,
     pub verdicts: HashMap<SubmissionId, Verdict>,
@@ -151,19 +139,14 @@ impl Span {
     pub fn write(
         &mut self,
         changes: &[Change],
-        (catalog, dropped): (&Catalog, &[Arc<Dropped>]),
+        (catalog, dropped): (&Catalog, &[Arc<Index>]),
         max_tokens: usize,
     ) {
         for run in changes.chunk_by(|a, b| a.table == b.table) {
             let table = catalog.table(run[0].table).expect("accepted changes have a table");
-            let dropped = dropped.iter().flat_map(|dropped| {
-                let sources = dropped.sources.iter().filter(|source| source.table == table.id);
-                sources.map(|source| (Salt::from(source), &source.columns, dropped.index.unique))
-            });
-            let dropped = BTreeSet::from_iter(dropped);
-            let indexes = catalog.indexes_of(table.id).iter();
-            let indexes = indexes.map(|index| (index.id.into(), &index.columns, index.unique));
-            let indexes = indexes.chain(dropped.iter().copied());
+            let dropped = dropped.iter().filter(|index| index.table == table.id);
+            let indexes = catalog.indexes_of(table.id).iter().chain(dropped);
+            let indexes = indexes.map(|index| (Salt::from(index.id), &index.columns, index.unique));
             if run.iter().any(|change| loses_a_key(change, table, catalog)) {
                 self.losses.insert(table.id, self.last);
             }
@@ -212,16 +195,6 @@ impl Span {
                 self.schemas.insert(table, self.last);
             }
         }
-        for new in after.tables().chain(after.stored_tables()) {
-            let id = new.id;
-            if before.table(id) != Some(new)
-                || before.indexes_of(id) != after.indexes_of(id)
-                || before.stale().get(&id) != after.stale().get(&id)
-                || before.derived_from(id) != after.derived_from(id)
-            {
-                self.upkeep.insert(id, self.last);
-            }
-        }
         for old in before.tables() {
             let new = after.table(old.id);
             if new != Some(old) {
@@ -237,18 +210,7 @@ impl Span {
                 continue;
             }
             let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
-            self.dropped.extend(gone.map(Dropped::alone));
-        }
-        for old in before.stored_tables() {
-            let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
-            if after.table(old.id).is_none() {
-                self.dropped.extend(gone.map(|index| Dropped::with_table(index, before)));
-            } else if before.is_exact(old.id) != after.is_exact(old.id) {
-                // One that is stale misses changes, so what has been read from it proves nothing.
-                self.schemas.insert(old.id, self.last);
-            } else {
-                self.dropped.extend(gone.map(Dropped::alone));
-            }
+            self.dropped.extend(gone.cloned());
         }
         let made = after.tables().filter(|table| before.table(table.id).is_none());
         self.schemas.extend(made.map(|table| (table.id, self.last)));
@@ -292,7 +254,6 @@ impl Span {
             (&mut self.schemas, next.schemas),
             (&mut self.tables, next.tables),
             (&mut self.losses, next.losses),
-            (&mut self.upkeep, next.upkeep),
         ] {
             ours.extend(theirs);
             ours.retain(|&table, _| catalog.table(table).is_some());

@@ -6,7 +6,6 @@ mod ranges;
 mod read_locks;
 mod relations;
 mod space;
-mod stored;
 
 use std::sync::Arc;
 

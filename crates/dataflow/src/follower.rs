@@ -128,7 +128,7 @@ impl Cells {
         let allowance = |operator: &Operator| LEAST_ALLOWANCE + operator.worth.load(Relaxed);
         let in_step =
             |table| (!behind.contains(&table)).then(|| allowance(&following.operators[&table].0));
-        let demand = Demand { cells: self.clone(), only: None };
+        let demand = Demand::new(self.clone(), None);
         let flow = Flow::of_affected(
             graph.clone(),
             steps.to_vec(),
@@ -227,7 +227,7 @@ impl Cells {
         step: &Step,
         quantum: &mut Quantum,
     ) {
-        let (demand, mut patches) = (Demand { cells: self.clone(), only: None }, Vec::new());
+        let (demand, mut patches) = (Demand::new(self.clone(), None), Vec::new());
         let is_followed = |table| following.tables.contains_key(&table);
         for rows in Vec::from_iter(step.entry.changes.by_table(&step.state.catalog, is_followed)) {
             let (shapes, count) = (&following.tables[&rows.table.id], rows.numbers().end);

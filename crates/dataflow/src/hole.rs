@@ -372,7 +372,7 @@ impl Cells {
             patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();
         } else {
             // A table's changes are in the entries, and take no operator.
-            let demand = Demand { cells: self.clone(), only: Some(key.digest()) };
+            let demand = Demand::new(self.clone(), Some(key.digest()));
             for step in &steps[1..] {
                 for rows in step.entry.changes.by_table(&step.state.catalog, |it| it == shape.table)
                 {
@@ -413,7 +413,7 @@ impl Cells {
     }
 
     /// A head of which so many rows are `wanted`, after some `patches`.
-    fn patched(
+    pub(crate) fn patched(
         &self,
         shape: &Shape,
         (prefix, wanted): (Prefix, usize),

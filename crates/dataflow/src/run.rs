@@ -38,6 +38,14 @@ pub struct Run {
 pub struct Demand {
     pub cells: Arc<Cells>,
     pub only: Option<Digest>,
+    /// The flow's entries after this are not the log's, so nothing can be looked up there.
+    pub last_real: Position,
+}
+
+impl Demand {
+    pub fn new(cells: Arc<Cells>, only: Option<Digest>) -> Demand {
+        Demand { cells, only, last_real: Position(u64::MAX) }
+    }
 }
 
 impl Kept for Demand {
@@ -51,6 +59,9 @@ impl Kept for Demand {
     }
 
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
+        if at > self.last_real {
+            return None;
+        }
         let cached = self.cells.get(range, at).map(|version| version.prefix);
         cached.or_else(|| self.cells.upcoming.get(range, at, &self.cells.stream))
     }
@@ -70,12 +81,18 @@ impl Run {
         let (lookups, learned, slices) = Default::default();
         Run {
             flow,
-            demand: Demand { cells, only },
+            demand: Demand::new(cells, only),
             lookups,
             learned,
             slices,
             quantum: Quantum::new(),
         }
+    }
+
+    /// The same, if the entries after `position` are a transaction's own.
+    pub fn up_to(mut self, position: Position) -> Run {
+        self.demand.last_real = position;
+        self
     }
 
     /// Does a slice of its work, or waits for an answer. Safe to cancel.
@@ -132,6 +149,11 @@ impl Run {
                     &self.flow.steps()[(at.0 - first.position.0) as usize]
                 }
             };
+            if step.position > self.demand.last_real {
+                let unknown = questions.into_iter().map(|it| (it, Fact::Unknown, None)).collect();
+                self.lookups.push(futures::future::ready(unknown).boxed());
+                continue;
+            }
             self.lookups.push(cells.clone().look_up(step.clone(), kind, questions).boxed());
         }
     }

@@ -59,10 +59,10 @@ impl Basis {
 /// What the planner can see of a table, if anything.
 fn readable(id: TableId, catalog: &Catalog) -> Option<(&Arc<Table>, Vec<&Arc<Index>>)> {
     let ready = catalog.indexes_of(id).iter().filter(|index| index.ready).collect_vec();
-    (!ready.is_empty() && catalog.is_exact(id)).then_some((catalog.table(id)?, ready))
+    (!ready.is_empty()).then_some((catalog.table(id)?, ready))
 }
 
-/// The tables whose definitions or indexes may differ, or which may be exact in only one of the two.
+/// The tables whose definitions or indexes may differ.
 fn touched(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
     // Most objects are shared, which can be told without reading them.
     let by_id = |a: &&Object, b: &&Object| match a.is_shared_with(b) {
@@ -72,19 +72,9 @@ fn touched(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
     let pairs = old.objects().merge_join_by(new.objects(), by_id);
     let edited =
         pairs.filter(|pair| !matches!(pair, EitherOrBoth::Both(a, b) if a.is_shared_with(b)));
-    let mut tables = BTreeSet::from_iter(edited.filter_map(|pair| match pair.into_left() {
+    BTreeSet::from_iter(edited.filter_map(|pair| match pair.into_left() {
         Object::Table(table) => Some(table.id),
         Object::Index(index) => Some(index.table),
         Object::View(_) | Object::Sequence(_) | Object::Enum(_) => None,
-    }));
-    let differs = |id: &&TableId| old.stale().contains_key(id) != new.stale().contains_key(id);
-    let mut unvisited = old.stale().keys().chain(new.stale().keys()).filter(differs).collect_vec();
-    let mut above = BTreeSet::new();
-    while let Some(&id) = unvisited.pop() {
-        if above.insert(id) {
-            unvisited.extend(new.derived_from(id));
-        }
-    }
-    tables.append(&mut above);
-    tables
+    }))
 }

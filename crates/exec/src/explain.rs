@@ -5,7 +5,7 @@ use std::fmt::Write;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use weir_expr::{Expr, SortKey, with_names};
-use weir_plan::{Catalog, Derivation, Index, Plan, Reader, Staleness, Table, View};
+use weir_plan::{Catalog, Derivation, Index, Plan, Reader, Route, Table, View};
 use weir_types::{Result, TableId, panics};
 
 use crate::caveat::caveats;
@@ -21,6 +21,8 @@ pub struct Explanation {
     pub named_steps: String,
     /// The stored tables that it reads, and those beneath them, oldest first.
     pub stored: Vec<TableId>,
+    /// For each index of a materialization that it reads: the indexes from which a key of that is computed.
+    pub upqueries: Vec<(TableId, String)>,
     /// Why it would cost more than its answer.
     pub caveats: Vec<String>,
 }
@@ -46,10 +48,14 @@ impl Explanation {
         }
         let named_steps = steps.clone() + &named_lines(&compiled.step, catalog, 0).0;
         write_step(&mut steps, &compiled.step, catalog, 0);
+        let accesses = compiled.step.all().filter_map(Step::access).filter(|it| it.is_virtual);
+        let upqueries =
+            accesses.map(|it| (it.table, describe_upquery(it, catalog))).unique().collect();
         Explanation {
             steps,
             named_steps,
             stored: stored_beneath(&compiled.step, catalog),
+            upqueries,
             caveats: Vec::new(),
         }
     }
@@ -67,7 +73,7 @@ pub struct Vertex {
     pub title: String,
     /// The rest of its line in `EXPLAIN`.
     pub detail: String,
-    /// Whether it is a stored table, and so covers all rows rather than only the keys that are read.
+    /// Whether it is a materialization, whose keys many reads share.
     pub whole: bool,
     /// The other views that use it.
     pub shared_with: Vec<String>,
@@ -110,7 +116,7 @@ pub fn diagram(view: &View, reader: &Reader, catalog: &Catalog) -> Result<Vec<Ve
         };
         let sources = table.derivation.iter().flat_map(|derivation| derivation.sources());
         Vertex {
-            title: "Stored".to_owned(),
+            title: "Materialize".to_owned(),
             detail: describe_stored(table, catalog),
             whole: true,
             shared_with: catalog.views().filter(uses).map(|other| other.name.clone()).collect(),
@@ -291,6 +297,30 @@ fn access(access: &Access, catalog: &Catalog) -> String {
     )
 }
 
+fn describe_upquery(access: &Access, catalog: &Catalog) -> String {
+    let index = catalog.index(access.index).expect("it was planned with this");
+    let key = &index.columns[..access.key.len()];
+    let names = key.iter().map(|&column| column_name(access.table, column, catalog)).join(", ");
+    let what = if key.is_empty() {
+        "Its first rows are".to_owned()
+    } else {
+        format!("A key ({names}) is")
+    };
+    if catalog.is_on_disk(index) {
+        return format!("{what} kept on disk, by every write");
+    }
+    let route = Route::new(catalog, access.table, key);
+    let source = |leaf: &Route| {
+        let access = leaf.driver().access;
+        let index = describe_index(catalog.index(access.index).expect("it is routed by"), catalog);
+        if access.key.is_empty() { format!("all of {index}") } else { index }
+    };
+    format!(
+        "{what} computed from {}",
+        route.leaves(false).into_iter().map(source).unique().join(", then ")
+    )
+}
+
 /// What a stored table holds, in one line.
 pub fn describe_stored(table: &Table, catalog: &Catalog) -> String {
     let what = match table.derivation.as_deref().expect("it is a stored table") {
@@ -318,10 +348,5 @@ pub fn describe_stored(table: &Table, catalog: &Catalog) -> String {
             format!("rows of {}{}", { parts }.join(" joined to "), clause("with", &join.computed))
         }
     };
-    let state = match catalog.stale().get(&table.id) {
-        None => "",
-        Some(Staleness::Pending | Staleness::Building(_)) => " (being built)",
-        Some(Staleness::Suspended) => " (suspended)",
-    };
-    format!("{}: {what}{state}", table.name)
+    format!("{}: {what}", table.name)
 }

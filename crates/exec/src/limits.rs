@@ -73,16 +73,6 @@ pub const MAX_TINY_PAGES: usize = 1024;
 pub const LEAST_GROUPS_SHARE: usize = 8;
 pub const TINY_PAGE_BYTES: usize = 256;
 
-/// What the build of one shard may hold of groups that are not yet complete, and the pages in its rounds.
-pub const MERGE_BYTES: usize = 8 << 20;
-pub const MERGE_PAGES: usize = 8;
-
-/// What a change, a read or a fact takes in a submission besides its rows and keys, at the most.
-pub const ITEM_BYTES: usize = 24;
-/// What the upkeep of stored tables may hold without a lease, so that a crowded worker's small writes
-/// suspend none.
-pub const UNCHARGED_UPKEEP_BYTES: usize = 256 << 10;
-
 /// The most rows that are held back from a reader while a materialization might still prove unfit.
 pub const MAX_HELD_BACK_BYTES: usize = 8 << 20;
 
@@ -139,12 +129,6 @@ pub const MAX_TEST_CONSTANTS: u64 = 96 << 20;
 /// The share of that for an array or a document that is not known yet, in each comparison that a row has fuel for.
 pub const MAX_ARGUMENT_FUEL: u64 = MAX_TEST_CONSTANTS / (fuel::ROW / fuel::COMPARISON);
 
-/// The most rows that may cross the edge of one window in one move, and the most that those of all may take.
-pub const MAX_CROSSING_ROWS: usize = 16 << 10;
-pub const MAX_CROSSING_BYTES: usize = 8 << 20;
-
-/// About what a changed row costs the stored tables above it.
-pub const DERIVED_ROW_FUEL: u64 = 2048;
 /// About what the planner spends on trying an operator one way, and on a node of an expression.
 pub const PLANNED_OPERATOR_FUEL: u64 = 8192;
 pub const PLANNED_NODE_FUEL: u64 = 512;

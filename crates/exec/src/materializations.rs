@@ -114,6 +114,16 @@ impl Uncommitted {
         self.0.has_written_beneath(table)
     }
 
+    /// Whether its reads are recorded.
+    pub fn records_reads(&self) -> bool {
+        self.0.records_any()
+    }
+
+    /// About how many rows it has written.
+    pub fn rows_written(&self) -> usize {
+        self.0.overlay.len()
+    }
+
     /// Whether it has written the row with this primary key.
     pub fn has_written_row(&self, table: TableId, key: Key) -> bool {
         self.0.overlay.get(&(table, key)).is_some()
@@ -231,7 +241,6 @@ impl Scope {
         let shared = Shared {
             snapshot,
             stored: ours.stored.clone(),
-            backfilled: ours.backfilled.clone(),
             budget: ours.budget.clone(),
             records_reads: ours.records_reads,
             reads: ours.reads.clone(),

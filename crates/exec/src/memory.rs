@@ -7,12 +7,10 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use weir_plan::{Catalog, Corrections, Lookup, Prefix, Range, RowOrder, Target, Upkeep};
-use weir_types::{
-    Change, IndexId, Key, PackedRow, Position, Result, Row, SequenceId, ShardId, TableId,
-};
+use weir_plan::{Catalog, Lookup, Prefix, Range, RowOrder, Target};
+use weir_types::{Change, IndexId, Key, PackedRow, Result, Row, SequenceId, TableId};
 
-use crate::{Budget, Consequences, Materializations, Page, Snapshot, Sources, Transaction};
+use crate::{Budget, Materializations, Page, Snapshot, Sources, Transaction};
 
 const SHARDS: u16 = 4;
 /// Small, so that tests meet the ends of pages.
@@ -190,51 +188,9 @@ impl MemorySnapshot {
         self.catalog.index(index).is_some_and(|index| !self.catalog.is_on_disk(index))
     }
 
-    /// Commits a transaction's `changes`, with what follows from them for the stored tables.
-    pub async fn commit(&mut self, transaction: &Transaction, changes: &[Change]) -> Result<()> {
-        let consequences = transaction.consequences(changes, None, &[]).await?;
-        self.apply(changes);
-        self.take_in(consequences);
-        Ok(())
-    }
-
-    /// Applies the changes to stored tables, and suspends those that cannot follow.
-    pub fn take_in(&mut self, Consequences { mut derived, unfit, .. }: Consequences) {
-        derived.changes.retain(|change| self.catalog.table(change.table).is_some());
-        self.apply(&derived.changes);
-        self.window_time = derived.time.to;
-        unfit
-            .into_iter()
-            .for_each(|id| Arc::make_mut(&mut self.catalog).keep_up(id, Upkeep::Suspend));
-    }
-
-    /// Builds each stored table that is stale, or leaves it suspended if one of its expressions fails.
-    pub async fn build(&mut self) {
-        for table in Vec::from_iter(self.catalog.stale().keys().copied()) {
-            Arc::make_mut(&mut self.catalog).keep_up(table, Upkeep::Rebuild);
-            let began = self.catalog.version();
-            let upkeep =
-                self.correct(table).await.map_or(Upkeep::Suspend, |()| Upkeep::Built(began));
-            Arc::make_mut(&mut self.catalog).keep_up(table, upkeep);
-        }
-    }
-
-    async fn correct(&mut self, table: TableId) -> Result<()> {
-        for shard in (0..SHARDS).map(ShardId) {
-            let mut pass = self.begin().pass((table, shard), &[])?;
-            while let Some(rows) = pass.next().await? {
-                let corrections = Corrections {
-                    table,
-                    shard,
-                    began: 0,
-                    builder: 0,
-                    measured_at: Position(0),
-                    rows,
-                };
-                self.take_in(self.begin().consequences(&[], Some(corrections), &[]).await?);
-            }
-        }
-        Ok(())
+    /// Moves the window time.
+    pub fn move_windows(&mut self, to: i64) {
+        (self.window_time, self.kept) = (to, Arc::default());
     }
 }
 

@@ -43,6 +43,10 @@ impl Overlay {
         self.versions.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.versions.len()
+    }
+
     pub fn entries(&self) -> usize {
         self.versions.len() + self.secondary.len()
     }
@@ -144,12 +148,6 @@ pub(crate) type Fit = fn(&mut Row, &Table, &Table);
 /// to the column that takes that, nor the other way.
 pub(crate) fn fit(row: &mut Row, old: &Table, new: &Table) {
     keep(row, old.published_width().min(new.published_width()), new);
-}
-
-/// The [`Fit`] for a row that is being committed along with its `own` table. Each new column keeps its value in
-/// the place that has been `declared` for it, where the migration's indexes and stored tables read it.
-pub(crate) fn fit_to_places(row: &mut Row, own: &Table, declared: &Table) {
-    keep(row, own.published_width().min(declared.columns.len()), declared);
 }
 
 /// Keeps the first `count` values of `row`. Its other columns of `table` read as those of an older row do.

@@ -92,7 +92,7 @@ impl Cached {
                 ..compiled
             })
         };
-        let may_keep = plan.operators().all(is_plain) && scope.shared.backfilled.is_empty();
+        let may_keep = plan.operators().all(is_plain);
         let compiled = may_keep.then(|| fuel::attempt(fuel::SLICE, compile)).flatten().flatten();
         let read = compiled.iter().flat_map(|compiled| compiled.step.accesses());
         let tables =

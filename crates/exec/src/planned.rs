@@ -65,8 +65,13 @@ impl Program {
         (&compiled, width, plans.as_ref().map(|plans| &plans.keyed)).hash(&mut hasher);
         // A scan is planned anew for each fill, and may read any of these. An answer learns nothing of one that has gone.
         let tables = plans.iter().flat_map(|plans| tables_of(&plans.query.plan));
-        let indexes = tables.flat_map(|table| catalog.indexes_of(table));
+        let indexes = tables.flat_map(|table| catalog.indexes_fed_by(table));
         indexes.filter(|index| index.ready).for_each(|index| index.id.hash(&mut hasher));
+        // Likewise for the indexes that its upqueries read, on whose cells it may depend.
+        for access in compiled.step.accesses().into_iter().filter(|it| it.is_virtual) {
+            let index = catalog.index(access.index)?;
+            weir_plan::Route::indexes_beneath(index, access.key.len(), catalog).hash(&mut hasher);
+        }
         let fingerprint = *hasher.0.finalize().first_chunk().expect("a digest is longer");
         let reads_windows = compiled.step.accesses().iter().any(|a| catalog.is_windowed(a.table));
         // Each row that it gives may take one from each of its tables, but a sort can always be spared.

@@ -22,8 +22,6 @@ pub(crate) struct Shared {
     pub snapshot: Arc<dyn Snapshot>,
     /// The snapshot's catalog.
     pub stored: Arc<Catalog>,
-    /// The indexes that have all their rows, though they are not ready.
-    pub backfilled: Vec<IndexId>,
     pub budget: Budget,
     /// Whether `reads` are wanted. They are not if no write can follow.
     pub records_reads: bool,
@@ -53,12 +51,11 @@ impl Shared {
         budget: Budget,
         records_reads: bool,
     ) -> Shared {
-        let (reads, (backfilled, stock, has_taken, fuel_since_yield)) =
+        let (reads, (stock, has_taken, fuel_since_yield)) =
             (Arc::new(Reads::new(&budget).into()), Default::default());
         Shared {
             snapshot,
             stored,
-            backfilled,
             budget,
             records_reads,
             reads,
@@ -71,7 +68,6 @@ impl Shared {
     pub fn pager(&self, lookups: Vec<Lookup>) -> Pager {
         Pager {
             snapshot: self.snapshot.clone(),
-            at_once: MAX_PAGES,
             unread: lookups.into_iter().map(|lookup| (lookup, None)).collect(),
         }
     }
@@ -80,23 +76,13 @@ impl Shared {
 /// Reads every page of some lookups, without the transaction's writes. A lookup's pages come in order.
 pub(crate) struct Pager {
     snapshot: Arc<dyn Snapshot>,
-    at_once: usize,
     unread: VecDeque<(Lookup, Option<Bytes>)>,
 }
 
 impl Pager {
-    /// The same, with at most so many pages in a round.
-    pub fn at_once(self, at_once: usize) -> Pager {
-        Pager { at_once, ..self }
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.unread.is_empty()
-    }
-
     /// The rows and the unmerged groups of the next few pages. Fails if an expression has for any row.
     pub async fn next(&mut self) -> Result<Option<Found>> {
-        let round = Vec::from_iter(self.unread.drain(..self.at_once.min(self.unread.len())));
+        let round = Vec::from_iter(self.unread.drain(..MAX_PAGES.min(self.unread.len())));
         if round.is_empty() {
             return Ok(None);
         }
@@ -216,8 +202,6 @@ impl Scope {
 
     /// Whether `index` is sure to find every row.
     pub fn is_complete(&self, index: &Index) -> bool {
-        self.shared.stored.index(index.id).map_or(!self.is_stored(index.table), |index| {
-            index.ready || self.shared.backfilled.contains(&index.id)
-        })
+        self.shared.stored.index(index.id).map_or(!self.is_stored(index.table), |index| index.ready)
     }
 }

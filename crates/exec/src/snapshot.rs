@@ -43,6 +43,16 @@ pub trait Snapshot: Send + Sync {
         None
     }
 
+    /// What a transaction's `changes` would make of the first rows of a materialization's range, if that can be told
+    /// from the changes.
+    async fn amend(
+        &self,
+        _head: (&Range, Prefix),
+        _changes: Vec<weir_types::Change>,
+    ) -> Option<Prefix> {
+        None
+    }
+
     /// Lets other work run, between two slices of a query's.
     async fn pause(&self) -> Result<()> {
         tokio::task::yield_now().await;

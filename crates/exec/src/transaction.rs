@@ -285,12 +285,9 @@ impl Transaction {
         self.scope.overlay.tables()
     }
 
-    /// The snapshot's tables among `tables`, with each stored table replaced by those beneath it.
+    /// The snapshot's tables among `tables`.
     fn user_tables(&self, tables: impl Iterator<Item = TableId>) -> BTreeSet<TableId> {
-        let stored = &self.scope.shared.stored;
-        let used = tables.flat_map(|table| stored.beneath(table));
-        used.filter(|&table| stored.table(table).is_some_and(|table| table.derivation.is_none()))
-            .collect()
+        tables.filter(|&table| self.scope.shared.stored.table(table).is_some()).collect()
     }
 
     fn tables_read(&self) -> impl Iterator<Item = TableId> {
@@ -336,33 +333,6 @@ impl Transaction {
     /// Takes every row of `table` to have been read.
     pub fn assume_read(&self, table: TableId) {
         self.scope.shared.reads.lock().table(table);
-    }
-
-    /// Takes its reads of stored tables to be reads of all the tables beneath those. They then still mean
-    /// something if a stored table is no longer kept.
-    pub fn coarsen_stored_reads(&self) {
-        let (stored, beneath) = self.stored_tables_read();
-        self.scope.shared.reads.lock().forget(&stored, &self.scope.shared.stored);
-        beneath.into_iter().for_each(|table| self.assume_read(table));
-    }
-
-    /// What [`coarsen_stored_reads`](Self::coarsen_stored_reads) would make of its reads, if it would change them.
-    pub fn coarse_reads(&self) -> Option<Vec<Read>> {
-        let (catalog, (stored, beneath)) = (&self.scope.shared.stored, self.stored_tables_read());
-        let others =
-            self.reads().into_iter().filter(|read| !crate::reads::is_of(read, &stored, catalog));
-        (!stored.is_empty()).then(|| others.chain(beneath.into_iter().map(Read::Table)).collect())
-    }
-
-    /// The stored tables that it has read, and the tables of SQL beneath those.
-    pub fn stored_tables_read(&self) -> (BTreeSet<TableId>, BTreeSet<TableId>) {
-        let catalog = &self.scope.shared.stored;
-        let is_stored =
-            |id: &TableId| catalog.table(*id).is_some_and(|table| table.derivation.is_some());
-        let stored = BTreeSet::from_iter(self.tables_read().filter(is_stored));
-        let beneath = stored.iter().flat_map(|&table| catalog.beneath(table));
-        let beneath = beneath.filter(|table| !is_stored(table)).collect();
-        (stored, beneath)
     }
 
     /// What has been read so far.

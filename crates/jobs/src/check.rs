@@ -19,42 +19,21 @@ use weir_cluster::{MigrationId, WorkerId, abridged};
 use weir_exec::{Page, Snapshot, Transaction};
 use weir_log::Step;
 use weir_net::Request;
-use weir_plan::{Catalog, Constraint, Index, Lookup, Prefix, Range, Staleness, Target};
+use weir_plan::{Catalog, Constraint, Index, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_txn::follow::cut_off;
-use weir_types::{Error, IndexId, Position, Result, ShardId, SqlState, TableId};
+use weir_types::{Error, IndexId, Position, Result, ShardId, SqlState};
 
 use crate::Migrations;
 
 /// A check that yields to clients may take very long. One whose worker goes down is not waited for.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
-const BUILDS_PER_WORKER: u16 = 3;
 const POLL: Duration = Duration::from_millis(200);
 
-/// Work that is done a shard at a time, each by one of its replicas.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Task {
-    /// Checking the constraints of a migration.
-    Check(MigrationId),
-    /// The build of a stored table that began at this version of the catalog.
-    Build(TableId, u64),
-}
-
-impl Task {
-    pub fn is_running(self, step: &Step) -> bool {
-        match self {
-            Task::Check(id) => step.state.migrations.contains_key(&id),
-            Task::Build(table, began) => {
-                step.state.catalog.stale().get(&table) == Some(&Staleness::Building(began))
-            }
-        }
-    }
-}
-
-/// Asks a worker to do a task for one shard, at `since` or later.
+/// Asks a worker to check a migration's constraints for one shard, at `since` or later.
 #[derive(Serialize, Deserialize)]
 struct Check {
-    task: Task,
+    id: MigrationId,
     since: Position,
     shard: ShardId,
 }
@@ -71,30 +50,28 @@ impl Migrations {
         self.0.endpoint.serve(move |check: Check| this.clone().check_shard(check).map_err(shorten));
     }
 
-    /// Has `task` done for every shard, unless it is called off. Fails with the error of a row that breaks a
-    /// constraint, or one for which an expression of a stored table fails.
-    pub(crate) async fn for_each_shard(&self, task: Task) -> Result<()> {
+    /// Has the constraints of a migration checked for every shard, unless it is called off. Fails with the error of a
+    /// row that breaks one.
+    pub(crate) async fn check_shards(&self, id: MigrationId) -> Result<()> {
         let checked = Mutex::new(BTreeSet::new());
         // A worker that is up may still be out of this one's reach, and then another replica must do.
         let failures = Mutex::new(BTreeMap::<WorkerId, u32>::new());
         loop {
             let step = self.0.stream.head();
-            if !task.is_running(&step) {
+            if !step.state.migrations.contains_key(&id) {
                 return Ok(());
             }
             let placement = &step.state.placement;
-            let mut left: BTreeMap<(Option<WorkerId>, u16), Vec<ShardId>> = BTreeMap::new();
+            let mut left: BTreeMap<Option<WorkerId>, Vec<ShardId>> = BTreeMap::new();
             for (shard, _) in placement.shards().filter(|(s, _)| !checked.lock().contains(s)) {
-                // A build mostly waits for the log, so a worker takes several shards at once.
-                let lanes = if matches!(task, Task::Build(..)) { BUILDS_PER_WORKER } else { 1 };
                 let replicas = placement.live_replicas(shard);
                 let home = replicas.min_by_key(|worker| failures.lock().get(worker).copied());
-                left.entry((home, shard.0 % lanes)).or_default().push(shard);
+                left.entry(home).or_default().push(shard);
             }
-            let in_turn = async |((home, _), shards): ((Option<WorkerId>, u16), Vec<ShardId>)| {
+            let in_turn = async |(home, shards): (Option<WorkerId>, Vec<ShardId>)| {
                 let Some(home) = home else { return Ok(()) };
                 for shard in shards {
-                    match self.ask(&step, home, Check { task, since: step.position, shard }).await {
+                    match self.ask(&step, home, Check { id, since: step.position, shard }).await {
                         Ok(()) => checked.lock().insert(shard),
                         Err(error) if passes(&error) => {
                             *failures.lock().entry(home).or_default() += 1;
@@ -129,13 +106,7 @@ impl Migrations {
         }
     }
 
-    async fn check_shard(self, Check { task, since, shard }: Check) -> Result<()> {
-        let id = match task {
-            Task::Check(id) => id,
-            Task::Build(table, began) => {
-                return Box::pin(self.build_shard((table, began), shard, since)).await;
-            }
-        };
+    async fn check_shard(self, Check { id, since, shard }: Check) -> Result<()> {
         let step = self.reach(since).await.map_err(|_| cut_off())?;
         let running = step.state.migrations.get(&id).ok_or_else(cut_off)?;
         let catalog = &step.state.catalog;
@@ -154,7 +125,7 @@ impl Migrations {
                     (Some((index, shard)), Arc::new(catalog))
                 }
             };
-            let snapshot = Background { migrations: self.clone(), step: step.clone(), task, part };
+            let snapshot = Background { migrations: self.clone(), step: step.clone(), id, part };
             let grant = self.0.grants.grant();
             let transaction = Transaction::new(Arc::new(snapshot), catalog, grant.budget().clone());
             let mut turn = grant.turn_to_write();
@@ -187,11 +158,11 @@ pub(crate) fn passes(error: &Error) -> bool {
     [SqlState::CANNOT_CONNECT_NOW, SqlState::SNAPSHOT_TOO_OLD].contains(&error.code)
 }
 
-/// The store at one position, read when it has nothing better to do, while a task runs.
+/// The store at one position, read when it has nothing better to do, while a migration runs.
 pub(crate) struct Background {
     pub migrations: Migrations,
     pub step: Arc<Step>,
-    pub task: Task,
+    pub id: MigrationId,
     /// An index of which scans see only one shard. Those of any other index see every row.
     pub part: Option<(IndexId, ShardId)>,
 }
@@ -225,7 +196,7 @@ impl Snapshot for Background {
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let Migrations(parts) = &self.migrations;
-        if !self.task.is_running(&parts.stream.head()) {
+        if !parts.stream.head().state.migrations.contains_key(&self.id) {
             return Err(cut_off());
         }
         let shown =

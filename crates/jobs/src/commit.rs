@@ -129,7 +129,7 @@ impl Migrations {
                 }
                 _ => unreachable!("only a transaction holds its migration"),
             };
-            self.announce(&draft, position, guard).await?;
+            self.announce(position).await?;
             return Ok((position, notices));
         }
     }
@@ -276,7 +276,7 @@ impl Migrations {
             Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
             _ => unreachable!("it has got into the log"),
         };
-        self.announce(&draft, position, guard).await?;
+        self.announce(position).await?;
         Ok(position)
     }
 
@@ -515,21 +515,9 @@ impl Migrations {
         Some(step.state.outcome(id)?.map(|()| step.position).map_err(Error::clone))
     }
 
-    /// Waits for what has been committed at `position` to be readable everywhere. Without its wait
-    /// for stored tables it is only slow to read at first, so `guard` may cut that short. It can fail only with `40003`.
-    pub(crate) async fn announce(
-        &self,
-        draft: &Draft,
-        position: Position,
-        guard: &Guard,
-    ) -> Result<()> {
-        self.0.stream.everywhere(position).await?;
-        let unbuilt = draft.unbuilt();
-        if !unbuilt.is_empty() {
-            let built = async { self.0.stream.everywhere(self.built(&unbuilt).await?).await };
-            let _ = guard.run(built).await;
-        }
-        Ok(())
+    /// Waits for what has been committed at `position` to be readable everywhere. It can fail only with `40003`.
+    pub(crate) async fn announce(&self, position: Position) -> Result<()> {
+        self.0.stream.everywhere(position).await
     }
 }
 

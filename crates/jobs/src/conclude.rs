@@ -1,7 +1,6 @@
-//! The end of a migration: checking old rows, building stored tables, and publishing or aborting.
+//! The end of a migration: checking old rows, and publishing or aborting.
 
 use weir_cluster::{Command, MigrationId, Submission, abridged};
-use weir_plan::{Edit, ObjectId};
 use weir_txn::follow::concurrent_change;
 use weir_txn::interrupt::Guard;
 use weir_txn::relation_locks::RelationLocks;
@@ -9,7 +8,7 @@ use weir_txn::schema::draft::Draft;
 use weir_types::Result;
 
 use crate::Migrations;
-use crate::check::{Task, passes};
+use crate::check::passes;
 use crate::wait::Wait;
 
 impl Migrations {
@@ -49,14 +48,8 @@ impl Migrations {
         let step = self.0.stream.head();
         let Some(running) = step.state.migrations.get(&id) else { return Ok(()) };
         if !running.migration.constraints.is_empty() {
-            self.for_each_shard(Task::Check(id)).await?;
+            self.check_shards(id).await?;
         }
-        let stored = running.migration.undo.iter().filter_map(|edit| match edit {
-            Edit::Remove(ObjectId::Table(table)) => Some(*table),
-            _ => None,
-        });
-        // Losing contact with the log is no reason to abort.
-        while self.built(&Vec::from_iter(stored.clone())).await.is_err() {}
         Ok(())
     }
 }

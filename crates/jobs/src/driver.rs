@@ -10,11 +10,10 @@ use std::time::Duration;
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Command, MigrationId, SubmissionId};
 use weir_net::Address;
-use weir_plan::{Edit, LockMode, ObjectId, Relations, Staleness};
 use weir_txn::follow::{concurrent_change, cut_off};
-use weir_txn::relation_locks::{LEASE, LockTable, RelationLocks};
+use weir_txn::relation_locks::{LEASE, LockTable};
 use weir_txn::schema::footprint;
-use weir_types::{IndexId, Result, TableId};
+use weir_types::{IndexId, Result};
 
 use crate::Migrations;
 
@@ -28,7 +27,7 @@ enum Job {
     Watch(IndexId),
     /// Runs a lone statement that has had to wait.
     Run(MigrationId),
-    /// Checks, builds and publishes a migration that is backfilled.
+    /// Checks and publishes a migration that is backfilled.
     Conclude(MigrationId),
     /// Aborts a migration whose transaction is gone.
     Abandon(MigrationId),
@@ -41,11 +40,6 @@ enum Job {
     /// Frees the indexes that overlapping changes each left to the other, and those that a learned read
     /// has replaced, in this catalog version.
     Sweep(u64),
-    /// Starts the build of a stored table that is new, or one that has been suspended.
-    Begin(TableId),
-    Resume(TableId),
-    /// Sees through the build that began at this version of the catalog.
-    Build(TableId, u64),
     /// Keeps the window time close behind the log's.
     MoveWindows,
 }
@@ -94,14 +88,9 @@ impl Migrations {
                 Job::Correct(owner, _) => self.correct_locks(owner).await,
                 Job::Expire(owner) => self.expire_locks(owner).await,
                 Job::Sweep(_) => self.sweep().await,
-                Job::Begin(table) => self.begin(table).await,
-                Job::Resume(table) => self.resume(table).await,
-                Job::Build(table, began) => self.build(table, began).await,
                 Job::MoveWindows => self.move_windows().await,
             };
             let error = match outcome {
-                // The table may be stale again by the time that the driver looks, and the job then the same.
-                Ok(()) if matches!(job, Job::Begin(_) | Job::Resume(_)) => concurrent_change(),
                 Ok(()) => return,
                 Err(error) => error,
             };
@@ -132,18 +121,6 @@ impl Migrations {
         if edits.is_empty() {
             return Ok(());
         }
-        // A transaction that has read a stored table would conflict with every write beneath it once it is gone.
-        let stored = edits.iter().filter_map(|edit| match edit {
-            Edit::Remove(ObjectId::Table(id)) => Some(*id),
-            _ => None,
-        });
-        let sources = stored.flat_map(|id| state.catalog.beneath(id));
-        let read = Relations::from_iter(
-            sources.map(|id| (ObjectId::Table(id), LockMode::AccessExclusive)),
-        );
-        if !read.is_empty() {
-            RelationLocks::new(&self.0.gateway, 0).outlast_holders(read).await;
-        }
         self.submit(Command::Declare { base, edits, migration: None }).await
     }
 }
@@ -156,16 +133,6 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
     let leads = placement.up_workers().iter().min() == Some(&me);
     jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
     jobs.extend((leads && state.catalog.windows().next().is_some()).then_some(Job::MoveWindows));
-    for (&table, staleness) in state.catalog.stale().iter().filter(|_| leads) {
-        // A table is built from sources that are exact, or it would have to follow their corrections.
-        let is_next = |id: &TableId| *id == table || !state.catalog.stale().contains_key(id);
-        let may_begin = state.can_build(table) && state.catalog.beneath(table).iter().all(is_next);
-        jobs.extend(match *staleness {
-            Staleness::Building(began) => Some(Job::Build(table, began)),
-            Staleness::Pending => may_begin.then_some(Job::Begin(table)),
-            Staleness::Suspended => may_begin.then_some(Job::Resume(table)),
-        });
-    }
     for (&id, running) in &state.migrations {
         let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
         jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));

@@ -1,8 +1,8 @@
 //! Schema changes on a live cluster.
 //!
 //! A change that needs no work on old rows is one entry in the log. Any other is *declared*, which
-//! starts its indexes, constraints and stored tables where no statement can see them; then backfilled, checked
-//! and built; and then *published* or *aborted* by one more entry. All of its progress is in the
+//! starts its indexes and constraints where no statement can see them; then backfilled and checked;
+//! and then *published* or *aborted* by one more entry. All of its progress is in the
 //! log, so it outlives the statement and any worker.
 //!
 //! What publishing will do is fixed at the declaration. That is safe because a change waits for any
@@ -10,7 +10,6 @@
 //! on the relations that it changes, but takes those only to publish.
 
 mod backfill;
-mod build;
 mod check;
 mod commit;
 mod conclude;
@@ -39,7 +38,6 @@ use weir_txn::follow::{self, in_doubt};
 use weir_txn::grant::MemoryGrants;
 use weir_txn::interrupt::{Guard, canceled};
 use weir_txn::outcome::after_effect;
-use weir_txn::pins::Pins;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::{Draft, Request};
 use weir_types::{Error, Notice, Position, Result, SqlState};
@@ -60,7 +58,6 @@ struct Parts {
     endpoint: Endpoint,
     stream: Stream,
     shards: Shards,
-    pins: Pins,
     grants: MemoryGrants,
     /// The most memory that this worker has for parsing one statement.
     parsing_bytes: usize,
@@ -69,7 +66,6 @@ struct Parts {
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
-    rebuilds: Mutex<build::Rebuilds>,
     /// How many lessons are being learned.
     learning: AtomicUsize,
 }
@@ -78,19 +74,17 @@ impl Migrations {
     /// Starts doing the share of the worker at `endpoint` in every migration.
     pub fn start(gateway: &weir_txn::Gateway) -> Migrations {
         let shares = gateway.shares();
-        let (turn, held, rebuilds, learning) = Default::default();
+        let (turn, held, learning) = Default::default();
         let parts = Parts {
             gateway: gateway.clone(),
             endpoint: gateway.endpoint().clone(),
             stream: gateway.stream().clone(),
             shards: gateway.shards().clone(),
-            pins: gateway.pins().clone(),
             grants: shares.migrations.clone(),
             parsing_bytes: shares.trees.capacity(),
             aside: gateway.aside().clone(),
             turn,
             held,
-            rebuilds,
             learning,
         };
         let migrations = Migrations(Arc::new(parts));
@@ -99,11 +93,9 @@ impl Migrations {
         migrations
     }
 
-    /// Whether wasteful reads are waiting for what is being built: for what was learned, or for a rebuild.
+    /// Whether wasteful reads are waiting for the indexes that have been learned for them.
     pub fn are_relieving(&self) -> bool {
-        let state = &self.0.stream.head().state;
         self.0.learning.load(Ordering::Relaxed) > 0
-            || state.migrations.is_empty() && !state.catalog.stale().is_empty()
     }
 
     /// Makes one change, and returns once every connection sees it. It goes on if it is dropped,

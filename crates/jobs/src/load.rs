@@ -57,12 +57,7 @@ pub struct Load {
 impl Migrations {
     fn validation(&self, observed: &Observed) -> Submission {
         let empty = self.empty_submission(observed.snapshot);
-        let reads = observed
-            .coarse_reads
-            .as_ref()
-            .filter(|_| observed.is_coarse)
-            .unwrap_or(&observed.reads);
-        Submission { reads: reads.clone(), reads_any_schema: true, ..empty }
+        Submission { reads: observed.reads.clone(), reads_any_schema: true, ..empty }
     }
 
     /// Moves the snapshot up to the committed `position`, if the reads hold there and the relations are unchanged.
@@ -72,17 +67,12 @@ impl Migrations {
         if Relations::changed(&observed.catalog, &latest).conflicts_with(&observed.relations) {
             return Err(concurrent_change());
         }
-        while !observed.reads.is_empty() {
+        if !observed.reads.is_empty() {
             let verdict = worker.stream().submit(self.validation(observed)).await;
             if let Err(Refusal::Conflict { at }) = verdict {
                 worker.catch_up(at).await;
-                if observed.coarse_reads.is_some() && !observed.is_coarse {
-                    observed.is_coarse = true;
-                    continue;
-                }
             }
             verdict.map_err(harmless)?;
-            break;
         }
         observed.snapshot = position;
         Ok(())
@@ -310,9 +300,9 @@ impl Load {
         migrations
             .detached(async move {
                 guard.run(self.take_turn()).await.map_err(harmless)?;
-                let (draft, position) = self.publish(&locks, &guard).await?;
+                let position = self.publish(&locks, &guard).await?;
                 drop(locks);
-                self.hold.migrations.announce(&draft, position, &guard).await?;
+                self.hold.migrations.announce(position).await?;
                 Ok(position)
             })
             .await
@@ -331,7 +321,7 @@ impl Load {
         }
     }
 
-    async fn publish(&mut self, locks: &RelationLocks, guard: &Guard) -> Result<(Draft, Position)> {
+    async fn publish(&mut self, locks: &RelationLocks, guard: &Guard) -> Result<Position> {
         let (migrations, tables) = (self.hold.migrations.clone(), [self.copy.table]);
         // The first inspection takes long, and its outcome is seldom new enough to be submitted.
         guard.run(self.inspect()).await?;
@@ -366,7 +356,7 @@ impl Load {
             let run = started.elapsed();
             match self.worker.contend(submission, (run, Retry::Ours), &mut contention, guard).await
             {
-                Ok(position) => return Ok((draft, position)),
+                Ok(position) => return Ok(position),
                 Err(Refusal::Conflict { .. }) => {}
                 Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
                     migrations.latest().await?;

@@ -16,7 +16,6 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep};
 use weir_log::{Step, Stream};
-use weir_plan::Staleness;
 use weir_store::Backfills;
 use weir_txn::Gateway;
 use weir_txn::traffic::{BUCKETS, Delays, Traffic, Window};
@@ -133,19 +132,12 @@ async fn watch(
         }
         let ended = stream.wait_for(began.position.next()).await;
         let steps = stream.after(began.position).await;
-        // The corrections of a build are no client's writes.
-        let is_clients = |step: &Arc<Step>| {
-            let catalog = &step.state.catalog;
-            let is_users = |id| catalog.table(id).is_some_and(|table| table.derivation.is_none());
-            step.entry.changes.by_table(catalog, is_users).next().is_some()
-        };
+        let is_clients = |step: &Arc<Step>| step.entry.changes.tables().next().is_some();
         let others = steps.map_or(true, |steps| steps.iter().any(is_clients));
-        let backfilling = [began, ended].iter().map(|step| &step.state).any(|state| {
-            let is_building = |staleness| matches!(staleness, &Staleness::Building(_));
-            !state.migrations.is_empty()
-                || state.placement.copies() > 0
-                || state.catalog.stale().values().any(is_building)
-        });
+        let backfilling = [began, ended]
+            .iter()
+            .map(|step| &step.state)
+            .any(|state| !state.migrations.is_empty() || state.placement.copies() > 0);
         let windows = [&traffic.commits, &traffic.reads, &traffic.threads].map(Delays::take);
         let share = throttle.after(windows, backfilling, others).max(relief.least_share());
         backfills.set_share(share);

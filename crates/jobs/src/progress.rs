@@ -117,6 +117,6 @@ fn phase(running: &RunningMigration) -> &'static str {
     } else if !running.migration.constraints.is_empty() {
         "checking"
     } else {
-        "building"
+        "publishing"
     }
 }

@@ -59,7 +59,7 @@ impl Migrations {
         let emptied =
             Race::new(&mut Contention::default(), guard).run(self, declaration, submission).await?;
         if let Some(at) = emptied {
-            self.announce(&draft, at, guard).await?;
+            self.announce(at).await?;
         }
         Ok(emptied)
     }

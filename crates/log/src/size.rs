@@ -23,9 +23,6 @@ const DECODED_ROWS_PER_SUBMISSION: u64 = 3;
 const ROW_BYTES: usize = 128;
 const READ_BYTES: usize = 32;
 
-// Stored tables must leave room for a submission's keys and reads.
-const _: () = assert!(weir_derive::MAX_BYTES <= MAX_SUBMISSION_BYTES / 4 * 3);
-
 /// The largest submission that a node with this much memory can hold.
 pub fn capacity_of(memory_bytes: u64) -> u64 {
     (memory_bytes / COPIES).max(MIN_CAPACITY_BYTES)
@@ -60,7 +57,7 @@ fn check_part(bytes: usize, parts: u64, unit: &str, placement: &Placement) -> Re
 pub struct SubmissionSize {
     /// As it is encoded.
     pub bytes: usize,
-    /// The rows that it changes, in stored tables too.
+    /// The rows that it changes.
     pub rows: usize,
     /// The keys that it has read.
     pub reads: usize,
@@ -69,10 +66,7 @@ pub struct SubmissionSize {
 impl SubmissionSize {
     /// That of `submission`, but for its bytes, which are known once it is encoded.
     pub(crate) fn counting(submission: &Submission) -> Self {
-        let Submission { changes, reads, derived, .. } = submission;
-        let (rows, reads) =
-            (changes.len() + derived.changes.len(), reads.len() + derived.facts.len());
-        Self { bytes: 0, rows, reads }
+        Self { bytes: 0, rows: submission.changes.len(), reads: submission.reads.len() }
     }
 
     /// Fails with `54000` unless every node can hold it.

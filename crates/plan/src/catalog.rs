@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_expr::{Comparison, Expr};
-use weir_types::{Enum, EnumId, IndexId, ReaderId, SequenceId, TableId, ViewId};
+use weir_expr::{AggregateFunction, Comparison, Expr};
+use weir_types::{Enum, EnumId, IndexId, ReaderId, SequenceId, TableId, Type, ViewId};
 
 use crate::{
-    Belonging, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Reader, Role, RoleId, Roles,
-    Sequence, SharedMap, Staleness, Table, Upkeep, View, Window,
+    Belonging, Derivation, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Reader, Role,
+    RoleId, Roles, Sequence, SharedMap, Table, View, Window,
 };
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
@@ -219,7 +219,6 @@ pub struct Catalog {
     directory: Directory,
     roles: Roles,
     namespaces: Namespaces,
-    stale: SharedMap<TableId, Staleness>,
 }
 
 /// Other ways to find objects, derived from the objects alone.
@@ -284,25 +283,12 @@ impl Catalog {
 
     /// Applies `edits` in order, as one new version.
     pub fn apply(&mut self, edits: &[Edit]) {
-        let (objects, mut unbuilt) = (&mut self.objects, Vec::new());
+        let objects = &mut self.objects;
         for edit in edits {
             match edit {
                 Edit::Put(object) => {
                     self.greatest_id = self.greatest_id.max(object.greatest_id());
-                    // A stored table starts empty. And a table's rows change unseen by its stored
-                    // tables when it gets a new primary index, as from `TRUNCATE` or a bulk load.
-                    match (objects.insert(object.id(), object.clone()), object) {
-                        (None, Object::Table(new)) if new.derivation.is_some() => {
-                            unbuilt.push(new.id);
-                        }
-                        (Some(Object::Table(old)), Object::Table(new))
-                            if old.primary != new.primary =>
-                        {
-                            let derived = self.directory.derived.get(&new.id);
-                            unbuilt.extend(derived.into_iter().flat_map(|ids| ids.iter()));
-                        }
-                        _ => {}
-                    }
+                    objects.insert(object.id(), object.clone());
                 }
                 Edit::Remove(id) => drop(objects.remove(id)),
                 Edit::Take(ids) => self.greatest_id = self.greatest_id.max(ids.next - 1),
@@ -320,60 +306,30 @@ impl Catalog {
         }
         self.directory.update(objects);
         self.version += 1;
-        unbuilt.retain(|_| !crate::is_partial());
-        self.stale.extend(unbuilt.into_iter().map(|id| (id, Staleness::Pending)));
-        self.stale.retain(|&id| objects.contains_key(&ObjectId::Table(id)));
-    }
-
-    /// Changes whether a stored table can be read, as one new version, if that applies to it now.
-    pub fn keep_up(&mut self, table: TableId, upkeep: Upkeep) {
-        let version = self.version + 1;
-        match (upkeep, self.stale.get(&table)) {
-            _ if crate::is_partial() => return,
-            _ if self.table(table).is_none_or(|table| table.derivation.is_none()) => return,
-            (Upkeep::Suspend, _) => self.stale.insert(table, Staleness::Suspended),
-            (Upkeep::Rebuild, Some(Staleness::Pending | Staleness::Suspended)) => {
-                self.stale.insert(table, Staleness::Building(version))
-            }
-            (Upkeep::Built(began), Some(&Staleness::Building(latest))) if began == latest => {
-                self.stale.remove(&table)
-            }
-            _ => return,
-        };
-        self.version = version;
-    }
-
-    /// Takes every stored table to be exact, in order to see how views will be read once they are.
-    pub fn assume_built(&mut self) {
-        self.stale.clear();
-    }
-
-    /// The stored tables whose own rows are out of step with their sources, oldest first.
-    pub fn stale(&self) -> &SharedMap<TableId, Staleness> {
-        &self.stale
-    }
-
-    /// Whether writers must keep a stored table in step with its sources.
-    pub fn is_maintained(&self, table: TableId) -> bool {
-        !crate::is_partial()
-            && matches!(self.stale.get(&table), None | Some(Staleness::Building(_)))
-    }
-
-    /// Whether a table can be read: neither it nor any table beneath it is stale.
-    pub fn is_exact(&self, table: TableId) -> bool {
-        self.stale.is_empty() || self.beneath(table).iter().all(|id| !self.stale.contains_key(id))
     }
 
     /// Whether a table is a materialization whose rows are computed by upquery, and are not in the store.
     pub fn is_virtual(&self, table: TableId) -> bool {
-        crate::is_partial() && self.table(table).is_some_and(|table| table.derivation.is_some())
+        self.table(table).is_some_and(|table| table.derivation.is_some())
     }
 
     /// Whether computing the rows of a materialization could fail where a plan without it would not.
     pub fn can_be_unfit(&self, table: TableId) -> bool {
-        let can_fail = |id| Some(self.table(id)?.derivation.as_ref()?.can_fail());
+        let can_fail = |id| {
+            let derivation = self.table(id)?.derivation.as_ref()?;
+            Some(derivation.can_fail() || self.sums_widened_column(derivation))
+        };
         self.is_virtual(table)
             && self.beneath(table).into_iter().any(|id| can_fail(id) == Some(true))
+    }
+
+    /// Whether it has a sum that was made for a narrower type. Views that share its other columns keep it.
+    fn sums_widened_column(&self, derivation: &Derivation) -> bool {
+        let Derivation::Groups(groups) = derivation else { return false };
+        let columns = self.table(groups.source).map_or(&[][..], |source| &source.columns);
+        let sums =
+            groups.aggregates.iter().filter(|it| it.function == AggregateFunction::Sum(Type::Int8));
+        sums.filter_map(|sum| columns.get(sum.args[0].as_column()?)).any(|it| it.ty == Type::Int8)
     }
 
     /// A table, and all that its rows are derived from.

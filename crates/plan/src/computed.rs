@@ -20,7 +20,7 @@ impl Table {
 
     /// Whether it has a row for each row of `source` that passes a filter.
     pub fn projects(&self, source: TableId) -> bool {
-        crate::is_partial() && self.projection().is_some_and(|it| it.parts[0].table == source)
+        self.projection().is_some_and(|it| it.parts[0].table == source)
     }
 }
 

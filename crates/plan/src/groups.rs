@@ -32,8 +32,6 @@ impl Groups {
         for aggregate in &self.aggregates {
             row.push(match Groups::is_extreme(aggregate) {
                 true => extremes.next().expect("each extreme has a value"),
-                // During a build a group can have lost more rows than it has been seen to gain.
-                false if group.rows <= 0 => Value::Null,
                 false => accumulators.next().expect("and each other a state").finish(aggregate)?,
             });
         }

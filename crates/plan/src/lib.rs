@@ -64,10 +64,7 @@ pub use route::{
 pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
-pub use stored::{
-    Advice, Corrections, Derivation, Derived, Edge, Fact, Groups, Part, Question, Staleness,
-    StoredJoin, Upkeep, Window, WindowTime, is_partial, unfit,
-};
+pub use stored::{Advice, Derivation, Edge, Groups, Part, StoredJoin, Window, unfit};
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use unique::is_unique;
 pub use write::{

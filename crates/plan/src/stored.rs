@@ -1,17 +1,14 @@
-//! Stored tables: tables that Weir derives from others, so that views need not compute them on a read.
+//! Materializations: tables that Weir derives from others, so that views need not compute them on every read.
 //!
-//! A stored table is hidden from SQL, and is otherwise a table like any other: it has shards, indexes
-//! and replicas. The entry that changes its sources changes it too, so it is exact at every position,
-//! unless the catalog calls it [stale](Staleness).
+//! A materialization is hidden from SQL, and to the planner is a table like any other, with indexes. But it has no
+//! rows in the store and no changes in the log. A key of it is computed when it is read, by an upquery along a
+//! [route](crate::Route), and the dataflow keeps the keys that pay for themselves.
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Aggregate, AggregateFunction, Comparison, Context, Expr};
-use weir_types::{
-    Change, Error, IndexId, Key, Notice, PackedRow, Position, Result, ShardId, SqlState, TableId,
-    Value,
-};
+use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Value};
 
-use crate::{Catalog, Object};
+use crate::Object;
 
 /// How a stored table's rows follow from those of its sources, which may be stored tables too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,29 +97,6 @@ impl Window {
     }
 }
 
-/// The window time before a submission and after it. Only a *move* changes it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WindowTime {
-    /// Before.
-    pub from: i64,
-    /// After.
-    pub to: i64,
-    /// Changes that add up to all the rows which cross the edge of a window in between, and perhaps others.
-    pub crossing: Vec<Change>,
-}
-
-impl WindowTime {
-    /// That of a submission which leaves it at `time`.
-    pub fn at(time: i64) -> WindowTime {
-        WindowTime { from: time, to: time, crossing: Vec::new() }
-    }
-
-    /// Whether it changes.
-    pub fn is_move(&self) -> bool {
-        self.from != self.to
-    }
-}
-
 /// A stored many-to-one join. Its row is the columns of each part in turn, and then the computed ones.
 /// Its primary key is that of the root, whose columns start with it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,30 +126,6 @@ impl StoredJoin {
     /// Where the columns of part `nth` start in the stored row.
     pub fn start_of(&self, nth: usize) -> usize {
         self.parts[..nth].iter().map(|part| part.columns.len()).sum()
-    }
-
-    /// The table in which to look for the rows that refer to partner `nth`, and for each column of that
-    /// partner's key, the table's column that has it, unless all rows agree on it.
-    ///
-    /// The table is the join's `own`, unless the partner is stored too. Every write beneath such a partner
-    /// changes those rows, so writers that read them would conflict. They read the root's instead.
-    pub fn referrers_in(
-        &self,
-        own: TableId,
-        nth: usize,
-        catalog: &Catalog,
-    ) -> (TableId, Vec<Option<usize>>) {
-        let (root, partner) = (&self.parts[0], &self.parts[nth]);
-        let is_stored =
-            catalog.table(partner.table).is_some_and(|table| table.derivation.is_some());
-        let in_root = |&column: &usize| {
-            let kept = root.columns.get(column)?;
-            (kept.as_column().is_some() || kept.is_constant()).then(|| kept.as_column())
-        };
-        match partner.key.iter().map(in_root).collect::<Option<_>>().filter(|_| is_stored) {
-            Some(columns) => (root.table, columns),
-            None => (own, partner.key.iter().copied().map(Some).collect()),
-        }
     }
 }
 
@@ -245,93 +195,6 @@ pub struct Advice {
     pub indexes: Vec<IndexId>,
     /// Why a read would still cost more than its answer, if it would.
     pub notices: Vec<Notice>,
-}
-
-/// Why a stored table cannot be read. Its views are computed from its sources meanwhile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Staleness {
-    /// It is new, or all the rows of a source have been replaced. Writers leave it alone until its build begins.
-    Pending,
-    /// Writers keep it up to date, but its older rows are being corrected. That began at this version of
-    /// the catalog.
-    Building(u64),
-    /// Writers leave it alone: one of them would have had to change too many of its rows, or wrote a row
-    /// for which one of its expressions fails.
-    Suspended,
-}
-
-/// A change to whether a stored table can be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Upkeep {
-    /// Makes it [`Staleness::Suspended`].
-    Suspend,
-    /// Starts to build a table that is pending or suspended.
-    Rebuild,
-    /// Ends the build that began at this version of the catalog, unless another has begun since.
-    Built(u64),
-}
-
-/// Something that must be looked up in order to derive a change.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Question {
-    /// The row with this primary key, before the transaction.
-    Row(TableId, Key),
-    /// The primary keys of the rows of a stored join whose partner `nth` has this key, before the transaction.
-    Referrers(TableId, usize, Key),
-    /// The value of aggregate `nth`, a `min` or a `max`, for this group after the transaction.
-    Extreme(TableId, usize, Key),
-}
-
-/// The answer to a [`Question`] of the same name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fact {
-    /// The row, if there is one.
-    Row(Option<PackedRow>),
-    /// The keys. A long list is cut off, once it is sure to be too long.
-    Referrers(Vec<Key>),
-    /// The value, which is NULL if there is none.
-    Extreme(Value),
-}
-
-/// Rows of a stored table that a build has found to be wrong.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Corrections {
-    /// The stored table.
-    pub table: TableId,
-    /// The part of it that is being built.
-    pub shard: ShardId,
-    /// The version of the catalog at which the build began.
-    pub began: u64,
-    /// Tells one run of a build from another. If two corrected the same error, they would make a new one.
-    pub builder: u64,
-    /// The snapshot at which the rows were found to be wrong.
-    pub measured_at: Position,
-    /// Each row as it was there, and as it should have been. Of a stored join, only its key is given.
-    pub rows: Vec<Change>,
-}
-
-/// What a submission does to stored tables, with all that the leader needs in order to work that out
-/// again if some of their rows have changed since its snapshot.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Derived {
-    /// What a build asks for.
-    pub corrections: Option<Corrections>,
-    /// The window time at the snapshot, and where the submission moves it to.
-    pub time: WindowTime,
-    /// What was looked up, at the snapshot.
-    pub facts: Vec<(Question, Fact)>,
-    /// The changes that follow.
-    pub changes: Vec<Change>,
-}
-
-/// Whether materializations are virtual: computed by upquery, with no rows in the store or the log.
-///
-/// `WEIR_PARTIAL=1` turns this on, and must be the same on all nodes. It spares writes the upkeep of stored
-/// tables, and is off until followers keep the heavy keys. See `journal/partial-state.md`.
-pub fn is_partial() -> bool {
-    static IS_PARTIAL: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("WEIR_PARTIAL").is_some_and(|it| it == "1"));
-    *IS_PARTIAL
 }
 
 /// The error of a key of a materialization for which an expression fails. The row at fault may be one that the

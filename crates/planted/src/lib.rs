@@ -21,8 +21,6 @@ pub enum Bug {
     ReadWithoutProof,
     /// The leader commits changes whatever has become of the rows that they were made from.
     SkipConflictCheck,
-    /// The leader keeps a gateway's changes to stored rows, although those rows have changed since.
-    SkipRedoOfStoredRow,
     /// A read disregards what its session has written and seen.
     IgnoreSessionFloor,
     /// The leader commits a transaction although the definitions of its relations have changed.

@@ -6,34 +6,28 @@ use std::sync::Arc;
 
 use weir_exec::{Explanation, Program, QueryPlan, describe_index, describe_stored};
 use weir_log::Step;
-use weir_plan::{Catalog, Lookup, OutputColumn, Reader, Table, Target, View};
+use weir_plan::{Catalog, OutputColumn, Reader, View};
 use weir_sql::Statement;
 use weir_sql::ddl::Ddl;
-use weir_store::Priority;
 use weir_txn::interrupt::Guard;
 use weir_txn::outcome::{Rows, Tag};
 use weir_txn::schema::draft::Draft;
 use weir_txn::statement::{plan_of, query_of};
-use weir_types::{Error, PackedRow, Result, Row, ShardId, TableId, Type, Value, aside};
+use weir_types::{Error, Result, Row, Type, Value, aside};
 use weir_views::ViewQuery;
 
 use crate::Worker;
-
-/// The size of a stored table is estimated from the first pages of shards, once those have had so many rows.
-const SAMPLED_ROWS: usize = 4096;
 
 pub(crate) fn columns() -> Vec<OutputColumn> {
     vec![OutputColumn::new("QUERY PLAN", Type::Text)]
 }
 
-/// A statement is explained on the `catalog` that it was bound to, and DDL on the latest. Sizes are
-/// shown only of what is derived from tables that the client `may_read`.
+/// A statement is explained on the `catalog` that it was bound to, and DDL on the latest.
 pub(crate) async fn explain(
     (statement, params): (&Statement, &[Value]),
     catalog: &Arc<Catalog>,
     worker: &Worker,
     guard: &Guard,
-    may_read: impl Fn(TableId) -> bool,
 ) -> Result<String> {
     let head = worker.stream().head();
     Ok(match statement {
@@ -41,11 +35,11 @@ pub(crate) async fn explain(
         Statement::Chain { steps, .. } => {
             let mut text = String::new();
             for step in steps {
-                text += &describe((step, None), catalog, (worker, &head), &may_read).await?;
+                text += &describe((step, None), catalog).await?;
             }
             text
         }
-        _ => describe((statement, Some(params)), catalog, (worker, &head), may_read).await?,
+        _ => describe((statement, Some(params)), catalog).await?,
     })
 }
 
@@ -66,20 +60,18 @@ fn dry_run(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
     if let Some(table) = draft.fill().and_then(|fill| catalog.table(fill.table)) {
         section(&mut text, &format!("Write every row of {}", table.name), "");
     }
-    for table in draft.unbuilt().into_iter().filter_map(|id| catalog.table(id)) {
-        section(&mut text, &format!("Build {}", describe_stored(table, catalog)), "");
+    for table in catalog.stored_tables().filter(|table| draft.base().table(table.id).is_none()) {
+        section(&mut text, &format!("Materialize {}", describe_stored(table, catalog)), "");
     }
-    for index in indexes
-        .into_iter()
-        .filter(|index| catalog.table(index.table).is_some_and(|t| t.primary != index.id))
-    {
+    for index in indexes.into_iter().filter(|index| {
+        catalog.is_on_disk(index)
+            && catalog.table(index.table).is_some_and(|t| t.primary != index.id)
+    }) {
         section(&mut text, &format!("Index {}", describe_index(index, catalog)), "");
     }
-    let mut built = Catalog::clone(catalog);
-    built.assume_built();
     for reader in readers {
         let (view, _) = catalog.reader(reader.id).expect("the reader is the draft's");
-        let steps = Explanation::of_reader(view, reader, &built)?.named_steps;
+        let steps = Explanation::of_reader(view, reader, catalog)?.named_steps;
         section(&mut text, &format!("Read {}", title(view, reader)), steps);
     }
     Ok(text)
@@ -88,12 +80,10 @@ fn dry_run(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
 async fn describe(
     (statement, params): (&Statement, Option<&[Value]>),
     catalog: &Arc<Catalog>,
-    (worker, head): (&Worker, &Step),
-    may_read: impl Fn(TableId) -> bool,
 ) -> Result<String> {
     let plan = plan_of(statement).ok_or_else(|| Error::unsupported("EXPLAIN of this statement"))?;
     let read = aside::if_long(|| ViewQuery::of(query_of(statement)?, catalog)).await;
-    let (mut text, mut stored) = (String::new(), Vec::new());
+    let (mut text, mut stored, mut upqueries) = (String::new(), Vec::new(), BTreeSet::new());
     let of_tables = read.as_ref().map(|read| &read.program).filter(|it| it.is_of_tables());
     let mut is_complete = false;
     for QueryPlan { condition, served_by, explanation } in
@@ -112,6 +102,7 @@ async fn describe(
         };
         section(&mut text, &source, "");
         stored.extend(explanation.stored);
+        upqueries.extend(explanation.upqueries);
     }
     let (heading, order) = match statement {
         Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
@@ -143,25 +134,15 @@ async fn describe(
             section(&mut text, &format!("No view serves it: {}", why_unserved(program)), "");
         }
         stored.extend(explanation.stored);
+        upqueries.extend(explanation.upqueries);
         caveats = explanation.caveats;
     }
     for table in BTreeSet::from_iter(stored).into_iter().filter_map(|id| catalog.table(id)) {
-        // A count of stored rows includes those that the view hides.
-        let is_open =
-            |id| catalog.table(id).is_some_and(|t| t.derivation.is_some() || may_read(id));
-        let indexes = catalog.indexes_of(table.id).len();
-        let size =
-            match !weir_plan::is_partial() && catalog.beneath(table.id).into_iter().all(is_open) {
-                true => format!(
-                    "{} in each of {indexes} indexes",
-                    size_of_stored(table, worker, head).await?
-                ),
-                false => format!("in {indexes} indexes"),
-            };
+        let own = upqueries.iter().filter(|(id, _)| *id == table.id).map(|(_, line)| line.as_str());
         section(
             &mut text,
-            &format!("Kept by every write in {}", describe_stored(table, catalog)),
-            size,
+            &format!("Kept by key in {}", describe_stored(table, catalog)),
+            Vec::from_iter(own).join("\n"),
         );
     }
     caveats.iter().for_each(|caveat| section(&mut text, "Note", caveat));
@@ -187,29 +168,6 @@ fn why_unserved(program: &Program) -> String {
             if near.next().is_some() { ", among others," } else { "" }
         ),
     }
-}
-
-/// About how many rows a stored table has, and how many bytes those take. It reads one page of a shard
-/// at most, so for a large table it can give only a lower bound.
-async fn size_of_stored(table: &Table, worker: &Worker, head: &Step) -> Result<String> {
-    let count = head.state.placement.shard_count();
-    let (mut rows, mut bytes, mut sampled, mut is_whole) = (0, 0, 0, true);
-    while sampled < count
-        && is_whole
-        && rows < SAMPLED_ROWS
-        && head.state.catalog.index(table.primary).is_some()
-    {
-        let target = Target::Shard(ShardId(sampled));
-        let lookup = Lookup { index: table.primary, target, selection: Arc::default() };
-        let page = worker.shards().page(head.position, lookup, None, Priority::Scan).await?;
-        rows += page.found.rows.len();
-        bytes +=
-            page.found.rows.iter().map(|row| PackedRow::pack(row).as_bytes().len()).sum::<usize>();
-        (sampled, is_whole) = (sampled + 1, page.resume.is_none());
-    }
-    let in_all = |part: usize| part * usize::from(count) / usize::from(sampled.max(1));
-    let bound = if is_whole { "about" } else { "probably over" };
-    Ok(format!("{bound} {} rows, and {} kB", in_all(rows), in_all(bytes).div_ceil(1000)))
 }
 
 fn title(view: &View, reader: &Reader) -> String {

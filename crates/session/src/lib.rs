@@ -401,10 +401,8 @@ impl Session {
             Some(query) => self.analyze(query, &binding.params, params).await?,
             None => String::new(),
         };
-        let (readable, guard) = (self.readable(), &self.guard);
-        let may_read = |table| readable(Some(weir_plan::ObjectId::Table(table)));
-        let text =
-            explain::explain((subject, params), &binding.catalog, &self.worker, guard, may_read);
+        let guard = &self.guard;
+        let text = explain::explain((subject, params), &binding.catalog, &self.worker, guard);
         Ok(explain::rows(&(guard.run(text).await? + &actual)))
     }
 

@@ -1,6 +1,6 @@
 //! The last steps of a transaction: from its reads and writes to the log's verdict.
 //!
-//! Its locks have kept its relations from changing, but not the rest of the catalog. An index, a stored table or a
+//! Its locks have kept its relations from changing, but not the rest of the catalog. An index or a
 //! pending constraint may have come since its snapshot. The leader then refuses the commit, which is
 //! [refreshed](crate::refresh), prepared again and sent again.
 //!
@@ -14,11 +14,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_cluster::{Command, MigrationId, Submission, abridged};
-use weir_exec::{Lease, Recheck, Transaction};
+use weir_exec::{Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{Amendment, Catalog, Constraint, Read};
 use weir_types::{Error, Position, Result, SqlState};
-use weir_views::Keeping;
 
 use crate::contention::{Contention, Retry};
 use crate::follow::{self, MAX_ATTEMPTS};
@@ -26,7 +25,7 @@ use crate::interrupt::Guard;
 use crate::refresh::{MAX_LOST_SNAPSHOTS, Validation};
 use crate::relation_locks::RelationLocks;
 use crate::schema::draft::Draft;
-use crate::size::{check_restorable, check_rows, fits};
+use crate::size::{check_restorable, check_rows};
 use crate::workspace::Workspace;
 
 /// A commit that waits is refreshed this often. The log tells one row from another only for the last minute.
@@ -40,8 +39,6 @@ pub struct Committing {
     retry: Retry,
     /// What it makes of the schema, and what can stop the check of that.
     draft: Option<Box<(Draft, Guard)>>,
-    /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
-    consequences: Option<Lease>,
 }
 
 /// How a transaction's rows meet the constraints that are being added.
@@ -65,7 +62,7 @@ pub enum Readiness {
 impl Committing {
     /// `retry` says who would run the transaction again after a conflict.
     pub fn new(workspace: Workspace, now: i64, retry: Retry) -> Committing {
-        Committing { workspace, now, retry, draft: None, consequences: None }
+        Committing { workspace, now, retry, draft: None }
     }
 
     /// A record of refusals whose submissions come with the transaction's locks.
@@ -121,8 +118,7 @@ impl Committing {
             locks.check_held()?;
             submission.commands.extend(locks.unlock());
             submission.reads_any_schema = true;
-            // If it has lost though its statements' reads hold, only the commit is repeated, and
-            // that here. So it may hold back the writers of a group whose maximum it looks up.
+            // If it has lost though its statements' reads hold, only the commit is repeated, and that here.
             let (run, retry) = match std::mem::take(&mut is_first) {
                 true => (run, self.retry),
                 false => (started.elapsed(), Retry::Ours),
@@ -144,11 +140,10 @@ impl Committing {
         }
     }
 
-    /// Whether a conflict may be the doing of a migration or a stored table, and not of a row that its statements read.
+    /// Whether a conflict may be the doing of a migration, and not of a row that its statements read.
     fn may_be_outdated(&self) -> bool {
         let head = self.workspace.worker().stream().head();
-        self.consequences.is_some()
-            || head.state.catalog.version() != self.workspace.step().state.catalog.version()
+        head.state.catalog.version() != self.workspace.step().state.catalog.version()
             || head.state.pending_constraints().next().is_some()
     }
 
@@ -169,14 +164,14 @@ impl Committing {
         let pending = self.meet_pending(None).await?;
         match pending.broken.keys().next() {
             Some(&id) => Ok(Readiness::Awaits(id)),
-            None => self.submission(pending).await.map(Readiness::Ready),
+            None => self.submission(pending).map(Readiness::Ready),
         }
     }
 
     /// What the log is to be sent for a transaction. It has met the constraints of its `own` migration already.
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Submission> {
         let pending = self.meet_pending(own).await?;
-        self.submission(pending).await
+        self.submission(pending)
     }
 
     async fn meet_pending(&self, own: Option<MigrationId>) -> Result<Pending> {
@@ -191,7 +186,7 @@ impl Committing {
         Ok(pending)
     }
 
-    async fn submission(&mut self, Pending { mut reads, broken }: Pending) -> Result<Submission> {
+    fn submission(&self, Pending { mut reads, broken }: Pending) -> Result<Submission> {
         let state = self.workspace.step().state.clone();
         let mut submission = self.workspace.submission();
         // Only its own catalog has the tables and columns that it makes.
@@ -206,27 +201,8 @@ impl Committing {
             !state.pending_constraints().any(|(_, c)| may_break(amendment, c))
         };
         submission.amendments.retain(is_free);
-        if submission.changes.iter().any(|change| {
-            !weir_plan::is_partial() && !state.catalog.derived_from(change.table).is_empty()
-        }) {
-            // The last attempt's rows are gone.
-            self.consequences = None;
-            let backfilled = state.backfilled();
-            let (transaction, changes) = (self.transaction(), &submission.changes);
-            let worker = self.workspace.worker();
-            let mut consequences = match worker.views().keeping() {
-                Keeping::Suspended => transaction.suspension(changes),
-                _ => Box::pin(transaction.consequences(changes, None, &backfilled)).await?,
-            };
-            // The log's limits are on all of it, and a stored table must not fail a write that fits by itself.
-            if !fits(changes, &submission.reads, &consequences, &state) {
-                consequences = transaction.suspension(changes);
-            }
-            worker.charge_for(&mut consequences, changes.len(), self.workspace.step());
-            self.consequences = Some(crate::upkeep::attach(&mut submission, consequences));
-        }
         // The leader drops every read of a row that it redoes, and an amendment answers only for those of
-        // its own statements. A row that a recheck or the upkeep of a stored table went by must not change.
+        // its own statements. A row that a recheck went by must not change.
         let read_since = &submission.reads[read_by_statements..];
         submission.amendments.retain(|amendment| !is_read(amendment, read_since, &state.catalog));
         Ok(submission)

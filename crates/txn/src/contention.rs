@@ -2,8 +2,7 @@
 //!
 //! Running again is enough among equals. But a statement that reads a whole table loses to any write of it, and
 //! under steady traffic would never commit. So one that keeps losing takes [read locks](Purpose::Read). The same
-//! goes for a migration, a load and a build, whether they lose to a row, to a stored table or to a change of the
-//! catalog. If stored tables defeat a write all the same, it suspends them.
+//! goes for a migration and a load, whether they lose to a row or to a change of the catalog.
 //!
 //! No client may use that to stop others. The locks have a term, and it is short unless the role could write those
 //! tables itself. A statement that is too slow for the term that it may have fails in the end.
@@ -12,26 +11,22 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::{Command, Submission};
+use weir_cluster::Submission;
 use weir_log::locks::{Lock, Purpose, Resource};
 use weir_log::{Refusal, Stream};
-use weir_plan::{
-    Catalog, Derived, LockStrength, ObjectId, Privilege, Question, Read, RoleId, Upkeep,
-};
-use weir_types::{Error, HashSet, Position, Result, SqlState, TableId};
+use weir_plan::{Catalog, LockStrength, ObjectId, Privilege, Read, RoleId};
+use weir_types::{Error, Position, Result, SqlState, TableId};
 
 use crate::gateway::PROOF_PATIENCE;
 use crate::interrupt::Guard;
 use crate::locks::Locker;
-use crate::upkeep::suspend_if_outrun;
 
 /// How often a writer loses before it takes read locks, if it reads much and if it reads little.
 const WIDE_LOSSES: u32 = 2;
 /// See [`WIDE_LOSSES`].
 pub const NARROW_LOSSES: u32 = 8;
 const NARROW_READS: usize = 64;
-/// It takes them sooner if its runs add up to this. That is also the longest term for which it locks the rows
-/// that its changes to stored tables were derived from, since anyone at all may be writing those.
+/// It takes them sooner if its runs add up to this.
 const MAX_WASTED: Duration = Duration::from_secs(6);
 /// They last for twice its last run and this much more. That is also the longest term on a table that its role may not write.
 pub const SHORT_TERM: Duration = Duration::from_secs(2);
@@ -45,10 +40,6 @@ const LOSSES_BY_KEY: u32 = 2;
 const MAX_WAITS: u32 = 3;
 /// A write that takes this long can be outrun each time that it is tried.
 pub const LONG_RUN: Duration = Duration::from_millis(50);
-/// How often such a write loses to stored tables alone, in spite of its locks, before it suspends them.
-/// Older locks explain a few such losses, unless its own do not even cover those tables.
-const MAX_OUTRUN: u32 = 8;
-const OUTRUN_UNCOVERED: u32 = MAX_OUTRUN / 2;
 /// How many runs may be too slow for their locks, and lose.
 const MAX_FUTILE: u32 = 8;
 
@@ -57,8 +48,6 @@ const MAX_FUTILE: u32 = 8;
 pub enum Retry {
     /// This worker does, at once.
     Ours,
-    /// Likewise, but it is of use only if it is prompt. So it takes locks after its first loss.
-    Urgent,
     /// The client may, when it likes. Rivals wait for that only if nothing else would do.
     Clients,
 }
@@ -87,18 +76,8 @@ struct Record {
     /// When those on tables that its role may not write end. Further losses do not put that off, since a client
     /// can lose on purpose.
     short_until: Option<Instant>,
-    /// See [`MAX_OUTRUN`] and [`MAX_FUTILE`].
-    outrun: u32,
+    /// See [`MAX_FUTILE`].
     futile: u32,
-}
-
-/// What a submission that may lose has gone by.
-struct Basis {
-    snapshot: Position,
-    reads: Vec<Read>,
-    /// The rows that its changes to stored tables were derived from.
-    facts: Vec<Read>,
-    writes: bool,
 }
 
 impl Contention {
@@ -182,14 +161,10 @@ impl Contention {
         (stream, guard): (&Stream, &Guard),
         submit: impl FnOnce(Submission) -> F,
     ) -> Result<Position, Refusal> {
-        suspend_if_outrun(&mut submission, (self.count(), run), &stream.head().state.catalog);
-        if self.record.outrun >= MAX_OUTRUN && !submission.changes.is_empty() {
-            suspend_all(&mut submission, &stream.head().state.catalog);
-        }
         let ticket = self.locker.as_ref().map(|locker| locker.ticket(!submission.is_interim()));
         submission.holder = ticket.as_ref().and_then(|ticket| ticket.holder).or(submission.holder);
         let declares = submission.base().is_some();
-        let basis = self.is_due(&submission, (run, retry)).then(|| Basis::of(&submission, stream));
+        let reads = self.is_due(&submission, (run, retry)).then(|| submission.reads.clone());
         let verdict = submit(submission).await;
         let at = match &verdict {
             Err(Refusal::Locked(_)) => return verdict,
@@ -208,11 +183,11 @@ impl Contention {
             }
         };
         self.record.losses += 1;
-        if let Some(basis) = basis {
+        if let Some(reads) = reads {
             if retry == Retry::Clients {
-                self.note_keys(&basis.reads, &stream.head().state.catalog);
+                self.note_keys(&reads, &stream.head().state.catalog);
             }
-            let locked = self.lock_basis((basis, declares), run, (stream, guard));
+            let locked = self.lock_reads((&reads, declares), run, (stream, guard));
             Box::pin(locked).await.map_err(Refusal::Rejected)?;
         }
         if retry == Retry::Clients {
@@ -254,36 +229,15 @@ impl Contention {
         let is_wide = || submission.base().is_some() || are_wide(&submission.reads);
         let losses = self.record.losses;
         let is_due = match retry {
-            Retry::Urgent => true,
             Retry::Ours if losses >= NARROW_LOSSES || run * (losses + 1) > MAX_WASTED => true,
             _ if losses < WIDE_LOSSES => self.has_read_locks(),
-            Retry::Ours => is_wide() || submission.derived.facts.len() > NARROW_READS,
-            Retry::Clients => is_wide(),
+            Retry::Ours | Retry::Clients => is_wide(),
         };
         if is_due && self.is_read_committed && !self.record.needs_row_locks {
             self.record.needs_row_locks = true;
             return false;
         }
         is_due
-    }
-
-    async fn lock_basis(
-        &mut self,
-        (Basis { snapshot, mut reads, mut facts, writes }, declares): (Basis, bool),
-        run: Duration,
-        (stream, guard): (&Stream, &Guard),
-    ) -> Result<()> {
-        let covers_facts = 2 * run + SHORT_TERM <= MAX_WASTED;
-        // The verdict does not say what it lost to. If its reads still hold, it was not to those.
-        if run >= LONG_RUN && writes && !facts.is_empty() {
-            let mut validation = Submission::new(stream.next_id(), snapshot);
-            (validation.reads, validation.reads_any_schema) = (reads.clone(), true);
-            if stream.submit(validation).await.is_ok() {
-                self.record.outrun += if covers_facts { 1 } else { OUTRUN_UNCOVERED };
-            }
-        }
-        reads.extend(facts.drain(..).filter(|_| covers_facts));
-        self.lock_reads((&reads, declares), run, (stream, guard)).await
     }
 
     /// Locks `reads`, and the catalog if it `declares`, for another run like one that took `run`. Returns when the
@@ -367,36 +321,13 @@ impl Contention {
         parents.any(|parent| self.may_write(parent.table, catalog))
     }
 
-    /// Whether its role may write `table`, or all the tables beneath it if that is a stored one.
+    /// Whether its role may write `table`.
     fn may_write(&self, table: TableId, catalog: &Catalog) -> bool {
-        let (Some(role), roles) = (self.role, catalog.roles()) else { return true };
-        let is_of_sql = |id: &TableId| catalog.table(*id).is_some_and(|it| it.derivation.is_none());
-        catalog.beneath(table).into_iter().filter(is_of_sql).all(|table| {
-            let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete];
-            let allows = |role| {
-                writes.into_iter().any(|it| catalog.allows(role, ObjectId::Table(table), it))
-            };
-            roles.get(role).is_some_and(|role| allows(role))
-        })
-    }
-}
-
-impl Basis {
-    fn of(submission: &Submission, stream: &Stream) -> Basis {
-        let catalog = &stream.head().state.catalog;
-        // What the other kinds of fact rest on is among the reads.
-        let facts = submission.derived.facts.iter().filter_map(|(question, _)| match question {
-            Question::Row(table, key) => {
-                Some(Read::Key(catalog.table(*table)?.primary, key.clone()))
-            }
-            _ => None,
-        });
-        Basis {
-            snapshot: submission.snapshot,
-            reads: submission.reads.clone(),
-            facts: facts.collect(),
-            writes: !submission.changes.is_empty(),
-        }
+        let Some(role) = self.role else { return true };
+        let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete];
+        let allows =
+            |role| writes.into_iter().any(|it| catalog.allows(role, ObjectId::Table(table), it));
+        catalog.roles().get(role).is_some_and(|role| allows(role))
     }
 }
 
@@ -412,14 +343,4 @@ pub fn are_wide(reads: &[Read]) -> bool {
             Read::Key(_, key) | Read::Range(_, key, _) => key.is_empty(),
             _ => false,
         })
-}
-
-/// Has `submission` suspend the stored tables above its writes, rather than keep them.
-fn suspend_all(submission: &mut Submission, catalog: &Catalog) {
-    let mut written = HashSet::default();
-    let tables = submission.changes.iter().map(|change| change.table);
-    let above = tables.filter(|&id| written.insert(id)).flat_map(|id| catalog.derived_from(id));
-    let suspensions = Vec::from_iter(above.map(|&id| Command::KeepUp(id, Upkeep::Suspend)));
-    submission.commands.extend(suspensions);
-    submission.derived = Derived::default();
 }

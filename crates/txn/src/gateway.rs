@@ -15,7 +15,6 @@ use weir_types::{Budget, Error, Memory, Position, Result, Row, SqlState};
 use weir_views::{AsideThreads, Views};
 
 use crate::contention::{Contention, Retry};
-use crate::fan_out::FanOut;
 use crate::interrupt::Guard;
 use crate::memory::Shares;
 use crate::metrics::Metrics;
@@ -84,7 +83,6 @@ struct Parts {
     aside: Arc<AsideThreads>,
     system: Box<dyn SystemTables>,
     lock_table: LockTable,
-    fan_out: Mutex<FanOut>,
     sequences: Sequences,
     sessions: Sessions,
     shares: Shares,
@@ -147,7 +145,6 @@ impl Gateway {
         let gateway = Gateway(Arc::new(Parts {
             traffic: Arc::default(),
             lock_table: LockTable::default(),
-            fan_out: Mutex::default(),
             system,
             sequences: Sequences::default(),
             sessions: Sessions::default(),
@@ -232,10 +229,6 @@ impl Gateway {
 
     pub(crate) fn system_tables(&self) -> &dyn SystemTables {
         &*self.0.system
-    }
-
-    pub(crate) fn fan_out(&self) -> &Mutex<FanOut> {
-        &self.0.fan_out
     }
 
     /// Its transactions' locks on relations.

@@ -8,7 +8,6 @@ pub mod activity;
 pub mod commit;
 pub mod contention;
 mod draws;
-mod fan_out;
 pub mod follow;
 pub mod footprint;
 mod gateway;
@@ -35,7 +34,6 @@ pub mod statement;
 pub mod testing;
 pub mod traffic;
 mod unchanged;
-pub mod upkeep;
 pub mod workspace;
 pub mod writes;
 

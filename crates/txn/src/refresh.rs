@@ -42,24 +42,18 @@ impl Workspace {
             return Ok(Vec::new());
         }
         self.check_relations(step)?;
-        let mut may_outlive = true;
-        loop {
-            let mut amendments = self.transaction.amendments_valid_in(&step.state.catalog);
-            amendments.retain(|it| (also.may_redo)(it) && !also.tables.contains(&it.table));
-            let mut validation = self.validation_besides(&amendments);
-            validation.reads.extend(also.tables.iter().copied().map(Read::Table));
-            if validation.reads.is_empty() {
-                return Ok(amendments);
-            }
-            let Err(refusal) = self.worker().validate_at(validation, step).await else {
-                return Ok(amendments);
-            };
-            let Refusal::Conflict { at } = refusal else { return Err(refusal.into()) };
-            // A client that tried again at once could get a snapshot from before its rival.
-            self.worker().catch_up(at).await;
-            if !(std::mem::take(&mut may_outlive) && self.outlive_stored_tables().await) {
-                return Err(refusal.into());
-            }
+        let mut amendments = self.transaction.amendments_valid_in(&step.state.catalog);
+        amendments.retain(|it| (also.may_redo)(it) && !also.tables.contains(&it.table));
+        let mut validation = self.validation_besides(&amendments);
+        validation.reads.extend(also.tables.iter().copied().map(Read::Table));
+        if validation.reads.is_empty() {
+            return Ok(amendments);
         }
+        let verdict = self.worker().validate_at(validation, step).await;
+        // A client that tried again at once could get a snapshot from before its rival.
+        if let Err(Refusal::Conflict { at }) = verdict {
+            self.worker().catch_up(at).await;
+        }
+        verdict.map(|_| amendments).map_err(Into::into)
     }
 }

@@ -1,9 +1,8 @@
 //! Whether every node could take in a submission in its memory.
 
-use weir_cluster::{ClusterState, Placement};
-use weir_exec::{Consequences, submitted_bytes};
+use weir_cluster::Placement;
 use weir_log::{SubmissionSize, check_decoded_row_size, check_row_size};
-use weir_plan::{Catalog, Read, Table};
+use weir_plan::{Catalog, Table};
 use weir_types::{Change, Error, PackedRow, Result, Row, Type, Value};
 
 /// A row that takes less memory than this fits in any transaction.
@@ -96,23 +95,4 @@ pub fn check_staged(
             .with_detail(error.detail.clone().unwrap_or_default())
             .with_hint("Use shorter values, or raise the smallest --memory.")
     })
-}
-
-/// Whether these changes and reads may go to the log with their `consequences` for stored tables.
-pub fn fits(
-    changes: &[Change],
-    reads: &[Read],
-    consequences: &Consequences,
-    state: &ClusterState,
-) -> bool {
-    let derived = &consequences.derived;
-    let bytes = submitted_bytes(changes, reads) + consequences.bytes();
-    let size = SubmissionSize {
-        // The rest is for its amendments and commands.
-        bytes: bytes / 15 * 16,
-        rows: changes.len() + derived.changes.len(),
-        reads: reads.len() + consequences.reads.len() + derived.facts.len(),
-    };
-    size.check(&state.placement).is_ok()
-        && check_rows(&derived.changes, &state.catalog, &state.placement).is_ok()
 }

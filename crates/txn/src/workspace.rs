@@ -6,17 +6,17 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use weir_cluster::Submission;
 use weir_exec::{Materializations, Page, RowStream, Snapshot, Sources, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Catalog, Lookup, Plan, Prefix, Range, Read, Relations, Target};
+use weir_plan::{Amendment, Catalog, Lookup, Prefix, Range, Read, Relations, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{Error, IndexId, Lease, Position, Result, Row, SequenceId, SqlState};
+use weir_types::{IndexId, Lease, Position, Result, Row, SequenceId};
 
 use crate::Gateway;
 use crate::grant::MemoryGrant;
@@ -37,38 +37,6 @@ pub enum Purpose {
     Reading,
     /// A transaction that may write.
     Writing,
-}
-
-/// Whether `plan` reads a materialized view of a table whose stored tables are suspended or being built.
-fn reads_lagging_view(plan: &Plan, catalog: &Catalog) -> bool {
-    if catalog.stale().is_empty() {
-        return false;
-    }
-    let lagging = BTreeSet::from_iter(catalog.stale().keys().flat_map(|&id| catalog.beneath(id)));
-    let (mut seen, mut unvisited) = (BTreeSet::new(), vec![(plan, false)]);
-    while let Some((plan, is_kept)) = unvisited.pop() {
-        for operator in plan.operators() {
-            match operator {
-                Plan::Table { id, .. } if is_kept && lagging.contains(id) => return true,
-                Plan::View { id, .. } if seen.insert((*id, is_kept)) => {
-                    let view = catalog.view(*id);
-                    unvisited.extend(view.map(|it| (&it.query.plan, is_kept || it.materialized)));
-                }
-                _ => {}
-            }
-        }
-    }
-    false
-}
-
-/// A read that is too large to compute from the tables beneath its view may succeed once that has caught up.
-fn excuse_lagging(error: Error) -> Error {
-    if error.code != SqlState::OUT_OF_MEMORY {
-        return error;
-    }
-    Error::new(SqlState::CANNOT_CONNECT_NOW, "the view's stored tables are being built again")
-        .with_detail("Without them, this read needs more memory than a statement may have.")
-        .with_hint("Retry in a moment.")
 }
 
 /// A transaction of the executor's, and the step that it reads.
@@ -198,12 +166,10 @@ impl Workspace {
             false => Box::pin(self.transaction.plan_after(shared, query, context)).await?,
         };
         let rows = self.snapshot.grant.stream(move || planned.clone().run());
-        let rows = match &binding.view_read {
+        Ok(match &binding.view_read {
             Some(read) => read.observe(context.params, rows),
             None => rows,
-        };
-        let is_lagging = reads_lagging_view(&query.plan, &self.snapshot.step.state.catalog);
-        Ok(if is_lagging { rows.map_err(excuse_lagging).boxed() } else { rows })
+        })
     }
 
     /// Runs a write statement. If it fails, it has changed nothing.
@@ -267,8 +233,6 @@ impl Workspace {
     pub fn observed(&self) -> Observed {
         let (reads, step) = (self.transaction.reads(), self.step());
         Observed {
-            coarse_reads: self.transaction.coarse_reads(),
-            is_coarse: false,
             locker: self.locker.clone(),
             reads,
             relations: self.relations(),
@@ -292,19 +256,6 @@ impl Workspace {
         let amended = BTreeSet::from_iter(amendments.iter().filter_map(read));
         validation.reads.retain(|read| !amended.contains(read));
         validation
-    }
-
-    /// After a conflict, makes its reads independent of stored tables if the catalog has changed: it may have read one
-    /// that is no longer kept, though nothing beneath that has changed. Says whether they are worth validating again.
-    /// It may have read more afterwards, and so have fewer amendments.
-    pub async fn outlive_stored_tables(&self) -> bool {
-        let latest = self.worker().stream().head().state.catalog.clone();
-        let (stored, _) = self.transaction.stored_tables_read();
-        if Arc::ptr_eq(&latest, &self.step().state.catalog) || stored.is_empty() {
-            return false;
-        }
-        self.transaction.coarsen_stored_reads();
-        true
     }
 
     /// Asks the log to commit the writes.
@@ -333,10 +284,6 @@ impl Workspace {
 pub struct Observed {
     /// What has been read.
     pub reads: Vec<Read>,
-    /// What can stand for those if they are of a stored table that is no longer kept.
-    pub coarse_reads: Option<Vec<Read>>,
-    /// Whether it has come to that.
-    pub is_coarse: bool,
     /// Whose locks it has.
     pub locker: Option<Locker>,
     /// The relations that its statements used.
@@ -465,14 +412,25 @@ impl Snapshot for StoreAt {
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        if let Purpose::Reading = self.purpose {
+        let catalog = &self.step.state.catalog;
+        let is_computed =
+            |it: &Range| catalog.index(it.index).is_some_and(|it| !catalog.is_on_disk(it));
+        if self.purpose == Purpose::Reading || ranges.iter().any(is_computed) {
             return self.worker.views().fetch_cells(&self.step, &ranges).await;
         }
         // A load looks up each of its keys once, and would crowd out the cells that are in use.
-        let (shards, at) = (self.worker.shards(), (self.step.position, &*self.step.state));
-        let on_disk =
-            |ranges: Vec<_>| async move { shards.ranges(at, &ranges, Priority::Write).await };
-        self.sources().ranges(ranges, on_disk).await
+        self.worker
+            .shards()
+            .ranges((self.step.position, &self.step.state), &ranges, Priority::Write)
+            .await
+    }
+
+    async fn amend(
+        &self,
+        head: (&Range, Prefix),
+        changes: Vec<weir_types::Change>,
+    ) -> Option<Prefix> {
+        self.worker.views().amend(&self.step, head, changes.into_iter().collect()).await
     }
 
     fn materializations(&self) -> Option<&dyn Materializations> {

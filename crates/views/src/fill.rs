@@ -11,8 +11,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
-use tokio::time::timeout;
 use weir_dataflow::{Dependency, Version};
 use weir_exec::{Materializations, Page, Snapshot, Sources};
 use weir_expr::Context;
@@ -20,13 +18,10 @@ use weir_log::Step;
 use weir_plan::{Heads, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{
-    Error, IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, TableId, aside,
-};
+use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, aside};
 
 use crate::answers::{Cached, Name};
-use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, KEEP_INTERVAL};
-use crate::scans::ScanTurn;
+use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL};
 use crate::{Answer, Config, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
@@ -38,10 +33,8 @@ type Computed = (Result<Option<PackedRows>>, Used);
 struct Recorder {
     views: Views,
     reader: ReaderId,
-    readers: Arc<[ReaderId]>,
     step: Arc<Step>,
     used: Mutex<Used>,
-    scan_turn: OnceCell<ScanTurn>,
 }
 
 impl Recorder {
@@ -66,9 +59,6 @@ impl Recorder {
         }
         if lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_))) {
             priority = Priority::Scan;
-            if self.missing_tables().next().is_some() {
-                self.scan_turn.get_or_try_init(|| self.wait_to_scan()).await?;
-            }
         }
         parts.cells.metrics.upqueries.inc_by(lookups.len() as u64);
         let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
@@ -82,35 +72,6 @@ impl Recorder {
             .into_iter()
             .map(|page| Page { found: page.found, resume: page.resume, scanned: page.scanned })
             .collect())
-    }
-
-    /// The stored tables that its views would read, but are out of use.
-    fn missing_tables(&self) -> impl Iterator<Item = TableId> {
-        let catalog = &self.step.state.catalog;
-        let readers = self.readers.iter().filter_map(|&id| catalog.reader(id));
-        let indexes = readers.flat_map(|(_, reader)| &reader.indexes);
-        let tables = indexes.filter_map(|&id| Some(catalog.index(id)?.table));
-        tables.filter(|&table| !catalog.is_exact(table))
-    }
-
-    /// Fails if a missing table has been built meanwhile, which may make the scan needless.
-    async fn wait_to_scan(&self) -> Result<ScanTurn> {
-        let parts = &self.views.0;
-        let mut turn = pin!(parts.scans.turn(self.reader));
-        let turn = loop {
-            match timeout(KEEP_INTERVAL, &mut turn).await {
-                Ok(turn) => break turn,
-                Err(_) => parts.shards.keep(self.step.position),
-            }
-        };
-        let latest = parts.cells.reach(Position(0)).await;
-        let is_built = |table| latest.state.catalog.is_exact(table);
-        if self.missing_tables().any(is_built) {
-            self.used.lock().is_abandoned = true;
-            return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, "the view has a better plan now"));
-        }
-        self.used.lock().had_scan_turn = true;
-        Ok(turn)
     }
 }
 
@@ -132,7 +93,7 @@ impl Drop for Review<'_> {
         let was_scanning = self.kept.is_none() && !used.whole.is_empty();
         let is_wasteful =
             was_scanning || self.query.program.is_wasteful(rows, self.kept.unwrap_or(1));
-        if is_wasteful || used.had_scan_turn {
+        if is_wasteful {
             parts.metrics.wasted_fuel.inc_by(fuel);
         }
         drop(used);
@@ -153,10 +114,6 @@ struct Used {
     max_dependencies: usize,
     /// Whether some version had ended already.
     is_outdated: bool,
-    /// Whether the fill was given up, to be planned again.
-    is_abandoned: bool,
-    /// Whether it scanned while one of its stored tables was out of use.
-    had_scan_turn: bool,
     /// The indexes that were read once the dependencies had become too many, or from end to end.
     whole: BTreeSet<IndexId>,
     rows: usize,
@@ -260,7 +217,6 @@ impl Views {
         parts.metrics.meter.missed(query.reader, 1);
         let (rows, mut used) = self.compute(&query, params, &step).await;
         let rows = match rows.transpose() {
-            _ if used.is_abandoned => return Err(ReadError::Outdated),
             // It may fit once it has a turn at the memory of statements.
             Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => {
                 return Err(ReadError::TooLarge);
@@ -315,14 +271,7 @@ impl Views {
         let now = query.own_time(&params).unwrap_or_else(|| query.time_at(step));
         let context = Context::new(&params, now);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
-        let recorder = Arc::new(Recorder {
-            views: self.clone(),
-            reader: query.reader,
-            readers: query.readers.clone(),
-            step,
-            used,
-            scan_turn: OnceCell::new(),
-        });
+        let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
         let mut review = Review { query, recorder: &recorder, spent: 0, kept: None };
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
         let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));

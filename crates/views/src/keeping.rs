@@ -19,21 +19,18 @@ pub enum Keeping {
     Coarse,
     /// Every answer has a grace of seconds, as if it were very costly.
     Costly,
-    /// Every write suspends the stored tables above it, as if they could not follow.
-    Suspended,
     /// Keys and operators are evicted, operators are left behind, and their lookups fail, all at random.
     Churned,
 }
 
 impl Keeping {
     /// Each way, with its name.
-    pub const ALL: [(&str, Keeping); 7] = [
+    pub const ALL: [(&str, Keeping); 6] = [
         ("usual", Self::Usual),
         ("streamed", Self::Streamed),
         ("fetched", Self::Fetched),
         ("coarse", Self::Coarse),
         ("costly", Self::Costly),
-        ("suspended", Self::Suspended),
         ("churned", Self::Churned),
     ];
 

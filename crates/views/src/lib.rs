@@ -20,7 +20,6 @@ mod limits;
 mod metrics;
 mod query;
 mod read;
-mod scans;
 mod scheduler;
 mod storm;
 mod usage;
@@ -126,7 +125,6 @@ struct Parts {
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, watch::Sender<Option<Outcome>>>>,
     scheduler: Arc<Scheduler>,
-    scans: scans::Scans,
     lessons: Mutex<Lessons>,
     has_lesson: Notify,
     shards: Shards,
@@ -148,7 +146,6 @@ impl Views {
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
-            scans: scans::Scans::new(config.threads),
             lessons: Mutex::default(),
             has_lesson: Notify::new(),
             shards,
@@ -168,6 +165,16 @@ impl Views {
     /// Starts to load the cells of `heads` from memory.
     pub fn prefetch_cells(&self, heads: weir_plan::Heads) {
         self.0.cells.prefetch(heads);
+    }
+
+    /// What a transaction's `changes` would make of the first rows of a range, which are given as they are at `step`.
+    pub async fn amend(
+        &self,
+        step: &Arc<Step>,
+        head: (&Range, Prefix),
+        changes: weir_plan::Changes,
+    ) -> Option<Prefix> {
+        self.0.cells.amend(step, head, changes).await
     }
 
     /// What computes the holes of materializations.

@@ -55,10 +55,6 @@ pub const FILL_FUEL: u64 = 8_000;
 /// How many fills may have outlasted their first turn, in all and for one view.
 pub const MAX_FLIGHTS: usize = 1024;
 pub const MAX_FLIGHTS_PER_VIEW: usize = 256;
-/// While a view lacks a stored table, a fill of it that scans holds back the others for at most this long.
-pub const MAX_SCAN_TURN: Duration = Duration::from_secs(5);
-/// How often those that wait tell the store to keep their position.
-pub const KEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A read that has waited this long for its turn is refused: if it joined a short queue, and otherwise.
 pub const SHORT_QUEUE: usize = 256;
 pub const MAX_SHORT_QUEUE_AGE: Duration = Duration::from_secs(10);

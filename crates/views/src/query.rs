@@ -20,8 +20,6 @@ pub struct ViewQuery {
     pub program: Program,
     /// The way of reading its first view that fits it best. Its turns and its figures are that reader's.
     pub reader: ReaderId,
-    /// That reader, and those of its other views.
-    pub(crate) readers: Arc<[ReaderId]>,
     /// What it gives for each column of the first reader's key, if it gives one value for each.
     key: Vec<Expr>,
     /// What that reader could learn from it, should it prove wasteful.
@@ -87,15 +85,9 @@ impl ViewQuery {
         let lesson = pattern_of(&query.plan)
             .filter(|pattern| fit(reader).is_some() && pattern.operators().any(is_of_view))
             .and_then(|pattern| Some((reader.id, reader.to_learn(pattern)?)));
-        let others = query.plan.operators().filter_map(|plan| match plan {
-            Plan::View { id, .. } if *id != view => catalog.view(*id),
-            _ => None,
-        });
-        let readers = others.flat_map(|other| &other.readers).chain([reader]);
         Some(ViewQuery {
             program,
             reader: reader.id,
-            readers: readers.map(|reader| reader.id).collect(),
             key,
             lesson,
             usual_fuel: AtomicU64::new(FILL_FUEL),
@@ -110,7 +102,6 @@ impl ViewQuery {
         let unserved = ReaderId(u32::MAX - first % UNSERVED_READERS);
         ViewQuery {
             reader: program.serving_reader().map_or(unserved, |(_, reader)| reader.id),
-            readers: [].into(),
             key: Vec::new(),
             lesson: None,
             usual_fuel: AtomicU64::new(FILL_FUEL),
@@ -133,7 +124,6 @@ impl ViewQuery {
         Some(ViewQuery {
             program,
             reader: self.reader,
-            readers: self.readers.clone(),
             key: self.key.clone(),
             lesson: self.lesson.clone(),
             usual_fuel: self.usual_fuel.load(Relaxed).into(),

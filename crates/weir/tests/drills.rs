@@ -196,9 +196,9 @@ fn a_thousand_migrations_under_writes_leak_nothing() -> Result<()> {
     println!("MiB of memory and of disk before and after: {footprints:?}");
     let (first, last) = (footprints[0], footprints[1]);
     assert!(last.0 <= first.0 + 10 && last.1 <= first.1 + 20);
-    // No stored table or index has outlived its view, or a write would still have to keep it.
+    // No index has outlived its view, or a write would still have to keep it.
     let plan = weir_harness::text_rows(&mut client, &format!("EXPLAIN {}", view("count(*)")))?;
     let makes = |what| plan.iter().flatten().flatten().any(|line| line.starts_with(what));
-    assert!(makes("Build stored_") && makes("Index t (a)"), "{plan:?}");
+    assert!(makes("Materialize stored_") && makes("Index t (a)"), "{plan:?}");
     Ok(())
 }

@@ -401,7 +401,7 @@ fn the_smallest_node_sets_the_limit_on_a_transaction() {
     cluster.workers[1].restart_with_memory("128MiB").unwrap();
     comes_to_be(&mut client, true);
 
-    // A write that fits is not failed by its stored tables, and a COPY is staged instead.
+    // A write that fits is not failed by its views, and a COPY is staged instead.
     let view = "CREATE MATERIALIZED VIEW bodies AS SELECT body, count(*) FROM notes GROUP BY body";
     client.batch_execute(view).unwrap();
     client.batch_execute(&format!("INSERT INTO notes {}", notes(1000))).unwrap();
@@ -489,7 +489,7 @@ fn the_smallest_worker_sets_the_limit_on_a_row_but_strands_none() {
 }
 
 #[test]
-fn a_stored_table_keeps_no_row_that_is_over_the_limit() {
+fn a_materialization_may_have_a_row_that_no_table_could() {
     let mut site = Site::start();
     let create = |name: &str, times| {
         format!(
@@ -502,8 +502,6 @@ fn a_stored_table_keeps_no_row_that_is_over_the_limit() {
     site.run(&create("built", 5101));
     for (view, expected) in [("followed", "5100000 1"), ("built", "5101000 1")] {
         let read = format!("SELECT length(long), n FROM {view}");
-        let plan = text_rows(&mut site.client, &format!("EXPLAIN {read}")).join("\n");
-        assert!(!plan.contains("Scan stored_"), "{plan}");
         assert_eq!(text_rows(&mut site.client, &read), [expected]);
     }
 }
@@ -836,17 +834,15 @@ fn a_view_whose_groups_do_not_fit_is_computed_a_part_at_a_time() {
 }
 
 #[test]
-fn a_read_too_large_to_compute_is_told_to_retry_only_if_its_view_lags() {
+fn a_read_too_large_to_compute_is_not_told_to_retry() {
     let mut site = Site::start();
     site.add_stories(40_000);
     site.run("CREATE MATERIALIZED VIEW shares AS SELECT author_id, sum(100 / (id + 1)) FROM stories GROUP BY 1");
     let read = "SELECT title FROM stories, shares WHERE shares.author_id = 1 ORDER BY title";
     assert_eq!(code_of(&mut site.client, read), Some(SqlState::OUT_OF_MEMORY));
-    // The stored sum cannot follow this row, nor be built again while it is there.
+    // The sum of another author cannot be computed, which is nothing to this read.
     site.run("INSERT INTO stories VALUES (-1, 0, '')");
-    assert_eq!(code_of(&mut site.client, read), Some(SqlState::CANNOT_CONNECT_NOW));
-    let of_table = "SELECT title FROM stories ORDER BY title";
-    assert_eq!(code_of(&mut site.client, of_table), Some(SqlState::OUT_OF_MEMORY));
+    assert_eq!(code_of(&mut site.client, read), Some(SqlState::OUT_OF_MEMORY));
 }
 
 #[test]

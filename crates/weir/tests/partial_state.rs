@@ -99,7 +99,7 @@ fn answers_are_right_with_twenty_times_more_data_than_view_memory() {
 }
 
 #[test]
-fn a_miss_reads_no_votes_and_a_vote_on_a_held_story_reads_no_others() {
+fn a_miss_counts_votes_where_they_are_and_a_vote_on_a_held_story_reads_no_others() {
     // More workers than replicas, so that no one worker could stand in for all shards.
     let (cluster, mut client) = start(Options { workers: 5, ..options() });
     for (id, votes) in [(1, 50), (2, 5000)] {
@@ -107,11 +107,11 @@ fn a_miss_reads_no_votes_and_a_vote_on_a_held_story_reads_no_others() {
         let counters = [UPQUERIES, LOOKUPS, ROWS_READ, HEDGES];
         let [upqueries, lookups, rows_read, hedges] =
             cost(&cluster, counters, || assert_eq!(read(&mut client, id).1, votes));
-        // One upquery for the story and one for its stored count. Each goes to one shard, and to a
+        // One upquery for the story and one for each page of its count. Each goes to one shard, and to a
         // second replica only if the first is slow.
-        assert_eq!(upqueries, 2);
+        assert!(upqueries <= 2 + votes as u64 / 2000, "{upqueries} upqueries");
         assert!(lookups <= upqueries + 2 * hedges, "{lookups} lookups, {hedges} hedges");
-        assert!(rows_read <= upqueries + stray_rows(&cluster), "{rows_read} rows");
+        assert!(rows_read <= (1 + votes as u64) * (1 + stray_rows(&cluster)), "{rows_read} rows");
 
         let [rows_read] = cost(&cluster, [ROWS_READ], || {
             client.execute("INSERT INTO votes VALUES ($1, $2)", &[&votes, &id]).unwrap();
@@ -237,7 +237,8 @@ fn whatever_is_long_and_cannot_pause_is_done_aside_and_nothing_else_is() {
         ("SELECT count(*) FROM generate_series(1, 50000)", true),
         ("SELECT length(repeat('a', 300000))", true),
         ("UPDATE stories SET title = left(repeat(title, 300000), 1)", true),
-        ("INSERT INTO votes SELECT n, 1 FROM generate_series(1, 600) n", true),
+        ("INSERT INTO votes SELECT n, 1 FROM generate_series(1, 600) n", false),
+        ("INSERT INTO votes SELECT n, 2 FROM generate_series(1, 20000) n", true),
         (&doubling, true),
         (&format!("SELECT 1{}", " ".repeat(5000)), true),
         ("CREATE TABLE notes (id int PRIMARY KEY)", true),
@@ -283,7 +284,7 @@ fn sibling_views_share_their_cells_and_outlive_each_other() {
         FROM stories s LEFT JOIN votes v ON v.story_id = s.id WHERE s.title LIKE 'l%' GROUP BY s.id";
     client.batch_execute(sibling).unwrap();
     let sharers =
-        "SELECT name, shared_with[1] FROM weir_operators WHERE operator = 'Stored' ORDER BY 1";
+        "SELECT name, shared_with[1] FROM weir_operators WHERE operator = 'Materialize' ORDER BY 1";
     let sharers = |client: &mut Client| -> Vec<(String, Option<String>)> {
         client.query(sharers, &[]).unwrap().iter().map(|row| (row.get(0), row.get(1))).collect()
     };
@@ -305,7 +306,7 @@ fn sibling_views_share_their_cells_and_outlive_each_other() {
 }
 
 #[test]
-fn a_worker_that_returns_with_nothing_cached_reads_only_its_answers() {
+fn a_worker_that_returns_with_nothing_cached_reads_only_what_is_beneath_its_answers() {
     const STORIES: i64 = 50;
     let (mut cluster, mut client) = start(options());
     (0..STORIES).for_each(|id| add_story(&mut client, id, "a story", 200));
@@ -318,7 +319,7 @@ fn a_worker_that_returns_with_nothing_cached_reads_only_its_answers() {
         (0..3 * STORIES).for_each(|n| assert_eq!(read(&mut client, n % STORIES).1, 200));
     });
     assert_eq!(misses, STORIES as u64);
-    assert!(rows_read <= 2 * misses + stray_rows(&cluster), "{rows_read} rows");
+    assert!(rows_read <= 201 * (misses + stray_rows(&cluster)), "{rows_read} rows");
 }
 
 /// Viewers who all follow the same few authors, on one worker. Each has read a page of their feed.

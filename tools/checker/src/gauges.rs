@@ -1,11 +1,11 @@
-//! Gauges beside the rounds, whose stored tables are suspended and rebuilt while they are written.
+//! Gauges beside the rounds, whose materializations meet rows that they cannot follow.
 //!
 //! Each writer has a gauge on every panel, and raises them all in one statement. So the writers never
 //! touch each other's rows, but all change the same stored groups. Each has its own digits in a panel's
 //! total, which therefore shows how many of everyone's writes have been counted.
 //!
-//! The views divide by a column. Now and then that is set to zero in a row which nobody reads. No stored
-//! table can follow such a write, so it is suspended, and is rebuilt once the row has been mended.
+//! The views divide by a column. Now and then that is set to zero in a row which nobody reads. No
+//! operator can follow such a write, and the keys that are read must stay exact all the same.
 
 use std::cell::{Cell, RefCell};
 use std::ops::RangeInclusive;

@@ -249,25 +249,22 @@ impl<C: Connect> Workload<C> {
             migrations,
             churn,
             join_all(clerks),
-            join5(tide, races, uncontended, join_all(gauges), self.suspend_gauges(&stop)),
+            join5(tide, races, uncontended, join_all(gauges), self.spoil_gauges(&stop)),
         )
         .await;
     }
 
-    /// Has the stored tables of the gauges suspended again and again, and lets them be rebuilt.
-    async fn suspend_gauges(&self, stop: &impl Fn() -> bool) {
-        let (mut rng, mut rest) = (self.run.fork_rng(), self.config.pause * 30);
+    /// Makes the gauges' expressions fail for one row, again and again.
+    async fn spoil_gauges(&self, stop: &impl Fn() -> bool) {
+        let (mut rng, rest) = (self.run.fork_rng(), self.config.pause * 30);
         while !stop() {
             apply(&self.run, &self.gauges.set_divisor(0), stop).await;
-            // Sometimes for so long that the first rebuild fails.
             sleep(self.config.pause.mul_f64(12.0 * rng.random::<f64>())).await;
             let mend = self.gauges.set_divisor(1);
             while !stop() && apply(&self.run, &mend, stop).await == Applied::Perhaps {
                 sleep(RETRY_PAUSE).await;
             }
-            // The cluster waits twice as long before each rebuild, and so must this.
             let until = Instant::now() + rest;
-            rest *= 2;
             while !stop() && Instant::now() < until {
                 sleep(RETRY_PAUSE).await;
             }

@@ -147,7 +147,7 @@ impl Round<'_> {
         let rows = self.read(all.clone())?;
         let (dice, view) = (self.dice, &self.views[index]);
         let plan = self.pair.explain(&all.sql)?;
-        self.tally.stored += usize::from(plan.contains("Kept by every write"));
+        self.tally.stored += usize::from(plan.contains("Kept by key"));
         if view.keys.is_empty() {
             self.tally.whole += usize::from(view.is_materialized);
             return self.with_queries(index, vec![all, view.read(dice, &[], &rows)]);

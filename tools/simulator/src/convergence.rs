@@ -35,15 +35,13 @@ pub fn await_health(world: &mut World) -> Result<()> {
     })
 }
 
-/// Waits until no migration runs, every stored table is built, and each disk has its own shards and no
-/// others, the same on all, with every index equal to its table. Nobody may be writing.
+/// Waits until no migration runs, and each disk has its own shards and no others, the same on all,
+/// with every index equal to its table. Nobody may be writing.
 pub fn await_equal_replicas(world: &mut World) -> Result<()> {
     world.until(500, |world| {
         for worker in world.nodes.values().filter_map(|node| node.worker()) {
             let running = &worker.stream().head().state.migrations;
             ensure!(running.is_empty(), "a migration never ends: {running:?}");
-            let stale = worker.stream().head().state.catalog.stale().clone();
-            ensure!(stale.is_empty(), "stored tables are never built: {stale:?}");
         }
         let placement = world.placement().context("no worker runs")?;
         let mut disks = BTreeMap::new();

@@ -60,7 +60,7 @@ struct Flags {
     /// direction: first one at a time, while the others must serve, and then among the other faults.
     #[arg(long, conflicts_with_all = ["drill", "workers", "scene"])]
     half_alive: bool,
-    /// Forces one way of keeping keys on all of them: streamed, fetched, coarse, costly, suspended or churned.
+    /// Forces one way of keeping keys on all of them: streamed, fetched, coarse, costly or churned.
     #[arg(long, default_value = "usual", conflicts_with_all = ["drill", "workers", "scene"])]
     keeping: Keeping,
     /// Kills nodes at one step of one migration instead. 275 seeds in a row try each combination.

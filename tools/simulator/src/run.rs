@@ -88,7 +88,7 @@ fn play(
         Ok(())
     })?;
     stop.set(true);
-    let rebuilds = world.rebuilds;
+    let patched = world.total("weir_view_cells_patched_total");
     world.join("the clients stop", clients)?;
     let (settler, began) = (workload.clone(), world.now());
     let report = world.perform("all is read again", async move { settler.settle().await })?;
@@ -102,7 +102,7 @@ fn play(
     Ok(format!(
         "{} voters, {} workers, {seconds} s, {faults} faults, {reads} reads, {writes} writes, \
          {transactions} transactions, {contested} contested, {migrations} migrations, \
-         {rebuilds} rebuilds, digest {digest:016x}",
+         {patched} cells patched, digest {digest:016x}",
         shape.voters, shape.workers
     ))
 }

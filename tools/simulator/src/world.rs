@@ -1,7 +1,7 @@
 //! The whole cluster and its clients on one thread, a millisecond at a time.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +13,6 @@ use tokio::task::JoinHandle;
 use weir_cluster::Placement;
 use weir_log::LogStatus;
 use weir_net::Endpoint;
-use weir_plan::Staleness;
-use weir_types::TableId;
 
 use crate::editions::Editions;
 use crate::network::{Millis, Name, Network};
@@ -46,9 +44,6 @@ pub struct World {
     /// Fails once the clients have seen a promise broken.
     pub verdict_so_far: Box<dyn Fn() -> Result<()>>,
     pub editions: Option<Editions>,
-    /// How often a stored table was seen to be suspended, and later to be exact again.
-    pub rebuilds: usize,
-    suspended: BTreeSet<TableId>,
     workers_added: usize,
     /// The latest `weir status`, and when it was asked for.
     status: Rc<RefCell<Option<(Millis, LogStatus)>>>,
@@ -74,8 +69,6 @@ impl World {
             calm_since: Rc::default(),
             verdict_so_far: Box::new(|| Ok(())),
             editions,
-            rebuilds: 0,
-            suspended: BTreeSet::new(),
             workers_added: 0,
             status,
         };
@@ -192,20 +185,15 @@ impl World {
     /// Fails if anything is known to have gone wrong.
     pub fn check(&mut self) -> Result<()> {
         (self.verdict_so_far)()?;
-        self.count_rebuilds();
         let Some(editions) = &mut self.editions else { return Ok(()) };
         let mut workers = self.nodes.values().filter_map(Node::worker);
         workers.try_for_each(|worker| editions.compare(worker))
     }
 
-    fn count_rebuilds(&mut self) {
-        let heads = self.nodes.values().filter_map(Node::worker).map(|w| w.stream().head());
-        let Some(head) = heads.max_by_key(|head| head.position) else { return };
-        let catalog = &head.state.catalog;
-        let is_rebuilt = |&id: &TableId| catalog.table(id).is_some() && catalog.is_exact(id);
-        self.rebuilds += self.suspended.extract_if(.., is_rebuilt).count();
-        let suspended = catalog.stale().iter().filter(|(_, why)| **why == Staleness::Suspended);
-        self.suspended.extend(suspended.map(|(id, _)| *id));
+    /// The sum of a counter over the nodes that run, since each last started.
+    pub fn total(&self, metric: &str) -> u64 {
+        let value = |line: &str| line.strip_prefix(metric)?.trim().parse::<u64>().ok();
+        self.nodes.values().filter_map(|node| node.metrics().lines().find_map(value)).sum()
     }
 
     /// Runs until `attempt`, which is made every `interval`, succeeds. Fails with its last error.

@@ -71,11 +71,6 @@ fn skipping_the_conflict_check() {
 }
 
 #[test]
-fn skipping_the_redo_of_a_stored_row() {
-    is_caught(Bug::SkipRedoOfStoredRow, "step-a-clock", &[WrongAnswer]);
-}
-
-#[test]
 fn ignoring_the_sessions_floor() {
     is_caught(Bug::IgnoreSessionFloor, "congest", &[Consistency]);
 }

@@ -16,8 +16,8 @@ fn simulate(arguments: &[&str]) -> String {
 #[test]
 fn a_sample_passes() {
     let summary = simulate(&["0..12"]);
-    let has_rebuilt = |line: &&str| line.contains(" rebuilds") && !line.contains(" 0 rebuilds");
-    assert!(summary.lines().filter(has_rebuilt).count() >= 6, "too few rebuilds:\n{summary}");
+    let has_followed = |line: &&str| line.contains(" cells") && !line.contains(" 0 cells");
+    assert!(summary.lines().filter(has_followed).count() >= 6, "too few cells:\n{summary}");
 }
 
 #[test]

@@ -139,8 +139,7 @@ impl Batch<'_> {
         born: Position,
     ) -> Result<(), Refusal> {
         let table = &self.checker.locks.table;
-        // All windows share the time, so nothing may hold up a move of it.
-        if table.len() == 0 || submission.derived.time.is_move() {
+        if table.len() == 0 {
             return Ok(());
         }
         let (owner, mut held, mut is_read) = (self.owner_of(submission), Vec::new(), false);
@@ -155,8 +154,7 @@ impl Batch<'_> {
         if submission.base().is_some() {
             probe(write_lock(Resource::Catalog), false);
         }
-        let changes = [&submission.changes, &submission.derived.changes].into_iter();
-        let mut runs = changes.flat_map(|all| all.chunk_by(|a, b| a.table == b.table));
+        let mut runs = submission.changes.chunk_by(|a, b| a.table == b.table);
         let mut unchanged = submission.unchanged.iter().filter_map(|(index, key, strength)| {
             let resource = Resource::key(self.checker.state.catalog.index(*index)?, key);
             Some(Lock { resource, strength: *strength, purpose: Purpose::Write })

@@ -6,6 +6,8 @@ pub const LOOKUP_COST: u64 = 16;
 pub const MAX_COST_BEFORE_WALK: u64 = 1024;
 /// A transaction computes a key itself up to this cost, so that it records just what it has read.
 pub const MAX_COST_IN_TRANSACTION: u64 = 16 << 10;
+/// After more writes than this, it does so rather than amend a kept key by all of them.
+pub const FEW_WRITES: usize = 64;
 
 /// How many rows are joined, or looked for, together.
 pub const BATCH_ROWS: usize = 1024;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use weir_expr::{Aggregate, Context, Expr, SortKey};
+use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{
     Advice, Catalog, Column, Derivation, Edit, Groups, Index, Object, Plan, Reader, Table, Top,
     View,
@@ -90,11 +90,10 @@ fn advice_for(
         steps.push(planner.compile(read.pattern.clone(), &[])?.step);
     }
     planner.advisor.as_mut().expect("set above").is_thorough = false;
-    // A transaction that has written beneath a stored table must still be able to look the key up.
+    // A read whose materialization proves unfit must still be able to look the key up.
     planner.advisor.as_mut().expect("set above").advises_orders = false;
     let mut read = steps.iter().flat_map(Step::all).filter_map(Step::access);
-    let needs_plain =
-        !weir_plan::is_partial() || read.any(|it| planner.catalog.can_be_unfit(it.table));
+    let needs_plain = read.any(|it| planner.catalog.can_be_unfit(it.table));
     drop(read);
     if !reader.key.is_empty() && needs_plain {
         planner.uses_stored = false;
@@ -108,19 +107,9 @@ fn advice_for(
     let tables =
         indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|index| index.table);
     let mut tables = BTreeSet::from_iter(tables.flat_map(|table| planner.catalog.beneath(table)));
-    if weir_plan::is_partial() {
-        indexes.extend(planner.provide_for_upqueries(&steps, &tables));
-        tables
-            .extend(indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|it| it.table));
-    }
-    for &id in &tables {
-        let table = planner.table(id)?.clone();
-        indexes.insert(table.primary);
-        for lookup in upkeep_of(&table, &planner.catalog) {
-            planner.reads_views = false;
-            indexes.extend(used(&planner.compile(lookup, &[])?.step));
-        }
-    }
+    indexes.extend(planner.provide_for_upqueries(&steps, &tables));
+    tables.extend(indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|it| it.table));
+    indexes.extend(tables.iter().filter_map(|&id| planner.catalog.table(id)).map(|it| it.primary));
     let mut made = planner.advisor.take().expect("set above").made;
     made.retain(|object| match object {
         Object::Table(table) => tables.contains(&table.id),
@@ -182,42 +171,6 @@ pub(crate) fn read_of(view: &View, reader: &Reader, order: &[SortKey]) -> Plan {
 fn first_page(rows: Plan, order: &[SortKey]) -> Plan {
     let limit = Some(Expr::literal(PAGE_ROWS as i64));
     rows.top_k(Top { order: order.to_vec(), limit, ..Top::default() })
-}
-
-/// The lookups that building a stored table and keeping it up to date make, other than by a primary key.
-fn upkeep_of(table: &Table, catalog: &Catalog) -> Vec<Plan> {
-    let rows =
-        |id| Plan::Table { id, width: catalog.table(id).expect("a source exists").columns.len() };
-    let pinned = |id, key: &[usize]| {
-        let pins = key
-            .iter()
-            .enumerate()
-            .map(|(at, &column)| Expr::Column(column).not_distinct(Expr::Param(at)));
-        rows(id).filter(Expr::and(pins))
-    };
-    match table.derivation.as_deref() {
-        None => Vec::new(),
-        _ if weir_plan::is_partial() => Vec::new(),
-        Some(Derivation::Groups(groups)) => {
-            let key = groups.key_columns();
-            let extremes =
-                groups.aggregates.iter().filter(|aggregate| Groups::is_extreme(aggregate));
-            let extreme = |of: &Aggregate| {
-                pinned(groups.source, &key).aggregate(Vec::new(), vec![of.clone()])
-            };
-            let first = key.get(..1).map(|first| pinned(groups.source, first));
-            let leaving = groups.window.iter().map(|window| window.test((0..).map(Expr::Param)));
-            let leaving = leaving.map(|test| rows(groups.source).filter(test));
-            extremes.map(extreme).chain(first).chain(leaving).collect()
-        }
-        Some(Derivation::Join(join)) => {
-            let referrers = |nth| join.referrers_in(table.id, nth, catalog);
-            (1..join.parts.len())
-                .map(referrers)
-                .map(|(id, key)| pinned(id, &key.into_iter().flatten().collect_vec()))
-                .collect()
-        }
-    }
 }
 
 impl Planner<'_> {

@@ -1,8 +1,6 @@
 //! A program outlasts the changes of the schema that would not change its plan, and no others.
 
-use futures::executor::block_on;
 use weir_exec::Program;
-use weir_plan::{Catalog, Upkeep};
 use weir_sql::Statement;
 use weir_types::Value;
 
@@ -44,18 +42,14 @@ fn only_the_reads_that_a_change_could_affect_are_planned_again() {
          CREATE MATERIALIZED VIEW ranked WITH (key = 'k') AS
            SELECT p.k, id, n FROM posts p JOIN tallies t ON t.k = p.id ORDER BY n DESC",
     );
-    database.defers_builds = true;
     let by_author = "CREATE MATERIALIZED VIEW best WITH (key = 'author') AS
         SELECT author, id, n FROM posts p JOIN tallies t ON t.k = p.id ORDER BY n";
-    let steps: [(&str, &[&str]); 10] = [
+    let steps: [(&str, &[&str]); 7] = [
         ("CREATE TABLE other (id int PRIMARY KEY)", &[]),
         ("CREATE MATERIALIZED VIEW again WITH (key = 'k') AS SELECT k FROM tallies", &[]),
         ("CREATE INDEX ON users (name)", &["names"]),
         ("ALTER TABLE posts ADD title text", &["ranked"]),
         (by_author, &["ranked"]),
-        ("build", &["ranked"]),
-        ("suspend", &["tallies", "ranked"]),
-        ("build", &["tallies", "ranked"]),
         (
             "CREATE OR REPLACE MATERIALIZED VIEW names WITH (key = 'k') AS SELECT k, 'x'::text AS name FROM users",
             &["names"],
@@ -63,16 +57,7 @@ fn only_the_reads_that_a_change_could_affect_are_planned_again() {
         ("DROP TABLE other", &[]),
     ];
     for (step, expected) in steps {
-        let change = |database: &mut Database| match step {
-            "build" => block_on(database.snapshot.build()),
-            "suspend" => {
-                let mut catalog = Catalog::clone(database.snapshot.catalog());
-                let counts = catalog.stored_tables().next().unwrap().id;
-                catalog.keep_up(counts, Upkeep::Suspend);
-                database.snapshot.set_catalog(catalog.into());
-            }
-            sql => drop(database.run(sql).unwrap()),
-        };
+        let change = |database: &mut Database| drop(database.run(step).unwrap());
         assert_eq!(replanned(&mut database, change), expected, "{step}");
     }
 }

@@ -95,8 +95,6 @@ fn show(statement: &Statement, rows: &[Row]) -> Vec<String> {
 
 pub struct Database {
     pub snapshot: MemorySnapshot,
-    /// Whether stale stored tables are left so, rather than built after each commit.
-    pub defers_builds: bool,
     open: Option<Open>,
 }
 
@@ -104,7 +102,7 @@ impl Default for Database {
     fn default() -> Database {
         let mut snapshot = MemorySnapshot::default();
         snapshot.materializations = Some(Arc::new(weir_dataflow::Upqueries::default()));
-        Database { snapshot, defers_builds: false, open: None }
+        Database { snapshot, open: None }
     }
 }
 
@@ -164,9 +162,6 @@ impl Database {
         for (sequence, state) in transaction.private_draws() {
             self.snapshot.restart(sequence, state);
         }
-        block_on(self.snapshot.commit(&transaction, &transaction.finish().1)).unwrap();
-        if !self.defers_builds {
-            block_on(self.snapshot.build());
-        }
+        self.snapshot.apply(&transaction.finish().1);
     }
 }

@@ -1,7 +1,7 @@
-//! Views agree with recomputation, whatever is written and however far their stored tables are built.
+//! Views agree with recomputation, whatever is written, and whichever indexes their upqueries have.
 //!
-//! A run interleaves transactions, new views, suspensions, moves of the window time and the steps of builds. It reads every view
-//! whole, by every key and by the page. `WEIR_SEEDS=a..b` chooses the runs.
+//! A run interleaves transactions, new views, the loss of indexes and moves of the window time. It reads every view whole,
+//! by every key and by the page, within transactions that have written too. `WEIR_SEEDS=a..b` chooses the runs.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,18 +11,12 @@ use futures::executor::block_on;
 use itertools::Itertools;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use weir_exec::{Budget, Explanation, Pass, Program, Snapshot, Transaction, advise};
+use weir_exec::{Budget, Explanation, Program, Snapshot, Transaction, advise};
 use weir_expr::{Aggregate, Comparison, Context, Expr, SortKey};
 use weir_harness::RandomSql;
-use weir_plan::{
-    Catalog, Corrections, Edit, LearnedRead, OutputColumn, Plan, Query, Reader, Staleness, Top,
-    Upkeep, View,
-};
+use weir_plan::{Catalog, Edit, LearnedRead, OutputColumn, Plan, Query, Reader, Top, View};
 use weir_sql::Statement;
-use weir_types::{
-    Change, PackedRow, Position, ReaderId, Result, Row, ShardId, SqlState, TableId, Type, Value,
-    ViewId,
-};
+use weir_types::{PackedRow, ReaderId, Result, Row, SqlState, Type, Value, ViewId};
 
 use crate::database::{Database, bind};
 use crate::generate::{Generator, VALUES};
@@ -35,22 +29,10 @@ const TABLES: &str = "
     CREATE TABLE t (a bigint, b bigint, c bigint, d bigint, PRIMARY KEY (b, a))";
 const IDS_OF_S: usize = 90;
 
-/// A pass over one shard of a stored table.
-struct Build {
-    table: TableId,
-    shard: u16,
-    began: u64,
-    /// The pass over that shard, once it has begun.
-    pass: Option<Pass>,
-    /// The wrong rows that it has measured, and has yet to correct.
-    measured: Option<Vec<Change>>,
-}
-
 struct Run {
     seed: u64,
     database: Database,
     random: Generator,
-    build: Option<Build>,
     /// The reads that were compared, and those of them that had rows and used a stored table.
     reads: usize,
     stored_reads: usize,
@@ -74,11 +56,10 @@ pub fn rows_of(transaction: &Transaction, query: &Query, context: &Context) -> R
 
 impl Run {
     fn new(seed: u64, schema: &str) -> Run {
-        let mut database = Database::after(schema);
-        database.defers_builds = true;
+        let database = Database::after(schema);
         let tables = database.snapshot.catalog().tables().map(|table| table.id).collect();
         let random = Generator::new(StdRng::seed_from_u64(seed), tables);
-        let mut run = Run { seed, database, random, build: None, reads: 0, stored_reads: 0 };
+        let mut run = Run { seed, database, random, reads: 0, stored_reads: 0 };
         for _ in 0..run.random.below(40) {
             let sql = run.write();
             _ = run.database.run(&sql);
@@ -196,46 +177,6 @@ impl Run {
         }
     }
 
-    /// Takes the next step of some stale table's build. Writes may come between any two.
-    fn build_a_little(&mut self) {
-        let catalog = self.catalog();
-        let is_current = |build: &Build| {
-            catalog.stale().get(&build.table) == Some(&Staleness::Building(build.began))
-        };
-        let Some(mut build) = self.build.take().filter(is_current) else {
-            let nth = self.random.below(catalog.stale().len().max(1));
-            let Some(&table) = catalog.stale().keys().nth(nth) else { return };
-            self.edit(|catalog| catalog.keep_up(table, Upkeep::Rebuild));
-            let Staleness::Building(began) = self.catalog().stale()[&table] else { unreachable!() };
-            self.build = Some(Build { table, shard: 0, began, pass: None, measured: None });
-            return;
-        };
-        let (table, shard, began) = (build.table, ShardId(build.shard), build.began);
-        let transaction = self.database.snapshot.begin();
-        if let Some(rows) = build.measured.take() {
-            let measured_at = Position(0);
-            let corrections = Corrections { table, shard, began, builder: 0, measured_at, rows };
-            let consequences = block_on(transaction.consequences(&[], Some(corrections), &[]));
-            self.database.snapshot.take_in(consequences.unwrap());
-        } else if let Some(pass) = &mut build.pass {
-            let Ok(measured) = block_on(pass.next()) else {
-                assert!(self.random.fallible, "seed {}: a build failed", self.seed);
-                return self.edit(|catalog| catalog.keep_up(table, Upkeep::Suspend));
-            };
-            if measured.is_none() {
-                (build.shard, build.pass) = (build.shard + 1, None);
-            }
-            build.measured = measured;
-        } else if build.shard < self.database.snapshot.shard_count() {
-            // With little memory, groups are corrected in parts.
-            let memory = [0, 2 << 10, 1 << 20][self.random.below(3)];
-            build.pass = Some(transaction.pass((table, shard), &[]).unwrap().within(memory));
-        } else {
-            return self.edit(|catalog| catalog.keep_up(table, Upkeep::Built(began)));
-        }
-        self.build = Some(build);
-    }
-
     fn has_windows(&self) -> bool {
         self.catalog().windows().next().is_some()
     }
@@ -243,34 +184,29 @@ impl Run {
     fn perhaps_move_windows(&mut self) {
         if self.has_windows() && self.random.one_in(3) {
             let to = self.database.snapshot.window_time() + 1 + self.random.below(3) as i64;
-            let consequences =
-                block_on(self.database.snapshot.begin().move_windows(to, Vec::new(), &[])).unwrap();
-            // A join may be unfit, if too many of its rows refer to one count.
-            let follows =
-                self.catalog().windows().all(|(id, ..)| !consequences.unfit.contains(&id));
-            assert!(follows || self.random.fallible, "seed {}", self.seed);
-            self.database.snapshot.take_in(consequences);
+            self.database.snapshot.move_windows(to);
         }
     }
 
-    /// Commits a few transactions, with builds going on between them, and then checks every view.
+    /// Commits a few transactions, and then checks every view.
     fn step(&mut self) {
-        let stored = self.catalog().stored_tables().map(|table| table.id).collect_vec();
-        if !stored.is_empty() && self.random.one_in(4) {
-            let table = stored[self.random.below(stored.len())];
-            self.edit(|catalog| catalog.keep_up(table, Upkeep::Suspend));
+        // Every route is right without its index, and then tests what it would have looked up.
+        let catalog = self.catalog();
+        let is_spare = |index: &&Arc<weir_plan::Index>| {
+            index.implicit && !index.unique && catalog.is_on_disk(index)
+        };
+        let spare = catalog.indexes().filter(is_spare).map(|index| index.id).collect_vec();
+        if !spare.is_empty() && self.random.one_in(4) {
+            let index = weir_plan::ObjectId::Index(spare[self.random.below(spare.len())]);
+            self.edit(|catalog| catalog.apply(&[Edit::Remove(index)]));
         }
         for _ in 0..4 {
-            let most = if self.random.one_in(3) { 4 } else { 15 * stored.len() + 1 };
-            for _ in 0..self.random.below(most) {
-                self.build_a_little();
-                self.perhaps_move_windows();
-            }
+            self.perhaps_move_windows();
             let mut open = self.database.begin();
             for _ in 0..1 + self.random.below(3) {
                 _ = open.run(&self.write());
             }
-            if self.random.one_in(12) {
+            if self.random.one_in(8) {
                 self.check(&open.transaction);
             }
             self.database.commit(open);
@@ -639,7 +575,6 @@ fn a_row_that_makes_an_expression_fail_spoils_only_its_key_until_it_is_fixed() {
     assert_eq!(database.run("SELECT * FROM v WHERE author = 8").unwrap(), ["8|5"]);
 
     database.run("UPDATE stories SET score = 50 WHERE id = 3").unwrap();
-    assert!(database.snapshot.catalog().stale().is_empty());
     assert_eq!(database.run("SELECT * FROM v WHERE author = 7").unwrap(), ["7|12"]);
 }
 

@@ -249,26 +249,34 @@ fn an_amendment_that_is_redone_gives_what_running_it_again_would() {
 }
 
 #[test]
-fn writers_of_a_count_that_ranks_several_rows_conflict_only_with_a_change_to_which_rows() {
+fn a_reader_of_a_ranking_conflicts_with_just_the_writes_beneath_its_key() {
     let database = Database::after(
         "CREATE TABLE taggings (tag int, post int, PRIMARY KEY (tag, post));
          CREATE TABLE votes (voter int, post int, PRIMARY KEY (voter, post));
-         INSERT INTO taggings VALUES (1, 7), (2, 7);
+         INSERT INTO taggings VALUES (1, 7), (2, 7), (2, 8);
+         INSERT INTO taggings SELECT 3, g FROM generate_series(100, 2000) g;
          CREATE MATERIALIZED VIEW best WITH (key = 'tag') AS SELECT tag, post, count(voter) AS n
            FROM taggings LEFT JOIN votes USING (post) GROUP BY 1, 2 ORDER BY n DESC",
     );
-    let write = |sql: &str| {
+    let finish = |sql: &str| {
         let mut open = database.begin();
         open.run(sql).unwrap();
-        let (_, mut changes) = open.transaction.finish();
-        let consequences = open.transaction.consequences(&changes, None, &[]);
-        let consequences = futures::executor::block_on(consequences).unwrap();
-        changes.extend(consequences.derived.changes);
-        (consequences.reads, changes)
+        open.transaction.finish()
     };
-    let (reads, changes) = write("INSERT INTO votes VALUES (1, 7)");
-    assert_eq!(changes.len(), 4, "the vote, its count and two ranked rows");
-    let conflicts = |sql| meets(&reads, &write(sql).1, database.snapshot.catalog());
-    assert!(!conflicts("INSERT INTO votes VALUES (2, 7)"));
-    assert!(conflicts("INSERT INTO taggings VALUES (3, 7)"));
+    assert_eq!(finish("INSERT INTO votes VALUES (1, 7)").1.len(), 1, "a vote changes nothing else");
+    let writes = [
+        "votes VALUES (1, 7)",
+        "votes VALUES (1, 8)",
+        "taggings VALUES (1, 9)",
+        "taggings VALUES (3, 7)",
+    ];
+    // The last key is heavy, so any vote is taken to be beneath it.
+    for (tag, expected) in [(1, [true, false, true, false]), (3, [true, true, false, true])] {
+        let (reads, _) =
+            finish(&format!("SELECT * FROM best WHERE tag = {tag} ORDER BY n DESC LIMIT 1"));
+        let conflicts = |write| {
+            meets(&reads, &finish(&format!("INSERT INTO {write}")).1, database.snapshot.catalog())
+        };
+        assert_eq!(writes.map(conflicts), expected, "tag {tag}");
+    }
 }

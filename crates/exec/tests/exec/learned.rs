@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use weir_exec::Explanation;
-use weir_plan::{Catalog, Query, Upkeep};
+use weir_plan::Query;
 use weir_sql::Statement;
 
 use crate::database::{Database, bind};
@@ -347,7 +347,7 @@ fn a_panic_of_the_planner_fails_only_its_statement() {
 }
 
 #[test]
-fn a_key_is_looked_up_whichever_stored_table_is_not_yet_built() {
+fn a_learned_count_of_a_key_reads_only_that_key() {
     let mut database = Database::after(
         "CREATE TABLE users (id int PRIMARY KEY);
          CREATE TABLE issues (id int PRIMARY KEY, repo int, author int, state int);
@@ -358,15 +358,9 @@ fn a_key_is_looked_up_whichever_stored_table_is_not_yet_built() {
     );
     let read = "SELECT state, count(*) FROM listed WHERE repo = 7 GROUP BY state";
     check(&mut database, read, &["0|2"]);
-    let built = database.snapshot.catalog().clone();
-    for table in built.stored_tables() {
-        let mut catalog = Catalog::clone(&built);
-        catalog.keep_up(table.id, Upkeep::Suspend);
-        database.snapshot.set_catalog(catalog.into());
-        let steps = explain(&database, read).steps.to_string();
-        assert!(!steps.contains("Pushdown"), "without {}, a miss is\n{steps}", table.name);
-        assert_eq!(database.run(read).unwrap(), ["0|2"]);
-    }
+    database.snapshot.take_upquery_cost();
+    assert_eq!(database.run(&read.replace('7', "8")).unwrap(), ["0|2"]);
+    assert!((1..10).contains(&database.snapshot.take_upquery_cost().1));
 }
 
 #[test]

@@ -18,7 +18,7 @@ use weir_types::{Key, PackedRow, Result, Row, Type, Value, ViewId};
 use crate::corpus::{FILES, expand};
 use crate::database::{Database, bind};
 use crate::differential::{chosen_seeds, query_of, rows_of};
-use crate::windows::{HOUR, move_to};
+use crate::windows::HOUR;
 
 /// Each read may take two lessons.
 const READS_PER_READER: usize = 4;
@@ -286,7 +286,7 @@ impl<'a> Run<'a> {
         }
         let time = self.database.snapshot.window_time() + self.dice.within(1..=8) as i64 * HOUR;
         self.script.push(format!("-- The windows move to {time}"));
-        move_to(&mut self.database, time);
+        self.database.snapshot.move_windows(time);
         self.compute_views();
     }
 
@@ -338,7 +338,6 @@ impl<'a> Run<'a> {
             .and_then(|lesson| weir_sql::ddl::learn(&catalog, reader.id, &lesson, advise).unwrap());
         let Some(learned) = learned else { return false };
         self.database.snapshot.set_catalog(learned.into());
-        block_on(self.database.snapshot.build());
         self.tally.lessons += 1;
         true
     }

@@ -101,7 +101,6 @@ pub fn learn(site: &mut Database, read: &Plan) {
     let Some(lesson) = reader.to_learn(pattern) else { return };
     let learned = weir_sql::ddl::learn(catalog, reader.id, &lesson, weir_exec::advise).unwrap();
     learned.into_iter().for_each(|learned| site.snapshot.set_catalog(learned.into()));
-    futures::executor::block_on(site.snapshot.build());
 }
 
 macro_rules! transcripts {

@@ -388,56 +388,6 @@ fn a_large_parameter_tells_nothing_of_a_hidden_row() {
     }
 }
 
-/// The log would refuse the write. A key is sent again with its question, and the next `min` with its answer.
-#[test]
-fn a_stored_table_is_suspended_before_its_keys_and_extremes_make_a_write_too_large() {
-    let long = "repeat('z', 20000) || n";
-    for (view, write) in [
-        ("n, min(body) FROM notes GROUP BY n", "DELETE FROM notes WHERE id < 0".to_owned()),
-        (
-            "body, count(*) FROM notes GROUP BY body",
-            format!("INSERT INTO notes SELECT n, n, {long} FROM generate_series(2001, 3200) n"),
-        ),
-    ] {
-        let database = Database::after(&format!(
-            "CREATE TABLE notes (id int PRIMARY KEY, n int, body text);
-             INSERT INTO notes SELECT -n, n, 'a' FROM generate_series(1, 2000) n;
-             INSERT INTO notes SELECT n, n, {long} FROM generate_series(1, 2000) n;
-             CREATE MATERIALIZED VIEW summary AS SELECT {view}"
-        ));
-        let mut open = database.begin();
-        open.run(&write).unwrap();
-        let (_, changes) = open.transaction.finish();
-        let consequences = block_on(open.transaction.consequences(&changes, None, &[])).unwrap();
-        assert_eq!((consequences.unfit.len(), consequences.derived.facts.len()), (1, 0), "{view}");
-    }
-}
-
-/// An array of booleans takes some twenty times as much unpacked as packed.
-#[test]
-fn upkeep_unpacks_only_the_columns_that_it_reads_and_only_within_its_budget() {
-    const BUDGET: usize = 8 << 20;
-    for (factor, is_kept) in [("s.site", true), ("cardinality(s.was_up)", false)] {
-        let database = Database::after(&format!(
-            "CREATE TABLE sensors (id int PRIMARY KEY, site int, was_up boolean[]);
-             CREATE TABLE readings (id int PRIMARY KEY, sensor int, x int);
-             INSERT INTO sensors SELECT n, 1, ARRAY(SELECT g % 2 = 0 FROM generate_series(1, 10000) g)
-               FROM generate_series(1, 100) n;
-             CREATE MATERIALIZED VIEW v WITH (key = 'site') AS SELECT s.site, sum(r.x * {factor})
-               FROM readings r JOIN sensors s ON s.id = r.sensor GROUP BY s.site"
-        ));
-        let mut open = database.begin();
-        let (snapshot, catalog) =
-            (std::sync::Arc::new(database.snapshot.clone()), open.catalog.clone());
-        open.transaction =
-            weir_exec::Transaction::new(snapshot, catalog, weir_exec::Budget::new(BUDGET));
-        open.run("INSERT INTO readings SELECT n, n, 1 FROM generate_series(1, 100) n").unwrap();
-        let (_, changes) = open.transaction.finish();
-        let consequences = block_on(open.transaction.consequences(&changes, None, &[])).unwrap();
-        assert_eq!(consequences.unfit.is_empty(), is_kept, "{factor}");
-    }
-}
-
 #[test]
 fn a_new_stored_table_does_not_copy_the_aggregates_of_one_that_its_view_shares() {
     let mut database = tallies();

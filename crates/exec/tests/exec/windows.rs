@@ -27,19 +27,14 @@ fn site(votes: usize, view: &str) -> Database {
     ))
 }
 
-/// Moves the window time. Gives the requests and the rows that that read, and whether all could follow.
-pub fn move_to(database: &mut Database, time: i64) -> ((usize, usize), bool) {
-    database.snapshot.take_cost();
-    let consequences =
-        block_on(database.snapshot.begin().move_windows(time, Vec::new(), &[])).unwrap();
-    let is_followed = consequences.unfit.is_empty();
-    database.snapshot.take_in(consequences);
-    (database.snapshot.take_cost(), is_followed)
-}
-
 /// The program of a read, and the rows that it reads at the window time, and that a transaction does, which has
 /// no use of stored windows. The two must agree.
 pub fn miss(database: &Database, sql: &str) -> (Program, [usize; 2]) {
+    let (program, costs, _) = miss_with_rows(database, sql);
+    (program, costs)
+}
+
+fn miss_with_rows(database: &Database, sql: &str) -> (Program, [usize; 2], Vec<Row>) {
     let snapshot = &database.snapshot;
     let Statement::Query { query, .. } = bind(sql, snapshot.catalog()).unwrap() else { panic!() };
     let program = Program::of(&query, snapshot.catalog()).unwrap();
@@ -53,7 +48,7 @@ pub fn miss(database: &Database, sql: &str) -> (Program, [usize; 2]) {
     let planned = block_on(snapshot.begin().plan(&query, Some(&program), &context)).unwrap();
     assert_eq!(rows, block_on(planned.run().try_concat()).unwrap(), "{sql}");
     assert!(!rows.is_empty(), "{sql}");
-    (program, [stored, snapshot.take_cost().1])
+    (program, [stored, snapshot.take_cost().1], rows)
 }
 
 const RECENT: &str = "at > now() - interval '1 day'";
@@ -114,7 +109,7 @@ fn a_miss_reads_the_same_however_many_stories_and_votes_there_are() {
                 let sql = format!("INSERT INTO {more} FROM generate_series(101, 200 * {votes}) g");
                 database.run(&sql).unwrap();
             }
-            assert!(move_to(&mut database, 6 * HOUR).1, "{view}");
+            database.snapshot.move_windows(6 * HOUR);
             let (program, rows) = miss(&database, read);
             assert!(program.reads_windows() && !program.reads_clock(), "{view}");
             rows
@@ -146,27 +141,6 @@ fn other_uses_of_the_time_are_not_stored() {
 }
 
 #[test]
-fn a_move_reads_only_the_rows_that_leave() {
-    let [small, large] = [4, 16].map(|votes| {
-        let mut database = site(votes, &count_where(RECENT));
-        database.run("INSERT INTO votes SELECT 0, id, now() - interval '23:59:59.5' FROM stories WHERE id <= 3").unwrap();
-        move_to(&mut database, SECOND)
-    });
-    assert_eq!([small, large], [((2, 6), true); 2], "three votes, and then their counts");
-    let mut database = site(4, &count_where("day >= current_date - 1"));
-    assert_eq!(move_to(&mut database, DAY - 1), ((0, 0), true));
-}
-
-#[test]
-fn a_window_is_suspended_if_too_many_rows_leave_it_at_once() {
-    let mut database = site(60, &count_where("day >= current_date - 1"));
-    assert!(!move_to(&mut database, DAY).1);
-    database.run("INSERT INTO votes VALUES (0, 4, NULL, '1970-01-02')").unwrap();
-    let (program, _) = miss(&database, "SELECT * FROM v");
-    assert!(program.reads_windows(), "it has been built again");
-}
-
-#[test]
 fn rows_come_back_when_a_month_ago_goes_backwards() {
     let mut database = site(1, &count_where("at > now() - interval '1 month'"));
     database
@@ -174,8 +148,10 @@ fn rows_come_back_when_a_month_ago_goes_backwards() {
         .unwrap();
     let thirtieth_of_march = (31 + 28 + 29) * DAY;
     for (hour, stories) in [(11, 2), (13, 1), (24 + 11, 2), (24 + 13, 1)] {
-        assert!(move_to(&mut database, thirtieth_of_march + hour * HOUR).1);
-        assert_eq!(miss(&database, "SELECT count(*) FROM v").1[0], stories);
+        database.snapshot.move_windows(thirtieth_of_march + hour * HOUR);
+        let (program, _, rows) = miss_with_rows(&database, "SELECT count(*) FROM v");
+        assert!(program.reads_windows());
+        assert_eq!(rows[0][0].to_string(), stories.to_string());
     }
 }
 
@@ -197,7 +173,6 @@ fn a_distinct_value_is_not_computed_for_a_row_that_its_window_drops() {
     let count = format!("count(DISTINCT 10 / voter) FILTER (WHERE voter <> 0 AND {RECENT})");
     let mut database = site(1, &count_where("true").replace("count(*)", &count));
     database.run("INSERT INTO votes VALUES (0, 4, now()), (0, 400, now())").unwrap();
-    assert!(database.snapshot.catalog().stale().is_empty());
     assert!(
         miss(&database, "SELECT * FROM v WHERE story IN (4, 400) ORDER BY 1").0.reads_windows()
     );

@@ -144,9 +144,7 @@ impl<'a> Copier<'a> {
                 continue;
             } else if is_last && count == 0 {
                 return Ok(Some(step));
-            } else if self.shadow.is_built(&step)
-                && (count < BATCH_ROWS || closing_rounds.next().is_none())
-            {
+            } else if count < BATCH_ROWS || closing_rounds.next().is_none() {
                 drain(writers);
             }
             if count == 0 {
@@ -231,7 +229,7 @@ impl<'a> Copier<'a> {
         for part in own.chunks(BATCH_ROWS) {
             self.add(part.to_vec()).await?;
         }
-        self.shadow.declare_stored_tables(self.filling).await
+        Ok(())
     }
 
     /// Adds rows of the old table to the shadow.

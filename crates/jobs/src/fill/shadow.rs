@@ -25,7 +25,6 @@ use weir_types::{Error, IndexId, Key, Result, Row, SqlState, TableId, Type, Valu
 
 use super::Filling;
 use crate::Migrations;
-use crate::build::is_settled;
 use crate::check::passes;
 use crate::commit::{Hold, Race};
 
@@ -41,9 +40,8 @@ pub(super) struct Shadow {
     /// The catalog in which it has its real names.
     target: Arc<Catalog>,
     locator: Locator,
-    /// All that has been declared for it, and the stored tables among that.
+    /// All that has been declared for it.
     declared: Vec<ObjectId>,
-    stored: Vec<TableId>,
     now: i64,
     began: Instant,
     reported: Instant,
@@ -108,38 +106,12 @@ impl Shadow {
             target: target.clone(),
             locator,
             declared,
-            stored: Vec::new(),
             now: filling.context.now,
             began,
             reported: began,
             paced: began,
             rows: 0,
         })
-    }
-
-    /// Has the stored tables above it built, so that views are as cheap from the commit on as they were before.
-    /// Those that need more of the transaction's changes are left to the commit.
-    pub async fn declare_stored_tables(&mut self, filling: &Filling<'_>) -> Result<()> {
-        let above = |step: &Step| stored_above(self.table, &self.target, &step.state.catalog);
-        if above(&self.migrations.0.stream.head()).is_empty() {
-            return Ok(());
-        }
-        let mut objects = Vec::new();
-        let each_try = |step: &Step| {
-            objects = above(step);
-            self.check(step).map(|()| (objects.clone(), None))
-        };
-        declare(&self.migrations, filling.guard, each_try).await?;
-        for id in objects.iter().map(Object::id) {
-            self.declared.push(id);
-            self.stored.extend(if let ObjectId::Table(table) = id { Some(table) } else { None });
-        }
-        Ok(())
-    }
-
-    /// Whether those are built at `step`.
-    pub fn is_built(&self, step: &Step) -> bool {
-        self.stored.iter().all(|&table| is_settled(step, table))
     }
 
     /// Fails if its migration has been aborted by `step`, or has been begun again by another worker.
@@ -406,29 +378,4 @@ fn computed_key(fill: &Fill, target: &Catalog) -> Option<Vec<Expr>> {
     values
         .map(|value| (*value != Expr::NULL && !value.is_volatile()).then(|| value.clone()))
         .collect()
-}
-
-/// The stored tables of `target` above `shadow`, with their indexes, whose other sources are the same in `catalog`.
-fn stored_above(shadow: TableId, target: &Catalog, catalog: &Catalog) -> Vec<Object> {
-    let (mut tables, mut objects) = (vec![shadow], Vec::new());
-    let is_there = |id: TableId| {
-        let has_index = |index: &Arc<Index>| catalog.index(index.id).is_some_and(|it| it.ready);
-        catalog.table(id).map(|it| &it.columns) == target.table(id).map(|it| &it.columns)
-            && target.indexes_of(id).iter().all(has_index)
-    };
-    // A stored table is younger than its sources.
-    for table in target.stored_tables() {
-        let sources = table.derivation.as_ref().expect("it is stored").sources();
-        if sources.iter().any(|it| tables.contains(it))
-            && sources.iter().all(|it| tables.contains(it) || is_there(*it))
-        {
-            tables.push(table.id);
-            if table.projects(shadow) {
-                continue;
-            }
-            objects.push(Object::Table(table.clone()));
-            objects.extend(target.indexes_of(table.id).iter().cloned().map(Object::Index));
-        }
-    }
-    objects
 }

@@ -115,11 +115,7 @@ impl Session {
                     }
                 }
                 .err();
-                let conflict = self.refused(refusal.ok_or_else(|| error.clone())?).await;
-                if self.data().workspace.outlive_stored_tables().await {
-                    return Box::pin(self.confirm(Err(error))).await;
-                }
-                Err(conflict)
+                Err(self.refused(refusal.ok_or_else(|| error.clone())?).await)
             }
             result => result.map_err(expired),
         }

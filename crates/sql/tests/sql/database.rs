@@ -101,8 +101,7 @@ impl Database {
             }
             other => panic!("{other:?} needs a session"),
         };
-        self.snapshot.commit(&transaction, &transaction.finish().1).await?;
-        self.snapshot.build().await;
+        self.snapshot.apply(&transaction.finish().1);
         Ok(written)
     }
 }

@@ -7,8 +7,7 @@ use weir_cluster::{ClusterState, MigrationId, WaitingStatement};
 use weir_exec::advise;
 use weir_log::Step;
 use weir_plan::{
-    Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId,
-    Staleness, View,
+    Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId, View,
 };
 use weir_sql::ddl::{Applied, Ddl, OldRows};
 use weir_sql::{Bound, Environment, Needs, Statement};
@@ -362,14 +361,6 @@ impl Draft {
     pub fn learn(&mut self, reader: ReaderId, read: &weir_plan::LearnedRead) -> Result<bool> {
         let learned = weir_sql::ddl::learn(&self.catalog, reader, read, advise)?;
         Ok(learned.map(|catalog| self.catalog = Arc::new(catalog)).is_some())
-    }
-
-    /// The stored tables that will have to be built because of it.
-    pub fn unbuilt(&self) -> Vec<TableId> {
-        let is_pending =
-            |catalog: &Catalog, id| catalog.stale().get(&id) == Some(&Staleness::Pending);
-        let stale = self.catalog.stale().keys().copied();
-        stale.filter(|&id| is_pending(&self.catalog, id) && !is_pending(&self.base, id)).collect()
     }
 
     /// The catalog as it will be. Its version means nothing.

@@ -67,7 +67,7 @@ const VIEW_GAUGES: [ViewGauge; 7] = [
     ("lag_seconds", "How far behind the log it is", |view| Some(view.lag_ms / 1e3)),
     ("bytes", "Memory held by its cached answers", |view| Some(view.bytes as f64)),
     ("keys", "Answers cached", |view| Some(view.keys as f64)),
-    ("serving", "0 while one of its stored tables is being built, or is suspended", |view| {
+    ("serving", "0 while more indexes are being made for it", |view| {
         Some(u8::from(view.condition == Condition::Serving).into())
     }),
     ("hottest_key_reads_per_second", "Reads of its hottest key", |view| {

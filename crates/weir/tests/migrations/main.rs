@@ -2,13 +2,13 @@
 
 mod commits;
 mod locks;
+mod materializations;
 mod order;
 mod places;
 mod queued_loads;
 mod refresh;
 mod rewrites;
 mod stops;
-mod stored;
 mod traffic;
 mod transactions;
 mod views;

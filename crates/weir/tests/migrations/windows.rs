@@ -268,7 +268,7 @@ fn a_transaction_has_one_time_and_no_move_fails_it() -> Result<()> {
 }
 
 #[test]
-fn a_window_that_cannot_be_moved_is_suspended_and_the_others_go_on() -> Result<()> {
+fn a_window_that_cannot_be_moved_does_not_hold_up_the_others() -> Result<()> {
     let options = Options::new(env!("CARGO_BIN_EXE_weir"));
     let cluster =
         Cluster::start(Options { voters: 1, workers: 1, memory: "128MiB".into(), ..options })?;
@@ -286,6 +286,7 @@ fn a_window_that_cannot_be_moved_is_suspended_and_the_others_go_on() -> Result<(
         "INSERT INTO documents VALUES (1, now() - interval '1 day' + interval '2 s', repeat('a ', 700000));
          INSERT INTO votes VALUES (1, 1, 1, now() + interval '1 hour'), (2, 1, 1, now() + interval '1 hour')",
     )?;
+    client.batch_execute("SELECT * FROM words_yesterday")?;
     wait_past_votes(&mut client, -3597.0)?;
     compare(&cluster, 0, 10)
 }

@@ -83,7 +83,7 @@ fn views_can_be_sorted_searched_and_drawn(browser: &Browser) {
     browser.type_in("#view-search", "story_votes");
     browser.click("#views a[title^='story_votes ']");
     browser.wait("#graph .end .title", |titles| titles == ["story_votes"]);
-    browser.wait("#graph .whole.shared .title", any("Stored"));
+    browser.wait("#graph .whole.shared .title", any("Materialize"));
     browser.click("#graph .shared");
     browser.wait("#operator", any("Shared with"));
     browser.wait("#hot-keys code", |keys| !keys.is_empty());

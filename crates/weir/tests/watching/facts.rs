@@ -63,8 +63,11 @@ fn system_views_and_metrics_add_up_every_worker() {
 
     let leaves = "SELECT name, operator, kept, shared_with[1] FROM weir_operators \
         WHERE cardinality(inputs) = 0 AND detail LIKE '%groups of votes%' ORDER BY name";
-    let expected =
-        ["counts Stored whole tw\"in", "total Stored whole -", "tw\"in Stored whole counts"];
+    let expected = [
+        "counts Materialize whole tw\"in",
+        "total Materialize whole -",
+        "tw\"in Materialize whole counts",
+    ];
     assert_eq!(lines(&mut clients[0], leaves), expected);
     let metrics = http_get(cluster.voters[0].http(), "/metrics/cluster").unwrap();
     assert!(metrics.contains(r#"weir_cluster_view_keys{view="tw\"in",key="story","#), "{metrics}");

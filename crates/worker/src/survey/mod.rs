@@ -17,7 +17,7 @@ use weir_exec::{Vertex, diagram};
 use weir_jobs::{MigrationFacts, progress};
 use weir_log::Step;
 use weir_net::{Address, CallError, Endpoint, Request};
-use weir_plan::{Catalog, Reader, Staleness, View};
+use weir_plan::{Edit, Object, Reader, View};
 use weir_txn::Gateway;
 use weir_types::{Key, ReaderId};
 use weir_views::Usage;
@@ -67,16 +67,14 @@ pub struct ViewFacts {
     pub hot_keys: Vec<(String, f64)>,
 }
 
-/// How the stored tables of a view stand, from best to worst. Unless they serve, each miss does their work.
+/// Whether a view has all that Weir means to give it. It is read either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Condition {
-    /// All are exact.
+    /// It has.
     Serving,
-    /// One is being built, for the first time or again.
+    /// Indexes are being made for it, for a read that has proved wasteful or for a new definition.
     Building,
-    /// One could not follow a write, and is waiting to be built again.
-    Suspended,
 }
 
 /// What a view computes, and how.
@@ -116,7 +114,7 @@ impl Survey {
         let views = readers(step).map(|(view, reader)| {
             ViewFacts::new(
                 (view, reader),
-                &step.state.catalog,
+                &step.state,
                 tally.views.remove(&reader.id).unwrap_or_default(),
             )
         });
@@ -136,22 +134,21 @@ impl Definition {
 }
 
 impl ViewFacts {
-    fn new((view, reader): (&View, &Reader), catalog: &Catalog, usage: Usage) -> ViewFacts {
-        let stale = reader
-            .indexes
-            .iter()
-            .filter_map(|&index| catalog.stale().get(&catalog.index(index)?.table));
-        let condition = |staleness: &Staleness| match staleness {
-            Staleness::Pending | Staleness::Building(_) => Condition::Building,
-            Staleness::Suspended => Condition::Suspended,
-        };
+    fn new(
+        (view, reader): (&View, &Reader),
+        state: &weir_cluster::ClusterState,
+        usage: Usage,
+    ) -> ViewFacts {
+        let mut pending = state.migrations.values().flat_map(|running| &running.migration.publish);
+        let is_building =
+            pending.any(|edit| matches!(edit, Edit::Put(Object::View(it)) if it.id == view.id));
         let show = |(key, rate): &(Key, f64)| (key_text(view, reader, key), *rate);
         ViewFacts {
             id: reader.id,
             name: view.name.clone(),
             key: key_columns(view, reader),
             whole: reader.key.is_empty(),
-            condition: stale.map(condition).max().unwrap_or(Condition::Serving),
+            condition: if is_building { Condition::Building } else { Condition::Serving },
             reads_per_second: usage.reads_per_second,
             hit_ratio: usage.hit_ratio(),
             lag_ms: usage.lag.as_secs_f64() * 1e3,

@@ -69,9 +69,7 @@ fn view_for(
         };
         let mut draft = Draft::new(head);
         draft.stage(&ddl, head.entry.time).ok()?;
-        let mut built = Catalog::clone(draft.catalog());
-        built.assume_built();
-        let program = Program::of(query, &Arc::new(built))?;
+        let program = Program::of(query, &Arc::new(Catalog::clone(draft.catalog())))?;
         let read = program.keyed_plans(None).into_iter().flat_map(|plan| plan.explanation.stored);
         { read }.find(|&id| catalog.table(id).is_none())
     };

@@ -411,7 +411,7 @@ pub fn write_beside_busy_partner(world: &mut World) -> Result<String> {
         execute(world, 0, text)?;
     }
     let rival = ("UPDATE stories SET hits = hits + 1 WHERE id = 1", INCREMENTS.1);
-    // The second is too slow for the row to be kept for it, and suspends the stored tables.
+    // The second is too slow for the row to be kept for it.
     let mut times = Vec::new();
     for (first, test) in [(1, "true"), (101, "(SELECT count(*) FROM busy WHERE n >= 0) > 0")] {
         times.push(against(world, ("weir", 100), rival, async move |client| {

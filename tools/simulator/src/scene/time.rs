@@ -283,7 +283,7 @@ pub fn write_beside_moves(world: &mut World) -> Result<String> {
     execute(world, gateway, "UPDATE users SET karma = karma + 1000 * id")?;
     let took = world.now() - began;
     world.network.congest(Name::Worker(gateway), 0);
-    // Once while the ranking is suspended, and once when it has been rebuilt.
+    // Once at once, and once when many moves have followed.
     for _ in 0..2 {
         let read = async |client| number(&client, "SELECT sum(hot) FROM trending").await;
         let sum = with_client(world, (gateway, "strict"), read)?;

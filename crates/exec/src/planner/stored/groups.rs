@@ -5,8 +5,8 @@
 //! stories.id` into a join with one counted row for each story. Otherwise the join is stored first, if
 //! each of its rows is one row of some table with what that refers to.
 //!
-//! Below a join, an aggregate meets rows that the join hides. If it fails there in a stored table, that is
-//! only suspended. But an error of a read would tell of the row, so a read computes only what is
+//! Below a join, an aggregate meets rows that the join hides. If it fails there in a materialization, the
+//! read only does without that. But an error of a read would tell of the row, so a read computes only what is
 //! [leakproof](Aggregate::are_leakproof).
 
 use itertools::Itertools;

@@ -3,8 +3,7 @@
 //! There are two uses. An [aggregate](groups) is read from its stored groups. And a [ranking](ranking)
 //! by something that no one table has, such as a count, is read from an index of a stored join.
 //!
-//! A stored table is used only if it is exact, and the transaction has written nothing beneath it. The
-//! plan that would be used otherwise gives the same rows.
+//! The plan that would be used otherwise gives the same rows.
 
 mod complement;
 mod covering;
@@ -119,18 +118,16 @@ impl Planner<'_> {
     }
 
     fn is_readable(&self, id: TableId) -> bool {
-        let is_unwritten = |scope: &crate::scope::Scope| {
+        // Upqueries go by the snapshot's catalog, which may not suit the rows of a transaction that has changed it.
+        let is_known = |scope: &crate::scope::Scope| {
             scope.shared.stored.table(id).is_some()
-                && scope.shared.stored.is_exact(id)
-                && (!scope.has_written_beneath(id)
-                    || self.catalog.is_virtual(id)
-                        && Arc::ptr_eq(&scope.catalog, &scope.shared.stored))
+                && (Arc::ptr_eq(&scope.catalog, &scope.shared.stored)
+                    || !scope.has_written_beneath(id))
         };
         // What is volatile cannot be run again without the materialization.
         !(self.has_volatile && self.catalog.can_be_unfit(id))
             && (self.uses_windows || !self.catalog.is_windowed(id))
-            && (self.advisor.is_some()
-                || self.catalog.is_exact(id) && self.scope.is_none_or(is_unwritten))
+            && (self.advisor.is_some() || self.scope.is_none_or(is_known))
     }
 
     /// Whether `input` may be written out so many `times`. Each copy must have the same rows, and aggregates

@@ -1,6 +1,6 @@
-//! Stored tables come right again after all that can put them out of step, while writers go on.
+//! Materializations stay exact through all that can happen to their sources, while writers go on.
 //!
-//! Weir computes even a one-off query from stored tables when it can, so the answers to compare with
+//! Weir computes even a one-off query from materializations when it can, so the answers to compare with
 //! come from PostgreSQL, which is given a copy of the tables.
 
 use std::io::{self, Write};
@@ -27,7 +27,7 @@ const ROWS: &str = "
         FROM generate_series(0, 2199) g;
     INSERT INTO votes SELECT g, 'x', g % 300, 1 + g % 9 FROM generate_series(0, 2999) g";
 
-/// The name, the key and the query of views that have each kind of stored table, and some of those on others.
+/// The name, the key and the query of views that have each kind of materialization, and some of those on others.
 const VIEWS: [(&str, &str, &str); 7] = [
     (
         "tallies",
@@ -78,7 +78,7 @@ fn site() -> Result<(Cluster, Client)> {
     Ok((cluster, client))
 }
 
-/// The `nth` write. Most go to a few posts, so that writers meet on their stored rows.
+/// The `nth` write. Most go to a few posts, so that they change keys that are kept.
 fn write(nth: u64) -> String {
     let (new, old, post) = (1_000_000 + nth, nth * 7919 % 3000, nth / 8 % KEYS);
     match nth % 8 {
@@ -175,17 +175,18 @@ impl Oracle {
         Ok(())
     }
 
-    /// Compares them at one snapshot, whatever is being written or built.
+    /// Compares them at one snapshot, whatever is being written.
     fn check_now(&mut self, weir: &mut Client, failing: &[&str]) -> Result<()> {
         weir.batch_execute("BEGIN READ ONLY")?;
         self.compare(weir, failing)?;
         Ok(weir.batch_execute("COMMIT")?)
     }
 
-    /// Compares them as they are now, and again once the stored tables have been built under writes.
-    fn check_until_built(&mut self, weir: &mut Client, writes: &Writes) -> Result<()> {
+    /// Compares them as they are now, and again once the keys that this has filled have followed some writes.
+    fn check_twice(&mut self, weir: &mut Client, writes: &Writes) -> Result<()> {
         self.check_now(weir, &[])?;
-        wait_until_built(weir)?;
+        check_plans(weir)?;
+        fill_keys(weir)?;
         writes.some_more()?;
         self.check_now(weir, &[])
     }
@@ -193,7 +194,7 @@ impl Oracle {
     /// Compares them through every worker's caches. The writers must have stopped.
     fn check_at_rest(&mut self, cluster: &Cluster) -> Result<()> {
         everyone(cluster)?.iter_mut().try_for_each(|weir| {
-            wait_until_built(weir)?;
+            check_plans(weir)?;
             self.compare(weir, &[])
         })
     }
@@ -213,26 +214,24 @@ fn state(client: &mut Client, view: &str) -> Result<String> {
         .get(0))
 }
 
-/// Waits until every view is read from stored tables.
-fn wait_until_built(client: &mut Client) -> Result<()> {
+/// Fails unless every view is read from materializations.
+fn check_plans(client: &mut Client) -> Result<()> {
     VIEWS.iter().try_for_each(|(view, ..)| {
-        wait_for("stored tables to be built", || {
-            let (state, plan) = (state(client, view)?, plan(client, view)?);
-            ensure!(
-                state == "serving" && plan.contains("Scan stored_"),
-                "{view} is {state}:\n{plan}"
-            );
-            Ok(())
-        })
+        let (state, plan) = (state(client, view)?, plan(client, view)?);
+        ensure!(state == "serving" && plan.contains("Scan stored_"), "{view} is {state}:\n{plan}");
+        Ok(())
     })
 }
 
-fn wait_for_state(client: &mut Client, view: &str, expected: &str) -> Result<()> {
-    wait_for(expected, || {
-        let state = state(client, view)?;
-        ensure!(state == expected, "{view} is {state}");
-        Ok(())
-    })
+/// Reads every key through the cache, so that the worker follows it from now on.
+fn fill_keys(client: &mut Client) -> Result<()> {
+    for (name, key, _) in VIEWS {
+        for value in 0..if key.is_empty() { 1 } else { KEYS } {
+            let test = if key.is_empty() { "true".into() } else { format!("{key} = {value}") };
+            client.batch_execute(&format!("SELECT * FROM {name} WHERE {test}"))?;
+        }
+    }
+    Ok(())
 }
 
 fn copy_staged(
@@ -253,23 +252,22 @@ fn a_staged_copy_and_a_truncate_change_rows_unseen() -> Result<()> {
         |from: u64| (from..from + 2000).map(|id| format!("{id}\t{}\t{}", id % 31, 1 + id % 17));
     under_writes(everyone(&cluster)?, &[], |writes| {
         client.batch_execute(&create_views())?;
-        oracle.check_until_built(&mut client, writes)?;
-        // The second comes while the tables are being built for the first.
+        oracle.check_twice(&mut client, writes)?;
         copy_staged(&mut client, "votes (id, post, weight)", votes(10_000))?;
         copy_staged(&mut client, "votes (id, post, weight)", votes(20_000))?;
-        oracle.check_until_built(&mut client, writes)?;
+        oracle.check_twice(&mut client, writes)?;
         for table in ["votes", "authors"] {
             client.batch_execute(&format!("TRUNCATE {table}"))?;
         }
-        oracle.check_until_built(&mut client, writes)?;
+        oracle.check_twice(&mut client, writes)?;
         copy_staged(&mut client, "authors", (0..=20).map(|id| format!("{id}\t{id}")))?;
-        oracle.check_until_built(&mut client, writes)
+        oracle.check_twice(&mut client, writes)
     })?;
     oracle.check_at_rest(&cluster)
 }
 
 #[test]
-fn a_restore_builds_them_again() -> Result<()> {
+fn a_restore_declares_them_again() -> Result<()> {
     let ((source, mut client), folder) = (site()?, tempfile::tempdir()?);
     let run = |verb: &str, cluster: &Cluster| {
         let url = format!("--url=postgresql://weir@{}/weir", cluster.workers[0].sql());
@@ -286,40 +284,28 @@ fn a_restore_builds_them_again() -> Result<()> {
     run("restore", &target)?;
     // The writers repeat the ids that they gave to votes in the source.
     under_writes(everyone(&target)?, &["23505"], |writes| {
-        oracle.check_until_built(&mut connect(&target, 1)?, writes)
+        oracle.check_twice(&mut connect(&target, 1)?, writes)
     })?;
     oracle.check_at_rest(&target)
 }
 
 #[test]
-fn a_build_outlives_the_worker_that_runs_it_and_the_leader() -> Result<()> {
+fn they_outlive_a_worker_and_the_leader() -> Result<()> {
     let ((mut cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
     client.batch_execute(&create_views())?;
     let writers = vec![connect(&cluster, 2)?, connect(&cluster, 2)?];
     let mut watcher = connect(&cluster, 2)?;
     under_writes(writers, &["57P03", "40003"], |writes| {
-        // One of these two sees builds through, unless it is the third, and each builds some shards.
-        for (victim, from) in [(0, 10_000), (1, 20_000)] {
-            let mut loader = connect(&cluster, victim)?;
-            watcher.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 10")?;
-            let load = thread::spawn(move || {
-                let votes = (from..from + 5000).map(|id| format!("{id}\t{}\t7", id % 2000));
-                copy_staged(&mut loader, "votes (id, post, weight)", votes)
-            });
+        for victim in [0, 1] {
+            everyone(&cluster)?.iter_mut().try_for_each(fill_keys)?;
             let leader = cluster.leader()?;
-            wait_for_state(&mut watcher, "earned", "building")?;
-            writes.some_more()?;
-            ensure!(state(&mut watcher, "earned")? == "building", "the build was not interrupted");
             cluster.workers[victim].kill()?;
             cluster.voters[leader].kill()?;
-            drop(load.join().unwrap());
+            writes.some_more()?;
             cluster.voters[leader].start()?;
-            wait_for("a leader", || {
-                Ok(watcher.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?)
-            })?;
             cluster.workers[victim].start()?;
             cluster.wait_healthy()?;
-            oracle.check_until_built(&mut watcher, writes)?;
+            oracle.check_twice(&mut watcher, writes)?;
         }
         Ok(())
     })?;
@@ -328,7 +314,7 @@ fn a_build_outlives_the_worker_that_runs_it_and_the_leader() -> Result<()> {
 }
 
 #[test]
-fn an_aborted_migration_leaves_none_half_built() -> Result<()> {
+fn an_aborted_migration_leaves_none_half_made() -> Result<()> {
     let ((cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
     let (first, rest) =
         (create_view(&VIEWS[0]), String::from_iter(VIEWS[1..].iter().map(create_view)));
@@ -338,19 +324,18 @@ fn an_aborted_migration_leaves_none_half_built() -> Result<()> {
         let broken = format!("{rest} ALTER TABLE votes ADD UNIQUE (spare)");
         ensure!(code(client.batch_execute(&broken)) == "23505");
 
-        client.batch_execute("CREATE INDEX ON votes (post); CREATE INDEX ON posts (author)")?;
         client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 10")?;
         let (mut other, sql) = (connect(&cluster, 1)?, create_view(&VIEWS[5]));
         let statement = thread::spawn(move || code(other.batch_execute(&sql)));
-        let building = "SELECT id FROM weir_migrations WHERE phase = 'building'";
-        let id = wait_for("the build", || number(&mut client, building))?;
+        let backfilling = "SELECT id FROM weir_migrations WHERE phase = 'backfilling'";
+        let id = wait_for("the backfill", || number(&mut client, backfilling))?;
         writes.some_more()?;
         client.batch_execute(&format!("CALL weir_cancel_migration({id})"))?;
         ensure!(statement.join().unwrap() == "57014");
         client.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?;
         writes.some_more()?;
         client.batch_execute(&rest)?;
-        oracle.check_until_built(&mut client, writes)
+        oracle.check_twice(&mut client, writes)
     })?;
     oracle.check_at_rest(&cluster)
 }
@@ -365,7 +350,7 @@ fn the_columns_of_their_sources_are_dropped_added_and_widened() -> Result<()> {
             "ALTER TABLE votes ADD bonus int DEFAULT 3;
              CREATE MATERIALIZED VIEW bonuses WITH (key = 'post') AS
              SELECT post, count(*), sum(bonus) FROM votes GROUP BY post",
-            // The first column goes from under a stored table, and no other may go with that.
+            // The first column goes from under a materialization, and no other may go with that.
             "ALTER TABLE votes DROP bonus CASCADE",
             "ALTER TABLE votes ALTER weight TYPE bigint, ALTER post TYPE bigint",
             "ALTER TABLE authors ALTER karma TYPE bigint; ALTER TABLE posts ALTER id TYPE bigint",
@@ -374,7 +359,7 @@ fn the_columns_of_their_sources_are_dropped_added_and_widened() -> Result<()> {
              INSERT INTO votes SELECT -g, 1e10, 1e10 FROM generate_series(1, 99) g",
         ] {
             client.batch_execute(change)?;
-            oracle.check_until_built(&mut client, writes)?;
+            oracle.check_twice(&mut client, writes)?;
         }
         // A sum of the old type could not hold these.
         client.batch_execute(
@@ -382,40 +367,33 @@ fn the_columns_of_their_sources_are_dropped_added_and_widened() -> Result<()> {
         )?;
         oracle.check_now(&mut client, &[])?;
         client.batch_execute("DELETE FROM votes WHERE id <= -100")?;
-        oracle.check_until_built(&mut client, writes)
+        oracle.check_twice(&mut client, writes)
     })?;
     oracle.check_at_rest(&cluster)
 }
 
 #[test]
-fn a_write_that_they_cannot_follow_succeeds_and_suspends_them() -> Result<()> {
+fn a_write_that_they_cannot_follow_succeeds_and_troubles_only_its_keys() -> Result<()> {
     let ((cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
     client.batch_execute(&create_views())?;
     under_writes(everyone(&cluster)?, &[], |writes| {
+        fill_keys(&mut client)?;
         client.batch_execute("INSERT INTO votes (id, post, weight) VALUES (-1, 3, 0)")?;
-        wait_for_state(&mut client, "shares", "suspended")?;
+        check_plans(&mut client)?;
         // Only a read that needs the row fails.
         ensure!(code(client.batch_execute("SELECT * FROM shares WHERE post = 3")) == "22012");
         client.batch_execute("SELECT * FROM shares WHERE post = 4")?;
         oracle.check_now(&mut client, &["shares"])?;
         client.batch_execute("DELETE FROM votes WHERE id = -1")?;
-        oracle.check_until_built(&mut client, writes)?;
+        oracle.check_twice(&mut client, writes)?;
 
-        // Each of these changes 2,000 stored rows, which is done in step until it has become a habit.
-        let mut followed = 0;
-        while state(&mut client, "standings")? == "serving" {
-            ensure!(followed < 1000, "the table is never suspended");
-            followed += 1;
-            let karma = if followed % 2 == 0 { 1000 } else { -1000 };
+        // Each of these changes 2,000 rows of a join.
+        for karma in [1000, -1000].repeat(10) {
             client.batch_execute(&format!("UPDATE authors SET karma = {karma} WHERE id = 0"))?;
-            if followed == 1 {
-                oracle.check_now(&mut client, &["shares"])?;
-            }
+            client.batch_execute("SELECT * FROM standings WHERE topic = 1")?;
         }
-        ensure!(followed > 1, "one wide change suspended the table");
-        oracle.check_until_built(&mut client, writes)?;
+        oracle.check_twice(&mut client, writes)?;
 
-        // No write may change this many.
         client.batch_execute(
             "CREATE TABLE parents (id int PRIMARY KEY, name text);
              CREATE TABLE children (id int PRIMARY KEY, parent int, weight int, kind int);
@@ -426,8 +404,10 @@ fn a_write_that_they_cannot_follow_succeeds_and_suspends_them() -> Result<()> {
             "CREATE MATERIALIZED VIEW named WITH (key = 'name') AS
              SELECT name, kind, sum(weight) AS weight FROM children JOIN parents p ON p.id = parent GROUP BY 1, 2",
         )?;
+        ensure!(client.query("SELECT * FROM named WHERE name = 'a'", &[])?.len() == 5000);
+        ensure!(client.query("SELECT * FROM named WHERE name = 'b'", &[])?.is_empty());
         client.batch_execute("UPDATE parents SET name = 'b'")?;
-        ensure!(state(&mut client, "named")? != "serving", "5,000 rows were changed in step");
+        ensure!(client.query("SELECT * FROM named WHERE name = 'a'", &[])?.is_empty());
         ensure!(client.query("SELECT * FROM named WHERE name = 'b'", &[])?.len() == 5000);
         Ok(())
     })?;
@@ -453,7 +433,7 @@ fn a_write_that_would_change_too_many_of_their_bytes_succeeds() -> Result<()> {
 }
 
 #[test]
-fn a_transaction_outlives_a_stored_table_that_it_has_read() -> Result<()> {
+fn a_transaction_outlives_a_materialization_that_it_has_read() -> Result<()> {
     let cluster = cluster()?;
     let (mut admin, mut client) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
     admin.batch_execute(
@@ -535,11 +515,10 @@ fn a_dropped_join_makes_rivals_only_of_the_writers_beneath_the_key_that_was_read
 }
 
 #[test]
-fn a_build_whose_batch_goes_by_more_rows_than_fit_makes_it_smaller() -> Result<()> {
+fn a_key_is_computed_from_more_rows_than_fit() -> Result<()> {
     let options = weir_harness::Options::new(env!("CARGO_BIN_EXE_weir"));
     let cluster = Cluster::start(weir_harness::Options { voters: 1, workers: 1, ..options })?;
     let mut client = connect(&cluster, 0)?;
-    // The comments are in one shard, and so in one batch.
     client.batch_execute(
         "CREATE TABLE stories (id int PRIMARY KEY, author int, body text);
          CREATE TABLE comments (site int, id int, story int, PRIMARY KEY (site, id));
@@ -558,28 +537,5 @@ fn a_build_whose_batch_goes_by_more_rows_than_fit_makes_it_smaller() -> Result<(
     let condition = text_rows(&mut client, "SELECT condition FROM weir_views")?;
     assert_eq!(condition, [[Some("serving".to_owned())]]);
     assert_eq!(number(&mut client, "SELECT total FROM totals WHERE author = 1")?, 80_200);
-    Ok(())
-}
-
-/// The fills that take turns at scanning are also those that count as wasted, which can be seen without a clock.
-#[test]
-fn only_the_view_that_lacks_its_stored_table_takes_turns_at_scanning() -> Result<()> {
-    let (cluster, mut client) = site()?;
-    client.batch_execute(
-        "CREATE MATERIALIZED VIEW shares WITH (key = 'share') AS SELECT 100 / karma AS share, id
-           FROM authors WHERE id > 0;
-         CREATE TABLE ranks (least int PRIMARY KEY);
-         INSERT INTO ranks VALUES (1), (2);
-         CREATE MATERIALIZED VIEW ranked WITH (key = 'id') AS
-           SELECT id, ranks.least FROM posts JOIN ranks ON topic >= ranks.least;
-         INSERT INTO authors VALUES (21, 0)",
-    )?;
-    wait_for_state(&mut client, "shares", "suspended")?;
-    let wasted = || cluster.metrics()?.get("weir_view_wasted_fuel_total");
-    let before = wasted()?;
-    ensure!(client.query("SELECT * FROM ranked WHERE id = 3", &[])?.len() == 2);
-    ensure!(wasted()? == before, "a healthy view waited for a turn");
-    ensure!(code(client.batch_execute("SELECT * FROM shares WHERE share = 5")) == "22012");
-    ensure!(wasted()? > before, "the suspended view took no turn");
     Ok(())
 }

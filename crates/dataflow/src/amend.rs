@@ -1,0 +1,44 @@
+//! A kept key as a transaction sees it, at the cost of the transaction's own writes.
+//!
+//! Those are taken through the operators as if they were the next entry of the log, in a flow that patches nothing but
+//! a copy of the key's head.
+
+use std::sync::Arc;
+
+use weir_log::Step;
+use weir_plan::{Changes, Prefix, Range};
+
+use crate::cells::Cells;
+use crate::operators::{Flow, Graph};
+use crate::run::Run;
+use crate::shape::{Part, Shape};
+
+impl Cells {
+    /// What `changes` would make of the first rows of `range`, which are `prefix` at `step`. It may give fewer rows,
+    /// or fail to tell.
+    pub async fn amend(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        (range, prefix): (&Range, Prefix),
+        changes: Changes,
+    ) -> Option<Prefix> {
+        let catalog = &step.state.catalog;
+        let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
+        let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, catalog));
+        let mut next = Step {
+            position: step.position.next(),
+            entry: Default::default(),
+            state: step.state.clone(),
+        };
+        next.entry.changes = changes;
+        let (graph, steps) =
+            (Arc::new(Graph::new(catalog, [shape.clone()])), vec![step.clone(), Arc::new(next)]);
+        let flow = Flow::new(graph, steps, [(shape.table, u64::MAX)], self.flow_bytes);
+        let mut run = Run::new(self.clone(), flow, Some(range.key.digest())).up_to(step.position);
+        run.finish().await;
+        let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();
+        patches.retain(|patch| patch.key == range.key);
+        let wanted = range.rows.max(prefix.rows.len());
+        self.patched(&shape, (prefix, wanted), &patches)
+    }
+}

@@ -1,0 +1,207 @@
+//! State pays for itself, and trouble is a key's: laws 13 and 14 of ARCHITECTURE.md.
+//!
+//! Each test counts work at two sizes of the data, and none looks at a clock.
+
+use anyhow::{Result, ensure};
+use postgres::Client;
+use weir_harness::{Cluster, Options, text_rows};
+
+const TABLES: &str = "
+    CREATE TABLE authors (id int PRIMARY KEY, karma int NOT NULL);
+    CREATE TABLE posts (id int PRIMARY KEY, author int, topic int);
+    CREATE TABLE votes (id int PRIMARY KEY, post int, weight int);
+    CREATE INDEX ON posts (author);
+    CREATE INDEX ON posts (topic);
+    CREATE INDEX ON votes (post)";
+
+/// A group, a group that can fail, a ranking by a group, and a group of a join that fans out.
+const VIEWS: &str = "
+    CREATE MATERIALIZED VIEW tallies WITH (key = 'post') AS SELECT post, count(*) AS n FROM votes GROUP BY post;
+    CREATE MATERIALIZED VIEW shares WITH (key = 'post') AS
+      SELECT post, sum(100 / weight) AS share FROM votes GROUP BY post;
+    CREATE MATERIALIZED VIEW front AS SELECT id, n FROM posts JOIN tallies ON post = id ORDER BY n DESC, id LIMIT 3;
+    CREATE MATERIALIZED VIEW standings WITH (key = 'topic') AS
+      SELECT topic, sum(p.id % 10 * karma) AS standing FROM posts p JOIN authors a ON a.id = author GROUP BY topic";
+
+const READS: [&str; 4] = [
+    "SELECT * FROM tallies WHERE post = 4",
+    "SELECT * FROM shares WHERE post = 4",
+    "SELECT * FROM front",
+    "SELECT * FROM standings WHERE topic = 4",
+];
+
+const ROWS_READ: &str = "weir_store_rows_scanned_total";
+const BACKFILLED: &str = "weir_store_rows_backfilled_total";
+const LOGGED: &str = "weir_stream_bytes_total";
+const FOLLOWED: &str = "weir_operator_cost_total";
+const COMPUTED: &str = "weir_view_keys_computed_total";
+
+/// The numbers of posts.
+const SIZES: [u64; 2] = [500, 8000];
+
+/// One worker, so that no lookup is hedged. Author 0 has written every post, and each has four votes.
+struct Site {
+    cluster: Cluster,
+    client: Client,
+}
+
+impl Site {
+    fn start(posts: u64) -> Result<Site> {
+        let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+        let cluster = Cluster::start(Options { voters: 1, workers: 1, ..options })?;
+        let client = cluster.workers[0].connect()?;
+        let mut site = Site { cluster, client };
+        site.run("SET weir.consistency = 'strict'")?;
+        site.run(TABLES)?;
+        site.run(&format!(
+            "INSERT INTO authors VALUES (0, 1);
+             INSERT INTO posts SELECT g, 0, g % 7 FROM generate_series(1, {posts}) g;
+             INSERT INTO votes SELECT g, 1 + g % {posts}, 1 FROM generate_series(1, 4 * {posts}) g"
+        ))?;
+        Ok(site)
+    }
+
+    /// With the views, each of which has been read.
+    fn in_use(posts: u64) -> Result<Site> {
+        let mut site = Site::start(posts)?;
+        site.run(VIEWS)?;
+        READS.iter().try_for_each(|read| site.run(read))?;
+        Ok(site)
+    }
+
+    fn run(&mut self, sql: &str) -> Result<()> {
+        Ok(self.client.batch_execute(sql)?)
+    }
+
+    fn value(&mut self, sql: &str) -> Result<String> {
+        Ok(text_rows(&mut self.client, sql)?.concat().swap_remove(0).unwrap_or_default())
+    }
+
+    /// How much each counter grows during `work`, and until the worker has followed it.
+    fn cost<const N: usize>(
+        &mut self,
+        counters: [&str; N],
+        work: impl FnOnce(&mut Site) -> Result<()>,
+    ) -> Result<[u64; N]> {
+        let before = self.cluster.metrics()?;
+        work(self)?;
+        self.run("SELECT 1 FROM authors WHERE id = -1")?;
+        let (after, mut costs) = (self.cluster.metrics()?, [0; N]);
+        for (cost, name) in costs.iter_mut().zip(counters) {
+            *cost = (after.get(name)? - before.get(name)?) as u64;
+        }
+        Ok(costs)
+    }
+
+    fn vote(&mut self, ids: std::ops::Range<u64>, post: u64) -> Result<()> {
+        ids.into_iter()
+            .try_for_each(|id| self.run(&format!("INSERT INTO votes VALUES (-{id}, {post}, 1)")))
+    }
+}
+
+/// Fails if what `measure` counts is much more for the larger size. `slack` is for what comes with time.
+fn expect_flat(slack: u64, measure: impl Fn(u64) -> Result<u64>) -> Result<()> {
+    let (small, large) = (measure(SIZES[0])?, measure(SIZES[1])?);
+    ensure!(large <= 2 * small + slack, "{small} grows to {large}");
+    Ok(())
+}
+
+#[test]
+fn a_view_whose_indexes_exist_is_made_without_reading_a_row() -> Result<()> {
+    expect_flat(4096, |posts| {
+        let mut site = Site::start(posts)?;
+        let [read, backfilled, logged] =
+            site.cost([ROWS_READ, BACKFILLED, LOGGED], |site| site.run(VIEWS))?;
+        ensure!((read, backfilled) == (0, 0), "{read} rows read, {backfilled} backfilled");
+        ensure!(site.value("SELECT n FROM tallies WHERE post = 4")? == "4");
+        Ok(logged)
+    })
+}
+
+#[test]
+fn views_that_nobody_reads_cost_a_write_nothing() -> Result<()> {
+    let mut site = Site::start(SIZES[0])?;
+    let counters = [ROWS_READ, FOLLOWED, LOGGED];
+    let write = |site: &mut Site, from: u64| {
+        site.vote(from..from + 100, 4)?;
+        site.run("UPDATE authors SET karma = karma + 1 WHERE id = 0")
+    };
+    let without = site.cost(counters, |site| write(site, 1000))?;
+    site.run(VIEWS)?;
+    let with = site.cost(counters, |site| write(site, 2000))?;
+    ensure!(with[..2] == without[..2] && with[2] <= without[2] * 3 / 2, "{without:?}, {with:?}");
+    Ok(())
+}
+
+#[test]
+fn a_vote_and_the_reads_after_it_cost_the_same_at_any_size() -> Result<()> {
+    expect_flat(100, |posts| {
+        let costs = Site::in_use(posts)?.cost([ROWS_READ, FOLLOWED], |site| {
+            (1..50).try_for_each(|id| {
+                site.vote(id..id + 1, 9)?;
+                ensure!(site.value("SELECT max(n) FROM front")? == (4 + id).to_string());
+                READS.iter().try_for_each(|read| site.run(read))
+            })
+        })?;
+        Ok(costs.iter().sum())
+    })
+}
+
+#[test]
+fn a_key_that_is_no_longer_read_stops_being_followed() -> Result<()> {
+    for posts in SIZES {
+        let mut site = Site::in_use(posts)?;
+        let raise = |site: &mut Site| {
+            (0..30).try_for_each(|_| site.run("UPDATE authors SET karma = karma + 1 WHERE id = 0"))
+        };
+        // Each of these changes every row of the join.
+        let [first] = site.cost([ROWS_READ], raise)?;
+        let [second] = site.cost([ROWS_READ], raise)?;
+        ensure!(first <= 10 * posts && second <= 30, "{first} and {second} rows, of {posts}");
+        let expected = "SELECT sum(id % 10 * 61) FROM posts WHERE topic = 4";
+        ensure!(
+            site.value("SELECT standing FROM standings WHERE topic = 4")?
+                == site.value(expected)?
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_fans_out_puts_only_itself_in_the_log() -> Result<()> {
+    expect_flat(2048, |posts| {
+        let write = |site: &mut Site| site.run("UPDATE authors SET karma = 5 WHERE id = 0");
+        Ok(Site::in_use(posts)?.cost([LOGGED], write)?[0])
+    })
+}
+
+#[test]
+fn a_row_that_cannot_be_counted_troubles_only_its_key() -> Result<()> {
+    expect_flat(0, |posts| {
+        let mut site = Site::in_use(posts)?;
+        site.run("SELECT * FROM shares WHERE post = 3; INSERT INTO votes VALUES (0, 3, 0)")?;
+        let [computed] = site.cost([COMPUTED], |site| site.run(READS[1]))?;
+        ensure!(computed == 0, "a key beside it was evicted");
+        let [read] = site.cost([ROWS_READ], |site| {
+            ensure!(site.run("SELECT * FROM shares WHERE post = 3").is_err());
+            ensure!(site.value("SELECT share FROM shares WHERE post = 5")? == "400");
+            site.run("DELETE FROM votes WHERE id = 0")?;
+            ensure!(site.value("SELECT share FROM shares WHERE post = 3")? == "400");
+            Ok(())
+        })?;
+        Ok(read)
+    })
+}
+
+#[test]
+fn a_transaction_reads_a_kept_ranking_over_its_own_vote_at_any_size() -> Result<()> {
+    expect_flat(0, |posts| {
+        let [read] = Site::in_use(posts)?.cost([ROWS_READ], |site| {
+            site.run("BEGIN")?;
+            site.vote(1..3, 400)?;
+            ensure!(site.value("SELECT id FROM front ORDER BY n DESC, id")? == "400");
+            site.run("COMMIT")
+        })?;
+        Ok(read)
+    })
+}
