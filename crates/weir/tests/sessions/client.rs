@@ -108,7 +108,9 @@ impl Client {
     pub fn pending(&mut self) -> Vec<u8> {
         let (socket, mut more) = (self.socket.get_ref(), vec![0; 1 << 16]);
         socket.set_nonblocking(true).unwrap();
-        let length = socket.peek(&mut more).unwrap_or(0);
+        let peeked = socket.peek(&mut more).ok();
+        assert_ne!(peeked, Some(0), "the connection has been closed");
+        let length = peeked.unwrap_or(0);
         socket.set_nonblocking(false).unwrap();
         let (bytes, mut at, mut tags) =
             ([self.socket.buffer(), &more[..length]].concat(), 0, vec![]);

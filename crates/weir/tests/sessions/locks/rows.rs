@@ -26,14 +26,22 @@ fn each_strength_excludes_those_that_it_does_in_postgresql() {
 
 #[test]
 fn a_statement_waits_for_the_holder_and_then_sees_its_write() {
-    at_both_levels(
+    // PostgreSQL's waiters race for a row's new version, so it keeps no order among them.
+    on_weir(
+        &[READ_COMMITTED, SERIALIZABLE],
         "a: BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE    => (0)
          b: BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE    => waits
          c: UPDATE t SET n = 10 - n WHERE id = 1 RETURNING n  => waits
          a: UPDATE t SET n = 1 WHERE id = 1; COMMIT
          b: => (1)
          b: UPDATE t SET n = n + 1 WHERE id = 1; COMMIT
-         c: => (8)
+         c: => (8)",
+    );
+    at_both_levels(
+        "a: BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE  => (0)
+         b: BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE  => waits
+         a: UPDATE t SET n = 1 WHERE id = 1; COMMIT
+         b: => (1)
 
          -- A row that no longer qualifies is left out.
          a: BEGIN; UPDATE t SET n = 1 WHERE id = 1; DELETE FROM t WHERE id = 2
