@@ -63,6 +63,7 @@ fn index(id: IndexId, table: TableId, columns: &[usize], unique: bool) -> Edit {
         partial: None,
         constraint: false,
         held: None,
+        replaces: Vec::new(),
         heir_of: None,
         clauses: Default::default(),
         reordered: vec![],

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use weir_expr::SortKey;
 use weir_plan::{Catalog, Derivation, Groups, Index, Range, RowOrder};
-use weir_types::{Digest, IndexId, Key, PackedRow, Position, TableId, Value};
+use weir_types::{Digest, IndexId, Key, PackedRow, Position, RowCodec, TableId, Value};
 
 use crate::operators::Difference;
 
@@ -77,6 +77,8 @@ pub struct Shape {
     /// The table in whose changed rows its keys are looked for. Shapes that share that share their digests.
     pub family: TableId,
     order: RowOrder,
+    /// Present if the index is narrow.
+    codec: Option<RowCodec>,
     /// The order of the rows within a cell.
     pub rank: RowOrder,
     /// Its groups, if a group's key says where its row belongs.
@@ -104,8 +106,11 @@ impl Shape {
             (family, placed_by_key) =
                 (groups.source, table.derivation.clone().filter(|_| is_placed));
         }
+        let sorted = Vec::from_iter(order.columns.iter().map(|by| by.column));
+        let codec = index.held.as_deref().map(|held| RowCodec::new(&sorted, Some(held)));
         Shape {
             index: index.id,
+            codec,
             columns,
             part,
             table: table.id,
@@ -145,6 +150,14 @@ impl Shape {
     /// The key of the cell that a packed row belongs to.
     pub fn key_of_packed(&self, row: &[u8]) -> Key {
         self.order.prefix(row, self.columns)
+    }
+
+    /// A row of the table, as its index gives it.
+    pub fn narrowed(&self, row: PackedRow) -> PackedRow {
+        let Some(codec) = &self.codec else { return row };
+        let mut narrowed = Vec::new();
+        codec.narrow(row.as_bytes(), &mut narrowed);
+        PackedRow::from_bytes(narrowed)
     }
 
     /// Whether a cell has at most one row.

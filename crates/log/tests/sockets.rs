@@ -75,6 +75,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         implicit: false,
         partial: None,
         held: None,
+        replaces: Vec::new(),
         heir_of: None,
         clauses: Default::default(),
         reordered: vec![],

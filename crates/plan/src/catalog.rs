@@ -413,6 +413,26 @@ impl Catalog {
         self.index(table.primary).expect("a table has a primary key")
     }
 
+    /// The indexes, present or gone, that `index` [replaces](Index::replaces). A copy that has been made of it does not.
+    pub fn replaced_by(&self, index: &Index) -> impl Iterator<Item = IndexId> {
+        let is_twin = |old: &Arc<Index>| {
+            (old.table, &old.columns, &old.reordered)
+                == (index.table, &index.columns, &index.reordered)
+                && old.held.is_some()
+        };
+        index.replaces.iter().copied().filter(move |&id| self.index(id).is_none_or(is_twin))
+    }
+
+    /// Whether a read of `index` gives the values of `column`.
+    pub fn holds(&self, index: &Index, column: usize) -> bool {
+        let is_in_primary_key = || {
+            self.table(index.table).is_some_and(|it| self.primary_key(it).columns.contains(&column))
+        };
+        index.held.as_ref().is_none_or(|held| {
+            held.contains(&column) || index.columns.contains(&column) || is_in_primary_key()
+        })
+    }
+
     /// The oldest ready index of `table` that starts with exactly `columns`, in that order.
     pub fn index_leading_with(&self, table: TableId, columns: &[usize]) -> Option<&Arc<Index>> {
         self.indexes_of(table)

@@ -226,6 +226,9 @@ pub struct Index {
     /// nothing of meaning for the others. Only an index that Weir made can be *narrow* in this way.
     #[serde(default)]
     pub held: Option<Vec<usize>>,
+    /// The narrower indexes of the same order whose place it takes. A reader that names one of those is served by it.
+    #[serde(default)]
+    pub replaces: Vec<IndexId>,
     /// The first of the indexes whose rows it has taken over, if it did not start empty.
     pub heir_of: Option<IndexId>,
     /// What else its maker asked for.
@@ -302,6 +305,7 @@ impl Index {
             implicit: false,
             partial: None,
             held: None,
+            replaces: Vec::new(),
             heir_of: None,
             clauses: IndexClauses::default(),
             reordered: Vec::new(),

@@ -24,7 +24,7 @@ use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions,
     DBCompressionType, ErrorKind, LogLevel, Options, Range, ReadOptions, SliceTransform,
-    WriteBatch, properties,
+    SstPartitionerFactory, WriteBatch, properties,
 };
 use rustix::process::{Resource, getrlimit};
 use weir_store::engine::{
@@ -190,6 +190,9 @@ fn options(memory_bytes: u64, sizes: Sizes) -> Options {
         1
     });
     options.set_bottommost_file_compaction_delay(OBSOLETE_ROWS_DELAY.as_secs() as u32);
+    // Rows, records and staged loads differ in their first byte. A file that had both the newest index and the records
+    // would overlap every later index, whose files would then be written again to pass it.
+    options.set_sst_partitioner_factory(&SstPartitionerFactory::fixed_prefix(1));
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_compaction_readahead_size(256 << 10);
     options.set_bytes_per_sync(MIB);

@@ -8,7 +8,8 @@
 //! - One that is *too costly* to hold up the stream for has an unknown value, so any such read may. If it is the index's
 //!   first column, every shard records the failure.
 //!
-//! All this depends on the row alone, so the entry that a change takes away is the one that an earlier change added.
+//! All this depends on the row alone, so the entry that a change takes away is the one that an earlier change added. But
+//! another release may count fuel otherwise. So of a row that is anywhere near the limit, either entry is taken away.
 
 use std::ops::ControlFlow;
 
@@ -24,6 +25,15 @@ use crate::layout::Layout;
 const FUEL: u64 = 2 * fuel::SLICE;
 const FUEL_PER_BYTE: u64 = 8;
 
+/// How much an expression may spend, beside that.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Limit {
+    FarLess,
+    #[default]
+    Usual,
+    FarMore,
+}
+
 /// How the rows of a projection follow from those of its source.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Computation {
@@ -35,7 +45,7 @@ pub struct Computation {
     computed: Vec<Expr>,
     missing: Vec<Value>,
     primary: Vec<usize>,
-    can_fail: bool,
+    pub can_fail: bool,
 }
 
 /// What a row of the source comes to.
@@ -83,12 +93,22 @@ impl Computation {
     }
 
     /// Computes into `values` the row that an index with this `order` has for a packed `row` of the source.
-    pub fn compute(&self, row: &[u8], order: &RowOrder, values: &mut Vec<Value>) -> Computed {
+    pub fn compute(
+        &self,
+        row: &[u8],
+        (order, limit): (&RowOrder, Limit),
+        values: &mut Vec<Value>,
+    ) -> Computed {
         values.clear();
         PackedRow::pick(row, &self.read, &self.missing, values);
         // Only the columns that are read count, since a row may be packed again with more than it was stored with.
         let bytes: u64 = values.iter().map(Value::fuel).sum();
-        let limit = fuel::PAGE.min(FUEL + FUEL_PER_BYTE * bytes);
+        let usual = fuel::PAGE.min(FUEL + FUEL_PER_BYTE * bytes);
+        let limit = match limit {
+            Limit::FarLess => usual / 4,
+            Limit::Usual => usual,
+            Limit::FarMore => usual * 4,
+        };
         let evaluate = |expr: &Expr, row: &[Value]| match expr {
             Expr::Column(column) => Ok(row[*column].clone()),
             _ => match fuel::within(limit, || expr.eval(row, &Context::default())) {

@@ -7,7 +7,7 @@ use weir_cluster::ClusterState;
 use weir_plan::{Catalog, Index, RowOrder, SharedMap, Table};
 use weir_types::{Digest, IndexId, Key, PackedRow, RowCodec, ShardId, TableId, Value};
 
-use crate::computed::{Computation, Computed};
+use crate::computed::{Computation, Computed, Limit};
 use crate::keys::{self, COLUMNS_AT};
 
 /// How one index is stored.
@@ -85,11 +85,37 @@ impl Layout {
 
     /// Gives `entry` the key and the shards that a packed `row` of the source has here, if it has any.
     pub fn locate(&self, row: &[u8], shard_count: u16, entry: &mut Entry) -> bool {
+        self.locate_within(Limit::Usual, row, shard_count, entry)
+    }
+
+    /// The limits under which to locate a `row` that is taken away, so as to be sure of the entry that it was given.
+    pub fn limits_to_remove(&self, row: &[u8], entry: &mut Entry) -> &'static [Limit] {
+        let mut is_unsure = |it: &Computation| {
+            matches!(
+                it.compute(row, (&self.order, Limit::FarLess), &mut entry.values),
+                Computed::Failed(_)
+            )
+        };
+        match self.computation.as_ref().is_some_and(|it| it.can_fail && is_unsure(it)) {
+            true => &[Limit::FarLess, Limit::FarMore, Limit::Usual],
+            false => &[Limit::Usual],
+        }
+    }
+
+    /// Like [`locate`](Self::locate), with another `limit` on its expressions.
+    #[inline]
+    pub fn locate_within(
+        &self,
+        limit: Limit,
+        row: &[u8],
+        shard_count: u16,
+        entry: &mut Entry,
+    ) -> bool {
         let key = match &self.computation {
             None => self.order.key(row),
             Some(computation) => {
                 entry.computed.clear();
-                match computation.compute(row, &self.order, &mut entry.values) {
+                match computation.compute(row, (&self.order, limit), &mut entry.values) {
                     Computed::Nothing => return false,
                     Computed::Row => PackedRow::append(&entry.values, &mut entry.computed),
                     Computed::Failed(failure) => {

@@ -55,7 +55,14 @@ pub fn patches_of(
     for number in numbers {
         if kept.may_have(shape, digests.map_or(of_no_key, |digests| digests[number]), at) {
             let (row, sign) = rows.row(number);
-            let key = shape.key_of_packed(row.as_bytes());
+            let (key, row) = (shape.key_of_packed(row.as_bytes()), shape.narrowed(row));
+            // An update of other columns than a narrow index holds is no change to its cells.
+            let is_undone = |last: &mut Patch| {
+                last.at == at && matches!(&last.delta, Delta::Rows(Some(old), None) if *old == row)
+            };
+            if sign > 0 && patches.pop_if(is_undone).is_some() {
+                continue;
+            }
             let delta =
                 if sign < 0 { Delta::Rows(Some(row), None) } else { Delta::Rows(None, Some(row)) };
             patches.push(Patch { key, at, delta });

@@ -9,8 +9,8 @@ use weir_plan::{Derivation, Index, RowOrder, Table};
 use weir_types::{Result, TableId, Type, Value, fuel};
 
 use super::estimate::{
-    CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, MERGED_ROW_COST, PART_OF_KEY_ROWS, Planned,
-    RANGE_ROWS, STORED_SHARE, TABLE_ROWS, Want, effort,
+    CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, LOOKED_UP_ROW_COST, MERGED_ROW_COST,
+    PART_OF_KEY_ROWS, Planned, RANGE_ROWS, STORED_SHARE, TABLE_ROWS, Want, effort,
 };
 use super::facts::{Pin, as_pin, bounds, edge_among_ties};
 use super::{Planner, can_send};
@@ -26,6 +26,8 @@ struct Request<'r> {
     /// One for each pinned column, with the rows that it leaves. The fewest come first.
     pins: Vec<(Pin, f64)>,
     want: &'r Want,
+    /// The columns that it needs, for its tests too.
+    read: BTreeSet<usize>,
 }
 
 /// What an index can do for a [`Request`].
@@ -39,6 +41,8 @@ struct Fit {
     ordered: usize,
     reverse: bool,
     is_single: bool,
+    /// Whether it holds all the columns that are read.
+    covers: bool,
     cost: f64,
 }
 
@@ -62,7 +66,8 @@ impl Planner<'_> {
             );
         }
         let pins = self.pins(&table, &tests);
-        let request = Request { table: &table, tests: &tests, pins, want };
+        let read = tests.iter().chain(&risky).flat_map(Expr::columns).chain(used.iter().copied());
+        let request = Request { table: &table, tests: &tests, pins, want, read: read.collect() };
         let (fit, rows) = self.best_fit(&request);
         let rows = rows * if risky.is_empty() { 1.0 } else { FILTER_SHARE };
 
@@ -90,7 +95,7 @@ impl Planner<'_> {
                 && want.rows.is_none()
                 && fit.bounds.is_none()
                 && self.scope.is_none_or(|scope| !scope.has_written_beneath(id));
-        let is_pushed = has_pages && fit.ordered == 0 && (fit.key == 0 || is_reduced);
+        let is_pushed = has_pages && fit.covers && fit.ordered == 0 && (fit.key == 0 || is_reduced);
         let sent =
             tests.iter().take_while(|test| is_pushed && self.is_pristine(id) && can_send(test));
         let left = tests.split_off(sent.count());
@@ -125,7 +130,12 @@ impl Planner<'_> {
         };
         let placed =
             |test: &Expr| test.map_columns(|c| columns.partition_point(|&known| known < c));
-        let step = step.filter(left.iter().map(placed).collect());
+        let step = match step {
+            Step::Scan(scan) if !fit.covers => {
+                self.through_primary_key(*scan, left, (&table, &fit.index))
+            }
+            step => step.filter(left.iter().map(placed).collect()),
+        };
         let Fit { cost, ordered, is_single, .. } = fit;
         Ok((Planned { step, rows, cost, startup: 1.0, ordered, is_single }, columns))
     }
@@ -192,10 +202,21 @@ impl Planner<'_> {
         let is_single = key == index.columns.len()
             && (is_primary || index.unique && pins.iter().all(|(pin, _)| !pin.null_safe));
         let (index, ordered) = (index.clone(), request.want.order.len());
+        let covers = request.read.iter().all(|&column| self.catalog.holds(&index, column));
         if is_single {
             let cost = if is_primary { 1.0 } else { 1.01 };
             let (bounds, ties) = Default::default();
-            return Fit { index, key, bounds, ties, ordered, reverse: false, is_single, cost };
+            return Fit {
+                index,
+                key,
+                bounds,
+                ties,
+                ordered,
+                reverse: false,
+                is_single,
+                covers,
+                cost,
+            };
         }
         let rest = &RowOrder::of(&index, &self.catalog).columns[key..];
         let bounds = rest.first().and_then(|next| request.bounds(next.column));
@@ -210,10 +231,21 @@ impl Planner<'_> {
             ordered = 0;
         }
         cost *= if key == 0 && ordered > 0 { MERGED_ROW_COST } else { 1.0 };
+        cost *= if covers { 1.0 } else { LOOKED_UP_ROW_COST };
         // Other things being equal, no new index is made.
         cost *= if self.advisor.as_ref().is_some_and(|a| a.has_made(index.id)) { 1.1 } else { 1.0 };
         let ties = [true, false].map(|is_start| edge_among_ties(request.tests, rest, is_start));
-        Fit { index, key, bounds, ties, ordered, reverse: reverse && ordered > 0, is_single, cost }
+        Fit {
+            index,
+            key,
+            bounds,
+            ties,
+            ordered,
+            reverse: reverse && ordered > 0,
+            is_single,
+            covers,
+            cost,
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use weir_plan::{
 use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type, Value, panics};
 
 use super::estimate::PAGE_ROWS;
+use super::held::{Uses, as_if_whole};
 use super::{Compiled, Planner};
 use crate::caveat::caveats;
 use crate::step::Step;
@@ -57,7 +58,7 @@ fn advice_for(
     fresh_id: &mut dyn FnMut() -> u32,
 ) -> Result<Advice> {
     admit(&view.query.plan)?;
-    let mut planner = Planner::new(catalog, None);
+    let mut planner = Planner::new(&as_if_whole(catalog), None);
     planner.catalog.apply(&[View { readers: vec![reader.clone()], ..view.clone() }.into()]);
     let read = read_of(view, reader, &view.query.order);
     let (trial, with) = as_if_advised(read.clone(), &planner.catalog, false)?;
@@ -103,21 +104,28 @@ fn advice_for(
 
     let used =
         |step: &Step| step.all().filter_map(Step::access).map(|access| access.index).collect_vec();
+    let mut uses = Uses::of(&steps);
     let mut indexes = BTreeSet::from_iter(steps.iter().flat_map(used));
     let tables =
         indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|index| index.table);
     let mut tables = BTreeSet::from_iter(tables.flat_map(|table| planner.catalog.beneath(table)));
-    indexes.extend(planner.provide_for_upqueries(&steps, &tables));
+    let of_upqueries = planner.provide_for_upqueries(&steps, &tables);
+    uses.add_upqueries(&of_upqueries, &tables, &planner.catalog);
+    indexes.extend(of_upqueries);
     tables.extend(indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|it| it.table));
     indexes.extend(tables.iter().filter_map(|&id| planner.catalog.table(id)).map(|it| it.primary));
-    let mut made = planner.advisor.take().expect("set above").made;
+    let Advisor { mut made, fresh_id, .. } = planner.advisor.take().expect("set above");
     made.retain(|object| match object {
         Object::Table(table) => tables.contains(&table.id),
         Object::Index(index) => indexes.contains(&index.id),
         _ => false,
     });
     let notices = notices.into_iter().map(Notice::new).collect();
-    Ok(Advice { made, indexes: indexes.into_iter().collect(), notices })
+    let mut advice = Advice { made, indexes: indexes.into_iter().collect(), notices };
+    if weir_plan::is_partial() {
+        uses.narrow(&mut advice, (catalog, &planner.catalog), fresh_id);
+    }
+    Ok(advice)
 }
 
 /// How a read with this `pattern` would be planned once all had been learned of it, and with what catalog.

@@ -28,6 +28,8 @@ pub(super) const STORED_SHARE: f64 = 0.1;
 pub(super) const LIMITED_LIST_FACTOR: f64 = 10.0;
 /// What a row costs if it is merged from every shard.
 pub(super) const MERGED_ROW_COST: f64 = 10.0;
+/// What a row costs if an index lacks some of its columns.
+pub(super) const LOOKED_UP_ROW_COST: f64 = 3.0;
 /// Guesses are capped, so that they can be multiplied.
 pub(super) const MOST: f64 = 1e30;
 

@@ -15,6 +15,7 @@ mod aggregate;
 mod block;
 mod estimate;
 mod facts;
+mod held;
 mod indexed;
 mod join;
 mod narrow;

@@ -206,6 +206,7 @@ fn schema() -> Vec<Edit> {
         implicit: false,
         partial: None,
         held: None,
+        replaces: Vec::new(),
         heir_of: None,
         clauses: Default::default(),
         reordered: vec![],

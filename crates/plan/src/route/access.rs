@@ -1,7 +1,5 @@
 //! Chooses the index at the end of a route, and says which one it would like.
 
-use std::collections::BTreeSet;
-
 use weir_expr::Expr;
 use weir_types::{IndexId, Key, TableId, Type, Value};
 
@@ -60,6 +58,7 @@ impl Access {
     ) -> Option<Access> {
         let indexes = catalog.indexes_of(table.id).iter();
         let indexes = indexes.filter(|index| index.ready && catalog.is_on_disk(index));
+        let indexes = indexes.filter(|index| holds_all(catalog, index, pins, selection));
         let fits = indexes.map(|index| (index, Access::of(index, catalog, pins, selection)));
         let weighed = fits.map(|(index, access)| {
             let weight = |given: &Given| match given {
@@ -165,15 +164,7 @@ impl Need {
         let is_met = access.is_single(index)
             || self.key.iter().all(|column| keyed.contains(column))
                 && self.next.is_none_or(|next| following == Some(next) || keyed.contains(&next));
-        is_met.then_some(access)
-    }
-
-    /// The columns that are read through the index.
-    pub fn columns(&self, catalog: &Catalog) -> BTreeSet<usize> {
-        let Selection { filter, project, .. } = &self.selection;
-        let width = catalog.table(self.table).map_or(0, |table| table.columns.len());
-        let exprs = self.pins.iter().chain(filter).chain(project.iter().flatten());
-        exprs.flat_map(Expr::columns).chain((0..width).filter(|_| project.is_none())).collect()
+        (is_met && holds_all(catalog, index, &self.pins, &self.selection)).then_some(access)
     }
 }
 
@@ -212,6 +203,14 @@ pub(super) fn selectivity(catalog: &Catalog, table: &Table, pin: &Expr) -> u8 {
             if is_key { IDENTIFIER } else { 1 }
         }
     }
+}
+
+/// Whether `index` has all the columns that these read.
+fn holds_all(catalog: &Catalog, index: &Index, pins: &[Expr], selection: &Selection) -> bool {
+    let Selection { filter, project, .. } = selection;
+    let exprs = pins.iter().chain(filter).chain(project.iter().flatten());
+    index.held.is_none()
+        || project.is_some() && exprs.flat_map(Expr::columns).all(|it| catalog.holds(index, it))
 }
 
 /// For each group column of `selection`, the table's column that it is, unless it makes no groups.

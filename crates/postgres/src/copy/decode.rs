@@ -5,10 +5,10 @@ use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
 use weir_session::{Gathered, Lease};
 use weir_types::datetime::Zone;
 use weir_types::fuel::{self, Meter};
-use weir_types::{Error, Result, Row, Transcoder, Value, utf8};
+use weir_types::{Error, Result, Row, Transcoder, Type, Value, utf8};
 
 use super::blame::{Batch, at_line, showing};
-use super::fields::{LineSearch, csv_field, malformed, text_field};
+use super::fields::{LineSearch, malformed, plain_field, unescape};
 use super::{COMPACT_MARKER, SIGNATURE};
 
 /// A line that ends the data.
@@ -59,6 +59,19 @@ impl Room<'_> {
     fn cover(&mut self, more: usize) -> Result<()> {
         let total = self.lease.used().max(self.held + more);
         self.lease.resize(total).inspect_err(|_| self.lacking = Some(more))
+    }
+
+    /// Counts, beyond what is taken `so_far`, the value of a long field before it is made, if its type says how large that is.
+    #[inline]
+    fn cover_ahead(&mut self, ty: &Type, field: &[u8], so_far: usize) -> Result<()> {
+        match ty {
+            _ if field.len() <= LONG_LINE_BYTES => Ok(()),
+            // A `bytea` in hexadecimal is half as long, and is built in a buffer first.
+            Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Json | Type::Bytea => {
+                self.cover(so_far + field.len())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Counts a large value at once. It can be far larger than its field, and a row may have a thousand.
@@ -308,27 +321,21 @@ impl<'a> Decoder<'a> {
         })
     }
 
-    /// Takes the next field of a line into `field`, and gives it as it was written.
+    /// Gives `put` the bytes of the next field of a line, and returns the field as it was written.
     fn next_field<'l>(
         &self,
         rest: &mut Option<&'l [u8]>,
-        field: &mut Vec<u8>,
+        put: impl FnMut(u8),
     ) -> Result<Option<&'l [u8]>> {
         let Some(data) = *rest else { return Ok(None) };
-        field.clear();
-        let length = match self.format.encoding {
-            CopyEncoding::Csv { quote, escape } => {
-                csv_field(data, self.format.delimiter, quote, escape, field)
-            }
-            _ => text_field(data, self.format.delimiter, field)?,
-        };
+        let length = unescape(data, self.format, put)?;
         *rest = data.get(length + 1..);
         Ok(Some(&data[..length]))
     }
 
     fn count_fields(&self, line: &[u8]) -> Result<usize> {
-        let (mut rest, mut field, mut count) = (Some(line), Vec::new(), 0);
-        while self.next_field(&mut rest, &mut field)?.is_some() {
+        let (mut rest, mut count) = (Some(line), 0);
+        while self.next_field(&mut rest, drop)?.is_some() {
             count += 1;
         }
         Ok(count)
@@ -341,10 +348,11 @@ impl<'a> Decoder<'a> {
                 "wrong number of fields in header line: got {count}, expected {wanted}"
             )));
         }
-        let (mut rest, mut field) = (Some(line), Vec::new());
+        let mut rest = Some(line);
         for (nth, OutputColumn { name, .. }) in (1..).zip(self.columns) {
-            let is_null =
-                self.next_field(&mut rest, &mut field)? == Some(self.format.null.as_bytes());
+            let mut field = Vec::new();
+            let put = |byte| field.extend((field.len() < SMALL_VALUE_BYTES).then_some(byte));
+            let is_null = self.next_field(&mut rest, put)? == Some(self.format.null.as_bytes());
             let found = match is_null {
                 true => format!("null value (\"{}\")", self.format.null),
                 false if field == name.as_bytes() => continue,
@@ -360,15 +368,33 @@ impl<'a> Decoder<'a> {
     fn values(&mut self, line: &[u8]) -> Result<Vec<Value>> {
         let extra = || malformed("extra data after last expected column");
         let mut values = Vec::with_capacity(self.columns.len());
-        let (mut rest, mut field, mut leased) = (Some(line), Vec::new(), 0);
+        let (mut rest, mut unescaped, mut leased) = (Some(line), Vec::new(), 0);
         for (place, column) in self.columns.iter().enumerate() {
             let missing = || malformed(format!("missing data for column \"{}\"", column.name));
-            let written = self.next_field(&mut rest, &mut field)?.ok_or_else(missing)?;
-            match self.value(place, written, &field) {
+            let data = rest.ok_or_else(missing)?;
+            let (written, field) = match plain_field(data, self.format) {
+                Some(field) => (field, field),
+                None => {
+                    unescaped.clear();
+                    if data.len() > LONG_LINE_BYTES {
+                        let mut bytes = 0;
+                        unescape(data, self.format, |_| bytes += 1)?;
+                        unescaped = Vec::new();
+                        self.room.cover(leased + bytes)?;
+                        unescaped.reserve_exact(bytes);
+                    }
+                    let length = unescape(data, self.format, |byte| unescaped.push(byte))?;
+                    (&data[..length], &unescaped[..])
+                }
+            };
+            rest = data.get(written.len() + 1..);
+            let copied = if field.len() == written.len() { 0 } else { field.len() };
+            self.room.cover_ahead(&column.ty, field, leased + copied)?;
+            match self.value(place, written, field) {
                 Ok(value) => values.push(self.room.cover_value(value, &mut leased)?),
                 // A stray delimiter is the likelier cause.
                 Err(_) if self.count_fields(line)? > self.columns.len() => return Err(extra()),
-                Err(error) => return Err(showing(error, Some(&column.name), Some(&field))),
+                Err(error) => return Err(showing(error, Some(&column.name), Some(field))),
             }
         }
         if rest.is_some() { Err(extra()) } else { Ok(values) }
@@ -414,6 +440,7 @@ impl<'a> Decoder<'a> {
         }
         let (length, mut leased) = (self.pending.len() - data.len(), 0);
         let values = fields.into_iter().zip(self.columns).map(|(field, column)| {
+            self.room.cover_ahead(&column.ty, field.unwrap_or_default(), leased)?;
             let value = field.map(|bytes| {
                 Value::parse_binary(&column.ty, bytes)
                     .map_err(|error| showing(error, Some(&column.name), None))
@@ -426,7 +453,7 @@ impl<'a> Decoder<'a> {
     }
 
     fn keep(&mut self, values: Vec<Value>) -> Result<()> {
-        let row: Row = values.into_iter().collect();
+        let row = Row::from(values);
         self.room.hold(Lease::weight(std::slice::from_ref(&row)))?;
         self.rows.push(row);
         self.lines.push(self.line_number());

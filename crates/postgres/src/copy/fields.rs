@@ -1,6 +1,6 @@
 //! Finds the lines and fields of COPY's text and CSV formats.
 
-use weir_plan::CopyEncoding;
+use weir_plan::{CopyEncoding, CopyFormat};
 use weir_types::{Error, Result, SqlState};
 
 pub(super) fn malformed(message: impl Into<String>) -> Error {
@@ -25,7 +25,15 @@ impl LineSearch {
         encoding: CopyEncoding,
         is_all: bool,
     ) -> Option<(usize, &'static [u8])> {
-        for (offset, &byte) in data.iter().enumerate().skip(self.offset) {
+        let marks = match encoding {
+            CopyEncoding::Csv { quote, escape } => [b'\n', b'\r', quote, escape],
+            _ => [b'\n', b'\r', b'\\', b'\\'],
+        };
+        let mut next = self.offset;
+        while let offset = next + if self.escaped { 0 } else { plain_length(&data[next..], marks) }
+            && let Some(&byte) = data.get(offset)
+        {
+            next = offset + 1;
             match encoding {
                 _ if self.escaped => self.escaped = false,
                 _ if matches!(byte, b'\n' | b'\r') && !self.quoted => {
@@ -51,8 +59,42 @@ impl LineSearch {
     }
 }
 
-/// Unescapes the text field that `data` starts with into `field`, and returns its length in `data`.
-pub(super) fn text_field(data: &[u8], delimiter: u8, field: &mut Vec<u8>) -> Result<usize> {
+/// How many bytes `data` has before the first of `marks`. It looks at eight at a time.
+#[inline]
+fn plain_length<const N: usize>(data: &[u8], marks: [u8; N]) -> usize {
+    const ONES: u64 = u64::MAX / 0xff;
+    let (words, rest) = data.as_chunks();
+    for (nth, &word) in words.iter().enumerate() {
+        // The lowest bit that this sets is in the first byte that is zero.
+        let zeros = |word: u64| word.wrapping_sub(ONES) & !word & ONES << 7;
+        let differences = marks.map(|mark| u64::from_le_bytes(word) ^ (ONES * u64::from(mark)));
+        let found = differences.into_iter().fold(0, |found, word| found | zeros(word));
+        if found != 0 {
+            return 8 * nth + found.trailing_zeros() as usize / 8;
+        }
+    }
+    8 * words.len() + rest.iter().take_while(|byte| !marks.contains(byte)).count()
+}
+
+/// The field that `data` starts with, if it is written as it is, with no escape or quote.
+#[inline]
+pub(super) fn plain_field<'a>(data: &'a [u8], format: &CopyFormat) -> Option<&'a [u8]> {
+    let mark = if let CopyEncoding::Csv { quote, .. } = format.encoding { quote } else { b'\\' };
+    let (field, rest) = data.split_at(plain_length(data, [format.delimiter, mark]));
+    (rest.first() != Some(&mark)).then_some(field)
+}
+
+/// Gives `put` each byte of the field that `data` starts with, and returns its length in `data`.
+pub(super) fn unescape(data: &[u8], format: &CopyFormat, put: impl FnMut(u8)) -> Result<usize> {
+    match format.encoding {
+        CopyEncoding::Csv { quote, escape } => {
+            Ok(csv_field(data, format.delimiter, quote, escape, put))
+        }
+        _ => text_field(data, format.delimiter, put),
+    }
+}
+
+fn text_field(data: &[u8], delimiter: u8, mut put: impl FnMut(u8)) -> Result<usize> {
     let mut rest = data;
     loop {
         let (byte, length) = match *rest {
@@ -69,7 +111,7 @@ pub(super) fn text_field(data: &[u8], delimiter: u8, field: &mut Vec<u8>) -> Res
             }
             [byte, ..] => (byte, 1),
         };
-        field.push(byte);
+        put(byte);
         rest = &rest[length..];
     }
 }
@@ -83,25 +125,18 @@ fn numeric_escape(data: &[u8], prefix: usize, radix: u32) -> (u8, usize) {
     (value as u8, length)
 }
 
-/// Unquotes the CSV field that `data` starts with into `field`, and returns its length in `data`.
-pub(super) fn csv_field(
-    data: &[u8],
-    delimiter: u8,
-    quote: u8,
-    escape: u8,
-    field: &mut Vec<u8>,
-) -> usize {
+fn csv_field(data: &[u8], delimiter: u8, quote: u8, escape: u8, mut put: impl FnMut(u8)) -> usize {
     let (mut offset, mut quoted) = (0, false);
     loop {
         match data[offset..] {
             [] => return offset,
             [byte, ..] if byte == delimiter && !quoted => return offset,
             [byte, next, ..] if quoted && byte == escape && (next == quote || next == escape) => {
-                field.push(next);
+                put(next);
                 offset += 1;
             }
             [byte, ..] if byte == quote => quoted = !quoted,
-            [byte, ..] => field.push(byte),
+            [byte, ..] => put(byte),
         }
         offset += 1;
     }

@@ -235,7 +235,9 @@ impl Editor {
             let is_lost = |i: &Arc<weir_plan::Index>| {
                 i.table == table.id && i.names(number) || stored.contains(&i.table)
             };
-            self.catalog.index(index).is_some_and(is_lost)
+            let mut wider =
+                self.catalog.indexes_of(table.id).iter().filter(|it| it.replaces.contains(&index));
+            self.catalog.index(index).is_some_and(is_lost) || wider.any(is_lost)
         };
         let stranded = self
             .catalog

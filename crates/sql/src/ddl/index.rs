@@ -90,13 +90,20 @@ impl Editor {
         predicate: Option<(Expr, Definition)>,
     ) -> Result<()> {
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
-        let mut existing = self.catalog.indexes_of(table.id).iter();
-        let adopted = existing.find(|index| {
-            index.implicit && !unique && index.columns == columns && index.reordered.is_empty()
-        });
-        let index = match adopted {
+        let twins = self.catalog.indexes_of(table.id).iter();
+        let twins =
+            twins.filter(|it| it.implicit && it.columns == columns && it.reordered.is_empty());
+        let (whole, narrow): (Vec<_>, Vec<_>) = twins.cloned().partition(|it| it.held.is_none());
+        let index = match whole.first().filter(|_| !unique) {
             Some(adopted) => Index::clone(adopted),
-            None => Index::new(IndexId(self.fresh_id()), table.id, columns),
+            None => Index {
+                replaces: narrow
+                    .iter()
+                    .flat_map(|it| it.replaces.iter().chain([&it.id]))
+                    .copied()
+                    .collect(),
+                ..Index::new(IndexId(self.fresh_id()), table.id, columns)
+            },
         };
         self.put(Index {
             name,
@@ -157,6 +164,12 @@ pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<Object
     for table in catalog.tables() {
         for key in &table.foreign_keys {
             needed.extend(catalog.index_for_key(table.id, key).map(|index| index.id));
+        }
+    }
+    // The widest of each order comes last, and takes over from all the others.
+    for index in catalog.indexes().filter(|index| index.ready) {
+        if catalog.replaced_by(index).filter(|replaced| needed.remove(replaced)).count() > 0 {
+            needed.insert(index.id);
         }
     }
     let is_unused = |index: &Index| {

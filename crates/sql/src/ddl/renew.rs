@@ -26,7 +26,8 @@ pub fn renew(catalog: &Catalog, tables: &[TableId], rows: OldRows) -> Catalog {
         successors.insert(old.id, id);
         let heir_of = (rows == OldRows::Kept).then(|| old.storage());
         edits.push(Edit::Remove(ObjectId::Index(old.id)));
-        edits.push(Index { id, heir_of, ..Index::clone(old) }.into());
+        let replaces = old.replaces.iter().map(|it| *successors.get(it).unwrap_or(it)).collect();
+        edits.push(Index { id, heir_of, replaces, ..Index::clone(old) }.into());
     }
     let replace = |index: &mut IndexId| *index = successors.get(index).copied().unwrap_or(*index);
     for old in catalog.tables() {

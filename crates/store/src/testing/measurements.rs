@@ -86,6 +86,7 @@ impl Bench {
                 implicit: false,
                 partial: None,
                 held: None,
+                replaces: Vec::new(),
                 heir_of: None,
                 clauses: Default::default(),
                 reordered: vec![],

@@ -8,6 +8,7 @@ use weir_plan::{ChangedRows, Changes};
 use weir_types::IndexId;
 
 use super::{Condition, Writer};
+use crate::computed::Limit;
 use crate::engine::{Batch, EngineError, Parcel, Write};
 use crate::layout::{Entry, Layout};
 
@@ -65,16 +66,20 @@ impl Writer {
         for (layout, rows) in indexes {
             let mut here = Vec::new();
             for number in self.rows_here(&rows, layout) {
-                if layout.locate(rows.bytes(number), count, entry) {
-                    let shards = entry.shards().filter(|&shard| self.holdings.has(shard));
-                    here.extend(shards.map(|shard| (shard, number)));
+                let (row, sign) = rows.row(number);
+                let removed = (sign < 0).then(|| layout.limits_to_remove(row.as_bytes(), entry));
+                for &limit in removed.unwrap_or(&[Limit::Usual]) {
+                    if layout.locate_within(limit, row.as_bytes(), count, entry) {
+                        let shards = entry.shards().filter(|&shard| self.holdings.has(shard));
+                        here.extend(shards.map(|shard| (shard, limit, number)));
+                    }
                 }
             }
             here.sort_unstable();
             for of_shard in here.chunk_by(|a, b| a.0 == b.0) {
                 let mut writes = Vec::with_capacity(of_shard.len());
-                for &(shard, number) in of_shard {
-                    layout.locate(rows.bytes(number), count, entry);
+                for &(shard, limit, number) in of_shard {
+                    layout.locate_within(limit, rows.bytes(number), count, entry);
                     entry.move_to(shard);
                     self.note_written(layout.index, shard, &entry.key);
                     writes.push((entry.key.clone(), number));
@@ -123,7 +128,17 @@ impl Writer {
         batch: &mut Batch,
     ) {
         let count = self.state.placement.shard_count();
-        let before = before.filter(|row| layout.locate(row, count, old));
+        let before = before.filter(|row| match layout.limits_to_remove(row, old) {
+            [_] => layout.locate(row, count, old),
+            limits => {
+                for &limit in limits {
+                    if layout.locate_within(limit, row, count, old) {
+                        self.write_entry(layout.index, old, false, batch);
+                    }
+                }
+                false
+            }
+        });
         let after = after.filter(|row| layout.locate(row, count, new));
         let stays = before.is_some() && after.is_some() && old.key == new.key;
         if before.is_some() && !stays {

@@ -236,6 +236,7 @@ fn index(id: IndexId, column: usize, ready: bool) -> Edit {
         implicit: false,
         partial: None,
         held: None,
+        replaces: Vec::new(),
         heir_of: None,
         clauses: Default::default(),
         reordered: vec![],

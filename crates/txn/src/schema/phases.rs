@@ -138,6 +138,7 @@ impl<'a> Declared<'a> {
             || self.edits.iter().any(|edit| match edit {
                 Edit::Put(Object::Index(index)) => {
                     let named = index.columns.iter().chain(&index.clauses.included);
+                    let named = named.chain(index.held.iter().flatten());
                     index.table == table.id && named.copied().any(is_new)
                 }
                 Edit::Put(Object::Table(stored)) => {

@@ -3,6 +3,7 @@
 mod commits;
 mod locks;
 mod materializations;
+mod narrow;
 mod order;
 mod places;
 mod queued_loads;
