@@ -56,6 +56,8 @@ pub struct Migration {
     /// The table for which the holder is staging rows at the shards. Such a migration has no edits,
     /// and ends in an [`Absorption`].
     pub loads: Option<TableId>,
+    /// Whether that load changes and removes rows, while the table's other writers are locked out. Any other only adds.
+    pub is_edit: bool,
     /// The [shadows](weir_plan::Table::is_shadow) that are being filled, and are swept away unless they are named before
     /// it ends. Such a migration has no edits either.
     pub fills: Vec<TableId>,

@@ -49,3 +49,4 @@ pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written, arrays_of};
 pub use violation::{duplicate, orphan};
 pub use weir_types::{Budget, Lease};
+pub use write::parts::{Part, Parts, is_too_many_rows};

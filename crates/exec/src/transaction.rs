@@ -63,6 +63,8 @@ pub struct Transaction {
     pub(crate) modes: Option<Modes>,
     /// During a [chain](crate::Chain), what its statements read, and where it began.
     pub(crate) before_chain: Option<(Scope, Savepoint)>,
+    /// The most rows that an `UPDATE` or a `DELETE` may find.
+    pub(crate) max_targets: Option<usize>,
     pub(crate) queue_of_chain: crate::write::Queue,
     pub(crate) suspects: Suspects,
     pub(crate) lease: Lease,
@@ -84,6 +86,7 @@ impl Transaction {
             undo: Vec::new(),
             modes: None,
             before_chain: None,
+            max_targets: None,
             queue_of_chain: Default::default(),
             suspects: Suspects::default(),
             lease,
@@ -255,9 +258,11 @@ impl Transaction {
         }
     }
 
-    /// Undoes all its writes, and nothing else.
+    /// Undoes all its writes, and nothing else. Their memory is given back.
     pub fn undo_writes(&mut self) {
         self.roll_back(&Savepoint { writes: 0, ..self.savepoint() });
+        (self.undo, self.scope.overlay) = Default::default();
+        self.lease.resize(0).expect("a lease can shrink");
     }
 
     /// Whether the row with this primary key has been written since `savepoint`.

@@ -1,4 +1,5 @@
-//! A `COPY` whose rows go straight to their shards, and become the table's by one small entry.
+//! A `COPY` whose rows go straight to their shards, and become the table's by one small entry. The changes of a large
+//! `UPDATE` or `DELETE` go the same way, as an *edit*.
 //!
 //! It is a migration that its session holds: it can be watched and cancelled, it is undone if its
 //! holder goes, and changes to its table wait for it. Any number run side by side, into one table or
@@ -26,9 +27,9 @@ use weir_txn::relation_locks::{Awaited, RelationLocks};
 use weir_txn::schema::draft::Draft;
 use weir_txn::schema::footprint::reshapes;
 use weir_txn::schema::phases::Phases;
-use weir_txn::size::check_staged;
+use weir_txn::size::{check_changed_rows, check_staged};
 use weir_txn::workspace::{Observed, Purpose, Workspace};
-use weir_types::{Error, Position, Result, Row, SqlState, TableId};
+use weir_types::{Change, Error, Position, Result, Row, SqlState, TableId};
 
 use crate::Migrations;
 use crate::commit::Hold;
@@ -46,7 +47,9 @@ pub struct Load {
     grant: MemoryGrant,
     hold: Hold,
     observed: Observed,
-    copy: CopyIn,
+    table: TableId,
+    /// An edit has none.
+    copy: Option<CopyIn>,
     shipment: Shipment,
     flights: Lease,
     now: i64,
@@ -83,7 +86,7 @@ impl Migrations {
     /// Declares a load into `table`, unless a migration is changing that.
     async fn declare_load(
         &self,
-        table: TableId,
+        (table, is_edit): (TableId, bool),
         observed: &mut Observed,
     ) -> Result<Option<(Hold, Position)>> {
         for _ in 0..MAX_ATTEMPTS {
@@ -93,7 +96,7 @@ impl Migrations {
                 return Ok(None);
             }
             let (holder, loads) = (Some(self.0.endpoint.address().clone()), Some(table));
-            let migration = Some(Migration { holder, loads, ..Migration::default() });
+            let migration = Some(Migration { holder, loads, is_edit, ..Migration::default() });
             let declaration = Phases { edits: Vec::new(), migration }.declaration(&draft);
             self.advance(observed, draft.origin().position).await?;
             let hold = Hold::new(self, draft.migration_id());
@@ -160,18 +163,18 @@ impl Load {
         locks.wait(Awaited::Weak(altering.clone()), free).await.map(|_| true).map_err(harmless)
     }
 
-    /// Begins to stage the rows of `copy`, unless there is a [blocker](Self::blocker). It will commit only if what was
+    /// Begins to stage the rows of `copy`, or else an edit of `table`, unless there is a [blocker](Self::blocker). It will commit only if what was
     /// `observed` still holds, which must include its own relations.
     pub async fn begin(
         migrations: &Migrations,
         (guard, grant): (Guard, MemoryGrant),
-        copy: &CopyIn,
+        (table, copy): (TableId, Option<&CopyIn>),
         mut observed: Observed,
         now: i64,
     ) -> Result<Option<Load>> {
         let worker = &migrations.0.gateway;
         let (flights, flight_bytes) = guard.run(lease_flights(&grant)).await?;
-        let declaring = migrations.declare_load(copy.table, &mut observed);
+        let declaring = migrations.declare_load((table, copy.is_none()), &mut observed);
         let Some((hold, declared)) = guard.run(declaring).await.map_err(harmless)? else {
             return Ok(None);
         };
@@ -181,7 +184,8 @@ impl Load {
             shipment: worker.shards().shipment(&step.state, hold.id, flight_bytes),
             flights,
             worker: worker.clone(),
-            copy: copy.clone(),
+            table,
+            copy: copy.cloned(),
             reported: (Instant::now(), 0),
             guard,
             grant,
@@ -201,11 +205,34 @@ impl Load {
         let head = self.worker.stream().head();
         self.hold.check(&head)?;
         let rows = self.rows_of(lines, head.clone()).await?;
-        let table = head.state.catalog.table(self.copy.table).ok_or_else(concurrent_change)?;
-        let is_restored = self.copy.format.compact;
+        let table = head.state.catalog.table(self.table).ok_or_else(concurrent_change)?;
+        let is_restored = self.copy.as_ref().is_some_and(|copy| copy.format.compact);
         rows.iter()
             .try_for_each(|row| check_staged(row, (table, is_restored), &head.state.placement))?;
         self.shipment.add(&rows).await?;
+        self.pause().await
+    }
+
+    /// Stages some changes of an edit, which have met the table's constraints as it is at the transaction's snapshot.
+    pub async fn edit(&mut self, changes: &[Change]) -> Result<()> {
+        let (guard, head) = (self.guard.clone(), self.worker.stream().head());
+        let stage = async {
+            self.hold.check(&head)?;
+            check_changed_rows(changes, &head.state.catalog, &head.state.placement)?;
+            self.shipment.edit(changes).await?;
+            self.pause().await
+        };
+        guard.run(stage).await.map_err(harmless)
+    }
+
+    /// A running migration that must end before `table` can be edited. An edit would not meet its constraints.
+    pub fn blocker_of_edit(table: TableId, step: &Step) -> Option<MigrationId> {
+        let mut pending = step.state.pending_constraints();
+        let adding = pending.find(|(_, it)| it.tables(&step.state.catalog).any(|it| it == table));
+        adding.map(|(id, _)| id).or_else(|| Load::blocker(table, step))
+    }
+
+    async fn pause(&mut self) -> Result<()> {
         if self.reported.0.elapsed() >= REPORT_INTERVAL {
             self.report(false).await?;
         }
@@ -219,7 +246,8 @@ impl Load {
             Workspace::within(self.grant.clone(), &self.worker, head, Purpose::Writing);
         let mut turn = self.grant.turn_to_write();
         loop {
-            match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
+            let copy = self.copy.as_ref().expect("only a COPY has lines");
+            match transaction.rows_of_copy(copy, lines, &Context::at(self.now)).await {
                 Err(error) => self.wait_after(error, &mut turn).await?,
                 rows => return rows,
             }
@@ -322,7 +350,7 @@ impl Load {
     }
 
     async fn publish(&mut self, locks: &RelationLocks, guard: &Guard) -> Result<Position> {
-        let (migrations, tables) = (self.hold.migrations.clone(), [self.copy.table]);
+        let (migrations, tables) = (self.hold.migrations.clone(), [self.table]);
         // The first inspection takes long, and its outcome is seldom new enough to be submitted.
         guard.run(self.inspect()).await?;
         let renew = async || loop {
@@ -342,6 +370,9 @@ impl Load {
             if at.state.catalog.version() != draft.origin().state.catalog.version() {
                 (draft, edits) = renew().await?;
                 at = self.worker.stream().head();
+            }
+            if self.copy.is_none() && Load::blocker_of_edit(self.table, &at).is_some() {
+                return Err(concurrent_change());
             }
             self.hold.migrations.advance(&mut self.observed, at.position).await?;
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);
@@ -369,9 +400,11 @@ impl Load {
 
     /// The tables to which a write could make the rows break a constraint.
     pub fn checked_against(&self, catalog: &Catalog) -> Vec<TableId> {
-        let keys = catalog.table(self.copy.table).into_iter().flat_map(|table| &table.foreign_keys);
+        // What an edit goes by is among its transaction's reads.
+        let table = catalog.table(self.table).filter(|_| self.copy.is_some());
+        let keys = table.into_iter().flat_map(|table| &table.foreign_keys);
         let parents = keys.filter_map(|key| Some(catalog.index(key.references)?.table));
-        parents.chain([self.copy.table]).collect()
+        parents.chain([self.table]).collect()
     }
 
     async fn inspect(&mut self) -> Result<Absorption> {
@@ -383,7 +416,7 @@ impl Load {
         let head = self.worker.stream().head();
         self.hold.check(&head)?;
         let catalog = &head.state.catalog;
-        let table = catalog.table(self.copy.table).expect("a table outlasts its loads");
+        let table = catalog.table(self.table).expect("a table outlasts its loads");
         let row = table.unpack(row.as_bytes());
         Err(match rule {
             Rule::Unique(storage) => {

@@ -94,6 +94,13 @@ impl SubmissionSize {
     }
 }
 
+const TOO_LARGE: &str = "the transaction is too large";
+
+/// Whether `error` is that of a submission which some node could not hold.
+pub fn is_too_large(error: &Error) -> bool {
+    error.message == TOO_LARGE
+}
+
 fn too_large(detail: String) -> Error {
-    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction is too large").with_detail(detail)
+    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, TOO_LARGE).with_detail(detail)
 }

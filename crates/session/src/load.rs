@@ -129,7 +129,7 @@ impl Session {
             observed.relations.extend(binding.relations.iter());
             let (bounds, now) = ((self.guard.clone(), self.grant.clone()), self.now());
             if let Some(load) =
-                Load::begin(self.worker.migrations(), bounds, copy, observed, now).await?
+                Load::begin(self.worker.migrations(), bounds, (copy.table, Some(copy)), observed, now).await?
             {
                 return Ok(load);
             }

@@ -8,6 +8,7 @@
 mod commit;
 mod ddl;
 mod isolation;
+pub(crate) mod large_write;
 mod refresh;
 mod relations;
 mod replay;

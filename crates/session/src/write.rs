@@ -16,6 +16,7 @@ use weir_txn::writes::{Job, Recency, Verdict};
 use weir_types::{Position, Result, SqlState};
 
 use super::{Input, Session};
+use crate::transaction::large_write::max_logged_rows;
 
 /// The most writes that go alone after others have failed to commit together.
 const MAX_WRITES_APART: u32 = 16;
@@ -59,8 +60,15 @@ impl Session {
             None => self.check_writable(weir_txn::writes::verb(&binding.statement))?,
         }
         let outcome = match self.transaction {
-            Some(_) => self.write_in_transaction(statement, input).await,
-            None => self.write_alone(statement, input).await,
+            Some(_) if self.has_changed_anything() => self.write_in_transaction(statement, input).await,
+            Some(_) => {
+                let outcome = self.write_in_transaction(statement, input).await;
+                self.stage_after(outcome, (statement, input)).await
+            }
+            None => match self.write_alone(statement, input).await {
+                failed @ Err(_) => Box::pin(self.stage_alone_after(failed, (statement, input))).await,
+                done => done,
+            },
         };
         self.note_locks(false).await;
         outcome
@@ -129,7 +137,8 @@ impl Session {
                 }
                 _ => Recency::Stored(self.floor),
             };
-            let job = Job { goes_alone, ..self.job(binding, input.clone(), saved) };
+            let max_rows = max_logged_rows(&binding.statement);
+            let job = Job { goes_alone, max_rows, ..self.job(binding, input.clone(), saved) };
             let verdict = self.worker.write(job, recency, &mut contention).await;
             if let Verdict::Awaits(id) = verdict {
                 self.relation_locks.release();
@@ -217,6 +226,7 @@ impl Session {
             input,
             role: self.role(),
             goes_alone: false,
+            max_rows: None,
             guard,
             grant,
             last_values,

@@ -152,8 +152,39 @@ impl Layout {
         }
     }
 
+    /// Gives `write` each entry that a change of a row takes away, and then any that it puts, with whether it does that.
+    /// No key comes as both.
+    #[inline]
+    pub fn edit(
+        &self,
+        [before, after]: [Option<&[u8]>; 2],
+        shard_count: u16,
+        [old, new]: &mut [Entry; 2],
+        mut write: impl FnMut(&mut Entry, bool),
+    ) {
+        let after = after.filter(|row| self.locate(row, shard_count, new));
+        after.inspect(|row| self.encode(row, new));
+        let mut is_same = false;
+        if let Some(before) = before {
+            let limits = self.limits_to_remove(before, old);
+            for &limit in limits {
+                if !self.locate_within(limit, before, shard_count, old) {
+                    continue;
+                } else if after.is_none() || old.key != new.key {
+                    write(old, false);
+                } else if self.is_narrow() && limits.len() == 1 {
+                    self.encode(before, old);
+                    is_same = old.value == new.value;
+                }
+            }
+        }
+        if after.is_some() && !is_same {
+            write(new, true);
+        }
+    }
+
     /// Whether a row can change and leave its entry as it was.
-    pub fn is_narrow(&self) -> bool {
+    fn is_narrow(&self) -> bool {
         self.codec.is_narrow() || self.computation.is_some()
     }
 

@@ -73,6 +73,12 @@ pub fn check_rows(changes: &[Change], catalog: &Catalog, placement: &Placement) 
     Ok(())
 }
 
+/// Fails if changes that bypass the log make a row too large for some worker to hold or to restore.
+pub fn check_changed_rows(changes: &[Change], catalog: &Catalog, placement: &Placement) -> Result<()> {
+    check_rows(changes, catalog, placement)?;
+    check_restorable(changes, catalog, placement)
+}
+
 /// Fails if a row that bypasses the log is too large for some worker, or to go through the log, as it must to be deleted.
 /// A restore takes any row that it has been able to decode.
 pub fn check_staged(

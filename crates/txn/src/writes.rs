@@ -78,6 +78,8 @@ pub struct Job {
     pub role: RoleId,
     /// Whether it must share its commit with no other.
     pub goes_alone: bool,
+    /// It fails if it finds more rows than this, since its session has a better way to change so many.
+    pub max_rows: Option<usize>,
     /// What can stop it.
     pub guard: Guard,
     /// What its rows are charged to.
@@ -468,6 +470,7 @@ impl Gateway {
             }
             let (before, drawn) = (workspace.transaction.savepoint(), job.last_values.save());
             workspace.transaction.draw_for(&job.last_values);
+            workspace.transaction.limit_targets(job.max_rows);
             let result = job.guard.run(workspace.write(&job.binding, &job.input, self.now())).await;
             let columns = job.binding.statement.columns().unwrap_or_default();
             let result = result.and_then(|it| Secured::new(it, columns, job.grant.budget()));

@@ -4,6 +4,7 @@ mod amend;
 mod fill;
 mod foreign;
 mod generate;
+pub(crate) mod parts;
 mod referrers;
 mod writer;
 
@@ -238,6 +239,9 @@ impl Writer<'_> {
     /// The rows of `source`, which start with a row of `table`: one for each such row.
     async fn targets(&mut self, table: &Table, source: &Plan) -> Result<Vec<Row>> {
         let mut rows = self.read_source(source).await?;
+        if self.transaction.max_targets.is_some_and(|most| rows.len() > most) {
+            return Err(parts::too_many_rows());
+        }
         if self.transaction.before_chain.is_some() {
             let primary = self.primary(table);
             rows.retain(|row| !self.transaction.is_spent(&(table.id, row.key(&primary.columns))));

@@ -119,6 +119,8 @@ fn is_stored(disk: &dyn Snapshot, slot: &Slot, ruled: &[u8]) -> Result<bool, Eng
 /// The check of one slot of one shard, which is given its records in order.
 #[derive(Default)]
 pub struct Check {
+    /// Whether it is of an edit, whose records are compared only with each other.
+    is_edit: bool,
     /// The last ruled key, and the block of the list that it is in.
     previous: Vec<u8>,
     block: Vec<u8>,
@@ -138,6 +140,10 @@ struct Ahead {
 }
 
 impl Check {
+    pub fn of(manifest: &Manifest) -> Check {
+        Check { is_edit: manifest.is_edit, ..Check::default() }
+    }
+
     /// Checks the next record. `checks` is locked only now and then.
     #[inline]
     pub fn record(
@@ -153,6 +159,9 @@ impl Check {
         let ruled = &key[..keys::COLUMNS_AT + columns.len()];
         let objects = if self.previous == ruled {
             !slot.is_reference()
+        } else if self.is_edit {
+            ruled.clone_into(&mut self.previous);
+            false
         } else {
             ruled.clone_into(&mut self.previous);
             chunks::push(&mut self.block, &ruled[keys::HEADER..], &[]);

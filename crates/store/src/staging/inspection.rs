@@ -9,7 +9,7 @@ use weir_types::ShardId;
 
 use super::Manifest;
 use super::checks::{Check, Checks};
-use super::manifest::{Slot, chunk_prefix};
+use super::manifest::{REMOVAL, Slot, chunk_prefix};
 use crate::engine::{Engine, EngineError, Parcel, Snapshot};
 use crate::sorter::{Sorter, Sorters};
 
@@ -112,7 +112,7 @@ impl Inspection {
     fn begin(&self, slot: &Slot, shard: ShardId) -> Part {
         let check = (slot.rule.is_some() && self.checked.contains(&shard)).then(|| {
             self.checks.lock().begin(slot, shard);
-            Check::default()
+            Check::of(&self.manifest)
         });
         Part {
             disk: self.engine.snapshot(),
@@ -158,13 +158,13 @@ impl Inspection {
         while part.unread.is_none() && *room > 0 {
             let Some((key, value)) = part.records.next()? else { return Ok(true) };
             *room = room.saturating_sub(1 + value.len() / BYTES_PER_RECORD);
-            if let Some(check) = &mut part.check {
+            if let Some(check) = part.check.as_mut().filter(|_| value != REMOVAL) {
                 check.record((key, value), (slot, &*part.disk), &self.checks)?;
             }
             // Two rows with one primary key fail the load, at the replicas that check it.
             if !slot.is_reference() && part.packed != key {
                 key.clone_into(&mut part.packed);
-                self.parcel.put(key, value)?;
+                if value == REMOVAL { self.parcel.delete(key)? } else { self.parcel.put(key, value)? }
             }
         }
         Ok(false)

@@ -3,16 +3,22 @@
 //! There is a *slot* for each index that the table is written to, whose record is the row's entry there. And there is one
 //! for each foreign key, whose record has the key that is referred to. A chunk of a slot's records is stored under
 //! `load, shard, slot, number`.
+//!
+//! An *edit* is a load that changes and removes rows. Its gateway has checked each part of it against the tables, so it
+//! has no slots for foreign keys, and replicas look only for two of its rows with one unique key.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ClusterState, MigrationId};
+use weir_cluster::{ClusterState, Migration, MigrationId};
 use weir_plan::{Index, Table};
 use weir_types::{Change, IndexId, Key, PackedRow, RowCodec, ShardId, Value};
 
 use crate::keys;
 use crate::layout::{Entry, Layout, Schema};
+
+/// The value of a record that removes its key. No row is stored so.
+pub const REMOVAL: &[u8] = &[0];
 
 /// A constraint that concerns more than one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +55,7 @@ pub struct Slot {
 pub struct Manifest {
     pub load: MigrationId,
     pub table: Arc<Table>,
+    pub is_edit: bool,
     pub shard_count: u16,
     /// The indexes in the order of their keys, and then the foreign keys.
     pub slots: Vec<Slot>,
@@ -135,7 +142,8 @@ impl Slot {
 impl Manifest {
     pub fn of(state: &ClusterState, schema: &Schema, load: MigrationId) -> Option<Manifest> {
         let catalog = &state.catalog;
-        let table = catalog.table(state.migrations.get(&load)?.migration.loads?)?.clone();
+        let Migration { loads, is_edit, .. } = state.migrations.get(&load)?.migration;
+        let table = catalog.table(loads?)?.clone();
         let layout = |index| schema.index(index).expect("the schema is the catalog's").clone();
         let mut indexes = Vec::from_iter(catalog.indexes_fed_by(table.id).cloned());
         indexes.sort_by_key(|index| index.storage());
@@ -148,7 +156,7 @@ impl Manifest {
             reference: None,
         });
         let mut slots: Vec<Slot> = rows.collect();
-        for (nth, key) in table.foreign_keys.iter().enumerate() {
+        for (nth, key) in table.foreign_keys.iter().enumerate().filter(|_| !is_edit) {
             slots.push(Slot {
                 number: slots.len() as u16,
                 layout: layout(key.references),
@@ -158,7 +166,7 @@ impl Manifest {
                 reference: Some(RowCodec::new(&key.columns, Some(&[]))),
             });
         }
-        Some(Manifest { load, table, shard_count: state.placement.shard_count(), slots })
+        Some(Manifest { load, table, is_edit, shard_count: state.placement.shard_count(), slots })
     }
 
     /// The storage of every index that the load writes, or that its checks read.

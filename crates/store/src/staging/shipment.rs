@@ -16,9 +16,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 use weir_cluster::{Absorption, ClusterState, MigrationId, Placement, WorkerId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Request};
-use weir_types::{Error, HashSet, PackedRow, Result, Row, ShardId, SqlState};
+use weir_types::{Change, Error, HashSet, PackedRow, Result, Row, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::manifest::REMOVAL;
 use super::{Breach, Finding, Inspect, Manifest, Records, Stage, Unstaged};
 use crate::layout::{Entry, Schema};
 use crate::{chunks, keys};
@@ -44,14 +45,13 @@ const LEFT_OUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The rows of one load, on their way to the shards.
 pub struct Shipment {
-    manifest: Manifest,
+    manifest: Arc<Manifest>,
     carrier: Arc<Carrier>,
     flight_bytes: usize,
     /// The open chunk of each shard of each slot, those that have ended, and the size of them all.
     open: Vec<Vec<u8>>,
     ended: Vec<(ShardId, (u16, u64), Vec<u8>)>,
     boarding_bytes: usize,
-    entry: Entry,
     /// Hashes of the keys that the boarding records refer to. One record for each is enough.
     referred: HashSet<(u16, u128)>,
     flying: JoinSet<Result<()>>,
@@ -78,13 +78,13 @@ impl Shipment {
         flight_bytes: usize,
     ) -> Self {
         let manifest = Manifest::of(state, &Schema::of(state), load).expect("the load is running");
+        let manifest = Arc::new(manifest);
         Self {
             carrier: Arc::new(Carrier { endpoint, stream, load, shunned_until: Mutex::default() }),
             chunks: vec![0; manifest.shard_count.into()],
             open: vec![Vec::new(); manifest.slots.len() * usize::from(manifest.shard_count)],
             ended: Vec::new(),
             boarding_bytes: 0,
-            entry: Entry::default(),
             referred: HashSet::default(),
             flying: JoinSet::new(),
             lines: 0,
@@ -103,12 +103,31 @@ impl Shipment {
     /// Takes rows that have all of the table's columns. It waits if the replicas are behind.
     pub async fn add(&mut self, rows: &[Row]) -> Result<()> {
         let (width, mut packed) = (self.manifest.table.published_width(), Vec::new());
+        let mut entry = Entry::default();
         for row in rows {
             packed.clear();
             PackedRow::append(&row[..width], &mut packed);
             // Each record holds the whole row, so those of one wide row may not fit in one message.
             for slot in 0..self.manifest.slots.len() {
-                self.board(slot, row, &packed);
+                self.board_row(slot, (row, &packed), &mut entry);
+                if self.boarding_bytes >= self.flight_bytes {
+                    self.take_off().await?;
+                }
+            }
+            self.lines += 1;
+        }
+        Ok(())
+    }
+
+    /// Takes changes of the table's rows, of which no two are of one primary key. It waits if the replicas are behind.
+    pub async fn edit(&mut self, changes: &[Change]) -> Result<()> {
+        let (manifest, mut entries) = (self.manifest.clone(), <[Entry; 2]>::default());
+        for Change { before, after, .. } in changes {
+            let sides = [before, after].map(|row| row.as_ref().map(PackedRow::as_bytes));
+            for (nth, slot) in manifest.slots.iter().enumerate() {
+                slot.layout.edit(sides, manifest.shard_count, &mut entries, |entry, is_put| {
+                    self.board(nth, entry, if is_put { &entry.value } else { REMOVAL });
+                });
                 if self.boarding_bytes >= self.flight_bytes {
                     self.take_off().await?;
                 }
@@ -190,23 +209,28 @@ impl Shipment {
     }
 
     /// Makes the record of the current line for the `nth` slot, if it needs one.
-    fn board(&mut self, nth: usize, row: &Row, packed: &[u8]) {
+    fn board_row(&mut self, nth: usize, (row, packed): (&Row, &[u8]), entry: &mut Entry) {
         let (slot, count) = (&self.manifest.slots[nth], self.manifest.shard_count);
-        if !slot.locate((row, packed), count, &mut self.entry) {
+        if !slot.locate((row, packed), count, entry) {
             return;
         }
         if slot.is_reference() {
-            if !self.referred.insert((slot.number, xxh3_128(&self.entry.key))) {
+            if !self.referred.insert((slot.number, xxh3_128(&entry.key))) {
                 return;
             }
             self.boarding_bytes += REFERRED_BYTES;
         }
-        slot.encode(packed, &mut self.entry);
-        for shard in self.entry.shards() {
-            let place = nth * usize::from(count) + usize::from(shard.0);
+        slot.encode(packed, entry);
+        self.board(nth, entry, &entry.value);
+    }
+
+    /// Adds a record with the key of `entry` to the `nth` slot.
+    fn board(&mut self, nth: usize, entry: &Entry, value: &[u8]) {
+        for shard in entry.shards() {
+            let place = nth * self.chunks.len() + usize::from(shard.0);
             let chunk = &mut self.open[place];
             self.boarding_bytes -= chunk.len();
-            chunks::push(chunk, &self.entry.key[keys::HEADER..], &self.entry.value);
+            chunks::push(chunk, &entry.key[keys::HEADER..], value);
             self.boarding_bytes += chunk.len();
             if chunk.len() >= CHUNK_BYTES {
                 self.end_chunk(place);

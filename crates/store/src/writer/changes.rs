@@ -114,45 +114,12 @@ impl Writer {
                 for change in rows.changes(here.drain(..)) {
                     let sides = [&change.before, &change.after];
                     let sides = sides.map(|row| row.as_ref().map(|row| row.as_bytes()));
-                    self.apply_change(layout, sides, &mut entries, batch);
+                    layout.edit(sides, state.placement.shard_count(), &mut entries, |entry, is_put| {
+ self.write_entry(layout.index, entry, is_put, batch);
+ });
                 }
             }
         }
-    }
-
-    fn apply_change(
-        &mut self,
-        layout: &Layout,
-        [before, after]: [Option<&[u8]>; 2],
-        [old, new]: &mut [Entry; 2],
-        batch: &mut Batch,
-    ) {
-        let count = self.state.placement.shard_count();
-        let before = before.filter(|row| match layout.limits_to_remove(row, old) {
-            [_] => layout.locate(row, count, old),
-            limits => {
-                for &limit in limits {
-                    if layout.locate_within(limit, row, count, old) {
-                        self.write_entry(layout.index, old, false, batch);
-                    }
-                }
-                false
-            }
-        });
-        let after = after.filter(|row| layout.locate(row, count, new));
-        let stays = before.is_some() && after.is_some() && old.key == new.key;
-        if before.is_some() && !stays {
-            self.write_entry(layout.index, old, false, batch);
-        }
-        let Some(after) = after else { return };
-        layout.encode(after, new);
-        if let Some(before) = before.filter(|_| stays && layout.is_narrow()) {
-            layout.encode(before, old);
-            if old.value == new.value {
-                return;
-            }
-        }
-        self.write_entry(layout.index, new, true, batch);
     }
 
     /// Puts or deletes an entry, in those of its shards that are here.

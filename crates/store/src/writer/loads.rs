@@ -70,12 +70,13 @@ impl Writer {
         Some(pass)
     }
 
-    /// The rows that a load adds here. A shard that lacks any of them is no longer whole. What it
-    /// has is right, so it keeps that, and is copied over.
+    /// What a load writes here. A shard that lacks any of that is no longer whole, and is copied over. What it has of the
+    /// table is right, and so is kept, unless the load is an edit.
     pub(super) fn absorb(
         &mut self,
         absorption: &Absorption,
         before: &ClusterState,
+        batch: &mut Batch,
     ) -> Option<Box<dyn Parcel>> {
         if self.condition == Condition::Stale {
             return None;
@@ -90,6 +91,13 @@ impl Writer {
         for shard in short {
             tracing::warn!(%shard, "a shard missed some of a load, and will be copied again");
             self.copy_again(shard);
+            for index in manifest.indexes().filter(|_| manifest.is_edit) {
+                batch.push(Write::DeletePrefix(&keys::shard_prefix(index, shard)));
+            }
+        }
+        // No page that was read before an edit can be told from one that is current.
+        if manifest.is_edit {
+            self.written_keys.begin_era(self.position);
         }
         Some(parcel)
     }

@@ -131,14 +131,14 @@ impl Writer {
             self.written_keys.forget(position);
         }
         let old = std::mem::replace(&mut self.state, state.clone());
+        let mut batch = Batch::default();
         let parcel = entry.commands.iter().find_map(|command| match command {
-            Command::Absorb(absorption) => self.absorb(absorption, &old),
+            Command::Absorb(absorption) => self.absorb(absorption, &old, &mut batch),
             _ => None,
         });
         if self.condition == Condition::Stale {
             return self.history.extend(position);
         }
-        let mut batch = Batch::default();
         let catalog_changed = old.catalog.version() != state.catalog.version();
         if catalog_changed {
             self.follow_catalog(&mut batch);

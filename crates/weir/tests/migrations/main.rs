@@ -1,6 +1,7 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
 mod commits;
+mod large_writes;
 mod locks;
 mod materializations;
 mod narrow;

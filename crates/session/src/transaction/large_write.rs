@@ -1,0 +1,170 @@
+//! An `UPDATE` or a `DELETE` that is too large for the log. Its changes are staged at the shards, as a large `COPY`'s
+//! rows are, and take effect by one small entry.
+//!
+//! Its table is locked against other writers meanwhile, so that it need not be run twice. Readers go on, and so do the
+//! writers of other tables, unless they have made an autocommit statement that reads those tables fail once.
+
+use std::collections::BTreeSet;
+
+use tokio::time::Instant;
+use weir_exec::{Part, is_too_many_rows, submitted_bytes};
+use weir_expr::Context;
+use weir_jobs::Load;
+use weir_log::SubmissionSize;
+use weir_plan::{LockMode, ObjectId, Plan, Relations};
+use weir_sql::Statement;
+use weir_txn::activity::LockWait;
+use weir_txn::outcome::{Outcome, Tag};
+use weir_txn::relation_locks::Patience;
+use weir_txn::statement::Prepared;
+use weir_txn::writes::verb;
+use weir_types::{Error, Result, SqlState, TableId};
+
+use crate::{Input, Session};
+
+/// An autocommit statement with more rows is staged. As one entry they would hold up every table for a good part of a second.
+const MAX_LOGGED_ROWS: usize = 100_000;
+/// Fewer rows are seldom too large for the log, and are not measured before the commit.
+const MIN_MEASURED_ROWS: u64 = 10_000;
+
+/// Its table, its rows, and whether it is an `UPDATE`, if it is a statement that can be staged.
+fn target_of(statement: &Statement) -> Option<(TableId, &Plan, bool)> {
+    match statement {
+        Statement::Update(it) if it.returning.is_none() => Some((it.table, &it.source, true)),
+        Statement::Delete(it) if it.returning.is_none() => Some((it.table, &it.source, false)),
+        _ => None,
+    }
+}
+
+/// The most rows that an autocommit `statement` is to change through the log.
+pub(crate) fn max_logged_rows(statement: &Statement) -> Option<usize> {
+    target_of(statement).map(|_| MAX_LOGGED_ROWS)
+}
+
+fn is_too_large(error: &Error) -> bool {
+    is_too_many_rows(error) || error.code == SqlState::OUT_OF_MEMORY || weir_log::is_too_large(error)
+}
+
+impl Session {
+    /// The `outcome` of an autocommit statement, unless that has failed for its size and can be staged instead.
+    pub(crate) async fn stage_alone_after(
+        &mut self,
+        outcome: Result<Outcome>,
+        (statement, input): (&Prepared, &Input),
+    ) -> Result<Outcome> {
+        let error = match outcome {
+            Err(error) if is_too_large(&error) && target_of(&statement.last_binding().statement).is_some() => error,
+            outcome => return outcome,
+        };
+        let mut read = BTreeSet::new();
+        loop {
+            self.open_implicit();
+            let run = async {
+                let Some(outcome) = self.stage_write((statement, input), &mut read).await? else {
+                    return Ok(None);
+                };
+                self.commit().await.map(|()| Some(outcome))
+            };
+            let outcome = Box::pin(run).await;
+            if !matches!(outcome, Ok(Some(_))) {
+                self.roll_back();
+            }
+            match outcome {
+                Ok(Some(outcome)) => return Ok(outcome),
+                Ok(None) if is_too_many_rows(&error) => {
+                    return Box::pin(self.write_with_locks(statement, input)).await;
+                }
+                Ok(None) => return Err(error),
+                Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => self.guard.check()?,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Likewise in a transaction that had changed nothing before. It is also staged if its commit would be refused.
+    pub(crate) async fn stage_after(
+        &mut self,
+        outcome: Result<Outcome>,
+        (statement, input): (&Prepared, &Input),
+    ) -> Result<Outcome> {
+        let error = match &outcome {
+            _ if target_of(&statement.last_binding().statement).is_none() => return outcome,
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY && self.executor().is_some() => error.clone(),
+            Ok(Outcome::Done(tag)) if tag.count >= Some(MIN_MEASURED_ROWS) => {
+                let (reads, changes) = self.data().workspace.transaction.finish();
+                let bytes = submitted_bytes(&changes, &reads);
+                let size = SubmissionSize { bytes, rows: changes.len(), reads: reads.len() };
+                let Err(error) = size.check(&self.worker.stream().head().state.placement) else {
+                    return outcome;
+                };
+                error
+            }
+            _ => return outcome,
+        };
+        self.data().workspace.transaction.undo_writes();
+        self.data().replay.give_up();
+        Box::pin(self.stage_write((statement, input), &mut BTreeSet::new())).await?.ok_or(error)
+    }
+
+    /// Stages a statement, unless it cannot be run in parts. It locks the tables that an earlier attempt has `read`, and adds its own.
+    async fn stage_write(
+        &mut self,
+        (statement, input): (&Prepared, &Input),
+        read: &mut BTreeSet<TableId>,
+    ) -> Result<Option<Outcome>> {
+        let (guard, since) = (self.guard.clone(), Instant::now());
+        let (binding, mut load) = loop {
+            let binding = self.binding_of_write(statement, input).await?;
+            let Some((table, ..)) = target_of(&binding.statement) else { return Ok(None) };
+            let latest = guard.run(self.worker.latest()).await?;
+            if let Some(id) = Load::blocker_of_edit(table, &latest) {
+                guard.wait(since, self.relation_locks.outlast(id)).await?;
+                continue;
+            }
+            read.retain(|&other| other != table && latest.state.catalog.table(other).is_some());
+            let others = read.iter().map(|&other| (ObjectId::Table(other), LockMode::Share));
+            let wanted = Relations::from_iter(others.chain([(ObjectId::Table(table), LockMode::Exclusive)]));
+            let waiting = guard.activity.waiting(LockWait::Relation);
+            guard.wait(since, self.relation_locks.lock(&wanted, true, Patience::Unlimited)).await?;
+            drop(waiting);
+            if self.pinned_catalog().is_some() && !self.is_read_committed() {
+                let step = guard.run(self.worker.latest()).await?;
+                self.refresh(step).await?;
+            }
+            self.ensure_snapshot().await?;
+            let binding = self.admit(statement, Some(input)).await?;
+            if target_of(&binding.statement).is_none_or(|(bound, ..)| bound != table) {
+                continue;
+            }
+            let mut observed = self.observed().await?;
+            observed.relations.extend(binding.relations.iter());
+            let (bounds, now) = ((guard.clone(), self.grant.clone()), self.now());
+            let migrations = self.worker.migrations();
+            if let Some(load) = Load::begin(migrations, bounds, (table, None), observed, now).await? {
+                break (binding, load);
+            }
+        };
+        let target = target_of(&binding.statement).expect("it has been seen to have one");
+        let context = &Context::new(input.params(), self.now());
+        let workspace = &mut self.data().workspace;
+        workspace.uses(&binding.relations);
+        let transaction = &workspace.transaction;
+        transaction.assume_read(target.0);
+        let mut parts = guard.run(transaction.parts(target, context)).await?;
+        let count = loop {
+            match guard.run(parts.next(transaction, context)).await? {
+                Part::Changes(changes) => load.edit(&changes).await?,
+                Part::End(count) => break count,
+                Part::Entangled => return Ok(None),
+            }
+        };
+        read.extend(transaction.tables());
+        drop(parts);
+        load.end().await?;
+        if self.in_block() {
+            load.check().await?;
+        }
+        self.keep_load(load);
+        Ok(Some(Outcome::Done(Tag::counted(verb(&binding.statement), count))))
+    }
+}

@@ -1,0 +1,88 @@
+//! Updates and deletes that are too large for the log.
+
+use super::*;
+
+const ROWS: u64 = 150_000;
+
+fn small_cluster() -> Result<Cluster> {
+    Cluster::start(Options { memory: "128MiB".into(), ..Options::new(env!("CARGO_BIN_EXE_weir")) })
+}
+
+fn prepare(client: &mut Client) -> Result<()> {
+    client.batch_execute(
+        "CREATE TABLE t (id bigint PRIMARY KEY, a bigint CHECK (a < 1000), b bigint UNIQUE); CREATE INDEX ON t (a);
+         CREATE TABLE child (id bigint PRIMARY KEY, t_id bigint REFERENCES t); CREATE TABLE other (id serial PRIMARY KEY);
+         CREATE MATERIALIZED VIEW v WITH (key = 'a') AS SELECT a, count(*) AS n FROM t GROUP BY a",
+    )?;
+    let mut copy = client.copy_in("COPY t FROM STDIN")?;
+    (0..ROWS).try_for_each(|id| writeln!(copy, "{id}\t{}\t{id}", id % 25))?;
+    Ok(copy.finish().map(drop)?)
+}
+
+fn staged(cluster: &Cluster) -> Result<f64> {
+    cluster.metrics()?.get("weir_store_bytes_staged_total")
+}
+
+#[test]
+fn each_is_atomic_beside_readers_and_writers() -> Result<()> {
+    let cluster = small_cluster()?;
+    let (client, other) = (&mut connect(&cluster, 0)?, &mut connect(&cluster, 1)?);
+    prepare(client)?;
+    let (stop, before) = (&AtomicBool::new(false), staged(&cluster)?);
+    thread::scope(|scope| {
+        let watcher = scope.spawn(|| {
+            while !stop.load(Ordering::Relaxed) {
+                other.batch_execute("INSERT INTO other DEFAULT VALUES; UPDATE t SET b = b WHERE id = 7")?;
+                let counts = text_rows(other, "SELECT count(*), sum(n) FROM v WHERE a IN (0, 24, 25, 49)")?;
+                let low = number(other, "SELECT count(*) FROM v WHERE a IN (0, 24)")?;
+                ensure!(format!("{counts:?}").contains("12000") && low != 1, "{counts:?}, {low}");
+            }
+            Ok(())
+        });
+        let updated = client.execute("UPDATE t SET a = a + $1", &[&25_i64]);
+        stop.store(true, Ordering::Relaxed);
+        watcher.join().unwrap().and_then(|()| Ok(ensure!(updated? == ROWS)))
+    })?;
+    assert!(staged(&cluster)? > before);
+    assert_eq!(number(client, "SELECT count(*) FROM t WHERE a = id % 25 + 25")?, ROWS as i64);
+
+    client.batch_execute("BEGIN; DELETE FROM t; ROLLBACK")?;
+    client.batch_execute("BEGIN")?;
+    assert_eq!(client.execute("DELETE FROM t USING generate_series(1, 2) WHERE id >= 50000", &[])?, ROWS - 50_000);
+    client.batch_execute("COMMIT")?;
+    assert_eq!(number(client, "SELECT n FROM v WHERE a = 30")?, 2000);
+    assert_eq!(number(client, "SELECT count(*) FROM t WHERE b IN (49999, 50000)")?, 1);
+    assert_index_is_exact(client)
+}
+
+#[test]
+fn each_keeps_the_constraints() -> Result<()> {
+    let cluster = small_cluster()?;
+    let client = &mut connect(&cluster, 0)?;
+    prepare(client)?;
+    client.batch_execute("INSERT INTO child VALUES (1, 149000)")?;
+    for (sql, expected) in [
+        ("UPDATE t SET a = id / 149", "23514"),
+        ("DELETE FROM t", "23503"),
+        // Rows that are far apart would take one key.
+        ("UPDATE t SET b = CASE id WHEN 140000 THEN -1 ELSE -1 - id END", "23505"),
+    ] {
+        assert_eq!(code(client.batch_execute(sql)), expected, "{sql}");
+        assert_eq!(number(client, "SELECT count(*) FROM t WHERE a = id % 25 AND b = id")?, ROWS as i64);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_missed_a_delete_does_not_keep_its_rows() -> Result<()> {
+    let mut cluster = small_cluster()?;
+    let client = &mut connect(&cluster, 0)?;
+    prepare(client)?;
+    cluster.workers[2].kill()?;
+    assert_eq!(client.execute("DELETE FROM t WHERE id >= 100", &[])?, ROWS - 100);
+    cluster.workers[2].start()?;
+    cluster.wait_healthy()?;
+    let client = &mut connect(&cluster, 2)?;
+    assert_eq!(number(client, "SELECT count(*) FROM t")?, 100);
+    assert_index_is_exact(client)
+}
