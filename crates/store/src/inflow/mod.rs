@@ -188,7 +188,10 @@ impl Inflow {
                 page.chunks = page.chunks.only(&writer.expect(passes, &gathered.cursors));
             }
             Purpose::Copy if cursor.resume.is_none() => {
-                gathered.due = gathered.due.min(Instant::now() + MAX_WAIT_OF_SHARD);
+                // A little is stored by batches, which gain nothing by waiting.
+                let is_little = gathered.rows.bytes() + page.chunks.bytes() as u64 <= limits.batched_bytes;
+                let wait = if is_little { Duration::ZERO } else { MAX_WAIT_OF_SHARD };
+                gathered.due = gathered.due.min(Instant::now() + wait);
             }
             Purpose::Copy => {}
         }
