@@ -26,7 +26,9 @@ pub use admin::{
 pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use draws::{BlockSize, Drawn};
 pub use protocol::{Parting, Refusal};
-pub use size::{MAX_SUBMISSION_BYTES, SubmissionSize, check_decoded_row_size, check_row_size, is_too_large};
+pub use size::{
+    MAX_SUBMISSION_BYTES, SubmissionSize, check_decoded_row_size, check_row_size, is_too_large,
+};
 pub use stream::{Follower, Gap, LockLease, OnLoss, Step, Stream, StreamConfig};
 pub use voter::Voter;
 pub use weir_commit::locks;

@@ -128,8 +128,14 @@ impl Session {
             let mut observed = self.observed().await?;
             observed.relations.extend(binding.relations.iter());
             let (bounds, now) = ((self.guard.clone(), self.grant.clone()), self.now());
-            if let Some(load) =
-                Load::begin(self.worker.migrations(), bounds, (copy.table, Some(copy)), observed, now).await?
+            if let Some(load) = Load::begin(
+                self.worker.migrations(),
+                bounds,
+                (copy.table, Some(copy)),
+                observed,
+                now,
+            )
+            .await?
             {
                 return Ok(load);
             }

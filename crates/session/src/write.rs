@@ -60,13 +60,17 @@ impl Session {
             None => self.check_writable(weir_txn::writes::verb(&binding.statement))?,
         }
         let outcome = match self.transaction {
-            Some(_) if self.has_changed_anything() => self.write_in_transaction(statement, input).await,
+            Some(_) if self.has_changed_anything() => {
+                self.write_in_transaction(statement, input).await
+            }
             Some(_) => {
                 let outcome = self.write_in_transaction(statement, input).await;
                 self.stage_after(outcome, (statement, input)).await
             }
             None => match self.write_alone(statement, input).await {
-                failed @ Err(_) => Box::pin(self.stage_alone_after(failed, (statement, input))).await,
+                failed @ Err(_) => {
+                    Box::pin(self.stage_alone_after(failed, (statement, input))).await
+                }
                 done => done,
             },
         };

@@ -74,7 +74,11 @@ pub fn check_rows(changes: &[Change], catalog: &Catalog, placement: &Placement) 
 }
 
 /// Fails if changes that bypass the log make a row too large for some worker to hold or to restore.
-pub fn check_changed_rows(changes: &[Change], catalog: &Catalog, placement: &Placement) -> Result<()> {
+pub fn check_changed_rows(
+    changes: &[Change],
+    catalog: &Catalog,
+    placement: &Placement,
+) -> Result<()> {
     check_rows(changes, catalog, placement)?;
     check_restorable(changes, catalog, placement)
 }

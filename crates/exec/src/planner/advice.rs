@@ -122,9 +122,7 @@ fn advice_for(
     });
     let notices = notices.into_iter().map(Notice::new).collect();
     let mut advice = Advice { made, indexes: indexes.into_iter().collect(), notices };
-    if weir_plan::is_partial() {
-        uses.narrow(&mut advice, (catalog, &planner.catalog), fresh_id);
-    }
+    uses.narrow(&mut advice, (catalog, &planner.catalog), fresh_id);
     Ok(advice)
 }
 

@@ -60,7 +60,8 @@ impl Transaction {
         context: &Context<'_>,
     ) -> Result<Parts> {
         let (scope, table) = (&self.scope, self.scope.table(table)?.clone());
-        let is_distinct = is_unique(source, &scope.catalog.primary_key(&table).columns, &scope.catalog);
+        let is_distinct =
+            is_unique(source, &scope.catalog.primary_key(&table).columns, &scope.catalog);
         let seen = (!is_distinct).then(|| (HashSet::default(), scope.shared.budget.lease()));
         let rows = Arc::new(scope.plan(source, &[], context).await?).run();
         Ok(Parts { table, is_update, rows, seen, count: 0 })

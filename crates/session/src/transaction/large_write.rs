@@ -7,18 +7,18 @@
 use std::collections::BTreeSet;
 
 use tokio::time::Instant;
-use weir_exec::{Part, is_too_many_rows, submitted_bytes};
+use weir_exec::{Part, is_too_many_rows};
 use weir_expr::Context;
 use weir_jobs::Load;
 use weir_log::SubmissionSize;
-use weir_plan::{LockMode, ObjectId, Plan, Relations};
+use weir_plan::{LockMode, ObjectId, Plan, Read, Relations};
 use weir_sql::Statement;
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::{Outcome, Tag};
 use weir_txn::relation_locks::Patience;
 use weir_txn::statement::Prepared;
 use weir_txn::writes::verb;
-use weir_types::{Error, Result, SqlState, TableId};
+use weir_types::{Change, Error, Result, SqlState, TableId};
 
 use crate::{Input, Session};
 
@@ -42,7 +42,22 @@ pub(crate) fn max_logged_rows(statement: &Statement) -> Option<usize> {
 }
 
 fn is_too_large(error: &Error) -> bool {
-    is_too_many_rows(error) || error.code == SqlState::OUT_OF_MEMORY || weir_log::is_too_large(error)
+    is_too_many_rows(error)
+        || error.code == SqlState::OUT_OF_MEMORY
+        || weir_log::is_too_large(error)
+}
+
+/// About how large a submission of these is.
+fn submitted_bytes(changes: &[Change], reads: &[Read]) -> usize {
+    const ITEM_BYTES: usize = 16;
+    let rows = changes.iter().flat_map(|change| [&change.before, &change.after]).flatten();
+    let keys = reads.iter().map(|read| match read {
+        Read::Key(_, key) | Read::Presence(_, key) => key.as_bytes().len(),
+        Read::Range(_, key, range) => key.as_bytes().len() + range.size(),
+        Read::Table(_) | Read::Schema(_) => 0,
+    });
+    let contents: usize = rows.map(|row| row.as_bytes().len()).chain(keys).sum();
+    contents + ITEM_BYTES * (changes.len() + reads.len())
 }
 
 impl Session {
@@ -53,7 +68,12 @@ impl Session {
         (statement, input): (&Prepared, &Input),
     ) -> Result<Outcome> {
         let error = match outcome {
-            Err(error) if is_too_large(&error) && target_of(&statement.last_binding().statement).is_some() => error,
+            Err(error)
+                if is_too_large(&error)
+                    && target_of(&statement.last_binding().statement).is_some() =>
+            {
+                error
+            }
             outcome => return outcome,
         };
         let mut read = BTreeSet::new();
@@ -89,7 +109,9 @@ impl Session {
     ) -> Result<Outcome> {
         let error = match &outcome {
             _ if target_of(&statement.last_binding().statement).is_none() => return outcome,
-            Err(error) if error.code == SqlState::OUT_OF_MEMORY && self.executor().is_some() => error.clone(),
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY && self.executor().is_some() => {
+                error.clone()
+            }
             Ok(Outcome::Done(tag)) if tag.count >= Some(MIN_MEASURED_ROWS) => {
                 let (reads, changes) = self.data().workspace.transaction.finish();
                 let bytes = submitted_bytes(&changes, &reads);
@@ -123,7 +145,8 @@ impl Session {
             }
             read.retain(|&other| other != table && latest.state.catalog.table(other).is_some());
             let others = read.iter().map(|&other| (ObjectId::Table(other), LockMode::Share));
-            let wanted = Relations::from_iter(others.chain([(ObjectId::Table(table), LockMode::Exclusive)]));
+            let wanted =
+                Relations::from_iter(others.chain([(ObjectId::Table(table), LockMode::Exclusive)]));
             let waiting = guard.activity.waiting(LockWait::Relation);
             guard.wait(since, self.relation_locks.lock(&wanted, true, Patience::Unlimited)).await?;
             drop(waiting);
@@ -140,7 +163,9 @@ impl Session {
             observed.relations.extend(binding.relations.iter());
             let (bounds, now) = ((guard.clone(), self.grant.clone()), self.now());
             let migrations = self.worker.migrations();
-            if let Some(load) = Load::begin(migrations, bounds, (table, None), observed, now).await? {
+            if let Some(load) =
+                Load::begin(migrations, bounds, (table, None), observed, now).await?
+            {
                 break (binding, load);
             }
         };

@@ -209,8 +209,10 @@ impl Session {
             return Err(concurrent_change());
         }
         if self.data().load.is_some() {
-            return Err(Error::unsupported("a statement after a COPY, UPDATE or DELETE too large for memory")
-                .with_hint("Commit that first."));
+            return Err(Error::unsupported(
+                "a statement after a COPY, UPDATE or DELETE too large for memory",
+            )
+            .with_hint("Commit that first."));
         }
         self.confirm_undone_load().await?;
         self.locks.locker.check_held()

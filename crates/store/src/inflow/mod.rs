@@ -189,7 +189,8 @@ impl Inflow {
             }
             Purpose::Copy if cursor.resume.is_none() => {
                 // A little is stored by batches, which gain nothing by waiting.
-                let is_little = gathered.rows.bytes() + page.chunks.bytes() as u64 <= limits.batched_bytes;
+                let is_little =
+                    gathered.rows.bytes() + page.chunks.bytes() as u64 <= limits.batched_bytes;
                 let wait = if is_little { Duration::ZERO } else { MAX_WAIT_OF_SHARD };
                 gathered.due = gathered.due.min(Instant::now() + wait);
             }

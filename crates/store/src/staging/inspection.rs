@@ -164,7 +164,11 @@ impl Inspection {
             // Two rows with one primary key fail the load, at the replicas that check it.
             if !slot.is_reference() && part.packed != key {
                 key.clone_into(&mut part.packed);
-                if value == REMOVAL { self.parcel.delete(key)? } else { self.parcel.put(key, value)? }
+                if value == REMOVAL {
+                    self.parcel.delete(key)?
+                } else {
+                    self.parcel.put(key, value)?
+                }
             }
         }
         Ok(false)

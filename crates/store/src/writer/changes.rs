@@ -114,9 +114,14 @@ impl Writer {
                 for change in rows.changes(here.drain(..)) {
                     let sides = [&change.before, &change.after];
                     let sides = sides.map(|row| row.as_ref().map(|row| row.as_bytes()));
-                    layout.edit(sides, state.placement.shard_count(), &mut entries, |entry, is_put| {
- self.write_entry(layout.index, entry, is_put, batch);
- });
+                    layout.edit(
+                        sides,
+                        state.placement.shard_count(),
+                        &mut entries,
+                        |entry, is_put| {
+                            self.write_entry(layout.index, entry, is_put, batch);
+                        },
+                    );
                 }
             }
         }

@@ -32,8 +32,11 @@ fn each_is_atomic_beside_readers_and_writers() -> Result<()> {
     thread::scope(|scope| {
         let watcher = scope.spawn(|| {
             while !stop.load(Ordering::Relaxed) {
-                other.batch_execute("INSERT INTO other DEFAULT VALUES; UPDATE t SET b = b WHERE id = 7")?;
-                let counts = text_rows(other, "SELECT count(*), sum(n) FROM v WHERE a IN (0, 24, 25, 49)")?;
+                other.batch_execute(
+                    "INSERT INTO other DEFAULT VALUES; UPDATE t SET b = b WHERE id = 7",
+                )?;
+                let counts =
+                    text_rows(other, "SELECT count(*), sum(n) FROM v WHERE a IN (0, 24, 25, 49)")?;
                 let low = number(other, "SELECT count(*) FROM v WHERE a IN (0, 24)")?;
                 ensure!(format!("{counts:?}").contains("12000") && low != 1, "{counts:?}, {low}");
             }
@@ -41,14 +44,18 @@ fn each_is_atomic_beside_readers_and_writers() -> Result<()> {
         });
         let updated = client.execute("UPDATE t SET a = a + $1", &[&25_i64]);
         stop.store(true, Ordering::Relaxed);
-        watcher.join().unwrap().and_then(|()| Ok(ensure!(updated? == ROWS)))
+        assert_eq!(updated?, ROWS);
+        watcher.join().unwrap()
     })?;
     assert!(staged(&cluster)? > before);
     assert_eq!(number(client, "SELECT count(*) FROM t WHERE a = id % 25 + 25")?, ROWS as i64);
 
     client.batch_execute("BEGIN; DELETE FROM t; ROLLBACK")?;
     client.batch_execute("BEGIN")?;
-    assert_eq!(client.execute("DELETE FROM t USING generate_series(1, 2) WHERE id >= 50000", &[])?, ROWS - 50_000);
+    assert_eq!(
+        client.execute("DELETE FROM t USING generate_series(1, 2) WHERE id >= 50000", &[])?,
+        ROWS - 50_000
+    );
     client.batch_execute("COMMIT")?;
     assert_eq!(number(client, "SELECT n FROM v WHERE a = 30")?, 2000);
     assert_eq!(number(client, "SELECT count(*) FROM t WHERE b IN (49999, 50000)")?, 1);
@@ -68,7 +75,10 @@ fn each_keeps_the_constraints() -> Result<()> {
         ("UPDATE t SET b = CASE id WHEN 140000 THEN -1 ELSE -1 - id END", "23505"),
     ] {
         assert_eq!(code(client.batch_execute(sql)), expected, "{sql}");
-        assert_eq!(number(client, "SELECT count(*) FROM t WHERE a = id % 25 AND b = id")?, ROWS as i64);
+        assert_eq!(
+            number(client, "SELECT count(*) FROM t WHERE a = id % 25 AND b = id")?,
+            ROWS as i64
+        );
     }
     Ok(())
 }
