@@ -148,12 +148,9 @@ impl<'a> Fetch<'a> {
             let answer = Page { resume, ..Page::default() };
             Item { lookup, answer, is_answered: false, round: Round::default() }
         };
-        let is_long = |(_, resume): &Question| resume.as_ref().is_some_and(|it| !it.is_empty());
-        let is_bulk =
-            priority != Priority::Backfill && questions.iter().filter(|it| is_long(it)).count() > 1;
         Self {
             shared,
-            bulk_batch: is_bulk.then_some(1),
+            bulk_batch: None,
             at,
             priority,
             ready: (0..questions.len()).map(|item| Token { item }).collect(),
@@ -306,7 +303,11 @@ impl<'a> Fetch<'a> {
             }
             let shard = lookup.target.shard(placement.shard_count());
             let is_bulk = self.bulk_batch.is_some() && matches!(lookup.target, Target::Shard(_));
-            let queued = |worker| self.lanes.get(&worker).map_or(0, |lane| lane.queue.len());
+            let queued = |worker| {
+                self.lanes
+                    .get(&worker)
+                    .map_or(0, |lane| lane.queue.len() + usize::from(is_bulk) * lane.busy)
+            };
             // A build asks for thousands of rows of one shard, which need only one choice.
             let is_new = round.tried.is_empty();
             let worker = match last_choice {
@@ -417,7 +418,7 @@ impl<'a> Fetch<'a> {
             self.shared.held_by_writes.inc();
         }
         if self.priority != Priority::Backfill && answers.first().is_some_and(Result::is_ok) {
-            self.adapt(tokens.len(), &answers);
+            self.adapt(worker, tokens.len(), &answers);
         }
         let mut answers = answers.into_iter();
         for token in tokens {
@@ -457,17 +458,18 @@ impl<'a> Fetch<'a> {
         Ok(())
     }
 
-    /// Learns how much work its lookups are, from the `answers` to a batch of so many.
-    fn adapt(&mut self, asked: usize, answers: &[Result<Page, Declined>]) {
-        let scanned = answers.iter().flatten().map(|page| page.scanned).sum::<u64>();
-        match &mut self.bulk_batch {
-            Some(lookups) if answers.len() < asked => *lookups = answers.len(),
-            Some(lookups) if scanned < BULK_ROWS => *lookups = (*lookups).max(2 * asked),
-            None if answers.len() < asked && scanned >= BULK_ROWS => {
-                self.bulk_batch = Some(answers.len());
-                self.ready.extend(self.lanes.values_mut().flat_map(|lane| lane.queue.drain(..)));
-            }
-            _ => {}
+    /// Learns how much work its lookups are, from the `answers` of `worker` to a batch of so many. In bulk, what is
+    /// queued is dealt again whenever a worker runs out, so one that is slow or far away is left with little.
+    fn adapt(&mut self, worker: WorkerId, asked: usize, answers: &[Result<Page, Declined>]) {
+        let is_long = answers.iter().flatten().map(|page| page.scanned).sum::<u64>() >= BULK_ROWS;
+        let was_bulk = self.bulk_batch.is_some();
+        self.bulk_batch = match self.bulk_batch {
+            _ if is_long && answers.len() < asked => Some(answers.len()),
+            Some(lookups) if !is_long => Some(lookups.max(4 * asked)),
+            same => same,
+        };
+        if self.bulk_batch.is_some() && (!was_bulk || self.lane(worker).queue.is_empty()) {
+            self.ready.extend(self.lanes.values_mut().flat_map(|lane| lane.queue.drain(..)));
         }
     }
 
