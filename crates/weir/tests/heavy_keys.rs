@@ -1,0 +1,223 @@
+//! A key that is dear to compute is computed once: for all workers, through timeouts, and through the loss of any one.
+
+use postgres::Client;
+use postgres::error::SqlState;
+use weir_harness::{Cluster, Metrics, Options, text_rows, wait_for};
+
+const WORKERS: usize = 5;
+const COMPUTED: &str = "weir_heavy_keys_computed_total";
+const PASSES: &str = "weir_shared_passes_total";
+const ROWS_READ: &str = "weir_store_rows_scanned_total";
+const HEDGES: &str = "weir_store_hedges_total";
+const REMOTE_REQUESTS: &str = "weir_store_remote_requests_total";
+/// The most that a request reads, and so a hedge; and that a worker does before it knows a key to be heavy.
+const PAGE_ROWS: u64 = 16 << 10;
+const TRIAL_ROWS: u64 = 2 * PAGE_ROWS;
+
+const SCORES: &str = "
+    SELECT s.id, s.topic, count(v.account) AS votes
+    FROM stories s LEFT JOIN votes v ON v.story = s.id GROUP BY s.id, s.topic";
+const BEST: &str = "ORDER BY votes DESC, id LIMIT 10";
+
+/// A cluster with so many `stories` in so many `topics`, each with a few votes, and story 0 with `hot_votes` more.
+fn start((stories, topics): (u64, u64), hot_votes: u64) -> (Cluster, Client) {
+    let options = Options {
+        workers: WORKERS,
+        memory: "512MiB".into(),
+        ..Options::new(env!("CARGO_BIN_EXE_weir"))
+    };
+    let cluster = Cluster::start(options).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    for statement in [
+        "CREATE TABLE stories (id bigint PRIMARY KEY, topic bigint NOT NULL)",
+        "CREATE TABLE votes (story bigint, account bigint, PRIMARY KEY (story, account))",
+        &format!("INSERT INTO stories SELECT n, n % {topics} FROM generate_series(0, {stories} - 1) n"),
+        "INSERT INTO votes SELECT id, -n FROM stories, generate_series(1, 3) n WHERE id * 7919 % 1009 % 4 >= n",
+        &format!("INSERT INTO votes SELECT 0, n FROM generate_series(1, {hot_votes}) n"),
+        &format!("CREATE MATERIALIZED VIEW score WITH (key = 'id') AS {SCORES}"),
+        &format!("CREATE MATERIALIZED VIEW front AS {SCORES} {BEST}"),
+        &format!(
+            "CREATE MATERIALIZED VIEW best WITH (key = 'topic') AS SELECT id, topic, votes FROM
+             (SELECT *, row_number() OVER (PARTITION BY topic ORDER BY votes DESC, id) AS place FROM ({SCORES}) s) r
+             WHERE place <= 10"
+        ),
+    ] {
+        client.batch_execute(statement).unwrap();
+    }
+    (cluster, client)
+}
+
+fn total(cluster: &Cluster, metric: &str) -> u64 {
+    cluster.metrics().unwrap().get(metric).unwrap() as u64
+}
+
+/// How much each counter grows during `work`.
+fn cost<const N: usize>(cluster: &Cluster, counters: [&str; N], work: impl FnOnce()) -> [u64; N] {
+    let before = counters.map(|name| total(cluster, name));
+    work();
+    std::array::from_fn(|at| total(cluster, counters[at]) - before[at])
+}
+
+type Rows = Vec<Vec<Option<String>>>;
+
+fn strict_read(cluster: &Cluster, worker: usize, sql: &str) -> Rows {
+    wait_for("a read", || {
+        let mut client = cluster.workers[worker % WORKERS].connect()?;
+        client.batch_execute("SET weir.consistency = strict")?;
+        text_rows(&mut client, sql)
+    })
+    .unwrap()
+}
+
+/// Makes all `reads` at once, each at the next worker.
+fn read_together(cluster: &Cluster, reads: &[String]) -> Vec<Rows> {
+    std::thread::scope(|scope| {
+        let read = |(at, sql)| scope.spawn(move || strict_read(cluster, at, sql));
+        let readers = Vec::from_iter(reads.iter().map(String::as_str).enumerate().map(read));
+        readers.into_iter().map(|reader| reader.join().unwrap()).collect()
+    })
+}
+
+/// The best stories of a topic or of all, worked out from the tables' rows.
+fn expected_best(client: &mut Client, is_wanted: impl Fn(i64) -> bool) -> Rows {
+    let mut votes = std::collections::BTreeMap::<i64, i64>::new();
+    for row in client.query("SELECT story FROM votes", &[]).unwrap() {
+        *votes.entry(row.get(0)).or_default() += 1;
+    }
+    let stories = client.query("SELECT id, topic FROM stories", &[]).unwrap().into_iter();
+    let scored =
+        stories.map(|it| [it.get(0), it.get(1), votes.get(&it.get(0)).copied().unwrap_or(0)]);
+    let mut scored = Vec::from_iter(scored.filter(|&[_, topic, _]| is_wanted(topic)));
+    scored.sort_by_key(|&[id, _, votes]| (-votes, id));
+    scored.iter().take(10).map(|row| row.map(|it| Some(it.to_string())).into()).collect()
+}
+
+#[test]
+fn a_long_list_is_counted_once_for_all_workers() {
+    for votes in [40_000, 320_000] {
+        let (cluster, mut client) = start((10, 1), votes);
+        let reads = vec!["SELECT votes FROM score WHERE id = 0".to_owned(); WORKERS];
+        let all_see = |votes: u64| {
+            let answers = read_together(&cluster, &reads);
+            assert_eq!(answers, vec![[[Some(votes.to_string())]]; WORKERS]);
+        };
+        let [computed, rows, hedges] =
+            cost(&cluster, [COMPUTED, ROWS_READ, HEDGES], || all_see(votes));
+        assert_eq!(computed, 1);
+        assert!(
+            rows <= votes + WORKERS as u64 * TRIAL_ROWS + hedges * PAGE_ROWS,
+            "{rows} rows for {votes}"
+        );
+
+        let [computed, rows] = cost(&cluster, [COMPUTED, ROWS_READ], || {
+            client.batch_execute("INSERT INTO votes VALUES (0, 0)").unwrap();
+            all_see(votes + 1);
+        });
+        assert!(computed == 0 && rows < 20, "{computed} keys and {rows} rows after a vote");
+    }
+}
+
+#[test]
+fn a_computation_goes_on_when_its_readers_time_out() {
+    let (cluster, mut client) = start((60_000, 1), 0);
+    let (expected, read) = (
+        expected_best(&mut client, |_| true),
+        format!("SELECT * FROM best WHERE topic = 0 {BEST}"),
+    );
+    let [computed] = cost(&cluster, [COMPUTED], || {
+        for timeout_ms in 1.. {
+            let sql = format!("SET statement_timeout = {timeout_ms}");
+            match client
+                .batch_execute(&sql)
+                .map_err(Into::into)
+                .and_then(|()| text_rows(&mut client, &read))
+            {
+                Ok(rows) => return assert_eq!(rows, expected),
+                Err(error) => {
+                    let code = error.downcast_ref().and_then(postgres::Error::code);
+                    assert_eq!(code, Some(&SqlState::QUERY_CANCELED), "{error:?}");
+                }
+            }
+        }
+    });
+    assert_eq!(computed, 1);
+}
+
+#[test]
+fn heavy_keys_survive_the_loss_of_each_worker_in_turn() {
+    let (mut cluster, client) = start((6000, 1), 40_000);
+    drop(client);
+    let reads = [
+        "SELECT * FROM score WHERE id = 0".into(),
+        format!("SELECT * FROM best WHERE topic = 0 {BEST}"),
+    ];
+    let each = |cluster: &Cluster, metric| {
+        let value = |worker: &weir_harness::Node| {
+            Metrics::scrape([worker.http()]).and_then(|it| it.get(metric))
+        };
+        Vec::from_iter(cluster.workers.iter().map(|worker| value(worker).unwrap_or(0.0) as u64))
+    };
+    // Only one worker reads them, and it is lost first.
+    reads.iter().for_each(|sql| drop(strict_read(&cluster, 0, sql)));
+    wait_for("the second keepers to have copies", || {
+        let sent = total(&cluster, "weir_heavy_keys_backed_up_total");
+        (sent == 2).then_some(()).ok_or_else(|| anyhow::anyhow!("{sent} have"))
+    })
+    .unwrap();
+    let mut computed = each(&cluster, COMPUTED);
+    for lost in 0..WORKERS {
+        cluster.workers[lost].kill().unwrap();
+        let vote = format!(
+            "INSERT INTO votes VALUES (0, -10 - {lost}), (5, -10 - {lost}) ON CONFLICT DO NOTHING"
+        );
+        strict_read(&cluster, lost + 1, &vote);
+        let survivor = Vec::from_iter(reads.iter().map(|sql| strict_read(&cluster, lost + 1, sql)));
+        cluster.workers[lost].start().unwrap();
+        cluster.wait_healthy().unwrap();
+        let restarted = Vec::from_iter(reads.iter().map(|sql| strict_read(&cluster, lost, sql)));
+        let expected = expected_best(&mut cluster.workers[lost].connect().unwrap(), |_| true);
+        assert_eq!(survivor, [expected[..1].to_vec(), expected]);
+        assert_eq!(restarted, survivor);
+        computed[lost] = 0;
+        assert_eq!(each(&cluster, COMPUTED), computed, "after the loss of worker {lost}");
+    }
+}
+
+#[test]
+fn a_whole_ranking_is_joined_where_its_shards_are() {
+    for stories in [5000, 40_000] {
+        let (cluster, mut client) = start((stories, 7), 0);
+        let (expected, reads) = (
+            expected_best(&mut client, |_| true),
+            vec![format!("SELECT * FROM front {BEST}"); WORKERS],
+        );
+        let read = || assert!(read_together(&cluster, &reads).iter().all(|rows| *rows == expected));
+        let [passes, computed, rows, hedges] =
+            cost(&cluster, [PASSES, COMPUTED, ROWS_READ, HEDGES], read);
+        assert_eq!((passes, computed), (1, 1));
+        // A story has a vote and a half.
+        let most = stories * 5 / 2 + WORKERS as u64 * TRIAL_ROWS + hedges * PAGE_ROWS;
+        assert!(rows <= most, "{rows} rows for {stories}");
+    }
+}
+
+#[test]
+fn the_long_keys_of_a_cold_ranking_share_one_pass() {
+    const TOPICS: u64 = 24;
+    let (cluster, mut client) = start((2000 * TOPICS, TOPICS), 0);
+    let reads = Vec::from_iter(
+        (0..TOPICS).map(|it| format!("SELECT * FROM best WHERE topic = {it} {BEST}")),
+    );
+    let (first, later) = reads.split_at(8);
+    let mut answers = Vec::new();
+    let [passes] = cost(&cluster, [PASSES], || answers = read_together(&cluster, first));
+    assert_eq!(passes, 1);
+    let [computed, requests] = cost(&cluster, [COMPUTED, REMOTE_REQUESTS], || {
+        answers.extend(read_together(&cluster, later))
+    });
+    assert_eq!(computed, 0, "the pass had those that nobody had asked for");
+    assert!(requests < 20 * later.len() as u64, "{requests} requests");
+    for topic in [0, 7, 8, 23] {
+        assert_eq!(answers[topic], expected_best(&mut client, |it| it == topic as i64));
+    }
+}
