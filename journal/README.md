@@ -107,6 +107,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 ## Speed
 
 - [baseline](baseline.md): the first whole version beside PostgreSQL.
+- [figures-of-the-first-release](figures-of-the-first-release.md): every benchmark up to release 0.1, and what its fixes cost.
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control. **Partly superseded:** forwarding, lanes and that storm control are gone.
 - [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest. **Partly superseded:** it now applies only to lookups in the store.
 - [faults-on-200-workers](faults-on-200-workers.md): two faults of the driver, and too few cores.

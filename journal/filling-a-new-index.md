@@ -120,7 +120,7 @@ intervals (`161146f`). The price is that a worker which is slow once is not wait
 
 ## Measured
 
-These figures are of the [earlier design](../docs/performance.md#the-earlier-design) of views. Backfills of indexes and loads work as they did. The rows for views do not carry
+These figures are of the [earlier design](figures-of-the-first-release.md#the-earlier-design) of views. Backfills of indexes and loads work as they did. The rows for views do not carry
 over: a whole view was then built in memory, and a replaced one was warmed first.
 
 ### Over 100M rows

@@ -1,7 +1,7 @@
 # Hits on many cores, and through many connections
 
 All figures are of `lanternpost rows --rows hits,connections` on a quiet 32-core machine, the median of three alternating
-runs, unless they say otherwise. [performance.md](../docs/performance.md#single-costs) has every run.
+runs, unless they say otherwise. [performance.md](figures-of-the-first-release.md#single-costs) has every run.
 
 **One core.** A pipelined hit cost twice a Redis GET. The profile was flat but for copying: frames were split off, and a
 portal was built, stored, taken and stored again. `postgres/hit.rs` now recognises a read's messages together, and touches

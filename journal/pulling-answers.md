@@ -5,7 +5,7 @@ writes, so the cost was quadratic. Outside workloads showed it, and [seven small
 cores, `f1d689d` served a feed 62 times a second, and a ranked feed 25 times, where PostgreSQL denormalized by hand served 5,400 and 32,000.
 A miss also read every ingredient, and a live key kept them all. No tuning removes that.
 
-[performance.md](../docs/performance.md#the-seven-shapes) has the figures of the result. This entry says which choices were measured and which only argued.
+[performance.md](figures-of-the-first-release.md#the-seven-shapes) has the figures of the result. This entry says which choices were measured and which only argued.
 
 ## Push, pull, or both
 

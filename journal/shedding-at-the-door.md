@@ -43,7 +43,7 @@ Side by side on that busy machine, at 15,000 reads/s. "After" is the door and th
 An earlier run of the door, not side by side, kept 63%, and was overloaded even in its calm. At twice the peak of the usual mix, one run
 each: 43% of the peak was served before, and the cluster was never normal again; after, 114%, and normal in 1.9 s.
 
-**At full size the isolation is still short of its goal** ([figures](../docs/performance.md#storms-and-overload)). The others' p99 goes from
+**At full size the isolation is still short of its goal** ([figures](figures-of-the-first-release.md#storms-and-overload)). The others' p99 goes from
 about 5 ms to between 41 and 71, even in a step with no refusal. The likely reason, not confirmed, is that the ration grows with a long
 round, so that a popular view is not starved: that grants any view 2,500 reads a second a thread, or 40,000 in that cluster, which is most
 of what the storm got. The door cannot tell a forward that will hit from one that will fill. If it could, only fills would need a ration,
