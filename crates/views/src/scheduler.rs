@@ -7,7 +7,8 @@
 //! Whoever is let through holds nothing, so one who is slow to go on delays nobody. [`FairQueue`] decides, and
 //! knows nothing of tasks or time. A [`Scheduler`] makes tasks wait on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -99,24 +100,28 @@ impl<W: Waiter> FairQueue<W> {
     /// Begins a round, and gives the waiters that it lets through.
     fn round(&mut self) -> Vec<W> {
         self.credit = ROUND_FUEL;
-        let waiters = Vec::from_iter(std::iter::from_fn(|| self.next()));
+        let is_ready = |(work, queue): &(&Work, &Queue<W>)| {
+            !queue.waiters.is_empty() && self.has_room_for(**work)
+        };
+        let ready = self.queues.iter().filter(is_ready);
+        let mut ready = ready.map(|(&work, queue)| Reverse((queue.served, work))).collect();
+        let waiters = Vec::from_iter(std::iter::from_fn(|| self.next(&mut ready)));
         // With fuel to spare, nobody has had more than their share.
         let least = if self.credit > 0 { u64::MAX } else { self.virtual_time };
         self.queues.retain(|_, queue| !queue.waiters.is_empty() || queue.served > least);
         waiters
     }
 
-    fn next(&mut self) -> Option<W> {
-        let ready = self.queues.iter().filter(|(work, queue)| {
-            self.credit > 0 && !queue.waiters.is_empty() && self.has_room_for(**work)
-        });
-        let (&work, _) = ready.min_by_key(|(_, queue)| queue.served)?;
+    /// Serves the one of the `ready` queues that has had least.
+    fn next(&mut self, ready: &mut BinaryHeap<Reverse<(u64, Work)>>) -> Option<W> {
+        let Reverse((_, work)) = ready.pop().filter(|_| self.credit > 0)?;
         let queue = self.queues.get_mut(&work).expect("it was found");
         let (fuel, waiter) = queue.waiters.pop_front().expect("it has a waiter");
         let fuel = if waiter.has_left() { 0 } else { fuel };
         self.virtual_time = self.virtual_time.max(queue.served);
         queue.served = self.virtual_time + fuel;
         self.credit = self.credit.saturating_sub(fuel);
+        ready.extend((!queue.waiters.is_empty()).then_some(Reverse((queue.served, work))));
         Some(waiter)
     }
 
