@@ -49,6 +49,7 @@ fn frame<'a>(input: &mut &'a [u8], tag: u8) -> Option<&'a [u8]> {
 }
 
 /// Takes `expected`, if `input` starts with it.
+#[inline(always)]
 fn skip(input: &mut &[u8], expected: &[u8]) -> bool {
     input.strip_prefix(expected).map(|rest| *input = rest).is_some()
 }

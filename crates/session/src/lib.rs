@@ -32,6 +32,7 @@ mod write;
 use std::sync::{Arc, Weak};
 
 pub use formats::{Format, Formats};
+use smol_str::SmolStr;
 use tokio::time::Instant;
 use weir_exec::LastValues;
 pub use weir_exec::{Budget, Lease, Recording};
@@ -100,7 +101,8 @@ pub struct Session {
     worker: Worker,
     settings: Settings,
     reported: Reported,
-    statements: HashMap<String, Arc<Prepared>>,
+    /// A short name lies in the table itself, which spares each read a miss of the processor's cache.
+    statements: HashMap<SmolStr, Arc<Prepared>>,
     unnamed: prepare::Unnamed,
     portals: Portals,
     transaction: Option<Box<Transaction>>,

@@ -291,7 +291,7 @@ impl Session {
         if !name.is_empty() {
             self.charge_for(&statement, name).await?;
             self.worker.scripts().watch(&statement);
-            self.statements.insert(name.to_owned(), statement);
+            self.statements.insert(name.into(), statement);
         } else {
             self.keep_unnamed(statement);
         }
@@ -304,7 +304,7 @@ impl Session {
             ..=FREE_UNNAMED_BYTES => Unnamed::Free,
             _ => Unnamed::Uncounted,
         };
-        self.statements.insert(String::new(), statement);
+        self.statements.insert("".into(), statement);
     }
 
     /// Leases an unnamed statement that is kept while the session waits for its client. Without

@@ -51,6 +51,8 @@ pub struct Source {
     pub bytes: usize,
     /// Its latest binding for each of a few search paths, oldest first.
     latest: Mutex<Vec<Arc<Binding>>>,
+    /// That of the last statement that was prepared from it.
+    signature: Mutex<Weak<Signature>>,
     /// Its memory, from when a session first keeps it under a name.
     kept: OnceLock<Lease>,
     shape: OnceLock<Arc<str>>,
@@ -76,6 +78,7 @@ impl Source {
             literal_zone,
             bytes,
             latest: Mutex::default(),
+            signature: Mutex::default(),
             shape: OnceLock::new(),
             kept: OnceLock::new(),
         })
@@ -297,18 +300,33 @@ pub fn plan_of(statement: &Statement) -> Option<&Plan> {
     }
 }
 
+/// What a client knows of a statement. Sessions share it, so that a read finds it in the processor's cache.
+#[derive(PartialEq)]
+struct Signature {
+    params: Vec<Type>,
+    columns: Option<Vec<OutputColumn>>,
+}
+
+impl Signature {
+    fn shared_by(self, source: &Source) -> Arc<Signature> {
+        let mut last = source.signature.lock();
+        let shared = last.upgrade().filter(|last| **last == self).unwrap_or_else(|| Arc::new(self));
+        *last = Arc::downgrade(&shared);
+        shared
+    }
+}
+
 /// A statement that a session can run. Its parameters and columns never change.
 pub struct Prepared {
     /// What it is bound from.
     pub source: Arc<Source>,
     /// Kept here as well as in the source, so that reads on different threads share no lock.
     pub binding: Mutex<Arc<Binding>>,
-    params: Vec<Type>,
+    signature: Arc<Signature>,
     /// The time zone that it was prepared in, if it depends on that.
     zone: Option<Zone>,
     are_params_open: AtomicBool,
     has_stale_params: AtomicBool,
-    columns: Option<Vec<OutputColumn>>,
     /// About what its source and its binding take, unless the binding has a lease of its own.
     bytes: usize,
     kept: OnceLock<Lease>,
@@ -322,17 +340,16 @@ impl Prepared {
         columns: Option<Vec<OutputColumn>>,
     ) -> Arc<Prepared> {
         let zone = source.literal_zone.clone().or_else(|| binding.zone.clone());
-        let params = binding.params.clone();
+        let signature = Signature { params: binding.params.clone(), columns }.shared_by(&source);
         let bytes = source.bytes + if binding.lease.is_some() { 0 } else { binding.bytes };
         let (binding, kept) = (Mutex::new(binding), OnceLock::new());
         Arc::new(Prepared {
             source,
             binding,
-            params,
+            signature,
             zone,
             are_params_open: AtomicBool::new(false),
             has_stale_params: AtomicBool::new(false),
-            columns,
             bytes,
             kept,
         })
@@ -427,12 +444,12 @@ impl Prepared {
 
     /// The types of its parameters.
     pub fn params(&self) -> &[Type] {
-        &self.params
+        &self.signature.params
     }
 
     /// The columns of its result, if it returns rows.
     pub fn columns(&self) -> Option<&[OutputColumn]> {
-        self.columns.as_deref()
+        self.signature.columns.as_deref()
     }
 
     /// The text that it was parsed from.
