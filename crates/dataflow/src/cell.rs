@@ -11,7 +11,7 @@ use weir_types::{Digest, IndexId, Key, Position};
 
 use crate::cache::Weigh;
 use crate::head::{Effect, Head, Version};
-use crate::limits::{MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED, TASK_COST};
+use crate::limits::{LEAST_SPARED_COST, REPRIEVES, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED, TASK_COST};
 use crate::live::Followed;
 use crate::shape::{Part, Patch};
 
@@ -67,6 +67,8 @@ pub struct Cell {
     /// The patches since it was last read, and the reads since it was last asked.
     unread: std::cell::Cell<u32>,
     reads: std::cell::Cell<u8>,
+    /// How often it has been spared from eviction for its cost, since it was last of use.
+    spared: std::cell::Cell<u8>,
 }
 
 impl Cell {
@@ -84,7 +86,7 @@ impl Cell {
             head = head.with_reserve(&shape.rank);
             operator.worth.fetch_add(cost, Relaxed);
         }
-        Cell { head, interest, through: at, cost: cost as u32, unread: 0.into(), reads: 0.into() }
+        Cell { head, interest, through: at, cost: cost as u32, unread: 0.into(), reads: 0.into(), spared: 0.into() }
     }
 
     pub fn cost(&self) -> u64 {
@@ -108,6 +110,7 @@ impl Cell {
     #[inline]
     pub fn note_read(&self) {
         self.unread.set(0);
+        self.spared.set(0);
         self.reads.set(self.reads.get().saturating_add(1));
     }
 
@@ -157,7 +160,11 @@ impl Weigh for Cell {
     }
 
     fn take_use(&self) -> bool {
-        self.head.version.take_use()
+        // What is dear to compute outlasts what is cheap, by a few rounds for each doubling.
+        let doublings = (self.cost() / LEAST_SPARED_COST).checked_ilog2().map_or(0, |it| it + 1);
+        let has_served = self.head.version.take_use();
+        self.spared.set(if has_served { 0 } else { self.spared.get().saturating_add(1) });
+        has_served || u32::from(self.spared.get()) <= doublings * u32::from(REPRIEVES)
     }
 }
 

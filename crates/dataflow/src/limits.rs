@@ -20,6 +20,8 @@ pub const MAX_UNREAD_PATCHES_OF_MERGED: u32 = 2048;
 pub const MAX_BRIDGED_STEPS: u64 = 512;
 /// How often a cell is spared from eviction after a hit has relied on it. That is as for one that is read.
 pub const REPRIEVES: u8 = 2;
+/// A cell that has cost this much is also spared for its own sake.
+pub const LEAST_SPARED_COST: u64 = 2048;
 /// What looking for one cell costs, to read it or to apply a change.
 pub const CELL_FUEL: u64 = 512;
 /// How many cells are prefetched together, and what reading one of those costs.
@@ -60,6 +62,8 @@ pub const LEAST_ALLOWANCE: u64 = 64 << 10;
 pub const FLOW_SHARE: usize = 8;
 pub const LEAST_FLOW_BYTES: usize = 4 << 20;
 pub const MAX_FLOW_BYTES: usize = 1 << 30;
+/// When a flow is full, an operator that has taken less than one part in so many of it may still go on.
+pub const SPARED_FLOW_SHARE: usize = 256;
 
 /// How many rows of a list of referrers are asked for at first, how many are cached, and how many make a later page.
 pub const FIRST_LIST_ROWS: usize = 64;

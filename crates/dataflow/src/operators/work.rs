@@ -14,7 +14,7 @@ use weir_types::{HashMap, HashSet, Key, PackedRows, Position, Row, fuel};
 
 use super::graph::{Graph, Kind, Sketch};
 use super::{Difference, Fact, Kept, Question};
-use crate::limits::{COST_FUEL, LOOKUP_COST, MAX_FOLLOWED_ROW_FUEL, TASK_COST};
+use crate::limits::{COST_FUEL, LOOKUP_COST, MAX_FOLLOWED_ROW_FUEL, SPARED_FLOW_SHARE, TASK_COST};
 use crate::shape::Patch;
 
 /// Why a row cannot be given.
@@ -90,6 +90,8 @@ pub(super) struct State {
     /// What it has cost, and what it may.
     pub cost: u64,
     pub allowance: u64,
+    /// The memory that its tasks have taken.
+    pub bytes: usize,
 }
 
 /// The state of each node. Most are untouched by any one entry, and take no room.
@@ -159,7 +161,7 @@ impl<'a> Work<'a> {
                 }
                 continue;
             };
-            let (before, meter) = (self.cost, fuel::Meter::start());
+            let (before, held, meter) = (self.cost, self.bytes, fuel::Meter::start());
             match self.perform(number, &task) {
                 Err(Stop::Waiting) => self.states[number].waiting.push(task),
                 outcome => {
@@ -168,10 +170,11 @@ impl<'a> Work<'a> {
                 }
             }
             let state = &mut self.states[number];
-            state.cost += self.cost - before;
+            (state.cost, state.bytes) = (state.cost + self.cost - before, state.bytes + self.bytes - held);
+            let is_full = self.bytes > max_bytes && state.bytes > max_bytes / SPARED_FLOW_SHARE;
             // Trying again is no fault of the operator's.
             self.cost += u64::from(self.cost == before);
-            if state.cost > state.allowance || self.bytes > max_bytes {
+            if state.cost > state.allowance || is_full {
                 return Err(Stop::Unknown);
             }
         }
