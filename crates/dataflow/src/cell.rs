@@ -130,9 +130,11 @@ impl Cell {
         let shape = &self.interest.followed.shape;
         let most =
             if shape.columns == 0 { MAX_UNREAD_PATCHES_OF_MERGED } else { MAX_UNREAD_PATCHES };
-        for together in patches.chunk_by(|a, b| a.at == b.at).filter(|it| it[0].at > self.through) {
-            let deltas = together.iter().map(|patch| &patch.delta);
-            match self.head.apply(shape, deltas, (together[0].at, pinned)) {
+        // No reader needs the versions in between, unless it has pinned one.
+        let is_unseen = |a: &Patch, b: &Patch| !pinned.iter().any(|at| (a.at..b.at).contains(at));
+        for together in patches[patches.partition_point(|it| it.at <= self.through)..].chunk_by(is_unseen) {
+            let (deltas, last) = (together.iter().map(|it| &it.delta), &together[together.len() - 1]);
+            match self.head.apply(shape, deltas, (together[0].at..=last.at, pinned)) {
                 Effect::Unseen => {}
                 Effect::Changed => *self.unread.get_mut() += 1,
                 Effect::Lost => return false,

@@ -8,15 +8,19 @@
 //! was computed from, and the head knows nothing of its answers. That is why a change costs the same however
 //! many answers it affects.
 
+use std::ops::RangeInclusive;
+
 use smallvec::SmallVec;
 use weir_plan::{Prefix, RowOrder};
-use weir_types::{Key, PackedRow, Packer, Position};
+use weir_types::{PackedRow, Packer, Position};
 
+use self::edits::{Placed, Unknown};
 use self::reserve::Reserve;
 use crate::limits::MAX_HEAD_BYTES;
 use crate::shape::{Delta, Part, Shape};
 use crate::version::{Current, Dependency};
 
+mod edits;
 mod reserve;
 
 /// Some rows, and the positions at which they are true.
@@ -47,9 +51,6 @@ pub enum Effect {
     /// It can no longer be kept.
     Lost,
 }
-
-/// The row that now has a place in the order, if any has.
-type Edit = (Key, Option<PackedRow>);
 
 /// A version that has ended.
 struct Past {
@@ -164,28 +165,27 @@ impl Head {
         (self.prefix, self.since) = (prefix, self.since.max(reserve.since));
     }
 
-    /// Applies the changes that were made `at` one position. Of its older versions it keeps the last, and those
-    /// that are true at one of the `pinned` positions.
+    /// Applies the changes that were made at some `positions`, in order, as one. It has no version in between. Of its
+    /// older versions it keeps the last, and those that are true at one of the `pinned` positions.
     pub fn apply<'d>(
         &mut self,
         shape: &Shape,
         deltas: impl Iterator<Item = &'d Delta>,
-        (at, pinned): (Position, &[Position]),
+        (positions, pinned): (RangeInclusive<Position>, &[Position]),
     ) -> Effect {
-        assert!(at >= self.since, "changes come in order");
+        let (first, at) = positions.into_inner();
+        assert!(first >= self.since, "changes come in order");
         let patched = match shape.part {
-            Part::Any => Some(Prefix { is_complete: true, ..Prefix::default() }),
-            _ => match self.edits(shape, deltas) {
-                Some(edits) => self.patched(&shape.rank, edits, at),
-                None => return Effect::Lost,
-            },
+            Part::Any => Ok(Some(Prefix { is_complete: true, ..Prefix::default() })),
+            _ => self.patched(shape, deltas, at),
         };
+        let Ok(patched) = patched else { return Effect::Lost };
         let Some(prefix) = patched else { return Effect::Unseen };
         let old = std::mem::replace(&mut self.prefix, prefix);
         // Nobody can have read a version that began at the position which is still being applied.
-        if self.since < at {
+        let positions = std::mem::replace(&mut self.since, at)..first;
+        if positions.start < at {
             self.version.advance();
-            let positions = std::mem::replace(&mut self.since, at)..at;
             let earlier = only_pinned(self.past.take(), pinned);
             self.past = Some(Box::new(Past { prefix: old, positions, earlier }));
         }
@@ -194,61 +194,29 @@ impl Head {
         if is_of_use { Effect::Changed } else { Effect::Lost }
     }
 
-    /// What `deltas` come to, in order, unless that cannot be told.
-    fn edits<'d>(
-        &self,
+    /// The rows that readers see after `deltas`, unless those all lie beyond them.
+    fn patched<'d>(
+        &mut self,
         shape: &Shape,
         deltas: impl Iterator<Item = &'d Delta>,
-    ) -> Option<SmallVec<[Edit; 2]>> {
-        let (rank, mut edits) = (&shape.rank, SmallVec::<[Edit; 2]>::new());
-        for delta in deltas {
-            match delta {
-                Delta::Rows(before, after) => {
-                    edits.extend(before.iter().map(|row| (rank.key(row.as_bytes()), None)));
-                    edits.extend(
-                        after.iter().map(|row| (rank.key(row.as_bytes()), Some(row.clone()))),
-                    );
-                }
-                Delta::Group(difference) => {
-                    let groups = shape.groups().expect("its cells take differences");
-                    let place = difference.place(rank);
-                    let Some(old) = self.row_at(rank, &place) else { continue };
-                    let old = old.map(|row| PackedRow::values_of(row).collect());
-                    let new = difference.apply(groups, old.as_ref(), |_| None)?;
-                    edits.push((place, new.map(|row| PackedRow::pack(&row))));
-                }
-                Delta::Unknown => return None,
-            }
-        }
-        // Of the edits of one place, the last counts.
-        edits.reverse();
-        edits.sort_by(|a, b| a.0.cmp(&b.0));
-        edits.dedup_by(|a, b| a.0 == b.0);
-        Some(edits)
-    }
-
-    /// The row at a `place` in the order, or that there is none, unless that is beyond all that it has.
-    fn row_at(&self, rank: &RowOrder, place: &Key) -> Option<Option<&[u8]>> {
-        let rows = SmallVec::<[&[u8]; 32]>::from_iter(self.prefix.rows.iter());
-        match rows.binary_search_by(|row| rank.key(row).cmp(place)) {
-            Ok(nth) => Some(Some(rows[nth])),
-            Err(nth) if nth < rows.len() || self.prefix.is_complete => Some(None),
-            Err(_) => self.reserve.as_ref()?.row_at(place),
-        }
-    }
-
-    /// The rows that readers see after `edits`, unless those all lie beyond them.
-    fn patched(
-        &mut self,
-        rank: &RowOrder,
-        mut edits: SmallVec<[Edit; 2]>,
         at: Position,
-    ) -> Option<Prefix> {
-        if self.reserve.as_ref().is_some_and(|it| edits.iter().all(|edit| it.ends_before(&edit.0)))
-        {
-            return None;
+    ) -> Result<Option<Prefix>, Unknown> {
+        let (rank, mut placed) = (&shape.rank, Placed::of(&shape.rank, deltas)?);
+        if let Some(reserve) = &self.reserve {
+            placed.0.retain(|(place, _)| !reserve.ends_before(place));
         }
-        let old = SmallVec::<[&[u8]; 64]>::from_iter(self.prefix.rows.iter());
+        if placed.0.is_empty() {
+            return Ok(None);
+        }
+        let mut old = SmallVec::<[&[u8]; 64]>::with_capacity(self.prefix.rows.len());
+        self.prefix.rows.iter().for_each(|row| old.push(row));
+        let mut edits = placed.edits(shape, |place| {
+            match old.binary_search_by(|row| rank.key(row).cmp(place)) {
+                Ok(nth) => Some(Some(old[nth])),
+                Err(nth) if nth < old.len() || self.prefix.is_complete => Some(None),
+                Err(_) => self.reserve.as_ref()?.row_at(place),
+            }
+        })?;
         if !self.prefix.is_complete {
             let last = rank.key(old.last().expect("an empty head is complete"));
             let beyond = edits.drain(edits.partition_point(|(place, _)| *place <= last)..);
@@ -257,7 +225,7 @@ impl Head {
             }
         }
         if edits.is_empty() {
-            return None;
+            return Ok(None);
         }
         let (mut rows, mut rest) = (Vec::with_capacity(old.len() + edits.len()), &old[..]);
         for (place, row) in &edits {
@@ -269,13 +237,13 @@ impl Head {
         }
         rows.extend(rest);
         let most = self.wanted.max(self.fetched) as usize;
-        Some(match &mut self.reserve {
+        Ok(Some(match &mut self.reserve {
             Some(reserve) => reserve.settle(rows, most, Some((rank, at))),
             None => {
                 let is_complete = self.prefix.is_complete && rows.len() <= most;
                 Prefix { rows: pack(&rows[..most.min(rows.len())]).finish(), is_complete }
             }
-        })
+        }))
     }
 
     /// The bytes that it points to.

@@ -424,7 +424,7 @@ impl Cells {
             Head::new(self.versions.begin(None), prefix, at, wanted).with_reserve(&shape.rank);
         for together in patches.chunk_by(|a, b| a.at == b.at) {
             let deltas = together.iter().map(|patch| &patch.delta);
-            (head.apply(shape, deltas, (at, &[])) != Effect::Lost).then_some(())?;
+            (head.apply(shape, deltas, (at..=at, &[])) != Effect::Lost).then_some(())?;
         }
         Some(head.whole().0)
     }

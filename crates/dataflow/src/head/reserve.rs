@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use weir_plan::{Prefix, RowOrder};
 use weir_types::{Key, Position};
 
-use super::{Edit, pack};
+use super::edits::Edit;
+use super::pack;
 use crate::limits::MAX_HEAD_BYTES;
 
 /// What a row takes in the tree, apart from its bytes.

@@ -207,7 +207,7 @@ impl Flow {
         let number = self.graph.nodes.number_of(table)?;
         let state = &self.states[number];
         let history = state.rows.get(key).filter(|_| self.graph.uses[number].is_consumed)?;
-        let is_whole = state.differences.get(key).map_or(0, Vec::len) == history.later.len();
+        let is_whole = state.differences.get(key).map_or(0, |all| all.len()) == history.later.len();
         history.at(Position(u64::MAX)).ok().filter(|_| is_whole)
     }
 }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_expr::{Aggregate, Context, evaluate_into};
+use weir_expr::{Aggregate, Context};
 use weir_log::Step;
 use weir_plan::{Catalog, ChangedRows, Derivation, Groups};
 use weir_planted::Bug;
@@ -15,7 +15,7 @@ use weir_types::{IndexId, Key, Position, TableId, Value};
 
 use super::graph::{Graph, Node, Sketch};
 use super::table::Picker;
-use super::work::{Known, Stop, Work, evaluated};
+use super::work::{History, Stop, Work, distinct, evaluated, is_same, value_of};
 use super::{Difference, Fact, Kept, Question, window};
 use crate::limits::ROWS_PER_TASK;
 use crate::shape::{Delta, Patch, Shape};
@@ -139,7 +139,7 @@ impl<'a> Work<'a> {
         if let Some(EarlyTest { firsts, sketch: Some(sketch), .. }) = self.graph.early_test(number)
         {
             let (sides, mut is_kept) = (self.sides(source, (at, key), sketch)?, false);
-            for row in sides.iter().flatten() {
+            for row in distinct(&sides) {
                 for (shape, &first) in self.graph.shapes(number).iter().zip(firsts) {
                     is_kept |= self.kept.may_have(shape, Key::of([&row[first]]).digest(), at);
                 }
@@ -149,7 +149,7 @@ impl<'a> Work<'a> {
             }
         }
         match self.sides(source, (at, key), &Sketch::Whole) {
-            Ok([old, new]) if old == new => {}
+            Ok([old, new]) if is_same(&old, &new) || old == new => {}
             Ok(sides) => {
                 let mut edges = None;
                 for (row, sign) in sides.iter().zip([-1, 1]) {
@@ -221,19 +221,21 @@ impl<'a> Work<'a> {
         }
     }
 
-    /// The row of the group with `key`, as it is `at` a position.
-    pub(super) fn group_row(&mut self, number: usize, key: &Key, at: Position) -> Known {
+    /// The history of the group with `key`, with all its changes up `to` a position.
+    pub(super) fn group_history(&mut self, number: usize, key: &Key, to: Position) -> Result<&History, Stop> {
         let (table, groups) = (self.graph.node(number).table.id, self.groups(number));
+        if !self.states[number].rows.contains_key(key) {
+            self.look_up(number, key)?;
+        }
         loop {
             let state = &self.states[number];
-            let Some(history) = state.rows.get(key) else {
-                self.look_up(number, key)?;
-                continue;
-            };
+            let history = &state.rows[key];
             let next = state.differences.get(key).and_then(|all| all.get(history.later.len()));
-            let Some((changed, difference)) = next.filter(|(changed, _)| *changed <= at).cloned()
-            else {
-                return history.at(at);
+            let Some((changed, difference)) = next.filter(|(changed, _)| *changed <= to).cloned() else {
+                let known_upto = next.map_or(Position(u64::MAX), |(next, _)| Position(next.0 - 1));
+                let history = self.states[number].rows.get_mut(key).expect("it is there");
+                history.known_upto = known_upto;
+                return Ok(history);
             };
             let (old, mut stop) = (history.at(changed), Stop::Unknown);
             let next = |nth| match self.ask(Question::Extreme(table, nth, key.clone(), changed)) {
@@ -244,7 +246,7 @@ impl<'a> Work<'a> {
             let new = old.map(|old| difference.apply(groups, old.as_ref(), next));
             let new = new.and_then(|new| new.ok_or(stop));
             if new == Err(Stop::Waiting) {
-                return new;
+                return Err(Stop::Waiting);
             }
             self.bytes += new.iter().flatten().map(|row| row.heap_size()).sum::<usize>();
             self.states[number].rows.get_mut(key).expect("it is there").later.push((changed, new));
@@ -281,7 +283,6 @@ impl<'a> Work<'a> {
 }
 
 /// The key of the group that a row of the source would count for.
-fn key_of(groups: &Groups, row: &[Value]) -> Result<Vec<Value>, Stop> {
-    let mut key = Vec::with_capacity(groups.key.len());
-    evaluated(|| evaluate_into(&groups.key, row, &Context::default(), &mut key)).map(|()| key)
+fn key_of(groups: &Groups, row: &[Value]) -> Result<SmallVec<[Value; 4]>, Stop> {
+    groups.key.iter().map(|expr| value_of(expr, row)).collect()
 }

@@ -4,13 +4,14 @@
 //! it. Each such row is put together as it was before the entry and as it is after, from lookups at exactly those
 //! positions. So it does not matter which sides change together, or whether a partner comes before its root.
 
+use smallvec::SmallVec;
 use weir_expr::{Context, Expr};
 use weir_plan::{Derivation, Part, StoredJoin};
 use weir_types::{Key, Position, Row, Value};
 
 use super::graph::{Kind, Nodes, Sketch};
 use super::referrers::Link;
-use super::work::{Known, Stop, Work, evaluated};
+use super::work::{Sides, Stop, Work, both, evaluated, is_same, value_of};
 
 pub(super) struct Plan {
     pub parts: Vec<PartPlan>,
@@ -96,9 +97,8 @@ impl<'a> Work<'a> {
             let (part, source) =
                 (&self.join(number).parts[nth], self.graph.node(number).sources[nth]);
             let kept = |row: Option<Row>| {
-                let mut columns = Vec::new();
-                append(part, row.as_ref(), (None, false), &mut columns)
-                    .map(|is_there| (is_there, columns))
+                let mut columns = Columns::new();
+                append(part, row.as_ref(), (None, false), &mut columns).map(|is_there| (is_there, columns))
             };
             match self.sides(source, (at, key), &Sketch::Whole) {
                 Err(Stop::Waiting) => return Err(Stop::Waiting),
@@ -115,57 +115,98 @@ impl<'a> Work<'a> {
         Ok(())
     }
 
-    /// The row for the root with `key` as it is `at` a position, or `only` some columns of some parts of it.
-    pub(super) fn join_row(
+    /// The row for the root with `key` as it is at two positions, or `only` some columns of some parts of it. The
+    /// second is made only from where the two differ, so that a part which has not changed is looked at once.
+    pub(super) fn join_rows(
         &mut self,
         number: usize,
         plan: &Plan,
-        (key, at): (&Key, Position),
+        (key, positions): (&Key, [Position; 2]),
         only: Option<(&[bool], &[bool])>,
-    ) -> Known {
+    ) -> Result<Sides, Stop> {
         let (join, sources) = (self.join(number), &self.graph.node(number).sources);
+        let (mut row, mut other) = (Columns::new(), None::<Columns>);
         // The parts that wait for a lookup. Those that do not depend on them ask for theirs in the same round.
-        let (mut row, mut waiting) = (Vec::with_capacity(plan.width), Vec::new());
-        for (nth, (part, PartPlan { start, after, .. })) in
-            join.parts.iter().zip(&plan.parts).enumerate()
-        {
-            row.resize(*start, Value::Null);
+        let mut waiting = SmallVec::<[usize; 4]>::new();
+        for (nth, (part, PartPlan { start, after, .. })) in join.parts.iter().zip(&plan.parts).enumerate() {
+            [&mut row].into_iter().chain(&mut other).for_each(|row| row.resize(*start, Value::Null));
             if only.is_some_and(|(_, parts)| !parts[nth]) {
                 continue;
             }
-            let found = if nth == 0 {
-                self.row(sources[0], key, at)
-            } else if after.iter().any(|earlier| waiting.contains(earlier)) {
-                Err(Stop::Waiting)
-            } else if part.null_safe || part.key.iter().all(|&column| !row[column].is_null()) {
-                self.row(sources[nth], &Key::of(part.key.iter().map(|&column| &row[column])), at)
-            } else {
-                Ok(None)
+            let found = match nth {
+                0 => self.rows(sources[0], key, positions),
+                _ if after.iter().any(|earlier| waiting.contains(earlier)) => Err(Stop::Waiting),
+                _ => self.partners(sources[nth], part, (&row, other.as_deref()), positions),
             };
-            if found == Err(Stop::Waiting) {
-                row.extend((nth == 0).then(|| key.values()).into_iter().flatten());
-                waiting.push(nth);
-                continue;
-            }
-            let needed = only.map(|(columns, _)| &columns[*start..]);
+            let [old, new] = match found {
+                Err(Stop::Waiting) => {
+                    row.extend((nth == 0).then(|| key.values()).into_iter().flatten());
+                    waiting.push(nth);
+                    continue;
+                }
+                found => found?,
+            };
             // A sketch may be given of a row that is not there, so it needs no verdict on its root.
-            let is_there = append(part, found?.as_ref(), (needed, nth == 0), &mut row)?;
-            if nth == 0 && !is_there {
-                return Ok(None);
+            let needed = (only.map(|(columns, _)| &columns[*start..]), nth == 0);
+            if other.is_none() && !is_same(&old, &new) {
+                other = Some(row.clone());
+            }
+            let was_there = append(part, old.as_ref(), needed, &mut row)?;
+            let is_there = match &mut other {
+                Some(other) => append(part, new.as_ref(), needed, other)?,
+                None => was_there,
+            };
+            if nth == 0 && !(was_there && is_there) {
+                let mut alone = |at| Ok(self.join_rows(number, plan, (key, [at; 2]), only)?[0].take());
+                return Ok([
+                    if was_there { alone(positions[0])? } else { None },
+                    if is_there { alone(positions[1])? } else { None },
+                ]);
             }
         }
         if !waiting.is_empty() {
             return Err(Stop::Waiting);
         }
         let start = plan.width - join.computed.len();
-        row.resize(start, Value::Null);
-        for (nth, expr) in join.computed.iter().enumerate() {
-            let is_needed = only.is_none_or(|(columns, _)| columns[start + nth]);
-            row.push(if is_needed { value_of(expr, &row)? } else { Value::Null });
+        let finish = |mut row: Columns| {
+            row.resize(start, Value::Null);
+            for (nth, expr) in join.computed.iter().enumerate() {
+                let is_needed = only.is_none_or(|(columns, _)| columns[start + nth]);
+                row.push(if is_needed { value_of(expr, &row)? } else { Value::Null });
+            }
+            Ok(Some(Row::from_iter(row.iter_mut().map(std::mem::take))))
+        };
+        let old = finish(row)?;
+        Ok([old.clone(), other.map_or(Ok(old), finish)?])
+    }
+
+    /// The rows of a `part` that a join's `row` refers to at two positions. It may be an `other` at the second.
+    fn partners(
+        &mut self,
+        source: usize,
+        part: &Part,
+        (row, other): (&[Value], Option<&[Value]>),
+        positions: [Position; 2],
+    ) -> Result<Sides, Stop> {
+        let mut find = |row: &[Value], positions| {
+            let key = part.key.iter().map(|&column| &row[column]);
+            match part.null_safe || !key.clone().any(Value::is_null) {
+                true => self.rows(source, &Key::of(key), positions),
+                false => Ok([None, None]),
+            }
+        };
+        match other.filter(|other| part.key.iter().any(|&column| other[column] != row[column])) {
+            None => find(row, positions),
+            Some(other) => {
+                let first = |found: Result<Sides, _>| found.map(|[row, _]| row);
+                both([first(find(row, [positions[0]; 2])), first(find(other, [positions[1]; 2]))])
+            }
         }
-        Ok(Some(row.into()))
     }
 }
+
+/// A join's row, while it is put together.
+type Columns = SmallVec<[Value; 16]>;
 
 /// Appends what a join keeps of a part's `row`, if that counts, and says whether it does. For a sketch only some
 /// columns are `needed`, and a root whose filter fails is taken to count.
@@ -173,7 +214,7 @@ fn append(
     part: &Part,
     row: Option<&Row>,
     (needed, is_root): (Option<&[bool]>, bool),
-    out: &mut Vec<Value>,
+    out: &mut Columns,
 ) -> Result<bool, Stop> {
     let Some(row) = row else { return Ok(false) };
     if let Some(filter) = &part.filter {
@@ -189,10 +230,3 @@ fn append(
     Ok(true)
 }
 
-fn value_of(expr: &Expr, row: &[Value]) -> Result<Value, Stop> {
-    match expr {
-        Expr::Column(column) => Ok(row[*column].clone()),
-        Expr::Literal(value) => Ok(value.clone()),
-        _ => evaluated(|| expr.eval(row, &Context::default())),
-    }
-}

@@ -6,7 +6,7 @@
 use weir_types::{Key, PackedRow, Position};
 
 use super::graph::Sketch;
-use super::work::{Stop, Work};
+use super::work::{Stop, Work, distinct, is_same};
 use crate::shape::{Delta, Patch, Shape};
 
 impl Work<'_> {
@@ -22,7 +22,7 @@ impl Work<'_> {
         let shapes = || output.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape));
         if let Some(sketch) = &output.digests {
             let mut is_kept = false;
-            for row in self.sides(number, (at, key), sketch)?.iter().flatten() {
+            for row in distinct(&self.sides(number, (at, key), sketch)?) {
                 shapes().for_each(|(_, shape)| {
                     is_kept |= kept.may_have(shape, shape.digest_of(row), at)
                 });
@@ -32,24 +32,21 @@ impl Work<'_> {
             }
         }
         let (sides, is_known) = match self.sides(number, (at, key), &Sketch::Whole) {
-            Ok([old, new]) if old == new => return Ok(()),
+            Ok([old, new]) if is_same(&old, &new) || old == new => return Ok(()),
             Err(Stop::Unknown) => (self.sides(number, (at, key), &output.keys)?, false),
             sides => (sides?, true),
         };
         let mut packed = [None, None];
+        let mut pack = |side: usize| Some(packed[side].get_or_insert_with(|| PackedRow::pack(sides[side].as_ref().expect("it has a key"))).clone());
         for (nth, shape) in shapes() {
-            for (side, row) in sides.iter().enumerate() {
-                let Some(row) = row else { continue };
-                let key = shape.key_of(row);
-                if !kept.may_have(shape, key.digest(), at) {
-                    continue;
-                }
-                let mut pack =
-                    || Some(packed[side].get_or_insert_with(|| PackedRow::pack(row)).clone());
-                let delta = match side {
-                    _ if !is_known => Delta::Unknown,
-                    0 => Delta::Rows(pack(), None),
-                    _ => Delta::Rows(None, pack()),
+            let [old, new] = sides.each_ref().map(|row| Some(shape.key_of(row.as_ref()?)));
+            // The sides that each key has.
+            let keys = if old == new { [(old, [true; 2]), (None, [false; 2])] } else { [(old, [true, false]), (new, [false, true])] };
+            for (key, has) in keys {
+                let Some(key) = key.filter(|key| kept.may_have(shape, key.digest(), at)) else { continue };
+                let delta = match is_known {
+                    true => Delta::Rows(has[0].then(|| pack(0)).flatten(), has[1].then(|| pack(1)).flatten()),
+                    false => Delta::Unknown,
                 };
                 self.bytes += delta.size();
                 self.states[number].patches[nth].push(Patch { key, at, delta });

@@ -116,7 +116,7 @@ impl Work<'_> {
         let link = plan.parts[nth].link.as_ref().expect("it has a task");
         let List { columns, sketch, .. } = link.list.as_ref().expect("for a list");
         let source = self.graph.node(number).sources[link.part];
-        if let Some(row) = self.sketch(source, key, at, sketch)? {
+        if let [Some(row), _] = self.sketches(source, (key, [at; 2]), sketch)? {
             self.hold(key, []);
             let newcomers =
                 self.states[number].newcomers.entry((nth, row.key(columns))).or_default();

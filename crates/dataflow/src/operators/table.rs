@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 
-use smallvec::SmallVec;
 use weir_plan::{ChangedRows, Table};
 use weir_types::{Key, PackedRow, Position, Row, TableId, Value};
 
@@ -116,8 +115,7 @@ impl<'a> Work<'a> {
             self.cost += TASK_COST / 2;
             let state = &mut self.states[number];
             // A row that is added before it is taken away was not there.
-            let first =
-                || History { first: Ok((!is_added).then(|| row.clone())), later: SmallVec::new() };
+            let first = || History::new(Ok((!is_added).then(|| row.clone())));
             let later = &mut state.rows.entry(key.clone()).or_insert_with(first).later;
             match later.last() {
                 Some((last, _)) if *last == at => _ = later.pop(),

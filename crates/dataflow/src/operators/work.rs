@@ -8,9 +8,10 @@ use std::ops::{Index, IndexMut};
 use std::sync::{Arc, LazyLock};
 
 use smallvec::SmallVec;
+use weir_expr::{Context, Expr};
 use weir_log::Step;
 use weir_plan::Range;
-use weir_types::{HashMap, HashSet, Key, PackedRows, Position, Row, fuel};
+use weir_types::{HashMap, HashSet, Key, PackedRows, Position, Row, Value, fuel};
 
 use super::graph::{Graph, Kind, Sketch};
 use super::{Difference, Fact, Kept, Question};
@@ -28,19 +29,48 @@ pub(super) enum Stop {
 
 pub(super) type Known = Result<Option<Row>, Stop>;
 
+/// A row at two positions.
+pub(super) type Sides = [Option<Row>; 2];
+
+/// Those, if both are known. What either lacks has been asked for.
+pub(super) fn both(sides: [Known; 2]) -> Result<Sides, Stop> {
+    match sides {
+        [Ok(old), Ok(new)] => Ok([old, new]),
+        [Err(Stop::Unknown), _] | [_, Err(Stop::Unknown)] => Err(Stop::Unknown),
+        _ => Err(Stop::Waiting),
+    }
+}
+
+/// Whether they are one row, which is more than being equal.
+pub(super) fn is_same(a: &Option<Row>, b: &Option<Row>) -> bool {
+    a.as_deref().map(<[_]>::as_ptr) == b.as_deref().map(<[_]>::as_ptr)
+}
+
+/// The rows that there are at either position, each once.
+pub(super) fn distinct([old, new]: &Sides) -> impl Iterator<Item = &Row> {
+    old.iter().chain(new.iter().filter(move |_| !is_same(old, new)))
+}
+
 /// One row, before the entries and after each of its changes that is known so far.
 pub(super) struct History {
     pub first: Known,
     pub later: SmallVec<[(Position, Known); 1]>,
+    /// For a group, it has all its changes up to here.
+    pub known_upto: Position,
 }
 
 impl History {
+    pub fn new(first: Known) -> History {
+        History { first, later: SmallVec::new(), known_upto: Position(0) }
+    }
+
     pub fn at(&self, position: Position) -> Known {
         let count = self.later.partition_point(|(at, _)| *at <= position);
         self.later[..count].last().map_or(&self.first, |(_, row)| row).clone()
     }
 }
 
+#[derive(Debug)]
 pub(super) enum Task {
     /// Some of a table's changed rows: the number of a step, and that of the first.
     Rows(usize, usize),
@@ -66,6 +96,8 @@ pub(super) enum Phase {
     Done,
 }
 
+type Differences = SmallVec<[(Position, Arc<Difference>); 1]>;
+
 /// What one operator has worked out so far.
 #[derive(Default)]
 pub(super) struct State {
@@ -80,7 +112,7 @@ pub(super) struct State {
     pub touched: Vec<(Position, Key)>,
     pub rows: HashMap<Key, History>,
     /// For groups, what is added to each, by position.
-    pub differences: HashMap<Key, Vec<(Position, Arc<Difference>)>>,
+    pub differences: HashMap<Key, Differences>,
     /// For a join, the rows of each part that are known to have changed.
     pub reached: HashSet<(usize, Position, Key)>,
     /// For a join, the rows that have come to refer to each key of each part.
@@ -164,8 +196,11 @@ impl<'a> Work<'a> {
             let (before, held, meter) = (self.cost, self.bytes, fuel::Meter::start());
             match self.perform(number, &task) {
                 Err(Stop::Waiting) => self.states[number].waiting.push(task),
-                outcome => {
-                    outcome?;
+                Err(Stop::Unknown) => {
+                    tracing::debug!(?task, operator = ?node.derivation(), "a change cannot be followed");
+                    return Err(Stop::Unknown);
+                }
+                Ok(()) => {
                     self.cost += TASK_COST + meter.spent() / COST_FUEL / 4;
                 }
             }
@@ -288,42 +323,48 @@ impl<'a> Work<'a> {
         &self.steps[(at.0 - self.start().0) as usize]
     }
 
-    /// The row of a node that has a primary `key`, as it is `at` a position.
-    pub(super) fn row(&mut self, number: usize, key: &Key, at: Position) -> Known {
-        match &self.graph.node(number).kind {
-            _ if self.states[number].is_lost => Err(Stop::Unknown),
+    /// The row of a node that has a primary `key`, as it is at two positions, the earlier first.
+    pub(super) fn rows(&mut self, number: usize, key: &Key, positions: [Position; 2]) -> Result<Sides, Stop> {
+        let history = match &self.graph.node(number).kind {
+            _ if self.states[number].is_lost => return Err(Stop::Unknown),
             Kind::Table => match self.states[number].rows.get(key) {
-                Some(history) => history.at(at),
-                None => self.look_up(number, key)?.first.clone(),
+                Some(history) => history,
+                None => self.look_up(number, key)?,
             },
-            Kind::Groups(_) => self.group_row(number, key, at),
-            Kind::Join(plan) => self.join_row(number, plan, (key, at), None),
-        }
-    }
-
-    /// A row that has at least the columns of a `sketch`.
-    pub(super) fn sketch(&mut self, number: usize, key: &Key, at: Position, how: &Sketch) -> Known {
-        match (how, &self.graph.node(number).kind) {
-            (Sketch::Key, _) => Ok(Some(key.values().into())),
-            (Sketch::Parts(columns, parts), Kind::Join(plan)) => {
-                self.join_row(number, plan, (key, at), Some((columns, parts)))
+            Kind::Groups(_) => {
+                let known = self.states[number].rows.get(key);
+                match known.filter(|history| history.known_upto >= positions[1]) {
+                    Some(history) => history,
+                    None => self.group_history(number, key, positions[1])?,
+                }
             }
-            _ => self.row(number, key, at),
-        }
+            Kind::Join(plan) => return self.join_rows(number, plan, (key, positions), None),
+        };
+        both(positions.map(|at| history.at(at)))
     }
 
-    /// That row before the change `at` a position, and after it. What both lack is asked for at once.
-    pub(super) fn sides(
+    /// Likewise, but they need have only the columns of a `sketch`.
+    pub(super) fn sketches(
         &mut self,
         number: usize,
-        (at, key): (Position, &Key),
+        (key, positions): (&Key, [Position; 2]),
         how: &Sketch,
-    ) -> Result<[Option<Row>; 2], Stop> {
-        match [Position(at.0 - 1), at].map(|at| self.sketch(number, key, at, how)) {
-            [Ok(old), Ok(new)] => Ok([old, new]),
-            [Err(Stop::Unknown), _] | [_, Err(Stop::Unknown)] => Err(Stop::Unknown),
-            _ => Err(Stop::Waiting),
+    ) -> Result<Sides, Stop> {
+        match (how, &self.graph.node(number).kind) {
+            (Sketch::Key, _) => {
+                let row = Some(Row::from(key.values()));
+                Ok([row.clone(), row])
+            }
+            (Sketch::Parts(columns, parts), Kind::Join(plan)) => {
+                self.join_rows(number, plan, (key, positions), Some((columns, parts)))
+            }
+            _ => self.rows(number, key, positions),
         }
+    }
+
+    /// Those before the change `at` a position, and after it.
+    pub(super) fn sides(&mut self, number: usize, (at, key): (Position, &Key), how: &Sketch) -> Result<Sides, Stop> {
+        self.sketches(number, (key, [Position(at.0 - 1), at]), how)
     }
 
     /// Begins the history of a row with what it was before the entries.
@@ -341,7 +382,7 @@ impl<'a> Work<'a> {
         let first = rows.map(|rows| rows.iter().next().map(|row| node.picker.row(row)));
         self.hold(key, first.iter().flatten());
         self.cost += TASK_COST;
-        let history = History { first, later: SmallVec::new() };
+        let history = History::new(first);
         Ok(self.states[number].rows.entry(key.clone()).or_insert(history))
     }
 
@@ -383,4 +424,14 @@ impl<'a> Work<'a> {
 /// What `work` makes of one row, unless that fails, or would hold up the others.
 pub(super) fn evaluated<T>(work: impl FnOnce() -> weir_types::Result<T>) -> Result<T, Stop> {
     fuel::attempt(MAX_FOLLOWED_ROW_FUEL, work).and_then(Result::ok).ok_or(Stop::Unknown)
+}
+
+/// The value of an expression for a row.
+#[inline]
+pub(super) fn value_of(expr: &Expr, row: &[Value]) -> Result<Value, Stop> {
+    match expr {
+        Expr::Column(column) => Ok(row[*column].clone()),
+        Expr::Literal(value) => Ok(value.clone()),
+        _ => evaluated(|| expr.eval(row, &Context::default())),
+    }
 }

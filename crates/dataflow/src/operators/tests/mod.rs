@@ -200,7 +200,7 @@ impl World {
                 let is_ours = |patch: &&Patch| patch.key == range.key && patch.at == position;
                 let ours = patches.get(&Arc::as_ptr(shape)).into_iter().flatten().filter(is_ours);
                 let deltas = ours.map(|patch| &patch.delta);
-                match head.apply(shape, deltas.clone(), (position, &[])) {
+                match head.apply(shape, deltas.clone(), (position..=position, &[])) {
                     Effect::Unseen => {}
                     Effect::Changed => self.tally.changed += 1,
                     Effect::Lost => {
