@@ -11,7 +11,9 @@ use weir_types::{Digest, IndexId, Key, Position};
 
 use crate::cache::Weigh;
 use crate::head::{Effect, Head, Version};
-use crate::limits::{LEAST_SPARED_COST, REPRIEVES, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED, TASK_COST};
+use crate::limits::{
+    LEAST_SPARED_COST, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED, REPRIEVES, TASK_COST,
+};
 use crate::live::Followed;
 use crate::shape::{Part, Patch};
 
@@ -86,7 +88,15 @@ impl Cell {
             head = head.with_reserve(&shape.rank);
             operator.worth.fetch_add(cost, Relaxed);
         }
-        Cell { head, interest, through: at, cost: cost as u32, unread: 0.into(), reads: 0.into(), spared: 0.into() }
+        Cell {
+            head,
+            interest,
+            through: at,
+            cost: cost as u32,
+            unread: 0.into(),
+            reads: 0.into(),
+            spared: 0.into(),
+        }
     }
 
     pub fn cost(&self) -> u64 {
@@ -132,8 +142,11 @@ impl Cell {
             if shape.columns == 0 { MAX_UNREAD_PATCHES_OF_MERGED } else { MAX_UNREAD_PATCHES };
         // No reader needs the versions in between, unless it has pinned one.
         let is_unseen = |a: &Patch, b: &Patch| !pinned.iter().any(|at| (a.at..b.at).contains(at));
-        for together in patches[patches.partition_point(|it| it.at <= self.through)..].chunk_by(is_unseen) {
-            let (deltas, last) = (together.iter().map(|it| &it.delta), &together[together.len() - 1]);
+        for together in
+            patches[patches.partition_point(|it| it.at <= self.through)..].chunk_by(is_unseen)
+        {
+            let (deltas, last) =
+                (together.iter().map(|it| &it.delta), &together[together.len() - 1]);
             match self.head.apply(shape, deltas, (together[0].at..=last.at, pinned)) {
                 Effect::Unseen => {}
                 Effect::Changed => *self.unread.get_mut() += 1,

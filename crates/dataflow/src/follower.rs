@@ -20,12 +20,16 @@ use weir_types::{Position, TableId};
 
 use crate::cell::CellId;
 use crate::cells::Cells;
-use crate::limits::{CELL_FUEL, FILTER_FUEL, LEAST_ALLOWANCE, MAX_OPERATOR_WAIT, PATCHED_ROWS};
+use crate::limits::{
+    CELL_FUEL, FILTER_FUEL, FIRST_CREDIT, LEAST_ALLOWANCE, MAX_OPERATOR_WAIT, PATCHED_ROWS,
+    PREFETCHED_CELLS,
+};
 use crate::live::{Followed, Following, Operator};
 use crate::miss::Had;
 use crate::operators::{Finished, Flow, patches_of};
 use crate::pins::Pin;
 use crate::quantum::Quantum;
+use crate::read::hashes_of;
 use crate::run::{Demand, Run};
 use crate::shape::{Part, Patch};
 
@@ -198,7 +202,9 @@ impl Cells {
         quantum: &mut Quantum,
     ) {
         let (operator, shapes) = &following.operators[&table];
-        self.charge(operator, cost);
+        // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
+        let is_fined = patches.is_none() && !self.tuning.is_churned;
+        self.charge(operator, cost + if is_fined { 2 * FIRST_CREDIT as u64 } else { 0 });
         let Some(patches) = patches else { return self.evict(operator) };
         for (followed, mut patches) in shapes.iter().zip(patches) {
             self.patch(followed, &mut patches, quantum).await;
@@ -255,7 +261,13 @@ impl Cells {
     ) {
         patches.sort_by(|a, b| (&a.key, a.at).cmp(&(&b.key, b.at)));
         let (shape, mut pinned) = (&followed.shape, None);
-        for patches in patches.chunk_by(|a, b| a.key == b.key) {
+        let by_key = || patches.chunk_by(|a, b| a.key == b.key);
+        let mut ahead = by_key().map(|patches| &patches[0].key);
+        for (nth, patches) in by_key().enumerate() {
+            if nth % PREFETCHED_CELLS == 0 {
+                let keys = ahead.by_ref().take(PREFETCHED_CELLS);
+                self.cache.prefetch(&hashes_of(shape.index, keys, shape.part));
+            }
             let id = CellId { index: shape.index, key: patches[0].key.clone(), part: shape.part };
             if let Some(rows) =
                 self.patch_cell(followed, &id, patches, pinned.get_or_insert_with(|| self.pinned()))

@@ -29,7 +29,7 @@ pub struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn light(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
+    pub fn light(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
         Source { cells, step, is_heavy: false }
     }
 

@@ -9,13 +9,14 @@ use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, RowOrder};
-use weir_types::{Digest, Key, PackedRow, Position, Result, SqlState, TableId};
+use weir_types::{Digest, Key, PackedRow, Packer, Position, Result, Row, SqlState, TableId};
 
 use crate::cells::Cells;
 use crate::limits::{
-    COST_FUEL, KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_PAUSE,
-    MAX_LEARNED_ROWS, SLICE_COST, SLICES_PER_ROUND,
+    COST_FUEL, KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_COST,
+    LOOKUP_PAUSE, MAX_LEARNED_ROWS, SLICE_COST, SLICES_PER_ROUND,
 };
+use crate::miss::Source;
 use crate::operators::{Fact, Flow, Kept, Question};
 use crate::quantum::Quantum;
 use crate::shape::Shape;
@@ -73,6 +74,7 @@ enum Kind {
     OnDisk(Position),
     Rows(TableId),
     Lists(TableId, Position),
+    Referrers(TableId, usize, Position, usize),
     Extremes(TableId, usize, Position),
 }
 
@@ -138,6 +140,9 @@ impl Run {
                 Question::List(range, at, _) => {
                     materialization(range).map_or(Kind::OnDisk(*at), |it| Kind::Lists(it, *at))
                 }
+                Question::Referrers(table, nth, _, at, most) => {
+                    Kind::Referrers(*table, *nth, *at, *most)
+                }
                 Question::Extreme(table, nth, _, at) => Kind::Extremes(*table, *nth, *at),
             };
             kinds.entry(kind).or_default().push(question);
@@ -145,9 +150,10 @@ impl Run {
         for (kind, questions) in kinds {
             let step = match kind {
                 Kind::Rows(_) => first,
-                Kind::OnDisk(at) | Kind::Lists(_, at) | Kind::Extremes(.., at) => {
-                    &self.flow.steps()[(at.0 - first.position.0) as usize]
-                }
+                Kind::OnDisk(at)
+                | Kind::Lists(_, at)
+                | Kind::Referrers(.., at, _)
+                | Kind::Extremes(.., at) => &self.flow.steps()[(at.0 - first.position.0) as usize],
             };
             if step.position > self.demand.last_real {
                 let unknown = questions.into_iter().map(|it| (it, Fact::Unknown, None)).collect();
@@ -232,12 +238,13 @@ impl Cells {
         for question in questions {
             match question {
                 Question::Row(range) | Question::List(range, ..) => ranges.push(range.clone()),
-                Question::Extreme(_, _, key, _) => keys.push(key.clone()),
+                Question::Extreme(_, _, key, _) | Question::Referrers(_, _, key, ..) => {
+                    keys.push(key.clone())
+                }
             }
         }
         let catalog = &step.state.catalog;
-        let is_dropped =
-            matches!(kind, Kind::Extremes(table, ..) if catalog.table(table).is_none());
+        let is_dropped = matches!(kind, Kind::Extremes(table, ..) | Kind::Referrers(table, ..) if catalog.table(table).is_none());
         let is_failing = self.churns(step.position, questions.len() as u64, 16);
         if is_dropped
             || is_failing
@@ -253,6 +260,19 @@ impl Cells {
             Kind::Extremes(table, nth, _) => {
                 let values = self.extremes(step, table, nth, &keys).await?.into_iter();
                 values.map(|outcome| known(outcome.map(Fact::Extreme))).collect()
+            }
+            Kind::Referrers(table, nth, _, most) => {
+                let primary =
+                    catalog.primary_key(catalog.table(table).expect("it is there")).columns.len();
+                let fact = |rows: Vec<Row>| {
+                    let mut packer = Packer::default();
+                    rows.iter().for_each(|row| packer.pack(&row[..primary]));
+                    Fact::Rows([packer.finish()].into())
+                };
+                let (source, cost) =
+                    (Source::light(self, step), (most as u64).saturating_mul(LOOKUP_COST));
+                let found = source.upquerier().referrers(table, nth, &keys, Some(cost)).await?;
+                found.into_iter().map(|rows| known(rows.map(fact))).collect()
             }
             Kind::Rows(_) => {
                 let rows = self.recall_or_compute(step, &ranges).await?.into_iter();

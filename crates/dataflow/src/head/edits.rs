@@ -27,10 +27,16 @@ impl<'d> Placed<'d> {
         for delta in deltas {
             match delta {
                 Delta::Rows(before, after) => {
-                    all.extend(before.iter().map(|row| (rank.key(row.as_bytes()), Change::Put(None))));
-                    all.extend(after.iter().map(|row| (rank.key(row.as_bytes()), Change::Put(Some(row)))));
+                    all.extend(
+                        before.iter().map(|row| (rank.key(row.as_bytes()), Change::Put(None))),
+                    );
+                    all.extend(
+                        after.iter().map(|row| (rank.key(row.as_bytes()), Change::Put(Some(row)))),
+                    );
                 }
-                Delta::Group(difference) => all.push((difference.place(rank), Change::Add(difference))),
+                Delta::Group(difference) => {
+                    all.push((difference.place(rank), Change::Add(difference)))
+                }
                 Delta::Unknown => return Err(Unknown),
             }
         }

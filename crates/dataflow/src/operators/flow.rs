@@ -37,6 +37,9 @@ pub enum Question {
     Row(Range),
     /// All the rows of a range at a position, unless they are more than so many.
     List(Range, Position, usize),
+    /// The primary keys of the rows of a join that have a key for the part with this number, at a position, unless
+    /// they are more than so many.
+    Referrers(TableId, usize, Key, Position, usize),
     /// The value of the `min` or `max` with this number, for a group at a position.
     Extreme(TableId, usize, Key, Position),
 }

@@ -222,7 +222,12 @@ impl<'a> Work<'a> {
     }
 
     /// The history of the group with `key`, with all its changes up `to` a position.
-    pub(super) fn group_history(&mut self, number: usize, key: &Key, to: Position) -> Result<&History, Stop> {
+    pub(super) fn group_history(
+        &mut self,
+        number: usize,
+        key: &Key,
+        to: Position,
+    ) -> Result<&History, Stop> {
         let (table, groups) = (self.graph.node(number).table.id, self.groups(number));
         if !self.states[number].rows.contains_key(key) {
             self.look_up(number, key)?;
@@ -231,7 +236,8 @@ impl<'a> Work<'a> {
             let state = &self.states[number];
             let history = &state.rows[key];
             let next = state.differences.get(key).and_then(|all| all.get(history.later.len()));
-            let Some((changed, difference)) = next.filter(|(changed, _)| *changed <= to).cloned() else {
+            let Some((changed, difference)) = next.filter(|(changed, _)| *changed <= to).cloned()
+            else {
                 let known_upto = next.map_or(Position(u64::MAX), |(next, _)| Position(next.0 - 1));
                 let history = self.states[number].rows.get_mut(key).expect("it is there");
                 history.known_upto = known_upto;

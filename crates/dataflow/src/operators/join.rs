@@ -23,7 +23,7 @@ pub(super) struct PartPlan {
     start: usize,
     /// The parts whose rows give its key. The join's own primary key needs none.
     after: Vec<usize>,
-    /// How the rows that refer to it are found, if they can be.
+    /// How the rows that refer to it are found, unless that takes an upquery.
     pub link: Option<Link>,
     /// Whether it is worth comparing its old row with its new one, before those rows are looked for.
     is_compared: bool,
@@ -98,7 +98,8 @@ impl<'a> Work<'a> {
                 (&self.join(number).parts[nth], self.graph.node(number).sources[nth]);
             let kept = |row: Option<Row>| {
                 let mut columns = Columns::new();
-                append(part, row.as_ref(), (None, false), &mut columns).map(|is_there| (is_there, columns))
+                append(part, row.as_ref(), (None, false), &mut columns)
+                    .map(|is_there| (is_there, columns))
             };
             match self.sides(source, (at, key), &Sketch::Whole) {
                 Err(Stop::Waiting) => return Err(Stop::Waiting),
@@ -128,8 +129,13 @@ impl<'a> Work<'a> {
         let (mut row, mut other) = (Columns::new(), None::<Columns>);
         // The parts that wait for a lookup. Those that do not depend on them ask for theirs in the same round.
         let mut waiting = SmallVec::<[usize; 4]>::new();
-        for (nth, (part, PartPlan { start, after, .. })) in join.parts.iter().zip(&plan.parts).enumerate() {
-            [&mut row].into_iter().chain(&mut other).for_each(|row| row.resize(*start, Value::Null));
+        for (nth, (part, PartPlan { start, after, .. })) in
+            join.parts.iter().zip(&plan.parts).enumerate()
+        {
+            [&mut row]
+                .into_iter()
+                .chain(&mut other)
+                .for_each(|row| row.resize(*start, Value::Null));
             if only.is_some_and(|(_, parts)| !parts[nth]) {
                 continue;
             }
@@ -157,7 +163,8 @@ impl<'a> Work<'a> {
                 None => was_there,
             };
             if nth == 0 && !(was_there && is_there) {
-                let mut alone = |at| Ok(self.join_rows(number, plan, (key, [at; 2]), only)?[0].take());
+                let mut alone =
+                    |at| Ok(self.join_rows(number, plan, (key, [at; 2]), only)?[0].take());
                 return Ok([
                     if was_there { alone(positions[0])? } else { None },
                     if is_there { alone(positions[1])? } else { None },
@@ -229,4 +236,3 @@ fn append(
     }
     Ok(true)
 }
-

@@ -37,15 +37,32 @@ impl Work<'_> {
             sides => (sides?, true),
         };
         let mut packed = [None, None];
-        let mut pack = |side: usize| Some(packed[side].get_or_insert_with(|| PackedRow::pack(sides[side].as_ref().expect("it has a key"))).clone());
+        let mut pack = |side: usize| {
+            Some(
+                packed[side]
+                    .get_or_insert_with(|| {
+                        PackedRow::pack(sides[side].as_ref().expect("it has a key"))
+                    })
+                    .clone(),
+            )
+        };
         for (nth, shape) in shapes() {
             let [old, new] = sides.each_ref().map(|row| Some(shape.key_of(row.as_ref()?)));
             // The sides that each key has.
-            let keys = if old == new { [(old, [true; 2]), (None, [false; 2])] } else { [(old, [true, false]), (new, [false, true])] };
+            let keys = if old == new {
+                [(old, [true; 2]), (None, [false; 2])]
+            } else {
+                [(old, [true, false]), (new, [false, true])]
+            };
             for (key, has) in keys {
-                let Some(key) = key.filter(|key| kept.may_have(shape, key.digest(), at)) else { continue };
+                let Some(key) = key.filter(|key| kept.may_have(shape, key.digest(), at)) else {
+                    continue;
+                };
                 let delta = match is_known {
-                    true => Delta::Rows(has[0].then(|| pack(0)).flatten(), has[1].then(|| pack(1)).flatten()),
+                    true => Delta::Rows(
+                        has[0].then(|| pack(0)).flatten(),
+                        has[1].then(|| pack(1)).flatten(),
+                    ),
                     false => Delta::Unknown,
                 };
                 self.bytes += delta.size();

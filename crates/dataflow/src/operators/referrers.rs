@@ -4,17 +4,21 @@
 //! and theirs in turn, as far as the root. They are a list of an index as it was before the flow's entries, and
 //! the *newcomers*: rows that an earlier one of those entries has made refer to it.
 //!
+//! Such lists become cells. Where no index has them, as for an expression, the join's own rows with that key are
+//! found by an upquery, just before the change.
+//!
 //! A row too many costs a needless comparison. A row too few is a wrong answer.
 
 use weir_plan::{Index, Range, StoredJoin};
 use weir_planted::Bug;
-use weir_types::{IndexId, Key, Position};
+use weir_types::{IndexId, Key, PackedRow, Position};
 
 use super::graph::{Nodes, Sketch};
 use super::join::{Plan, part_with};
 use super::table::Picker;
 use super::work::{Stop, Task, Work};
-use crate::limits::FIRST_LIST_ROWS;
+use super::{Fact, Question};
+use crate::limits::{FIRST_LIST_ROWS, LOOKUP_COST};
 
 /// The way from a partner's row to those of an earlier part.
 pub(super) struct Link {
@@ -48,6 +52,11 @@ impl Link {
         let given = Vec::from_iter(key.iter().map(given));
         let fixed = given.iter().enumerate().filter(|(_, (part, _))| *part == 0);
         let fixed = fixed.filter_map(|(at, (_, expr))| Some((at, Key::of([expr.as_literal()?]))));
+        // A part of the key may be that of very many rows.
+        let is_enough = |places: &Vec<usize>| {
+            let is_given = |at| places.contains(&at) || fixed.clone().any(|(it, _)| it == at);
+            !places.is_empty() && (0..key.len()).all(is_given)
+        };
         let through = |part: usize| {
             let node = nodes.get(sources[part]);
             let place = |&column: &usize| {
@@ -60,7 +69,7 @@ impl Link {
             let indexes =
                 nodes.catalog.indexes_of(node.table.id).iter().filter(|index| index.ready);
             let index = indexes.rev().max_by_key(|index| lead(index).len())?;
-            let key = Some(lead(index)).filter(|key| !key.is_empty())?;
+            let key = Some(lead(index)).filter(is_enough)?;
             let columns = index.columns[..key.len()].to_vec();
             let picker = Picker::new(&node.table, node.primary.iter().copied());
             let list =
@@ -161,7 +170,7 @@ impl Work<'_> {
     ) -> Result<(), Stop> {
         // A NULL may also be that of a partner which is missing, and no index has those.
         let link = plan.parts[nth].link.as_ref().filter(|link| link.part == 0 || !key.has_null());
-        let link = link.ok_or(Stop::Unknown)?;
+        let Some(link) = link else { return self.reach_by_upquery(number, plan, (nth, at, key)) };
         let List { index, picker, .. } = link.list.as_ref().expect("no other link has a task");
         let Some(held) = link.key_for(key) else { return Ok(()) };
         let range = Range::head(*index, held.clone(), FIRST_LIST_ROWS);
@@ -176,6 +185,24 @@ impl Work<'_> {
         for key in self.states[number].newcomers.get(&(nth, held)).cloned().unwrap_or_default() {
             self.cost += 1;
             self.reach(number, plan, (link.part, at, key));
+        }
+        Ok(())
+    }
+
+    /// Likewise, with no link. A row that comes to refer to it `at` the same position is reached by its own change.
+    fn reach_by_upquery(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        (nth, at, key): (usize, Position, &Key),
+    ) -> Result<(), Stop> {
+        let (node, most) = (self.graph.node(number), self.most_rows(number));
+        let question =
+            Question::Referrers(node.table.id, nth, key.clone(), Position(at.0 - 1), most);
+        let Fact::Rows(pages) = self.ask(question)? else { return Err(Stop::Unknown) };
+        for packed in pages.iter().flat_map(|page| page.iter()) {
+            self.cost += LOOKUP_COST;
+            self.reach(number, plan, (0, at, Key::of(PackedRow::values_of(packed))));
         }
         Ok(())
     }

@@ -205,7 +205,8 @@ impl<'a> Work<'a> {
                 }
             }
             let state = &mut self.states[number];
-            (state.cost, state.bytes) = (state.cost + self.cost - before, state.bytes + self.bytes - held);
+            (state.cost, state.bytes) =
+                (state.cost + self.cost - before, state.bytes + self.bytes - held);
             let is_full = self.bytes > max_bytes && state.bytes > max_bytes / SPARED_FLOW_SHARE;
             // Trying again is no fault of the operator's.
             self.cost += u64::from(self.cost == before);
@@ -324,7 +325,12 @@ impl<'a> Work<'a> {
     }
 
     /// The row of a node that has a primary `key`, as it is at two positions, the earlier first.
-    pub(super) fn rows(&mut self, number: usize, key: &Key, positions: [Position; 2]) -> Result<Sides, Stop> {
+    pub(super) fn rows(
+        &mut self,
+        number: usize,
+        key: &Key,
+        positions: [Position; 2],
+    ) -> Result<Sides, Stop> {
         let history = match &self.graph.node(number).kind {
             _ if self.states[number].is_lost => return Err(Stop::Unknown),
             Kind::Table => match self.states[number].rows.get(key) {
@@ -363,7 +369,12 @@ impl<'a> Work<'a> {
     }
 
     /// Those before the change `at` a position, and after it.
-    pub(super) fn sides(&mut self, number: usize, (at, key): (Position, &Key), how: &Sketch) -> Result<Sides, Stop> {
+    pub(super) fn sides(
+        &mut self,
+        number: usize,
+        (at, key): (Position, &Key),
+        how: &Sketch,
+    ) -> Result<Sides, Stop> {
         self.sketches(number, (key, [Position(at.0 - 1), at]), how)
     }
 
@@ -396,12 +407,15 @@ impl<'a> Work<'a> {
         if let Some(prefix) = self.kept.at_hand(&range, at).filter(|prefix| prefix.is_complete) {
             return Ok([prefix.rows].into());
         }
-        // Operators whose allowances are alike share the lookup.
-        let most = 1 << (self.states[number].allowance / (2 * TASK_COST)).max(1).ilog2();
-        match self.ask(Question::List(range, at, most))? {
+        match self.ask(Question::List(range, at, self.most_rows(number)))? {
             Fact::Rows(pages) => Ok(pages),
             _ => Err(Stop::Unknown),
         }
+    }
+
+    /// The most rows that an operator could follow. Those whose allowances are alike share their lookups.
+    pub(super) fn most_rows(&self, number: usize) -> usize {
+        1 << (self.states[number].allowance / (2 * TASK_COST)).max(1).ilog2()
     }
 
     pub(super) fn ask(&mut self, question: Question) -> Result<Fact, Stop> {

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use weir_log::Step;
-use weir_plan::{Catalog, Prefix, Range};
+use weir_plan::{Catalog, Derivation, Prefix, Range};
 use weir_types::{Change, Digest, IndexId, Key, PackedRow, Position, Row, TableId, Value};
 
 use self::model::{Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
@@ -150,6 +150,14 @@ impl World {
             _ if self.rng.random_bool(self.failures) => Fact::Unknown,
             Question::Row(range) => all(range, self.reached),
             Question::List(range, at, _) => all(range, at.0 as usize),
+            Question::Referrers(table, nth, key, at, _) => {
+                let derivation = self.catalog.table(*table).unwrap().derivation.as_deref();
+                let Some(Derivation::Join(join)) = derivation else { panic!("{question:?}") };
+                let rows = self.history[at.0 as usize].1.tables[table].iter();
+                let rows = rows.filter(|(_, row)| row.key(&join.parts[*nth].key) == *key);
+                let keys = Vec::from_iter(rows.map(|(key, _)| PackedRow::pack(&key.values())));
+                Fact::Rows([keys.iter().map(PackedRow::as_bytes).collect()].into())
+            }
             Question::Extreme(table, nth, key, at) => {
                 let row = self.history[at.0 as usize].1.tables[table].get(key);
                 Fact::Extreme(

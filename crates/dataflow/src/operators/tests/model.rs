@@ -74,6 +74,7 @@ fn derivations(fails: bool) -> Vec<Derivation> {
     let everyone = vec![Expr::literal(0_i64)];
     let score = Expr::Column(7).plus(risky(3, fails));
     let old = Part { filter: above(Expr::Column(2), 0), ..partner(1, &[1], &[1]) };
+    let next = Expr::Column(2).plus(Expr::literal(1_i64));
     let of_story = |key| partner(2, &[key], &[1, 2]);
     vec![
         Derivation::Groups(groups(3, &[1], vec![count(), sum(risky(2, fails)), of(Max, 2)])),
@@ -110,6 +111,17 @@ fn derivations(fails: bool) -> Vec<Derivation> {
         Derivation::Groups(Groups { window: window(6), ..groups(23, &[3], vec![count()]) }),
         Derivation::Groups(groups(2, &[2, 1], vec![count(), of(Min, 3)])),
         join(vec![root(25, &[0, 1, 2]), partner(1, &[1], &[2])], Vec::new()),
+        // No index leads from a partner that is found by an expression, by a constant, or by a missing partner's NULL.
+        join(
+            vec![
+                Part { columns: vec![Expr::Column(0), next, Expr::literal(0_i64)], ..root(4, &[]) },
+                of_story(1),
+                partner(21, &[2], &[1]),
+                partner(1, &[4], &[1]),
+                Part { null_safe: true, ..partner(19, &[9], &[1]) },
+            ],
+            Vec::new(),
+        ),
     ]
 }
 
