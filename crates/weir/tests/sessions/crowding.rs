@@ -291,7 +291,8 @@ fn statements_wait_to_start_once_the_running_ones_fill_the_worker_but_a_commit_d
         wait_for(what, || {
             let peak_mib = cluster.workers[0].peak_resident_bytes().unwrap() >> 20;
             assert!(peak_mib < 128, "{peak_mib} MiB");
-            let reply = client.ask("SELECT body FROM t");
+            // A read that the cache can answer needs no place among them.
+            let reply = client.ask("SELECT body FROM t WHERE random() < 2");
             anyhow::ensure!(reply == expected, "{reply}");
             Ok(())
         })
