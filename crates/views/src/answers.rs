@@ -101,6 +101,11 @@ impl Weigh for Cached {
         };
         rows + size_of_val(&*self.dependencies)
     }
+
+    fn address(&self) -> Option<usize> {
+        let rows = self.rows.as_ref()?.as_ref().ok()?;
+        rows.as_bytes().first().map(|byte| std::ptr::from_ref(byte).addr())
+    }
 }
 
 #[cfg(test)]

@@ -51,7 +51,7 @@ pub const MAX_LESSONS: usize = 1024;
 /// The fuel of a round of fills on one thread. A hit waits for about that long.
 pub const ROUND_FUEL: u64 = fuel::SLICE / 4;
 /// What a fill costs apart from its rows.
-pub const FILL_FUEL: u64 = 8_000;
+pub const FILL_FUEL: u64 = 3_000;
 /// How many fills may have outlasted their first turn, in all and for one view.
 pub const MAX_FLIGHTS: usize = 1024;
 pub const MAX_FLIGHTS_PER_VIEW: usize = 256;
