@@ -85,7 +85,8 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
     pub fn prefetch(&self, hashes: &[u64]) {
         for &hash in hashes {
             let number = self.number_of(hash);
-            let [start, count] = self.layouts[number].each_ref().map(|it| it.load(Relaxed));
+            let [start, count] = &self.layouts[number];
+            let (start, count) = (start.load(Relaxed), count.load(Relaxed));
             let slot = start
                 + (hash as u32 as usize & count.saturating_sub(1)) * Section::<K, V>::SLOT_BYTES;
             prefetch(slot);

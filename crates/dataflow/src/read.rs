@@ -21,7 +21,11 @@ pub(crate) fn hashes_of<'k>(
     keys: impl Iterator<Item = &'k Key>,
     part: Part,
 ) -> Hashes {
-    keys.map(|key| hash_of(&(index, key, part))).collect()
+    let mut hashes = Hashes::new();
+    for key in keys {
+        hashes.push(hash_of(&(index, key, part)));
+    }
+    hashes
 }
 
 fn part_of(heads: Heads) -> Part {

@@ -16,6 +16,8 @@ pub const LEAST_PULLED_BYTES: usize = 4 << 10;
 pub const MAX_COPIED_BYTES: usize = 4 << 10;
 /// The most of a list's rows that a scan prefetches.
 pub const MAX_PREFETCHED_BYTES: usize = 4 << 10;
+/// The most lines of memory of its own plan that a program prefetches.
+pub const MAX_PREFETCHED_PLAN_LINES: usize = 64;
 /// What a row costs a cursor, apart from its expressions: if it is held or unpacked, and if it is only passed on.
 pub const ROW_FUEL: u64 = 256;
 pub const PASSED_ROW_FUEL: u64 = 32;
@@ -28,8 +30,8 @@ pub const CHEAP_FUEL: u64 = UNCHARGED_BYTES as u64;
 /// What cursors hold is measured again once they have spent or received one part in this many of it.
 pub const MEASURED_SHARE: usize = 32;
 /// The room that the packing of an answer starts with, and that the batch of its rows does.
-pub const TYPICAL_ANSWER_BYTES: usize = 2048;
-pub const TYPICAL_ANSWER_FIELDS: usize = 384;
+pub const TYPICAL_ANSWER_BYTES: usize = 4000;
+pub const TYPICAL_ANSWER_FIELDS: usize = 512;
 
 /// How many rows a scan asks for at first, if nothing says how many are wanted.
 pub const FIRST_ROWS: usize = 64;

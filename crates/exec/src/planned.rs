@@ -31,6 +31,8 @@ pub struct Program {
     pub(crate) compiled: Arc<Compiled>,
     /// Present if it names no view. `compiled` is then the general one of these.
     pub(crate) plans: Option<Arc<QueryPlans>>,
+    /// Where that is in memory. Of hundreds of programs, each has left the processor's cache before it is run again.
+    footprint: Arc<[usize]>,
     catalog: Arc<Catalog>,
     basis: Arc<Basis>,
     /// How many of its columns are visible.
@@ -83,6 +85,7 @@ impl Program {
         let catalog = catalog.clone();
         let calls_now = query.plan.operators().flat_map(Plan::exprs).any(Expr::uses_now);
         Some(Program {
+            footprint: compiled.step.footprint().into(),
             compiled,
             plans,
             catalog,
@@ -155,6 +158,7 @@ impl Program {
         (budget, max_bytes): (&Budget, usize),
         context: &Context<'_>,
     ) -> Result<Option<PackedRows>> {
+        self.footprint.iter().copied().for_each(weir_types::prefetch);
         let planned;
         let compiled = match (self.compiled_for(context.params), &self.plans) {
             (None, Some(plans)) => {

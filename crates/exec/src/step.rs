@@ -3,9 +3,12 @@
 //! A step does not depend on the values of parameters, so it can be run any number of times. The right
 //! side of a join may be run once for each left row. It then sees that row's values as more parameters.
 
+use itertools::Itertools;
 use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{JoinKind, Numbering, Over, RowOrder, TableFunction};
-use weir_types::{IndexId, TableId};
+use weir_types::{CACHE_LINE, IndexId, TableId};
+
+use crate::limits::MAX_PREFETCHED_PLAN_LINES;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) enum Step {
@@ -303,6 +306,36 @@ impl Step {
             }
         }
         accesses
+    }
+
+    /// The lines of memory that running it will read first, each once. It must not move after this.
+    pub fn footprint(&self) -> Vec<usize> {
+        fn of<T: ?Sized>(part: &T) -> std::ops::Range<usize> {
+            let start = std::ptr::from_ref(part).addr();
+            start..start + size_of_val(part)
+        }
+        let parts = self.all().flat_map(|step| {
+            let others = match step {
+                Step::Scan(scan) => {
+                    vec![of(&**scan), of(&scan.access.key[..]), of(&scan.columns[..])]
+                }
+                Step::Filter { tests: exprs, .. } | Step::Project { exprs, .. } => {
+                    let operands = exprs.iter().flat_map(Expr::children).map(of);
+                    operands.chain([of(&exprs[..])]).collect()
+                }
+                Step::Join(join) => match &join.method {
+                    Method::Probe(arguments) | Method::Merge(arguments, _) => {
+                        vec![of(&**join), of(&arguments[..])]
+                    }
+                    Method::Hash(..) => vec![of(&**join)],
+                },
+                Step::Limit { limit, .. } => vec![of(&**limit)],
+                _ => Vec::new(),
+            };
+            [of(step)].into_iter().chain(others).filter(|part| !part.is_empty())
+        });
+        let lines = parts.flat_map(|part| part.start / CACHE_LINE..part.end.div_ceil(CACHE_LINE));
+        lines.unique().map(|line| line * CACHE_LINE).take(MAX_PREFETCHED_PLAN_LINES).collect()
     }
 
     /// What it reads, if it reads an index.

@@ -91,6 +91,7 @@ impl Key {
     }
 
     /// Whether there are no columns.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -147,6 +148,7 @@ impl Key {
     }
 
     /// The bytes that this key holds beyond its own size.
+    #[inline]
     pub fn heap_size(&self) -> usize {
         if self.0.spilled() { self.0.capacity() } else { 0 }
     }
@@ -267,13 +269,20 @@ impl Key {
         let tag = if int < 0 { ZERO - length } else { ZERO + length };
         // Ones' complement, so that every negative number of a length fits in that length.
         let bits = if int < 0 { !int.unsigned_abs() } else { int.unsigned_abs() };
+        let bytes = bits.unbounded_shl(64 - 8 * u32::from(length)).to_be_bytes();
         let end = self.0.len() + 1 + usize::from(length);
         // A copy of a fixed size is a single store.
-        if self.0.len() + 9 <= self.0.capacity() {
-            self.push_fixed(tag, &bits.unbounded_shl(64 - 8 * u32::from(length)).to_be_bytes());
+        if self.0.is_empty() {
+            let mut buffer = [0; 24];
+            buffer[..16].copy_from_slice(
+                &(u128::from(tag) | u128::from(u64::from_le_bytes(bytes)) << 8).to_le_bytes(),
+            );
+            self.0 = Buffer::from_buf_and_len(buffer, end);
+        } else if self.0.len() + 9 <= self.0.capacity() {
+            self.push_fixed(tag, &bytes);
             self.0.truncate(end);
         } else {
-            self.push_fixed(tag, &bits.to_be_bytes()[usize::from(8 - length)..]);
+            self.push_fixed(tag, &bytes[..usize::from(length)]);
         }
     }
 
@@ -478,6 +487,7 @@ impl Clone for Key {
 }
 
 impl std::hash::Hash for Key {
+    #[inline]
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
         self.as_bytes().hash(state);
     }

@@ -233,6 +233,7 @@ impl Packer {
     }
 
     /// How many rows it has, and how many bytes.
+    #[inline]
     pub fn size(&self) -> (usize, usize) {
         (self.count, self.bytes.len())
     }
@@ -253,6 +254,7 @@ impl<'a> FromIterator<&'a [u8]> for PackedRows {
 
 impl PackedRows {
     /// How many rows there are.
+    #[inline]
     pub fn len(&self) -> usize {
         self.count
     }
@@ -334,11 +336,13 @@ fn put_varint(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
+#[inline]
 fn put_signed(out: &mut Vec<u8>, tag: u8, number: i64) {
     out.push(tag);
     put_varint(out, (number << 1 ^ number >> 63) as u64);
 }
 
+#[inline]
 fn put_bytes(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
     out.push(tag);
     put_varint(out, bytes.len() as u64);

@@ -60,7 +60,10 @@ impl<K: Weigh, V: Weigh> Slot<K, V> {
     fn prefetch(&self) {
         let Some(entry) = &self.entry else { return };
         let (start, size) = (std::ptr::from_ref(&**entry).addr(), size_of::<Entry<K, V>>());
-        (0..size).step_by(CACHE_LINE).chain([size - 1]).for_each(|at| prefetch(start + at));
+        for line in 0..size.div_ceil(CACHE_LINE) {
+            prefetch(start + line * CACHE_LINE);
+        }
+        prefetch(start + size - 1);
         let payload = start.wrapping_add_signed(self.payload as isize * PAYLOAD_GRAIN);
         prefetch(payload);
         prefetch(payload.wrapping_add(CACHE_LINE));

@@ -176,7 +176,7 @@ impl<'a> Groups<'a> {
 
     /// Takes in a row, unless it belongs after the groups that are being gathered, or must wait. Says whether it did.
     fn take_row(&mut self, row: Tuple, run: &mut Run) -> Result<bool> {
-        let Grouping { group, sorted_by, .. } = self.grouping;
+        let Grouping { group, aggregates, sorted_by, .. } = self.grouping;
         if !sorted_by.is_empty() {
             let key = row.key(sorted_by.iter().copied());
             if self.sorted_key.take_if(|earlier| *earlier != key).is_some() {
@@ -186,7 +186,11 @@ impl<'a> Groups<'a> {
             self.sorted_key = Some(key);
             self.lease.take_if(|_| self.groups.is_empty());
         }
-        let operands = self.operands.take().unwrap_or_else(|| Operands::all(row.width()));
+        let operands = self.operands.take().unwrap_or_else(|| {
+            let exprs = aggregates.iter().flat_map(|of| of.args.iter().chain(&of.filter));
+            let sorted_by = aggregates.iter().flat_map(|of| &of.order).map(|by| by.column);
+            Operands::of(exprs, run).with(group.iter().copied().chain(sorted_by))
+        });
         let key = row.key(group.iter().copied());
         let is_done = run.with_operands(&operands, row, |run, row| self.update(key, row, run))?;
         (self.operands, self.gathered) = (Some(operands), self.gathered + 1);

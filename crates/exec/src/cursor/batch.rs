@@ -9,6 +9,7 @@ use std::cmp::Ordering;
 use weir_expr::SortKey;
 use weir_types::{Key, PackedRow, PackedValue, Packer, Row, Value};
 
+use super::order::compare;
 use crate::limits::MAX_COPIED_BYTES;
 
 /// Where one value of a row is, within its batch.
@@ -25,11 +26,13 @@ const UNPACKED: u32 = 1 << 31;
 impl Field {
     pub const NULL: Field = Field { start: u32::MAX, size: UNPACKED };
 
+    #[inline]
     fn is_packed(self) -> bool {
         self.size < UNPACKED
     }
 
     /// About the bytes of its value.
+    #[inline]
     pub fn weight(self) -> usize {
         (self.size & !UNPACKED) as usize
     }
@@ -51,6 +54,16 @@ impl Datum<'_> {
         }
     }
 
+    /// See [`PackedValue::as_number`].
+    #[inline]
+    pub fn as_number(self) -> Option<i64> {
+        match self {
+            Datum::Packed(value) => value.as_number(),
+            Datum::Unpacked(Value::Int(number) | Value::Timestamp(number)) => Some(*number),
+            Datum::Unpacked(_) => None,
+        }
+    }
+
     #[inline]
     pub fn to_value(self) -> Value {
         match self {
@@ -68,9 +81,11 @@ impl Datum<'_> {
     }
 
     /// As [`SortKey::compare`].
-    fn compare(self, other: Datum, by: &SortKey) -> Ordering {
-        let (Datum::Packed(a), Datum::Packed(b)) = (self, other) else {
-            return by.compare(&self.to_value(), &other.to_value());
+    pub fn compare(self, other: Datum, by: &SortKey) -> Ordering {
+        let (a, b) = match (self, other) {
+            (Datum::Packed(a), Datum::Packed(b)) => (a, b),
+            (Datum::Unpacked(a), Datum::Unpacked(b)) => return by.compare(a, b),
+            _ => return by.compare(&self.to_value(), &other.to_value()),
         };
         let reverse = if a.is_null() || b.is_null() { by.nulls_first } else { by.descending };
         if reverse { b.sql_cmp(a) } else { a.sql_cmp(b) }
@@ -79,6 +94,7 @@ impl Datum<'_> {
     fn identity_cmp(self, other: Datum) -> Ordering {
         match (self, other) {
             (Datum::Packed(a), Datum::Packed(b)) => a.identity_cmp(b),
+            (Datum::Unpacked(a), Datum::Unpacked(b)) => a.cmp(b),
             _ => self.to_value().cmp(&other.to_value()),
         }
     }
@@ -138,7 +154,7 @@ pub(crate) struct Mark {
 }
 
 impl Values {
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, field: Field) -> Datum<'_> {
         static NULL: Value = Value::Null;
         match field.is_packed() {
@@ -167,7 +183,7 @@ impl Values {
         Field { start, size: UNPACKED | weight.min(!UNPACKED as usize) as u32 }
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_packed(&mut self, value: PackedValue, size: usize) -> Field {
         let start = self.packed.len();
         if size > MAX_COPIED_BYTES || start >= UNPACKED as usize {
@@ -196,9 +212,20 @@ impl Values {
 }
 
 impl Batch {
+    #[inline]
     pub fn with_capacity(fields: usize, bytes: usize) -> Batch {
-        let values = Values { packed: Vec::with_capacity(bytes), ..Values::default() };
+        let values = Values {
+            packed: Vec::with_capacity(bytes + PackedValue::COPY_SLACK),
+            ..Values::default()
+        };
         Batch { fields: Vec::with_capacity(fields), values }
+    }
+
+    /// One that can grow to `mark` with no allocation.
+    pub fn with_room_for(mark: Mark) -> Batch {
+        let mut batch = Batch::with_capacity(mark.fields, mark.packed);
+        batch.values.unpacked.reserve_exact(mark.unpacked);
+        batch
     }
 
     /// The `width` fields from `at` on.
@@ -217,6 +244,7 @@ impl Batch {
         self.fields.push(self.values.add(value));
     }
 
+    #[inline]
     pub fn push_nulls(&mut self, count: usize) {
         self.fields.resize(self.fields.len() + count, Field::NULL);
     }
@@ -224,18 +252,23 @@ impl Batch {
     /// Pushes fields of another batch.
     #[inline]
     pub fn push_tuple(&mut self, tuple: Tuple) {
-        let values = &mut self.values;
-        self.fields.extend(tuple.fields.iter().map(|&field| match tuple.values.get(field) {
-            _ if field == Field::NULL => field,
-            Datum::Packed(value) => values.add_packed(value, field.weight()),
-            Datum::Unpacked(value) => values.add_unpacked(field.weight(), value.clone()),
-        }));
+        self.fields.reserve(tuple.width());
+        for &field in tuple.fields {
+            self.fields.push(match tuple.values.get(field) {
+                Datum::Packed(value) => self.values.add_packed(value, field.weight()),
+                _ if field == Field::NULL => field,
+                Datum::Unpacked(value) => self.values.add_unpacked(field.weight(), value.clone()),
+            });
+        }
     }
 
     /// Pushes `width` of its own fields again. Rows are short, so a loop beats a call.
     #[inline]
     pub fn repeat(&mut self, at: usize, width: usize) {
-        (at..at + width).for_each(|at| self.fields.push(self.fields[at]));
+        self.fields.reserve(width);
+        for at in at..at + width {
+            self.fields.push(self.fields[at]);
+        }
     }
 
     /// Moves row `from` of `rows` to the place of row `to`, which is no later.
@@ -249,7 +282,10 @@ impl Batch {
     /// Drops the fields in `range`, so that the later ones take their place.
     #[inline]
     pub fn remove(&mut self, range: std::ops::Range<usize>) {
-        self.fields.drain(range);
+        if !range.is_empty() {
+            self.fields.copy_within(range.end.., range.start);
+            self.fields.truncate(self.fields.len() - range.len());
+        }
     }
 
     #[inline]
@@ -275,6 +311,7 @@ impl Batch {
     }
 
     /// Whether any of its values may be large.
+    #[inline]
     pub fn is_heavy(&self) -> bool {
         self.values.weight > MAX_COPIED_BYTES
     }
@@ -302,6 +339,7 @@ pub(crate) struct Tuple<'b> {
 }
 
 impl<'b> Tuple<'b> {
+    #[inline]
     pub fn width(self) -> usize {
         self.fields.len()
     }
@@ -309,6 +347,12 @@ impl<'b> Tuple<'b> {
     #[inline]
     pub fn get(self, column: usize) -> Datum<'b> {
         self.values.get(self.fields[column])
+    }
+
+    /// It, as the functions of [`order`](super::order) take a row.
+    #[inline]
+    pub fn columns(self) -> impl Fn(usize) -> Datum<'b> + Copy {
+        move |column| self.get(column)
     }
 
     pub fn unpack(self) -> Row {
@@ -336,31 +380,9 @@ impl<'b> Tuple<'b> {
         key
     }
 
-    /// A key that sorts as it does in `order`, but stops at the first column that ends at or after `enough` bytes.
-    #[inline]
-    pub fn sort_key(self, order: &[SortKey], enough: usize) -> Key {
-        let mut key = Key::EMPTY;
-        for by in order {
-            let start = key.as_bytes().len();
-            if start >= enough {
-                break;
-            }
-            self.get(by.column).push_to(&mut key);
-            key.sort_last(start, by.descending, by.nulls_first);
-        }
-        key
-    }
-
-    /// As [`weir_expr::compare_rows`].
-    pub fn compare(self, other: Tuple, order: &[SortKey]) -> Ordering {
-        let mut orders =
-            order.iter().map(|by| self.get(by.column).compare(other.get(by.column), by));
-        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
-    }
-
     /// As [`weir_plan::total_order`].
     pub fn total_order(self, other: Tuple, order: &[SortKey]) -> Ordering {
-        self.compare(other, order).then_with(|| {
+        compare(order, self.columns(), other.columns()).then_with(|| {
             let mut orders = (0..self.width()).map(|c| self.get(c).identity_cmp(other.get(c)));
             orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
         })

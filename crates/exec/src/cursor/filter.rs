@@ -1,11 +1,14 @@
 //! Tests of rows, which unpack only the columns that they read.
 
+use std::cmp::Ordering;
+
 use smallvec::SmallVec;
 use weir_expr::Expr;
-use weir_types::{Error, Result, Row, Value};
+use weir_types::{Error, Result, Row, Value, fuel};
 
 use super::batch::{Batch, Datum, Rows, Tuple};
 use super::{BoxCursor, Cursor, Input, Next, Run, row};
+use crate::limits::PASSED_ROW_FUEL;
 
 /// The columns that some expressions read.
 #[derive(Default)]
@@ -27,17 +30,16 @@ impl Operands {
                 _ => {}
             });
         }
-        if operands.columns.len() > 1 {
-            operands.columns.sort_unstable();
-            operands.columns.dedup();
-        }
         run.is_volatile |= operands.is_volatile;
-        operands
+        if operands.columns.len() > 1 { operands.with([]) } else { operands }
     }
 
-    /// All of so many columns.
-    pub fn all(width: usize) -> Operands {
-        Operands { columns: (0..width as u32).collect(), is_volatile: false }
+    /// The same, and these `columns` too.
+    pub fn with(mut self, columns: impl IntoIterator<Item = usize>) -> Operands {
+        self.columns.extend(columns.into_iter().map(|column| column as u32));
+        self.columns.sort_unstable();
+        self.columns.dedup();
+        self
     }
 
     /// Puts them in their places in `values`.
@@ -74,6 +76,38 @@ pub(super) struct Tests<'a> {
     pub operands: Operands,
 }
 
+/// Whether `test` holds, if it is of NULLs or numbers in a way that cannot fail and needs nothing unpacked.
+#[inline]
+fn look(test: &Expr, row: Tuple, params: &[Value]) -> Option<bool> {
+    fn operand<'v>(expr: &'v Expr, row: Tuple<'v>, params: &'v [Value]) -> Option<Datum<'v>> {
+        match expr {
+            Expr::Column(column) => Some(row.get(*column)),
+            Expr::Param(number) => params.get(*number).map(Datum::Unpacked),
+            _ => expr.as_literal().map(Datum::Unpacked),
+        }
+    }
+    fuel::count(PASSED_ROW_FUEL / 2);
+    match test {
+        Expr::IsNull(expr) => Some(operand(expr, row, params)?.is_null()),
+        Expr::Not(test) if let Expr::IsNull(expr) = &**test => {
+            Some(!operand(expr, row, params)?.is_null())
+        }
+        Expr::Compare(_, a, b) | Expr::NotDistinct(a, b) => {
+            let (a, b) = (operand(a, row, params)?, operand(b, row, params)?);
+            let order = || Some(a.as_number()?.cmp(&b.as_number()?));
+            match (test, a.is_null() || b.is_null()) {
+                (Expr::Compare(..), true) => Some(false),
+                (Expr::Compare(comparison, ..), false) => {
+                    order().map(|order| comparison.holds(order))
+                }
+                (_, true) => Some(a.is_null() && b.is_null()),
+                (_, false) => order().map(Ordering::is_eq),
+            }
+        }
+        _ => None,
+    }
+}
+
 /// How far a cursor has come through some rows.
 #[derive(Default)]
 pub(super) struct Progress {
@@ -89,6 +123,7 @@ impl<'a> Tests<'a> {
         Tests { exprs, operands: Operands::of(exprs, run) }
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.exprs.is_empty()
     }
@@ -96,8 +131,12 @@ impl<'a> Tests<'a> {
     /// Whether `row` passes, if that can be [computed](Run::compute).
     #[inline]
     pub fn pass(&self, row: Tuple, params: &[Value], run: &mut Run) -> Result<Option<bool>> {
-        if self.is_empty() {
-            return Ok(Some(true));
+        // The first test that takes more than a look sends the row to the general way, from the start.
+        let mut looks = self.exprs.iter().map(|test| look(test, row, params));
+        match looks.find(|verdict| *verdict != Some(true)) {
+            None => return Ok(Some(true)),
+            Some(Some(_)) => return Ok(Some(false)),
+            Some(None) => {}
         }
         run.compute_on(&self.operands, row, |run, row| {
             let context = run.context(params);

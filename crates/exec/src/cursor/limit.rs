@@ -5,6 +5,7 @@ use weir_plan::Numbering;
 use weir_types::{Error, Key, Result, Row, SqlState, Value, fuel};
 
 use super::batch::{Batch, Rows};
+use super::order::sort_key;
 use super::{Cursor, Input, Next, Run, row};
 use crate::limits::{PASSED_ROW_FUEL, PULLED_ROWS};
 use crate::step::Limit;
@@ -82,8 +83,9 @@ impl<'a> Limiter<'a> {
         let order = if ranks || *with_ties { &order[..] } else { &[] };
         for nth in 0..rows.count {
             let row = out.row(rows, nth);
-            let keys = (row.key(partition.iter().copied()), row.sort_key(order, usize::MAX));
-            fuel::count(PASSED_ROW_FUEL + (keys.0.heap_size() + keys.1.heap_size()) as u64);
+            let keys =
+                (row.key(partition.iter().copied()), sort_key(order, row.columns(), usize::MAX));
+            fuel::count(PASSED_ROW_FUEL + keys.0.heap_size() as u64);
             if self.previous.take_if(|previous| previous.0 != keys.0).is_some() {
                 self.numbers = [0; 3];
             }

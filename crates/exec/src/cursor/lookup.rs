@@ -87,7 +87,7 @@ enum Partner {
 
 impl Lookup<'_> {
     /// Puts the packed `row` in the candidate that ends at `end`, whose last field becomes `found`.
-    #[inline]
+    #[inline(always)]
     fn place(&self, row: &[u8], (out, end): (&mut Batch, usize), found: Field) {
         let mut fields = out.fields[end - 1 - self.width..end].iter_mut();
         let columns = (&self.scan.columns[..self.width], &self.scan.order.missing[..]);

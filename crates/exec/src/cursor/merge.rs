@@ -1,8 +1,10 @@
 //! Merges lists that are each in order. Taking `k` rows of `n` lists reads about `k + n` rows.
 
 use weir_expr::SortKey;
-use weir_types::{Key, Result, fuel};
+use weir_types::{PackedRow, Result, fuel};
 
+use super::batch::Datum;
+use super::order::{Abbreviation, abbreviate, compare, heapify, sink};
 use super::scan::Reading;
 use super::{Batch, Cursor, Input, Next, Run, row};
 use crate::limits::PASSED_ROW_FUEL;
@@ -16,19 +18,33 @@ pub(super) enum List<'a> {
     Ended,
 }
 
+impl List<'_> {
+    /// A column of its next row.
+    #[inline]
+    fn get<'l>(&'l self, scan: Option<&'l Scan>, column: usize) -> Datum<'l> {
+        match (self, scan) {
+            (List::Scan(reading), Some(scan)) => {
+                let column = scan.columns[column];
+                let packed = PackedRow::column_of(reading.row(), column).map(Datum::Packed);
+                packed.unwrap_or_else(|| Datum::Unpacked(&scan.order.missing[column]))
+            }
+            (List::Rows(input, _), _) => input.get(0).get(column),
+            _ => unreachable!("it has a row"),
+        }
+    }
+}
+
 /// The next row of a list.
 #[derive(Clone, Copy)]
 struct Front {
-    /// The [abbreviation](Key::abbreviation) of its sort key.
-    key: u128,
+    key: Abbreviation,
     list: usize,
 }
 
 pub(super) struct Merge<'a> {
     order: &'a [SortKey],
     scan: Option<&'a Scan>,
-    /// Each with the sort key of its next row.
-    lists: Vec<(List<'a>, Key)>,
+    lists: Vec<List<'a>>,
     /// How many lists have been asked for their first rows, and those that had to wait. No row can be given until
     /// all have answered.
     asked: usize,
@@ -51,13 +67,15 @@ impl<'a> Merge<'a> {
     /// Adds a list, before any row has been asked for. Lists are numbered from zero.
     #[inline]
     pub fn add(&mut self, list: List<'a>) {
-        self.lists.push((list, Key::EMPTY));
+        self.lists.push(list);
     }
 
+    #[inline]
     pub fn list(&mut self, number: usize) -> &mut List<'a> {
-        &mut self.lists[number].0
+        &mut self.lists[number]
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.lists.len()
     }
@@ -76,7 +94,7 @@ impl<'a> Merge<'a> {
                 Next::Pending => return Ok(Next::Pending),
             }
             self.is_top_taken = false;
-            sink(&mut self.heap, 0, &is_before(&self.lists));
+            sink(&mut self.heap, 0, &is_before(self.order, self.scan, &self.lists));
         }
         Ok(self.heap.first().map_or(Next::End, |front| Next::Row(front.list)))
     }
@@ -98,7 +116,7 @@ impl<'a> Merge<'a> {
         self.waiting.append(&mut again);
         self.is_built = self.waiting.is_empty() && self.asked == self.lists.len();
         if self.is_built {
-            heapify(&mut self.heap, is_before(&self.lists));
+            heapify(&mut self.heap, is_before(self.order, self.scan, &self.lists));
         }
         Ok(self.is_built)
     }
@@ -106,40 +124,29 @@ impl<'a> Merge<'a> {
     /// Moves `list` to its next row.
     #[inline]
     fn advance(&mut self, list: usize, run: &mut Run, most: usize) -> Result<Next<Front>> {
-        let (rows, key) = &mut self.lists[list];
+        let rows = &mut self.lists[list];
         let next = match rows {
             List::Scan(reading) => {
-                let scan = self.scan.expect("its lists are of a scan");
-                reading.advance(scan, run).map(|row| {
-                    let mut key = Key::EMPTY;
-                    for by in self.order {
-                        let by = SortKey { column: scan.columns[by.column], ..*by };
-                        scan.order.push(&mut key, row, &by);
-                    }
-                    key
-                })
+                reading.advance(self.scan.expect("it is of a scan"), run).map(drop)
             }
             // A list that has given many rows will probably give more.
-            List::Rows(input, taken) => {
-                let ahead = run.ahead(1, *taken).min(most);
-                input.peek(run, ahead)?.map(|row| row.sort_key(self.order, usize::MAX))
-            }
+            List::Rows(input, taken) => input.peek(run, run.ahead(1, *taken).min(most))?.map(drop),
             List::Ended => Next::End,
         };
         if let Next::End = next {
             *rows = List::Ended;
         }
-        Ok(next.map(|next| {
-            fuel::count(PASSED_ROW_FUEL + next.heap_size() as u64);
-            *key = next;
-            Front { key: key.abbreviation(), list }
+        fuel::count(PASSED_ROW_FUEL);
+        Ok(next.map(|()| Front {
+            key: abbreviate(self.order, |column| rows.get(self.scan, column)),
+            list,
         }))
     }
 
     /// Pushes the next row.
     #[inline]
     pub fn copy_top(&self, out: &mut Batch) {
-        match &self.lists[self.heap[0].list].0 {
+        match &self.lists[self.heap[0].list] {
             List::Scan(reading) => self.scan.expect("it is of a scan").pick(reading.row(), out),
             List::Rows(input, _) => out.push_tuple(input.get(0)),
             List::Ended => unreachable!("it has a row"),
@@ -148,7 +155,7 @@ impl<'a> Merge<'a> {
 
     #[inline]
     pub fn pop(&mut self) {
-        if let List::Rows(input, taken) = &mut self.lists[self.heap[0].list].0 {
+        if let List::Rows(input, taken) = &mut self.lists[self.heap[0].list] {
             input.pop();
             *taken += 1;
         }
@@ -156,10 +163,27 @@ impl<'a> Merge<'a> {
     }
 }
 
-fn is_before<'l>(lists: &'l [(List, Key)]) -> impl Fn(&Front, &Front) -> bool + 'l {
-    |a, b| match a.key == b.key {
-        true => (&lists[a.list].1, a.list) < (&lists[b.list].1, b.list),
-        false => a.key < b.key,
+#[inline]
+fn is_before<'l>(
+    order: &'l [SortKey],
+    scan: Option<&'l Scan>,
+    lists: &'l [List],
+) -> impl Fn(&Front, &Front) -> bool + 'l {
+    let in_full = move |a: usize, b: usize| {
+        let by_rows = compare(
+            order,
+            |column| lists[a].get(scan, column),
+            |column| lists[b].get(scan, column),
+        );
+        by_rows.then(a.cmp(&b)).is_lt()
+    };
+    move |a, b| {
+        let whole = |[high, low]: Abbreviation| u128::from(high) << 64 | u128::from(low);
+        if whole(a.key) == whole(b.key) {
+            in_full(a.list, b.list)
+        } else {
+            whole(a.key) < whole(b.key)
+        }
     }
 }
 
@@ -172,31 +196,12 @@ impl Cursor for Merge<'_> {
     }
 
     fn held_bytes(&self) -> usize {
-        let of_list = |(list, key): &(List, Key)| match list {
-            List::Scan(reading) => reading.held_bytes() + key.heap_size(),
-            List::Rows(input, _) => input.held_bytes() + key.heap_size(),
-            List::Ended => key.heap_size(),
+        let of_list = |list: &List| match list {
+            List::Scan(reading) => reading.held_bytes(),
+            List::Rows(input, _) => input.held_bytes(),
+            List::Ended => 0,
         };
-        let each = size_of::<(List, Key, Front, usize)>();
+        let each = size_of::<(List, Front, usize)>();
         self.lists.capacity() * each + self.lists.iter().map(of_list).sum::<usize>()
-    }
-}
-
-/// Makes a binary heap of `items`, with the first on top.
-pub(super) fn heapify<T>(items: &mut [T], is_before: impl Fn(&T, &T) -> bool) {
-    (0..items.len() / 2).rev().for_each(|at| sink(items, at, &is_before));
-}
-
-/// Moves the item `at` a place of a heap down to where it belongs.
-#[inline]
-pub(super) fn sink<T>(heap: &mut [T], mut at: usize, is_before: &impl Fn(&T, &T) -> bool) {
-    while let Some(left) = heap.get(2 * at + 1) {
-        let is_right = heap.get(2 * at + 2).is_some_and(|right| is_before(right, left));
-        let child = 2 * at + 1 + usize::from(is_right);
-        if !is_before(&heap[child], &heap[at]) {
-            return;
-        }
-        heap.swap(at, child);
-        at = child;
     }
 }

@@ -66,7 +66,8 @@ impl<'a> MergeJoin<'a> {
             };
             if self.merge.len() == 0 {
                 self.merge = Merge::new(self.order, self.listing.map(|it| it.scan), rows.count);
-                self.lefts.batch = Batch::with_capacity(rows.count * rows.width, 16 * rows.count);
+                self.lefts.batch =
+                    Batch::with_capacity(rows.count * rows.width, 8 * rows.count * rows.width);
             }
             let count = match self.listing {
                 Some(Listing { scan, .. }) => self.add_heads(scan, (out, rows), run)?,
@@ -102,18 +103,16 @@ impl<'a> MergeJoin<'a> {
         let mut count = 0;
         while count < rows.count && (count == 0 || !run.must_yield_after(PASSED_ROW_FUEL)) {
             let (left, mut key) = (batch.row(rows, count), Key::EMPTY);
-            let reading = match self.right.key(scan, left, &mut key) {
-                true if scan.bounds.is_some() => {
-                    Reading::new(scan, key.clone(), &self.right.plain_params(left), run)?
+            let (number, has_key) = (self.merge.len(), self.right.key(scan, left, &mut key));
+            self.merge.add(if has_key { List::Scan(Reading::new(scan, key)) } else { List::Ended });
+            if let List::Scan(reading) = self.merge.list(number) {
+                let params = scan.bounds.as_ref().map(|_| self.right.plain_params(left));
+                reading.begin(scan, params.as_deref().unwrap_or_default(), run)?;
+                if let Some(key) = reading.unasked() {
+                    keys.push(key.clone());
+                    lists.push(number);
                 }
-                true => Reading::new(scan, key.clone(), &[], run)?,
-                false => None,
-            };
-            if reading.as_ref().is_some_and(Reading::is_unasked) {
-                keys.push(key);
-                lists.push(self.merge.len());
             }
-            self.merge.add(reading.map_or(List::Ended, List::Scan));
             count += 1;
         }
         let (merge, mut bytes) = (&mut self.merge, 0);

@@ -24,6 +24,7 @@ mod limit;
 mod lookup;
 mod merge;
 mod merge_join;
+mod order;
 mod probe;
 mod project;
 mod pushdown;

@@ -52,22 +52,22 @@ fn is_plain(expr: &Expr) -> bool {
         Expr::Literal(value) => matches!(value, Value::Null | Value::Bool(_) | Value::Int(_)),
         _ => matches!(expr, Expr::Column(_)),
     };
-    match expr {
-        Expr::Coalesce(operands) => operands.iter().all(is_operand),
-        _ => is_operand(expr),
-    }
+    choices(expr).iter().all(is_operand)
+}
+
+/// The expressions of which `expr` is the first that is not NULL.
+#[inline]
+fn choices(expr: &Expr) -> &[Expr] {
+    if let Expr::Coalesce(operands) = expr { operands } else { std::slice::from_ref(expr) }
 }
 
 /// The value of an expression that [is plain](is_plain), for the row `at` a place of `out`.
-#[inline]
 fn choose(expr: &Expr, out: &mut Batch, at: usize) -> Field {
-    let operand = |expr: &Expr, out: &mut Batch| match expr {
-        Expr::Column(column) => out.fields[at + column],
-        _ => out.values.add(expr.as_literal().expect("it is plain").clone()),
-    };
-    let Expr::Coalesce(operands) = expr else { return operand(expr, out) };
-    for expr in operands {
-        let field = operand(expr, out);
+    for operand in choices(expr) {
+        let field = match operand {
+            Expr::Column(column) => out.fields[at + column],
+            _ => out.values.add(operand.as_literal().expect("it is plain").clone()),
+        };
         if !out.values.get(field).is_null() {
             return field;
         }
@@ -87,6 +87,27 @@ struct Project<'a> {
 }
 
 impl Project<'_> {
+    /// Pushes what the expressions, which are all plain, make of each row. It goes a column at a time.
+    fn choose_all(&self, rows: Rows, out: &mut Batch) {
+        let made = Rows { start: rows.end(), width: self.exprs.len(), ..rows };
+        out.push_nulls(made.width * made.count);
+        let (inputs, outputs) = out.fields[rows.start..].split_at_mut(rows.width * rows.count);
+        for (at, expr) in self.exprs.iter().enumerate() {
+            for (nth, operand) in choices(expr).iter().enumerate() {
+                let (column, constant) = match operand {
+                    Expr::Column(column) => (Some(*column), Field::NULL),
+                    _ => (None, out.values.add(operand.as_literal().expect("it is plain").clone())),
+                };
+                for (row, output) in outputs.chunks_exact_mut(made.width).enumerate() {
+                    if nth == 0 || out.values.get(output[at]).is_null() {
+                        output[at] =
+                            column.map_or(constant, |column| inputs[row * rows.width + column]);
+                    }
+                }
+            }
+        }
+    }
+
     /// Pushes what the expressions make of row `nth`, and says whether that could be [computed](Run::compute).
     fn compute(
         &mut self,
@@ -149,13 +170,7 @@ impl Cursor for Project<'_> {
         } else {
             done = rows.count;
             fuel::count(PASSED_ROW_FUEL * done as u64);
-            out.fields.reserve(done * self.exprs.len());
-            for at in (0..done).map(|nth| rows.at(nth)) {
-                for expr in self.exprs {
-                    let field = choose(expr, out, at);
-                    out.fields.push(field);
-                }
-            }
+            self.choose_all(rows, out);
         }
         if let Some(error) = failure.take_if(|_| done == 0) {
             return Err(error);

@@ -85,10 +85,9 @@ impl<'a> ScanCursor<'a> {
                 return Ok(Next::Pending);
             }
         }
-        self.reading = Reading::new(self.scan, key, &self.params, run)?;
-        let Some(reading) = &mut self.reading else { return Ok(Next::End) };
+        let reading = self.reading.insert(Reading::new(self.scan, key));
         reading.is_overlaid = self.own.is_some();
-        Ok(Next::Row(()))
+        Ok(if reading.begin(self.scan, &self.params, run)? { Next::Row(()) } else { Next::End })
     }
 }
 
@@ -125,13 +124,13 @@ pub(super) fn span_of(
 
 impl Scan {
     /// Pushes its columns of a packed row.
-    #[inline]
+    #[inline(always)]
     pub(super) fn pick(&self, row: &[u8], out: &mut Batch) {
         out.values.pick(row, (&self.columns, &self.order.missing), |field| out.fields.push(field));
     }
 
     /// What it first asks for at `key`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn head(&self, key: Key) -> Range {
         Range { reverse: self.reverse, ..Range::head(self.access.index, key, self.first_rows) }
     }
@@ -154,41 +153,45 @@ pub(super) fn key_of(access: &Access, run: &Run, params: &[Value]) -> Result<Opt
 }
 
 impl Reading {
-    /// The rows of `scan` at `key`, unless its bounds allow none. It has yet to ask for them.
-    #[inline]
-    pub fn new(scan: &Scan, key: Key, params: &[Value], run: &Run) -> Result<Option<Reading>> {
-        let span = match &scan.bounds {
-            Some(bounds) => {
-                let columns = &scan.order.columns[scan.access.key.len()..];
-                match span_of(&key, (columns, bounds, &scan.ties), &run.context(params))? {
-                    None => return Ok(None),
-                    span => span.map(Box::new),
-                }
-            }
-            None => None,
-        };
-        let mut reading = Reading {
+    /// The rows of `scan` at `key`. It is large, so it is put in its place before it [begins](Self::begin).
+    #[inline(always)]
+    pub fn new(scan: &Scan, key: Key) -> Reading {
+        Reading {
             range: scan.head(key),
-            wait: Wait::Asking,
+            wait: Wait::Nothing,
             prefix: Prefix { is_complete: true, ..Prefix::default() },
             passed: 0,
             offset: 0,
             last_offset: 0,
-            span,
+            span: None,
             has_entered: false,
             is_overlaid: false,
-            recorded: Recorded::Part(None),
-        };
-        // A table that the transaction itself made has no other rows.
-        if !(scan.is_limited && run.range_recorder().is_some() || reading.record_all(scan, run)) {
-            reading.wait = Wait::Nothing;
+            recorded: Recorded::All,
         }
-        Ok(Some(reading))
     }
 
-    /// Whether it is ready to [receive](Self::receive) its first head.
-    pub fn is_unasked(&self) -> bool {
-        matches!(self.wait, Wait::Asking)
+    /// Finds its span and records its read. Says whether its bounds allow any row.
+    #[inline]
+    pub fn begin(&mut self, scan: &Scan, params: &[Value], run: &Run) -> Result<bool> {
+        if let Some(bounds) = &scan.bounds {
+            let edges = (&scan.order.columns[scan.access.key.len()..], bounds, &scan.ties);
+            self.span = span_of(&self.range.key, edges, &run.context(params))?.map(Box::new);
+            if self.span.is_none() {
+                return Ok(false);
+            }
+        }
+        self.recorded = Recorded::Part(None);
+        // A table that the transaction itself made has no other rows.
+        if scan.is_limited && run.range_recorder().is_some() || self.record_all(scan, run) {
+            self.wait = Wait::Asking;
+        }
+        Ok(true)
+    }
+
+    /// Its key, if it is ready to [receive](Self::receive) its first head.
+    #[inline]
+    pub fn unasked(&self) -> Option<&Key> {
+        matches!(self.wait, Wait::Asking).then_some(&self.range.key)
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -4,15 +4,15 @@
 //! limit holds about twice that many rows of each partition, however many pass through it. One with a large limit or
 //! none sorts short runs as they fill and merges them as they are read, so that it never works for long at a time.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, btree_map};
 
 use weir_expr::SortKey;
 use weir_plan::Numbering;
-use weir_types::{Key, Lease, Result, Row, fuel};
+use weir_types::{HashMap, Key, Lease, Result, Row, fuel};
 
-use super::batch::{Batch, Tuple};
-use super::merge::{heapify, sink};
+use super::batch::{Batch, Mark, Tuple};
+use super::order::{Abbreviation, abbreviate, compare, heapify, sink, sort_key};
 use super::{Cursor, Input, Next, Run, open};
 use crate::limits::{PASSED_ROW_FUEL, PULLED_ROWS, ROW_FUEL, SAMPLED_RUN_ROWS, SORTED_RUN_ROWS};
 use crate::step::{Limit, Sort};
@@ -20,8 +20,7 @@ use crate::step::{Limit, Sort};
 /// A row of a [`Stretch`].
 #[derive(Clone, Copy)]
 struct Entry {
-    /// The [abbreviation](Key::abbreviation) of its sort key, in halves, which need no padding.
-    key: [u64; 2],
+    key: Abbreviation,
     at: usize,
 }
 
@@ -34,7 +33,7 @@ struct Stretch {
 }
 
 /// An entry and its row.
-type Ranked<'s> = ([u64; 2], Tuple<'s>);
+type Ranked<'s> = (Abbreviation, Tuple<'s>);
 
 fn total_order(a: Ranked, b: Ranked, order: &[SortKey]) -> Ordering {
     a.0.cmp(&b.0).then_with(|| a.1.total_order(b.1, order))
@@ -60,14 +59,13 @@ impl Stretch {
         });
     }
 
-    /// Keeps only its first `count` rows, and lays them out in order, in no more memory than they need.
-    fn keep(&mut self, count: usize) {
+    /// Keeps only its first `count` rows, and lays them out in order. They get room for so many `entries`, and for
+    /// a batch up to `mark`.
+    fn keep(&mut self, count: usize, (entries, mark): (usize, Mark)) {
         fuel::count(count as u64 * PASSED_ROW_FUEL);
-        let old = std::mem::take(self);
-        self.entries.reserve_exact(count);
-        self.batch.fields.reserve_exact(count * old.width);
+        let (batch, entries) = (Batch::with_room_for(mark), Vec::with_capacity(entries));
+        let old = std::mem::replace(self, Stretch { batch, width: self.width, entries });
         (0..count).for_each(|nth| self.push(old.get(nth)));
-        self.batch.shrink_to_fit();
     }
 
     /// How many of its rows, which are sorted, can be kept by a `limit` whose last is no later than `bound`.
@@ -75,7 +73,7 @@ impl Stretch {
         self.entries.partition_point(|entry| {
             let row = self.batch.tuple(entry.at, self.width);
             match limit.with_ties {
-                true => row.compare(bound.1, &limit.order).is_le(),
+                true => compare(&limit.order, row.columns(), bound.1.columns()).is_le(),
                 false => total_order((entry.key, row), bound, &limit.order).is_le(),
             }
         })
@@ -94,7 +92,7 @@ struct Partition {
     run_bytes: usize,
     /// How many rows were left the last time that the hopeless ones were dropped, and the key of the last.
     kept: usize,
-    bound: Option<[u64; 2]>,
+    bound: Option<Abbreviation>,
 }
 
 impl Partition {
@@ -104,9 +102,7 @@ impl Partition {
 
     /// Takes in a row, unless it cannot be among the first `end`.
     fn add(&mut self, row: Tuple, limit: &Limit, end: Option<usize>) {
-        let key = row.sort_key(&limit.order, size_of::<u128>());
-        fuel::count(key.heap_size() as u64);
-        let key = [(key.abbreviation() >> 64) as u64, key.abbreviation() as u64];
+        let key = abbreviate(&limit.order, row.columns());
         if self.bound.is_some_and(|bound| key > bound) {
             return;
         }
@@ -117,7 +113,7 @@ impl Partition {
             None if count == SORTED_RUN_ROWS => {
                 let mut run = std::mem::take(&mut self.unsorted);
                 run.sort(&limit.order);
-                run.keep(count);
+                run.keep(count, (count, run.batch.mark()));
                 self.run_bytes += run.heap_size();
                 self.runs.push(run);
                 end.inspect(|&end| self.prune_runs(limit, end));
@@ -132,7 +128,8 @@ impl Partition {
         let last = self.unsorted.get(end.max(1) - 1);
         self.bound = Some(last.0);
         self.kept = if limit.with_ties { self.unsorted.count_within(last, limit) } else { end };
-        self.unsorted.keep(self.kept);
+        let capacities = (self.unsorted.entries.len(), self.unsorted.batch.mark());
+        self.unsorted.keep(self.kept, capacities);
     }
 
     /// Once the runs have twice the `end` rows that are wanted, drops most of those that cannot be among them.
@@ -155,7 +152,10 @@ impl Partition {
             *samples.select_nth_unstable_by(nth, |a, b| total_order(*a, *b, &limit.order)).1;
         let counts = Vec::from_iter(self.runs.iter().map(|run| run.count_within(bound, limit)));
         self.bound = Some(bound.0);
-        self.runs.iter_mut().zip(counts).for_each(|(run, count)| run.keep(count));
+        self.runs.iter_mut().zip(counts).for_each(|(run, count)| {
+            run.keep(count, (count, Mark::default()));
+            run.batch.shrink_to_fit();
+        });
         self.runs.retain(|run| !run.entries.is_empty());
         self.kept = count(&self.runs);
         self.run_bytes = self.runs.iter().map(Stretch::heap_size).sum();
@@ -171,7 +171,7 @@ struct Output {
 }
 
 /// The key of a run's next row, the run, and that row's number.
-type Front = ([u64; 2], usize, usize);
+type Front = (Abbreviation, usize, usize);
 
 impl Output {
     fn of(Partition { mut unsorted, mut runs, .. }: Partition, order: &[SortKey]) -> Output {
@@ -213,27 +213,54 @@ pub(super) struct Sorter<'a> {
     input: Input<'a>,
     /// The limit's end, once that has been computed.
     end: Option<Option<usize>>,
-    partitions: BTreeMap<Key, Partition>,
+    /// The sort's own. But if it keeps all rows, its partitions are only the first columns of its order.
+    limit: Cow<'a, Limit>,
+    /// With their keys, and the place of each key if there are several.
+    partitions: Vec<(Key, Partition)>,
+    places: HashMap<Key, usize>,
     /// What the rows being gathered have in the columns by which the input is presorted, and how many they are.
     presorted_key: Option<Key>,
     gathered: usize,
     /// The partitions that are complete, and the one that is being given out.
-    complete: Option<(btree_map::IntoValues<Key, Partition>, Output)>,
+    complete: Option<(std::vec::IntoIter<(Key, Partition)>, Output)>,
     /// The bytes of all its rows.
     lease: Option<Lease>,
 }
 
 impl<'a> Sorter<'a> {
     pub fn new(sort: &'a Sort, params: &Row, run: &mut Run) -> Self {
-        let (end, partitions, presorted_key, gathered, complete, lease) = Default::default();
+        let limit = match &sort.limit {
+            Limit { partition, order, count: None, .. } if !partition.is_empty() => {
+                let leading = partition.iter().copied().map(SortKey::ascending);
+                Cow::Owned(Limit {
+                    order: leading.chain(order.iter().copied()).collect(),
+                    ..Limit::default()
+                })
+            }
+            limit => Cow::Borrowed(limit),
+        };
+        let (end, partitions, places, presorted_key, gathered, complete, lease) =
+            Default::default();
         let (input, params) = (open(&sort.input, params, run), params.clone());
-        Sorter { sort, params, input, end, partitions, presorted_key, gathered, complete, lease }
+        Sorter {
+            sort,
+            params,
+            input,
+            end,
+            limit,
+            partitions,
+            places,
+            presorted_key,
+            gathered,
+            complete,
+            lease,
+        }
     }
 
     /// Takes in the input's first row, unless that belongs after all that have been gathered.
     fn add(&mut self, run: &Run) -> Result<bool> {
-        let (limit, row) = (&self.sort.limit, self.input.get(0));
-        let key = row.sort_key(&limit.order[..self.sort.presorted], usize::MAX);
+        let (limit, row) = (&*self.limit, self.input.get(0));
+        let key = sort_key(&limit.order[..self.sort.presorted], row.columns(), usize::MAX);
         if self.presorted_key.take_if(|earlier| *earlier != key).is_some() {
             return Ok(false);
         }
@@ -245,10 +272,16 @@ impl<'a> Sorter<'a> {
         }
         let (lease, mut added) = (self.lease.get_or_insert_with(|| run.lease()), 0);
         let key = row.key(limit.partition.iter().copied());
-        let partition = self.partitions.entry(key).or_insert_with_key(|key| {
-            added = 2 * size_of::<(Key, Partition)>() + key.heap_size();
-            Partition::default()
-        });
+        let count = self.partitions.len();
+        let place = match key.is_empty() {
+            true => 0,
+            false => *self.places.entry(key.clone()).or_insert(count),
+        };
+        if place == count {
+            added = 2 * (size_of::<(Key, Partition, Key, usize)>() + key.heap_size());
+            self.partitions.push((key, Partition::default()));
+        }
+        let partition = &mut self.partitions[place].1;
         let before = partition.heap_size();
         partition.add(row, limit, self.end.flatten());
         lease.resize(lease.used() + added + partition.heap_size() - before)?;
@@ -259,21 +292,23 @@ impl<'a> Sorter<'a> {
 
     /// Starts to give out the rows that have been gathered.
     fn finish(&mut self) {
-        let partitions = std::mem::take(&mut self.partitions).into_values();
+        fuel::count(self.partitions.len() as u64 * ROW_FUEL);
+        self.partitions.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        self.places.clear();
+        let partitions = std::mem::take(&mut self.partitions).into_iter();
         (self.complete, self.gathered) = (Some((partitions, Output::default())), 0);
     }
 }
 
 impl Cursor for Sorter<'_> {
     fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
-        let order = &self.sort.limit.order;
         while !run.must_yield_after(2 * PASSED_ROW_FUEL) {
             if let Some((partitions, output)) = &mut self.complete {
-                if output.give(order, out) {
+                if output.give(&self.limit.order, out) {
                     return Ok(Next::Row(1));
                 }
                 match partitions.next() {
-                    Some(partition) => *output = Output::of(partition, order),
+                    Some((_, partition)) => *output = Output::of(partition, &self.limit.order),
                     None => (self.complete, self.lease) = (None, None),
                 }
                 continue;

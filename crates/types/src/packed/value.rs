@@ -20,6 +20,9 @@ pub(crate) enum Scalar<'a> {
 }
 
 impl<'a> PackedValue<'a> {
+    /// The room that [`copy_to`](Self::copy_to) uses for a short value.
+    pub const COPY_SLACK: usize = 32;
+
     /// The value that `bytes` start with.
     #[inline]
     pub fn at(bytes: &'a [u8]) -> Self {
@@ -33,11 +36,11 @@ impl<'a> PackedValue<'a> {
     }
 
     /// Adds its own encoding to `out`. That has `size` bytes.
-    #[inline]
+    #[inline(always)]
     pub fn copy_to(self, size: usize, out: &mut Vec<u8>) {
         debug_assert_eq!(size, self.size());
         // A copy of a fixed size needs no call, and no branch on the length.
-        match self.0.first_chunk::<32>() {
+        match self.0.first_chunk::<{ PackedValue::COPY_SLACK }>() {
             Some(chunk) if size <= chunk.len() => {
                 out.extend_from_slice(chunk);
                 out.truncate(out.len() - (chunk.len() - size));
@@ -47,7 +50,7 @@ impl<'a> PackedValue<'a> {
     }
 
     /// How many bytes its encoding has.
-    #[inline]
+    #[inline(always)]
     pub fn size(self) -> usize {
         match self.0[0] {
             ..INT => 1,
@@ -66,6 +69,12 @@ impl<'a> PackedValue<'a> {
     #[inline]
     pub fn is_null(self) -> bool {
         self.0[0] == NULL
+    }
+
+    /// The number of an integer or a timestamp. Two of one kind sort as their numbers do.
+    #[inline]
+    pub fn as_number(self) -> Option<i64> {
+        matches!(self.0[0], INT | TIMESTAMP).then(|| self.signed())
     }
 
     /// The value.
@@ -125,7 +134,7 @@ impl<'a> PackedValue<'a> {
     }
 
     /// The eight bytes after the tag and how many of them are its varint, if that is all there.
-    #[inline]
+    #[inline(always)]
     fn word(self) -> Option<(u64, usize)> {
         let word = u64::from_le_bytes(*self.0[1..].first_chunk()?);
         let bytes = (!word & MORE).trailing_zeros() as usize / 8 + 1;
@@ -174,7 +183,7 @@ impl PackedRow {
 
     /// Calls `take` for each of the columns that are `wanted`, in ascending order, with its number. It is given the
     /// value and its size too, unless the row is older than the column. Other bytes may follow the row's.
-    #[inline]
+    #[inline(always)]
     pub fn locate(
         bytes: &[u8],
         wanted: &[usize],
