@@ -50,7 +50,13 @@ pub const SIBLING_ROWS: usize = 256;
 
 /// How many probes a join starts together at first.
 pub const FIRST_LOOKAHEAD: usize = 24;
-/// What they may take, if memory is plentiful and otherwise, and what one is taken to need until some have come.
+/// The most joins that look up their partners together. They stop asking for a later one's before an earlier one's
+/// have come, once those have ruled out one row in so many.
+pub const MAX_SIDES: usize = 8;
+pub const SELECTIVE_SHARE: usize = 4;
+/// For a batch of at most so many rows, all those joins prefetch before the first looks anything up.
+pub const FEW_ROWS: usize = 4;
+/// What probes may take, if memory is plentiful and otherwise, and what one is taken to need until some have come.
 pub const LOOKAHEAD_BYTES: usize = 2 << 20;
 pub const LEAST_LOOKAHEAD_BYTES: usize = 64 << 10;
 pub const TYPICAL_PROBE_BYTES: usize = 2 << 10;

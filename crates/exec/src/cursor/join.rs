@@ -17,21 +17,19 @@ use crate::step::{Join, Limit, Method, Scan, Step};
 pub(super) type Keys = SmallVec<[Key; 32]>;
 
 pub(super) fn open<'a>(join: &'a Join, params: &Row, run: &mut Run) -> BoxCursor<'a> {
-    let (left, params) = (super::open(&join.left, params, run), params.clone());
+    if let Some(lookup) = lookup::open(join, params, run) {
+        return lookup;
+    }
+    let left = super::open(&join.left, params, run);
     match &join.method {
         Method::Probe(arguments) => {
-            let right = Right { step: &join.right, arguments, params };
-            match right.listing(run).filter(|listing| lookup::suits(join, listing, run)) {
-                Some(listing) => lookup::open(join, left, (right, listing), run),
-                None => Box::new(Probe::new(join, left, right, run)),
-            }
+            Box::new(Probe::new(join, left, Right::new(join, arguments, params), run))
         }
         Method::Merge(arguments, order) => {
-            let right = Right { step: &join.right, arguments, params };
-            Box::new(MergeJoin::new(join, left, right, order, run))
+            Box::new(MergeJoin::new(join, left, Right::new(join, arguments, params), order, run))
         }
         Method::Hash(keys, seek) => {
-            Box::new(HashJoin::new(join, (keys, seek.as_deref()), left, params, run))
+            Box::new(HashJoin::new(join, (keys, seek.as_deref()), left, params.clone(), run))
         }
     }
 }
@@ -59,7 +57,7 @@ pub(super) fn give_alone(join: &Join, left: Tuple, is_matched: bool, out: &mut B
 /// The right side of a join, which sees some values of each left row as more parameters.
 #[derive(Clone)]
 pub(super) struct Right<'a> {
-    pub step: &'a Step,
+    step: &'a Step,
     arguments: &'a [Expr],
     /// The join's own parameters.
     pub params: Row,
@@ -74,6 +72,15 @@ pub(super) struct Listing<'a> {
 }
 
 impl<'a> Right<'a> {
+    pub fn new(join: &'a Join, arguments: &'a [Expr], params: &Row) -> Self {
+        Right { step: &join.right, arguments, params: params.clone() }
+    }
+
+    /// How many of a left row's first columns hold all its arguments, if those are plain.
+    pub fn columns_needed(&self) -> usize {
+        self.arguments.iter().filter_map(Expr::as_column).max().map_or(0, |last| last + 1)
+    }
+
     /// The same, if it is a listing of a table that the transaction has not written to.
     pub fn listing(&self, run: &Run) -> Option<Listing<'a>> {
         let (step, limit) = match self.step {

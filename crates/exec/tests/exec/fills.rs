@@ -85,9 +85,9 @@ fn site() -> Database {
 fn a_warm_fill_never_waits_and_allocates_nothing_for_a_row_or_a_cell() {
     let (database, budget) = (site(), Budget::new(usize::MAX));
     for (read, rows, rounds, most_allocations) in [
-        ("story WHERE id = 7", 1, 3, 12),
-        ("page WHERE topic = 3 ORDER BY id DESC LIMIT 20", 20, 3, 13),
-        ("feed WHERE follower = 1 ORDER BY id DESC LIMIT 20", 20, 4, 18),
+        ("story WHERE id = 7", 1, 2, 11),
+        ("page WHERE topic = 3 ORDER BY id DESC LIMIT 20", 20, 2, 12),
+        ("feed WHERE follower = 1 ORDER BY id DESC LIMIT 20", 20, 3, 17),
     ] {
         let query = query(&database, &format!("SELECT id, title, name, votes FROM {read}"));
         let program = Program::of(&query, database.snapshot.catalog()).unwrap();
@@ -101,6 +101,21 @@ fn a_warm_fill_never_waits_and_allocates_nothing_for_a_row_or_a_cell() {
         assert_eq!(warm, Some(Ok(Some(cold))), "{read}");
         assert!(allocations <= most_allocations, "{allocations} for {read}");
     }
+}
+
+#[test]
+fn a_join_that_rules_out_most_rows_spares_the_lookups_of_the_next() {
+    let mut database = site();
+    database.run("DELETE FROM accounts WHERE id > 0").unwrap();
+    database.run("INSERT INTO counts SELECT 2 * g + 1, g FROM generate_series(0, 499) g").unwrap();
+    database.snapshot.take_cost();
+    let sql = "SELECT id, name, votes FROM page WHERE topic = 3 ORDER BY id DESC LIMIT 1";
+    assert_eq!(database.run(sql).unwrap(), ["300|The account that is numbered 0|150"]);
+    // Only the last of the topic's hundred stories has an author, and each has a count.
+    let (_, rows) = database.snapshot.take_cost();
+    database.run(&sql.replace("id, name, votes", "id, name")).unwrap();
+    let (_, without_counts) = database.snapshot.take_cost();
+    assert!(rows <= without_counts + 5, "{rows} against {without_counts}");
 }
 
 /// Each row is costly, so a batch ends before it has used up what was fetched.
