@@ -119,6 +119,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 
 - [the-simulator](the-simulator.md): the whole cluster on one thread, from a seed.
 - [searching-for-an-order](searching-for-an-order.md): checking what clients saw against the promises.
+- [past-audits](past-audits.md): every audit and fault run up to release 0.1, and what each found.
 - [checking-answers-under-load](checking-answers-under-load.md): the benchmark checks every answer as it runs.
 - [three-hundred-views](three-hundred-views.md): checking 300 views without modelling each.
 - [what-the-fuzzer-found](what-the-fuzzer-found.md): random views against PostgreSQL, and the bugs that they showed.

@@ -14,7 +14,7 @@ To take a drained worker off the roll before `weir drain` returns would have bee
 
 **Test.** `crates/cluster/tests/controller/roll.rs`: `a_new_epoch_does_not_wait_for_workers_that_were_drained_and_stopped`, `no_drain_begins_until_half_have_heard_of_a_new_epoch`.
 `an_epoch_introduces_nobody_that_a_forgotten_roll_could_miss` tries every split of five workers, and fails without either rule.
-The audit's scene `drained-and-stopped` shows it with real processes, since [its own mistake](../../docs/promises.md#two-false-alarms-about-drains) was corrected.
+The audit's scene `drained-and-stopped` shows it with real processes, since [its own mistake](../past-audits.md#two-false-alarms-about-drains) was corrected.
 
 **Cost.** While an epoch waits for half of the workers, `weir drain` is refused after ten seconds. During a drain a silent worker is excused less often: not if it is one of four, say, and another
 is draining. If the log is then lost too, a raised staleness bound does not help. A log that goes back to before a drain still waits for that worker. No format changes.

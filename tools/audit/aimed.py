@@ -7,7 +7,6 @@ import contextlib, socket, threading, time
 import psycopg
 
 from cluster import eventually, run
-from record import now
 from trials import Abandoned, Trial
 
 SCHEMA = [
@@ -56,7 +55,7 @@ class Commit(Aimed):
     def finish(self, go, sql):
         self.ready.set()
         go.wait()
-        time.sleep(0.05 * (self.form != "doubtful-update"))  # The leader redoes nothing across a change of the schema.
+        time.sleep(0.05)
         self.execute(sql)
 
     def doubtful_insert(self, go):
@@ -74,17 +73,16 @@ class Commit(Aimed):
         self.account_later([event], f"SELECT count(*) FROM aimed_loads WHERE load = {self.number}", [[0]], [[500]])
 
     def doubtful_update(self, go):
-        """It changes nothing at its snapshot, but the leader redoes it on a newer row."""
-        row, other = f"WHERE id = {self.number}", self.peer()
+        """Another write is waiting for its row's lock."""
+        row, other, waited, events = f"WHERE id = {self.number}", self.peer(), None, []
         self.must(f"INSERT INTO aimed_rows VALUES ({self.number}, 0)")
-        with self.trying("COMMIT of an UPDATE that is redone", block=True, rivalled=True) as event:
-            self.execute(f"BEGIN; UPDATE aimed_rows SET n = 0 {row}")
-            other.must(f"UPDATE aimed_rows SET n = 1 {row}")
-            other.disconnect()
-            event["committing"] = now()
+        with self.trying("COMMIT of an UPDATE that another waits for", block=True) as event:
+            self.execute(f"BEGIN; UPDATE aimed_rows SET n = n + 1 {row}")
+            waited = self.meanwhile(lambda: events.append(other.send(f"UPDATE aimed_rows SET n = n + 1 {row}")))
             self.finish(go, "COMMIT")
-        if "committing" in event:
-            self.account_later([event], f"SELECT n FROM aimed_rows {row}", [[1]], [[0]])
+        if waited and waited():
+            other.disconnect()
+            self.account_later([event, *events], f"SELECT n FROM aimed_rows {row}", [[0]], [[1]], [[2]])
 
     def doubtful_setval(self, go):
         self.migrate(f"CREATE SEQUENCE {self.name}")
@@ -136,7 +134,7 @@ class Waiter(Aimed):
 class Exile(Aimed):
     """A session on a worker that is then cut off. Once a change has returned elsewhere, the session must heed it or fail."""
     FORMS = ["exiled-grant", "exiled-sequence", "exiled-view", "exiled-bound", "exiled-writer", "exiled-default", "exiled-query",
-             "exiled-statement"]
+             "exiled-statement", "exiled-row-lock", "exiled-table-lock", "exiled-advisory-lock"]
     levels = [("bounded", 3600), ("session", 3600)]
 
     def change(self, go, elsewhere, *statements):
@@ -236,6 +234,30 @@ class Exile(Aimed):
             eventually(lambda: self.audit.cluster.status()["healthy"], 60)
             self.execute(f"EXECUTE put ('{value}')")
         self.account_later([written], f"SELECT x FROM {table}", [], [[value]], promise=33)
+
+    def lose_lock(self, go: threading.Event, elsewhere: int, lock: str) -> None:
+        """It reads under a lock that a rival is given once its lease has ended. What it makes of that read must not commit."""
+        table, rival, raced, events = self.name, self.peer(), None, []
+        begin, rival.only_worker = "BEGIN ISOLATION LEVEL READ COMMITTED", elsewhere
+        self.migrate(f"CREATE TABLE {table} (id int PRIMARY KEY, n int)", f"INSERT INTO {table} VALUES (1, 0)")
+        with self.trying(f"{lock}, cut off between a read and a write", block=True, blame=67) as written:
+            self.execute(f"{begin}; {lock}")
+            n, = self.execute(f"SELECT n FROM {table}").fetchone()
+            raced = self.outwait(go, lambda: events.append(rival.send(begin, lock, f"UPDATE {table} SET n = n + 1", "COMMIT")))
+            self.execute(f"UPDATE {table} SET n = {n + 1}")
+            self.execute("COMMIT")
+        if raced and raced():
+            rival.disconnect()
+            self.account_later([written, *events], f"SELECT n FROM {table}", [[0]], [[1]], [[2]], promise=67)
+
+    def exiled_row_lock(self, go: threading.Event, elsewhere: int) -> None:
+        self.lose_lock(go, elsewhere, f"SELECT FROM {self.name} FOR UPDATE")
+
+    def exiled_table_lock(self, go: threading.Event, elsewhere: int) -> None:
+        self.lose_lock(go, elsewhere, f"LOCK {self.name}")
+
+    def exiled_advisory_lock(self, go: threading.Event, elsewhere: int) -> None:
+        self.lose_lock(go, elsewhere, f"SELECT pg_advisory_xact_lock(1, {self.number})")
 
     def exiled_bound(self, go, elsewhere):
         """The cluster's bound is lowered. Only this connection goes by it."""

@@ -6,7 +6,7 @@ and full disks take root.
 import argparse, collections, logging, multiprocessing, os, random, re, shutil, signal, sys, tempfile, threading, time, traceback
 
 sys.dont_write_bytecode = True
-import aimed, check, clients, overlaps, record, schema, selftest, trials
+import aimed, check, clients, locks, overlaps, record, schema, selftest, trials
 from cluster import Cluster, isolate, run
 from disks import Disk
 from faults import GIVE_UP_AFTER, Faults, metric
@@ -17,7 +17,7 @@ from releases import Archivist
 from restores import Restore
 from scenes import Scene
 
-TRIALS = trials.CLIENTS + overlaps.CLIENTS
+TRIALS = trials.CLIENTS + overlaps.CLIENTS + locks.CLIENTS
 KINDS = {"reads": [*clients.Reader.FORMS], "views": [*list(schema.VIEWS)[1:], "versioned"],
          "writes": [*clients.Writer.WRITES, *clients.SlowWriter.WRITES, *clients.Loader.WRITES],
          "changes": [*clients.Writer.CHANGES], "races": [*clients.Racer.RACES],
@@ -94,8 +94,8 @@ class Audit:
         time.sleep(check.SETTLING)  # From here on, no refusal is excused.
         with self.cluster.connect() as connection:
             faults.wait("migrations", lambda: not run(connection, "SELECT * FROM weir_migrations"))
-            faults.wait("stored tables", lambda: not run(connection, "SELECT * FROM weir_views WHERE condition <> 'serving'"))
             self.record.add("counter", value=run(connection, "SET weir.consistency = 'strict'", "SELECT n FROM counters")[0][0])
+        self.record.add("keeping", **{name: sum(metric(worker, f"weir_{name}_total") for worker in self.cluster.workers) for name in check.KEEPING})
         position = max(metric(voter, "weir_log_position") for voter in self.cluster.voters)
         for account in self.accounts:
             account()
@@ -123,6 +123,7 @@ def record_run(options, folder):
         machines.update({node: Machine(node, shim) for node in cluster.nodes})
         for place, node in [*enumerate(cluster.voters), *enumerate(cluster.workers)]:
             node.command += ["--zone", f"zone{place % options.zones}"]
+            node.environment.update({"WEIR_TEST_KEEPING": "churned"} if options.churned else {})
         if not set(Faults.NEED_DISKS) <= set(options.without):
             disks.update({node: Disk(node) for node in cluster.nodes})
 
@@ -180,13 +181,14 @@ def main():
     for name, default, text in [("seconds", 120, "of load"), ("seed", random.randrange(10**6), "chooses requests and faults, but not timing"),
                                 ("voters", 3, "3 or 5"), ("workers", 4, "at least 3; draining takes 4"), ("threads", 1, "of each node"),
                                 ("zones", 1, "among which the nodes are dealt; losing one takes 3"),
-                                ("memory", 512, "of each node, in MiB"), ("view-memory", "", "such as 64KiB"), ("rows", 30000, "of posts"),
+                                ("memory", 512, "of each node, in MiB"), ("view-memory", "", "such as 64KiB"), ("rows", 60000, "of posts; the first story is heavy from 50,000"),
                                 ("readers", 5, "clients that only read"), ("pause", 0.01, "seconds between a client's reads")]:
         parser.add_argument(f"--{name}", type=type(default), default=default, help=text)
     parser.add_argument("--without", nargs="+", default=[], metavar="KIND", choices=[*KINDS, *sum(KINDS.values(), [])],
                         help="leaves out kinds of request or fault, or whole groups, so that a known bug does not mask others")
     parser.add_argument("--first", nargs="+", default=[], metavar="FAULT", choices=Faults.KINDS, help="the faults that open the first episodes")
     parser.add_argument("--certificates", action="store_true", help="gives the nodes certificates; leaves out the trials that borrow a socket")
+    parser.add_argument("--churned", action="store_true", help="has workers evict and fall behind at random, and take small keys for heavy")
     parser.add_argument("--older", nargs="+", default=[], metavar="WEIR", help="older binaries, whose folders, nodes and backups meet this one's")
     parser.add_argument("--self-test", action="store_true", help="damages a good record in many ways, each of which must be caught")
     options = parser.parse_args()

@@ -3,7 +3,7 @@
 A read is right if its answers are the model's at some cut that real time, the staleness bound and its connection allow.
 If there is none, those bounds are lifted one at a time, and the first that makes room names the promise.
 """
-import bisect, collections, itertools, math, multiprocessing, os
+import bisect, collections, itertools, math, multiprocessing, os, re
 
 import schema
 from clients import IN_DOUBT
@@ -15,14 +15,23 @@ CLOCK_LAG = 2  # Seconds by which `now()` may be older than the rows: the log's 
 STALLS = {  # With no fault: the form of a request, the seconds that it may take, and the promise.
     "increment": (5, 38), "simple-write": (30, 38), "with-write": (30, 38), "text-read": (4.5, 34), "prepared-read": (4.5, 34)}
 MOST_WRONG = 8  # A wrong read costs a whole search. So each process then skips two seconds of reads, and stops after so many.
+KEEPING = ["view_keys_computed", "view_cells_patched", "operator_cost"]  # Unless these metrics move, no kept key has been checked.
 WAITS = {"old answers": 22, "unreadiness": 23, "health": 24, "clients": 24, "service": 26, "termination": 28, "drain": 28,
-         "replacement": 29, "a migration": 37, "migrations": 37, "stored tables": 39, "old answers in a block": 22,
+         "replacement": 29, "a migration": 37, "migrations": 37, "old answers in a block": 22,
          "service after a write that does not fit": 6, "a shorter log": 41, "service beside a storm": 42, "replicas in three zones": 59,
          "a new worker": 28, "a drained worker to leave": 28}
 
 
 def overlaps(spans, start, end):
     return any(begun <= end and start <= ended for begun, ended in spans)
+
+
+def is_strict(read: dict) -> bool:
+    """So is a statement at READ COMMITTED, and under `auto` a read that names no materialized view."""
+    words = (word for sql, _ in read["answers"] for word in re.findall(r"\w+", sql))
+    if read.get("form") == "committed-statement" and read["bound"] == 1:
+        return True
+    return read["level"] == "strict" or read["level"] == "auto" and {*schema.VIEWS, "versioned"}.isdisjoint(words)
 
 
 class Checker:
@@ -47,7 +56,7 @@ class Checker:
         self.violations.append((promise, f"at {event.get('sent', event['at']) - self.origin:.2f} s, {who or event['kind']}: {text}"))
 
     def check(self):
-        for part in (self.check_writes, self.check_errors, self.check_races, self.check_trials, self.check_nodes, self.check_reads):
+        for part in (self.check_writes, self.check_errors, self.check_races, self.check_ids, self.check_trials, self.check_nodes, self.check_reads):
             part()
         return self.violations
 
@@ -122,6 +131,13 @@ class Checker:
             if not increments[None] <= event["value"] <= increments[None] + increments["doubtful"]:
                 self.violated(2, event, f"it is {event['value']}, after {increments[None]} increments and {increments['doubtful']} in doubt")
 
+    def check_ids(self) -> None:
+        draws = sorted((race for race in self.of["race"] if race["form"] == "lines" and race["code"] is None), key=lambda race: race["answered"])
+        times, greatest = [race["answered"] for race in draws], [[0], *itertools.accumulate((max(race["rows"]) for race in draws), max)]
+        for race in draws:
+            if min(race["rows"]) < (earlier := greatest[bisect.bisect_left(times, race["sent"])]):
+                self.violated(72, race, f"the sequence gave {race['rows']}, after {earlier} had been acknowledged")
+
     def check_trials(self):
         for event in self.of["observation"]:
             excused = any(field in event and overlaps(spans, event[field], event["at"])
@@ -155,7 +171,7 @@ class Checker:
         self.reads = sorted((event for event in self.of["read"] + self.of["write"] if event["code"] is None and event.get("answers")),
                             key=lambda event: event["sent"])
         for read in self.reads:
-            if overlaps(self.timeless, read["sent"], read["answered"]):
+            if overlaps(self.timeless, read.get("began", read["sent"]), read["answered"]):
                 read["answers"] = [answer for answer in read["answers"] if "now" not in sources(answer[0])]
         self.reads = [read for read in self.reads if read["answers"]]
         self.bound_by_connections()
@@ -179,7 +195,7 @@ class Checker:
         """Gives each read a `floor` and a `ceiling`, from what its connection did before and after it."""
         bottom, top = [0] * WRITERS, [math.inf] * WRITERS
         for read in self.reads:
-            read["shown"], read["floor"], read["ceiling"] = read["kind"] == "read" and self.shown(read["answers"]), bottom, top
+            read["shown"], read["floor"], read["ceiling"] = read["kind"] == "read" and "sees" not in read and self.shown(read["answers"]), bottom, top
         sessions = collections.defaultdict(list)
         for event in self.reads + [write for write in self.of["write"] if write["code"] is None and "committing" in write]:
             if event["level"] != "bounded":
@@ -202,16 +218,16 @@ class Checker:
         seen = [bottom, *itertools.accumulate((read["shown"][0] for read in witnesses), lambda a, b: list(map(max, a, b)))]
         times = [read["answered"] for read in witnesses]
         for read in self.reads:
-            if read["level"] == "strict":
+            if is_strict(read):
                 read["floor"] = list(map(max, read["floor"], seen[bisect.bisect_left(times, read["sent"])]))
         witnesses.sort(key=lambda read: sum(read["shown"][0]))
         for a, b in zip(witnesses, witnesses[1:]):
             if any(map(int.__gt__, a["shown"][0], b["shown"][0])):
                 self.violated(8, b, f"no one order of the writes has both the prefixes {a['shown'][0]} and {b['shown'][0]}")
 
-    def cuts(self, least, greatest, start, end, likeliest):
+    def cuts(self, least, greatest, start, end, likeliest, own=None):
         """The cuts within these bounds that the log may have reached between two times: all the steps that were acknowledged at
-        some moment, and any of those in flight."""
+        some moment, and any of those in flight. `own` is a writer that reads in its open block, and the step that it sees there."""
         moments = {start, likeliest}
         for times in self.begun:
             moments.update(times[bisect.bisect_left(times, start):bisect.bisect_right(times, end)])
@@ -219,6 +235,8 @@ class Checker:
         for moment in sorted(moments, key=lambda moment: abs(moment - likeliest)):
             choices = [range(max(least[writer], bisect.bisect_left(self.acked[writer], moment)),
                              min(greatest[writer], bisect.bisect_right(self.begun[writer], moment)) + 1) for writer in range(WRITERS)]
+            if own:
+                choices[own[0]] = [own[1]]
             # Where there is a choice, the model stays where it is, since a step can be a large load.
             for cut in itertools.product(*(sorted(steps, key=lambda step: step != last) for steps, last in zip(choices, self.model.cut))):
                 if cut not in given:
@@ -239,10 +257,11 @@ class Checker:
         if read["kind"] == "write":
             start = likeliest = read["committing"]
             least[read["writer"]] = greatest[read["writer"]] = read["sees"]
-        elif read["level"] != "strict" or not connection:
+        elif not is_strict(read) or not connection:
             start -= read["bound"]
         if connection and read["kind"] == "read":
             least, greatest = read["floor"], read["ceiling"]
+        own = (read["writer"], read["sees"]) if read["kind"] == "read" and "sees" in read else None
         if shown := self.shown(answers):
             least, greatest = list(map(max, least, shown[0])), list(map(min, greatest, shown[1]))
         editions, clocks = [None], [None]
@@ -250,10 +269,10 @@ class Checker:
             named = {row[1] for rows in versioned if isinstance(rows, list) for row in rows}
             editions = [edition for edition in self.editions(sent - older_edition, answered, refused_edition) if named <= {edition}]
         if any("now" in sources(sql) for sql, _ in answers):  # Rows fall due only at whole seconds.
-            seconds = range(int(sent - read["bound"] - CLOCK_LAG - older_clock), int(answered) + 1)
+            seconds = range(int(read.get("began", sent) - read["bound"] - CLOCK_LAG - older_clock), int(answered) + 1)
             clocks = sorted(seconds, key=lambda second: abs(second + 0.7 - sent))
         return any(all(any(self.model.answer(sql, cut, edition, clock, read.get("limit")) == rows for clock in times) for sql, rows in answers)
-                   for cut in self.cuts(least, greatest, start - older_rows, answered, likeliest)
+                   for cut in self.cuts(least, greatest, start - older_rows, answered, likeliest, own)
                    for edition in editions for times in ([[clock] for clock in clocks] if one_clock else [clocks]))
 
     def judge(self, read):
@@ -274,8 +293,9 @@ class Checker:
         text = f"{sql} gave {rows}. When it was sent, at {cut}, the answer was {due}"
         if "folder" in read or read.get("form") == "final":
             return 44 if "folder" in read else 2 if sql.split()[-1] in schema.TABLES else 32, text
-        for promise, lifted in [(10 if read["kind"] == "write" else 20 if read["level"] == "strict" else 19, {}), (33, {"older_edition": 60}),
-                                (4, {"refused_edition": True}), (13, {"older_clock": 15}),
+        is_committed = read.get("form") == "committed-statement"
+        for promise, lifted in [(53 if is_committed else 10 if read["kind"] == "write" else 20 if read["level"] == "strict" else 73 if is_strict(read) else 19, {}),
+                                (33, {"older_edition": 60}), (4, {"refused_edition": True}), (13, {"older_clock": 15}),
                                 (10 if read["kind"] == "write" else 18, {"older_rows": 5})]:
             if self.explained(read, [answer], connection=False, **lifted):
                 return promise, text
@@ -305,5 +325,6 @@ def shortfalls(events):
     """Why a record without violations shows too little to pass."""
     done, setup = counts(events), next(event for event in events if event["kind"] == "setup")
     wanted = {"read": 1000, "write": 200, "final": 1, **{kind: 1 for kind in setup["expected"]}}
-    return ([f"only {done[kind]} of kind {kind}" for kind, least in wanted.items() if done[kind] < least]
+    idle = [name for event in events if event["kind"] == "keeping" for name in KEEPING if not event[name]]
+    return ([f"weir_{name} never moved" for name in idle] + [f"only {done[kind]} of kind {kind}" for kind, least in wanted.items() if done[kind] < least]
             + [f"the recorder failed: {event['trace']}" for event in events if event["kind"] == "broken"])

@@ -251,7 +251,7 @@ class Faults:
                 client.ready.wait(30)
             self.cluster.cut([node], self.rng.choice([self.cluster.nodes, self.cluster.voters]))
             go.set()
-            time.sleep(6)
+            time.sleep(self.rng.choice([6, 14]))  # The second outlasts the lease on its locks.
             yield
             self.cluster.heal()
             self.lingering += waits

@@ -381,9 +381,9 @@ class Flusher(Trial):
         return a, b
 
     def flushed_skew(self):
-        """Each copies the other's flag, and adds one. They cannot both have read 0."""
+        """Each copies the other's flag, and adds one. They cannot both have read 0. A batch whose client has had replies may lose as a block does."""
         (a, b), rival, raced = self.new_flags(), self.peer(), None
-        with self.trying("a read, a Flush, a rival, and a write", rivalled=True) as event:
+        with self.trying("a read, a Flush, a rival, and a write", block=True, rivalled=True) as event:
             n, = self.flush(f"SELECT n FROM flags WHERE id = {a}")
             raced = self.meanwhile(rival.must, f"UPDATE flags SET n = 1 + (SELECT n FROM flags WHERE id = {b}) WHERE id = {a}")
             time.sleep(0.3)

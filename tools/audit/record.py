@@ -76,9 +76,9 @@ class Client:
             worker = self.rng.randrange(len(cluster.workers)) if self.only_worker is None else self.only_worker
             level, bound = self.rng.choice(self.levels)
             self.session = {"client": self.name, "worker": cluster.workers[worker].name, "opened": now(), "level": level, "bound": bound}
+            options = f"-c weir.max_staleness={bound}s" + f" -c weir.consistency={level}" * (level != "auto")  # `auto` must be the default.
             try:
-                self.connection = cluster.connect(worker, self.user, connect_timeout=2, cursor_factory=psycopg.RawCursor,
-                                                  options=f"-c weir.consistency={level} -c weir.max_staleness={bound}s")
+                self.connection = cluster.connect(worker, self.user, connect_timeout=2, cursor_factory=psycopg.RawCursor, options=options)
                 self.connection.prepare_threshold = 10**9  # Only when asked.
             except psycopg.Error:
                 if now() > deadline:

@@ -238,9 +238,9 @@ class Scene(Operator):
         self.migrate("CREATE INDEX by_body ON notes (body)",
                      "CREATE MATERIALIZED VIEW common AS SELECT body, count(*) AS n FROM notes GROUP BY body ORDER BY n DESC, body LIMIT 5")
         self.send("CREATE UNIQUE INDEX ON notes (n)", kind="migration", expected=["23505"])
-        assert eventually(lambda: mib() > 25, 60), "the index and the stored table were not flushed"
+        assert eventually(lambda: mib() > 25, 60), "the indexes were not flushed"
         self.migrate("DROP INDEX by_body", "DROP MATERIALIZED VIEW common")
-        for most, what in [(14, "indexes and stored tables"), (1, "a table")]:  # The rows have under 13 MiB.
+        for most, what in [(14, "indexes"), (1, "a table")]:  # The rows have under 13 MiB.
             eventually(lambda: mib() <= most, PATIENCE)
             self.observe(41, f"the MiB of a store, after dropping {what}", max(mib(), most), most)
             self.migrate("DROP TABLE IF EXISTS notes")
@@ -266,7 +266,7 @@ class Scene(Operator):
             subprocess.run(["umount", "--lazy", cluster.workers[0].dir])
 
     def crowded_history(self, cluster):
-        """Builds of stored tables fill the log's memory of recent keys. A brief writer of a new key still has no rival."""
+        """Many migrations pass, and large writes fill the log's memory of recent keys. A brief writer of a new key still has no rival."""
         self.migrate("CREATE TABLE u (id int PRIMARY KEY, n int)", "INSERT INTO u SELECT i, i FROM generate_series(1, 7000) i")
         for n in range(60):
             self.migrate(f"CREATE MATERIALIZED VIEW v{n} WITH (key = 'n') AS SELECT n, sum(id + {n}) FROM u WHERE id > {n} GROUP BY n")

@@ -9,7 +9,7 @@ from faults import Faults
 from schema import PROGRESS
 
 # The good record must be short, and pass whatever bugs are known.
-WITHOUT = ["ddl-block", "returning-write", "returning-batch", "pipelined-read", "slow-batch", "reading-batch", "hit", "suspend",
+WITHOUT = ["ddl-block", "returning-write", "returning-batch", "pipelined-read", "slow-batch", "reading-batch", "hit", "poison",
            "staged-copy", "lasting", "scenes", "clock-check", "damaged-backup",
            *(form for client in trials.CLIENTS + overlaps.CLIENTS for form in client.FORMS if form not in ("large-value", "pry")),
            *(kind for kind in Faults.KINDS if kind not in ("kill", "pause"))]
@@ -17,7 +17,8 @@ WITHOUT = ["ddl-block", "returning-write", "returning-batch", "pipelined-read", 
 
 class Sample:
     def __init__(self, events):
-        self.reads = [event for event in events if event["kind"] == "read" and event["code"] is None]
+        self.reads = [event for event in events if event["kind"] == "read" and event.get("answers") and event["code"] is None
+                      and event["form"] != "committed-statement"]
         self.events = copy.deepcopy([event for event in events if event["kind"] != "read"])
         self.start = self.find("setup")["at"]
 
@@ -51,12 +52,18 @@ def count_twice(sample):
     sample.rows("story_totals WHERE id =")[0][3] += 1
 
 
-def go_back(sample):
+def two_positions(sample: Sample) -> tuple[dict, dict]:
+    """Two reads of `progress`, of which the second has seen a write that was sent after the first."""
     first = sample.read(PROGRESS, level="session")
-    second = sample.read(PROGRESS, after=first["answered"] + 0.3)
+    write = sample.find("write", lambda write: write["sent"] > first["answered"], form="simple-write")
+    return first, sample.read(PROGRESS, after=write["answered"], level="strict")
+
+
+def go_back(sample):
+    first, second = two_positions(sample)
     first["answers"], second["answers"] = second["answers"], first["answers"]
     first.update(answered=second["answered"])
-    second.update({field: first[field] for field in ("client", "opened", "level")}, sent=first["answered"] + 0.001)
+    second.update({field: first[field] for field in ("client", "opened", "level")}, sent=first["answered"] + 0.001, bound=30)
     second["answered"] += 0.002
 
 
@@ -67,8 +74,7 @@ def miss_own_write(sample):
 
 
 def tear(sample):
-    first = sample.read(PROGRESS, level="session")
-    second = sample.read(PROGRESS, after=first["answered"] + 0.3)
+    first, second = two_positions(sample)
     first.update(answers=first["answers"] + second["answers"], answered=second["answered"])
 
 
@@ -99,6 +105,42 @@ def refused_but_done(sample):
 
 def draw_twice(sample):
     sample.events.append(sample.find("race", form="lines"))
+
+
+def draw_backwards(sample: Sample) -> None:
+    first = sample.find("race", form="lines")
+    second = sample.find("race", lambda race: race["sent"] > first["answered"], form="lines")
+    first["rows"], second["rows"] = second["rows"], first["rows"]
+
+
+def lose_write(sample: Sample, promise: int) -> None:
+    effect = sample.find("effect", lambda effect: None in effect["codes"], promise=promise)
+    effect["seen"] = effect["states"][effect["codes"].count(None) - 1]
+
+
+def run_job_twice(sample: Sample) -> None:
+    sample.find("effect", promise=70)["seen"][0][1] -= 1
+
+
+def fail_trial(sample: Sample, promise: int) -> None:
+    """At a time when there is no fault."""
+    sample.find("trial", blame=promise, block=True).update(code="40001", message="planted", sent=sample.start, answered=sample.start)
+
+
+def miss_pooled_write(sample: Sample) -> None:
+    """The number of steps, as a read of `progress` showed it, is read from the table a little later."""
+    read = sample.read(PROGRESS, level="strict")
+    shift(read, 0.7, level="auto", answers=[("SELECT count(*) FROM steps", [[sum(row[2] for row in read["answers"][0][1])]])])
+
+
+def miss_own_rows(sample: Sample) -> None:
+    """A block at READ COMMITTED reads `progress` without the step that it has just inserted."""
+    read = sample.read(PROGRESS, form="text-read")
+    read.update(form="committed-statement", writer=0, sees=read["answers"][0][1][0][1] + 1)
+
+
+def keep_lost_extreme(sample: Sample) -> None:
+    sample.rows("FROM sides", form="final")[0][-1] += 1
 
 
 def fail(event, code):
@@ -151,6 +193,23 @@ DAMAGES = {  # name: (the promise that must be named, the damage)
     "a backup lacks recent writes": (44, old_backup),
     "a backup cannot be restored": (45, lambda s: s.find("restore").update(problem="planted")),
     "an error shows a hidden row": (48, lambda s: s.find("observation", form="pry").update(seen=True)),
+    "READ COMMITTED keeps its snapshot": (53, lambda s: s.find("observation", promise=53).update(seen=["read committed", 0, 0])),
+    "a statement at READ COMMITTED is a little old": (53, lambda s: shift(s.read(PROGRESS, level="strict"), 0.7, level="session",
+                                                                          form="committed-statement")),
+    "a block misses its own rows in a view": (8, miss_own_rows),
+    "a heavy key has a wrong extreme": (32, keep_lost_extreme),
+    "a ranking is out of order": (8, lambda s: s.rows("FROM feed WHERE").reverse()),
+    "an update under a lock is lost": (67, lambda s: lose_write(s, 67)),
+    "a lock fails its waiter": (67, lambda s: fail_trial(s, 67)),
+    "two hold one lock": (68, lambda s: s.find("observation", promise=68).update(seen=True)),
+    "a deadlock fails both sides": (69, lambda s: s.find("observation", promise=69).update(seen=["40P01"] * 2, calm=s.start, at=s.start)),
+    "a job is run twice": (70, run_job_twice),
+    "READ COMMITTED leaves an orphan": (71, lambda s: s.find("observation", promise=71).update(seen=[[0, 1]])),
+    "a sequence falls": (72, draw_backwards),
+    "a default read of a table is a little old": (73, miss_pooled_write),
+    "a pool misses its own write": (73, lambda s: s.find("observation", promise=73).update(seen=[1])),
+    "a rewrite loses a write": (74, lambda s: lose_write(s, 74)),
+    "a rewrite fails a writer": (74, lambda s: fail_trial(s, 74)),
 }
 
 

@@ -77,7 +77,7 @@ class Trial(Client):
 
     def send(self, *statements, **fields):
         """Gives the event, with the last statement's `rows` if all succeeded."""
-        with self.trying("; ".join(statements), block="BEGIN" in statements, **fields) as event:
+        with self.trying("; ".join(statements), block=statements[0].startswith("BEGIN"), **fields) as event:
             for sql in statements:
                 cursor = self.execute(sql)
             event["rows"] = summary(cursor, sql, limit=10**6) if cursor.description else None
@@ -192,14 +192,14 @@ class Chains(Trial):
                         "COMMIT")
 
     def redone_update(self):
-        """The leader redoes the update of `edits`, on a row that the upkeep of a ranking has read too."""
+        """The leader redoes the update of `edits`, on a row that the upkeep of a ranking has read too. A batch locks no row."""
         id = 2 * self.number
         self.must(f"DELETE FROM work WHERE id < {id}; DELETE FROM tickets WHERE id < {id}; "
                   f"INSERT INTO tickets VALUES ({id}, 10, 0); INSERT INTO work VALUES ({id}, {id}, 20, 1)")
-        with self.trying("COMMIT of work on a ticket that was reassigned", block=True, rivalled=True):
-            self.execute(f"BEGIN; INSERT INTO work VALUES ({id + 1}, {id}, 20, 100); UPDATE tickets SET edits = edits + 1 WHERE id = {id}")
-            self.peer().must(f"UPDATE tickets SET assignee = 20 WHERE id = {id}")
-            self.execute("COMMIT")
+        rival = self.peer()
+        reassigned = self.meanwhile(lambda: (time.sleep(0.2), rival.must(f"UPDATE tickets SET assignee = 20 WHERE id = {id}")))
+        self.send(f"INSERT INTO work VALUES ({id + 1}, {id}, 20, 100); UPDATE tickets SET edits = edits + 1 WHERE id = {id}; SELECT pg_sleep(0.6)")
+        reassigned()
         rows = self.look(f"SELECT true, * FROM busiest UNION ALL SELECT false, * FROM ({BUSIEST}) q")
         self.observe(8, "a ranking, beside its query", *([row[1:] for row in rows if row[0] is is_view] for is_view in (True, False)))
 
@@ -505,7 +505,7 @@ class Warden(Trial):
 
 class Rules(Trial):
     """Lone statements whose answers are known, and the ways in which one is stopped."""
-    FORMS, PAUSE = {"kept-order": 2, "weak-level": 1, "breaking-change": 1, "cancel": 1, "idle-timeout": 1, "deep-statement": 1,
+    FORMS, PAUSE = {"kept-order": 2, "breaking-change": 1, "cancel": 1, "idle-timeout": 1, "deep-statement": 1,
                     "number-keys": 2}, 2
 
     def kept_order(self):
@@ -527,9 +527,6 @@ class Rules(Trial):
         seen = self.look(f"SELECT (SELECT id {ours} AND amount = '{amounts[id]}'), "
                          f"(SELECT array_agg(id) FROM (SELECT id {ours} AND amount >= '{amounts[id]}' ORDER BY amount LIMIT 5) t)")
         self.observe(16, f"the numbers from {str(amounts[id])[:60]} on", seen, [[id, list(range(len(amounts)))[id:id + 5]]])
-
-    def weak_level(self):
-        self.observe(53, "the level of a block", self.must("BEGIN ISOLATION LEVEL READ COMMITTED", "SHOW transaction_isolation"), [["serializable"]])
 
     def breaking_change(self):
         event = self.send(self.rng.choice(["ALTER TABLE work DROP hours", "DROP TABLE tickets"]), kind="migration", expected=["2BP01"])
