@@ -32,6 +32,8 @@ pub struct Flights {
     by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
     /// Each index has its own turns, so a cold ranking does not hold up a count.
     turns: Mutex<BTreeMap<IndexId, Weak<Semaphore>>>,
+    /// What the last key of each index that was computed here has cost.
+    last_costs: Mutex<BTreeMap<IndexId, u64>>,
 }
 
 struct Flight {
@@ -97,9 +99,11 @@ impl Cells {
                 Purpose::BackUp => {
                     return self.flight(&id, seek).map_or(Reply::Absent, |_| Reply::Working);
                 }
-                Purpose::Copy | Purpose::CopyFromPass => {
-                    if std::mem::replace(&mut purpose, Purpose::Copy) == Purpose::CopyFromPass {
-                        self.note_cold(&seek.range);
+                Purpose::Copy | Purpose::CopyFromPass(_) => {
+                    if let Purpose::CopyFromPass(cost) =
+                        std::mem::replace(&mut purpose, Purpose::Copy)
+                    {
+                        self.note_cold(&seek.range, cost);
                     }
                     if self.keeper.passes.wait_for(&id).await {
                         continue;
@@ -184,7 +188,9 @@ impl Cells {
             peers.extend(others.filter(|&it| Some(it) != me).map(|it| (it, Purpose::Copy)));
             let leader = keepers_of_all(range.index, placement).into_iter().next();
             let may_share = Source::heavy(self, &step).upquerier().may_share(range);
-            peers.extend(leader.filter(|_| may_share).map(|it| (it, Purpose::CopyFromPass)));
+            let cost =
+                self.keeper.flights.last_costs.lock().get(&range.index).copied().unwrap_or(0);
+            peers.extend(leader.filter(|_| may_share).map(|it| (it, Purpose::CopyFromPass(cost))));
         }
         peers.retain(|&peer, _| placement.is_up(peer));
         let (peer, head) = loop {
@@ -232,6 +238,9 @@ impl Cells {
         };
         let Some(head) = head else { return Some(Reply::Failed) };
         hole.fill(head.prefix.clone(), head.at, head.cost);
+        let mut costs = self.keeper.flights.last_costs.lock();
+        costs.retain(|&index, _| step.state.catalog.index(index).is_some());
+        costs.insert(range.index, head.cost);
         if head.cost > BACKUP_FACTOR * self.max_light_cost() {
             tokio::spawn(self.clone().back_up(seek.clone(), head.at));
         }

@@ -30,8 +30,10 @@ pub const LEAST_COLD_KEYS: u64 = 4;
 pub const COLD_SPELL: Duration = Duration::from_secs(10);
 /// After a pass there is no other for so long.
 pub const PASS_REST: Duration = Duration::from_secs(60);
-/// The sample of one shard may cost this many times what each cold key must have.
+/// The sample of one shard may cost this many times what each cold key must have. Or else the whole pass may cost so
+/// many times what those keys are thought to.
 pub const SAMPLE_FACTOR: u64 = 4;
+pub const PASS_FACTOR: u64 = 8;
 /// A pass is made if the cold long keys have one part in so many of all rows. It is for at most so many keys.
 pub const LEAST_LONG_SHARE: u64 = 4;
 pub const MAX_PASS_KEYS: usize = 16 << 10;

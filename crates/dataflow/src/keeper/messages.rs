@@ -27,8 +27,8 @@ pub enum Purpose {
     Read,
     /// Nothing, but wait if it is computing it.
     Copy,
-    /// Likewise, and count it among the cold keys that may call for a pass.
-    CopyFromPass,
+    /// Likewise, and count it among the cold keys that may call for a pass. The asker's last key of that index had this cost.
+    CopyFromPass(u64),
     /// Copy it from the asker, who does not wait.
     BackUp,
 }

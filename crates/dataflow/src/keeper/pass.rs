@@ -21,8 +21,8 @@ use weir_planted::Bug;
 use weir_types::{HashMap, Key, Position, ShardId};
 
 use super::limits::{
-    COLD_SPELL, LEAST_COLD_KEYS, LEAST_LONG_SHARE, MAX_PASS_KEYS, PASS_REST, POSITION_PATIENCE,
-    SAMPLE_FACTOR, SHARE_PATIENCE, SPARE_SHARE_ROWS,
+    COLD_SPELL, LEAST_COLD_KEYS, LEAST_LONG_SHARE, MAX_PASS_KEYS, PASS_FACTOR, PASS_REST,
+    POSITION_PATIENCE, SAMPLE_FACTOR, SHARE_PATIENCE, SPARE_SHARE_ROWS,
 };
 use super::messages::{Head, ScanShare};
 use crate::cell::CellId;
@@ -36,8 +36,9 @@ use crate::upquery::Share;
 pub struct Passes(Mutex<HashMap<ShapeId, Demand>>);
 
 struct Demand {
-    /// How many keys have been cold, and when that is to be forgotten.
+    /// How many keys have been cold, about what they cost, and when that is to be forgotten.
     cold_keys: u64,
+    cost: u64,
     until: Instant,
     stage: watch::Sender<Stage>,
 }
@@ -71,23 +72,27 @@ impl Passes {
 }
 
 impl Cells {
-    /// Counts a heavy key that nobody had, and considers a pass for all like it if there have been enough.
-    pub(super) fn note_cold(self: &Arc<Self>, range: &Range) {
+    /// Counts a heavy key that nobody had, which may have about this `cost`. Considers a pass for all like it if there
+    /// have been enough.
+    pub(super) fn note_cold(self: &Arc<Self>, range: &Range, cost: u64) {
         let (shape, now) = (shape_of(&CellId::of(range).expect("it can be kept")), Instant::now());
         let mut passes = self.keeper.passes.0.lock();
         let is_busy =
             |it: &Demand| matches!(*it.stage.borrow(), Stage::Sampling | Stage::Scanning(_));
         passes.retain(|_, demand| now < demand.until || is_busy(demand));
-        let new = || Demand { cold_keys: 0, until: now + COLD_SPELL, stage: Default::default() };
+        let new =
+            || Demand { cold_keys: 0, cost: 0, until: now + COLD_SPELL, stage: Default::default() };
         let demand = passes.entry(shape).or_insert_with(new);
-        demand.cold_keys += 1;
+        (demand.cold_keys, demand.cost) = (demand.cold_keys + 1, demand.cost.saturating_add(cost));
         let is_due = demand.cold_keys >= LEAST_COLD_KEYS && demand.cold_keys.is_power_of_two();
         if !is_due || *demand.stage.borrow() != Stage::Counting {
             return;
         }
         demand.stage.send_replace(Stage::Sampling);
         let (cells, range, stage) = (self.clone(), range.clone(), demand.stage.clone());
-        let max_cost = demand.cold_keys * SAMPLE_FACTOR * self.max_light_cost();
+        let shards = self.stream.head().state.placement.shard_count();
+        let earned = (demand.cost / u64::from(shards)).saturating_mul(PASS_FACTOR);
+        let max_cost = earned.max(demand.cold_keys * SAMPLE_FACTOR * self.max_light_cost());
         tokio::spawn(async move {
             let Some(long) = cells.sample(&range, max_cost).await else {
                 stage.send_replace(Stage::Counting);
