@@ -113,6 +113,8 @@ fn following_wrongly() {
         Bug::ReadOperatorThatIsBehind,
         Bug::SkipBridge,
         Bug::GatherNothing,
+        Bug::TakeHeadAsItComes,
+        Bug::LoseShareOfPass,
     ] {
         assert!((0..SEEDS).any(|seed| is_seen(bug, seed)), "{bug:?}");
     }
