@@ -28,6 +28,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 ## The store
 
 - [reading-at-a-position](reading-at-a-position.md): three ways to read rows as of one exact position.
+- [resident-chunks](resident-chunks.md): RocksDB was nine tenths of a lookup, so the rows in use are kept merged in front of it; and how scans spread, and disks are kept off serving threads.
 - [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool. **Partly superseded:** a damaged store is now rewritten beside itself, and a disk keeps a reserve.
 - [compaction](compaction.md): why RocksDB rewrote indexes that nobody wrote, and the settings that were tried.
 
@@ -35,6 +36,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 
 - [pulling-answers](pulling-answers.md): why changes are no longer pushed to held keys, how an answer knows that it is out of date, and what a later prototype found.
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs.
+- [keepers](keepers.md): a heavy key is computed once, a cold ranking in one pass, and what followers' lookups cost without hints.
 - [plans-for-real-views](plans-for-real-views.md): what a corpus of natural SQL showed the planner to lack, and what is built at once or only on evidence.
 - [three-more-applications](three-more-applications.md): the plans, the caches and the waits that failed when whole applications were run under load.
 - [queries-find-their-views](queries-find-their-views.md): planning a query as if it were a view, which scans to cache, and counting statements.

@@ -47,7 +47,7 @@ With 1M stories and 3M votes on four workers of two threads, one run:
 | The same rows as 20 topics, one key after another | 8.1 s | 11.5 s | 3,900 |
 
 That run also showed that the 20 topics never got their pass. The sample's budget took each cold key to be barely heavy, where these cost a hundred times that. Keepers now say what their last key of the
-index has cost. The pass still spends 6 µs on each story, far above the 0.3 µs of a merge of two resident indexes: it looks each partner up, though both are in the same order.
+index has cost. The pass still spends 6 µs on each story, where a merge of two resident indexes should take under 1: it looks each partner up, though both are in the same order.
 
 ## Counted
 
