@@ -18,6 +18,8 @@ use crate::scope::Scope;
 
 /// A statement has a plan for each of its steps, and for each set of its tables that has been written before.
 const MAX_PLANS: usize = 6;
+/// None is added once this part of the budget is in use. A plan may outlast its sessions, and must not keep new ones out.
+const BUDGET_DIVISOR: usize = 4;
 
 /// The plans of one statement, for one catalog.
 pub struct PlanCache {
@@ -63,7 +65,9 @@ impl PlanCache {
             return None;
         }
         drop(plans);
-        let cached = Cached::compile(scope, plan, order, self.memory.0.charge(self.memory.1).ok()?);
+        let (budget, bytes) = &self.memory;
+        (budget.leased() + bytes <= budget.limit() / BUDGET_DIVISOR).then_some(())?;
+        let cached = Cached::compile(scope, plan, order, budget.charge(*bytes).ok()?);
         let (compiled, mut plans) = (cached.compiled.clone(), self.plans.write());
         if plans.len() < MAX_PLANS && !plans.iter().any(|it| suits(&it)) {
             plans.push(cached);
