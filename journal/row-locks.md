@@ -29,5 +29,5 @@ These were argued, and only the last was built.
 ## What was wrong at first
 
 An independent audit, with scripts that it also ran on PostgreSQL, found that an advisory lock whose result was unused was pruned from the plan, that `FOR UPDATE` did not lock a parent's unique keys,
-and that `ON CONFLICT DO UPDATE ... WHERE false` locked nothing. The simulator found that a transaction which had waited through a restart of its replicas failed for its lost snapshot. It is now refreshed.
+and that `ON CONFLICT DO UPDATE ... WHERE false` locked nothing. (Locking the parent's unique keys alone would have made a deadlock: a transaction that waited for the row would hold a key that the row's holder needed for a child. So a child also locks its parent's row, and rows are locked before their other keys.) The simulator found that a transaction which had waited through a restart of its replicas failed for its lost snapshot. It is now refreshed.
 It also found a deadlock that nobody detected: a transaction that held a table and waited for a row never looked for cycles through relations, and its rival, which waited for the table, left that to it.
