@@ -68,7 +68,10 @@ impl Session {
         open.savepoints.truncate(index + 1);
         let savepoint = &open.savepoints[index];
         if let Some(data) = &mut open.data {
-            data.draft = savepoint.draft.as_ref().map(Draft::without_spare_ids);
+            let restored = savepoint.draft.as_ref().map(Draft::without_spare_ids);
+            let fills = restored.as_ref().map_or(0, |it| it.fills().count());
+            let undone = std::mem::replace(&mut data.draft, restored);
+            data.undone_drafts.extend(undone.filter(|it| it.fills().count() > fills));
             data.workspace.forget_locks_since(savepoint.row_locks);
             data.load.take_if(|_| !savepoint.loaded);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));

@@ -33,6 +33,8 @@ pub(super) struct Data {
     pub origin: weir_exec::Savepoint,
     /// Changes to the catalog, which take effect at the commit.
     pub draft: Option<Draft>,
+    /// Drafts that were rolled back after they had filled a table. What was read of that stays read, so it must not be swept away yet.
+    pub undone_drafts: Vec<Draft>,
     pub provisional: Provisional,
     pub replay: Replay,
     /// The queries that views answered, which are missing from the workspace's reads.
@@ -64,6 +66,7 @@ impl Data {
             worked: Duration::ZERO,
             is_torn: false,
             draft: None,
+            undone_drafts: Vec::new(),
             provisional: Provisional::default(),
             replay: Replay::default(),
             view_reads: ViewReads::default(),

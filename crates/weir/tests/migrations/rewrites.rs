@@ -284,3 +284,21 @@ fn later_keys_and_expressions_are_looked_up() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_rewrite_that_was_read_and_rolled_back_does_not_fail_its_transaction() -> Result<()> {
+    let cluster = cluster()?;
+    let (client, other) = (&mut connect(&cluster, 0)?, &mut connect(&cluster, 1)?);
+    load(client, 100)?;
+    client.batch_execute(
+        "BEGIN; SAVEPOINT s; ALTER TABLE t ALTER a TYPE text; UPDATE t SET b = -b WHERE a = '1'; ROLLBACK TO s",
+    )?;
+    // These give the cluster occasion to sweep.
+    for _ in 0..5 {
+        other.batch_execute("CREATE TABLE z (id int PRIMARY KEY); DROP TABLE z")?;
+        thread::sleep(std::time::Duration::from_millis(100));
+    }
+    client.batch_execute("ALTER TABLE t ADD n serial; COMMIT")?;
+    assert_eq!(number(client, "SELECT count(DISTINCT n) FROM t WHERE b >= 0")?, 100);
+    Ok(())
+}
