@@ -30,6 +30,10 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [reading-at-a-position](reading-at-a-position.md): three ways to read rows as of one exact position.
 - [resident-chunks](resident-chunks.md): RocksDB was nine tenths of a lookup, so the rows in use are kept merged in front of it; and how scans spread, and disks are kept off serving threads.
 - [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool. **Partly superseded:** a damaged store is now rewritten beside itself, and a disk keeps a reserve.
+- [computed-indexes](computed-indexes.md): replicas compute an index's rows, and a row that fails is recorded in its place.
+- [narrow-indexes](narrow-indexes.md): what an index stores, what an account takes on disk, and the settings that were tried.
+- [sorted-files](sorted-files.md): loads, backfills and copies of shards are sorted outside the engine, and written once.
+- [large-updates](large-updates.md): an `UPDATE` or a `DELETE` of millions of rows is staged as a load is.
 - [compaction](compaction.md): why RocksDB rewrote indexes that nobody wrote, and the settings that were tried.
 
 ## Dataflow and views

@@ -1,6 +1,6 @@
 # Copying a shard without a spool
 
-**Partly superseded:** a damaged store is now [rewritten beside itself](bugs/1.8-damaged-stores-wiped.md), and a disk keeps [a reserve](bugs/5.8-failed-load-freezes-cluster.md).
+**Partly superseded:** a damaged store is now [rewritten beside itself](bugs/1.8-damaged-stores-wiped.md), and a disk keeps [a reserve](bugs/5.8-failed-load-freezes-cluster.md). Pages are gathered into [sorted files](sorted-files.md).
 
 A new replica must end up exact although writes go on throughout, and the copy may take longer than the
 log remembers.

@@ -1,5 +1,7 @@
 # Filling a new index
 
+**Partly superseded:** the rows now reach the engine as [sorted files](sorted-files.md).
+
 An index is sharded by its own first column, so building one moves every row of a table from the shard of its
 primary key to three replicas of some other shard, while those rows are being written, and while any node may die.
 

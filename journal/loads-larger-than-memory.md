@@ -1,5 +1,7 @@
 # Loads larger than memory
 
+**Partly superseded:** rows are now [staged in chunks](sorted-files.md), and sorted once.
+
 A `COPY` was one transaction, held in memory: with 1 GiB, 500,000 rows failed. It has to stay atomic. The backfill's
 mechanism cannot stage it, because that rests on being able to read any lost row again from the table, and these rows
 exist nowhere else.

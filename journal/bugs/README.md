@@ -165,7 +165,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [copy-decodes-without-bounds](new-copy-decodes-without-bounds.md): A `COPY` ignored `statement_timeout` while it decoded, and counted a row only when it was whole
 - [copy-forgot-a-removed-worker](new-copy-forgot-a-removed-worker.md): A writer on a worker that had been given up on missed the copy of its column, and committed
 - [copy-forgotten-with-its-scaffolding](new-copy-forgotten-with-its-scaffolding.md): A silent writer's default was lost if what marked a copy was dropped before it committed
-- [copy-line-passes-memory](new-copy-line-passes-memory.md) (**open**): A very long line of a `COPY` takes a small worker past `--memory` before it is refused
+- [copy-line-passes-memory](new-copy-line-passes-memory.md): A very long line of a `COPY` takes a small worker past `--memory` before it is refused
 - [copy-takes-a-stray-end-marker](new-copy-takes-a-stray-end-marker.md): `COPY` took a stray end marker for a full stop
 - [counting-held-up-ordinary-clients](new-counting-held-up-ordinary-clients.md): Counting what waits for a client refused or held up ordinary ones
 - [crowd-of-commits-passes-memory](new-crowd-of-commits-passes-memory.md): A thousand commits at once took a small worker past `--memory`
@@ -214,7 +214,8 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-row-passes-small-worker](new-large-row-passes-small-worker.md): Rows within the limit on a transaction took a small worker past `--memory`
 - [large-rows-still-pass-memory](new-large-rows-still-pass-memory.md) (**open**): Rows of megabytes can still take a worker past `--memory`
-- [large-worker-refills-slowly](new-large-worker-refills-slowly.md) (**open**): A worker that lost its disk was not healthy again within 30 s
+- [rolled-back-rewrite-fails-its-block](new-rolled-back-rewrite-fails-its-block.md): A block got `40001` after it had rolled back a rewrite
+- [large-worker-refills-slowly](new-large-worker-refills-slowly.md): A worker that lost its disk was not healthy again within 30 s
 - [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md): A write within the limit on a transaction took voters past `--memory`
 - [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
 - [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md) (**open**): One seed of the simulator did not end its last reading in time

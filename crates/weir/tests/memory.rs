@@ -857,3 +857,15 @@ fn a_statement_that_would_take_long_to_plan_is_refused() {
     assert_eq!(code_of(&mut client, &read(200)), None);
     assert_eq!(code_of(&mut client, &read(5000)), Some(SqlState::STATEMENT_TOO_COMPLEX));
 }
+
+#[test]
+fn a_line_that_is_far_too_long_is_refused_within_memory() {
+    let mut site = Site::start();
+    site.add_stories(60_000);
+    for mib in [30, 28, 26, 24] {
+        site.run("SELECT max(title) FROM stories");
+        let line = format!("-1\t0\t{}\n", "x".repeat(mib << 20));
+        assert!(copy_line(&mut site.client, "stories", &line).is_err());
+    }
+    site.assert_within_memory("refusing long lines");
+}

@@ -33,3 +33,41 @@ fn a_write_from_a_position_that_replicas_have_forgotten_is_told_to_retry() {
     let error = clients[0].batch_execute("DELETE FROM t").unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
 }
+
+/// It has 1.2 GB of rows and indexes, which compress well.
+#[test]
+#[ignore = "takes minutes"]
+fn a_large_worker_is_refilled_within_half_a_minute_beside_a_writer() {
+    use std::time::{Duration, Instant};
+
+    let options = Options { memory: "1GiB".into(), ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let mut cluster = Cluster::start(options).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    let mut run = |sql: &str| client.batch_execute(sql).unwrap();
+    run(
+        "CREATE TABLE t (id int PRIMARY KEY, padding text); CREATE TABLE busy (n serial PRIMARY KEY)",
+    );
+    for first in (0..2400).step_by(20) {
+        run(&format!(
+            "INSERT INTO t SELECT n, repeat('x', 50000) FROM generate_series({first}, {first} + 19) n"
+        ));
+    }
+    for nth in 0..9 {
+        run(&format!("ALTER TABLE t ADD c{nth} int; CREATE INDEX ON t (c{nth})"));
+    }
+    // Or else the worker could replay the log instead.
+    wait_for("the log to be cut", || {
+        anyhow::ensure!(cluster.voters[0].metrics()?.get("weir_log_truncated_position")? > 0.0);
+        Ok(())
+    })
+    .unwrap();
+    let worker = &mut cluster.workers[2];
+    worker.kill().unwrap();
+    std::fs::remove_dir_all(worker.dir()).unwrap();
+    worker.start().unwrap();
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(5) || cluster.status().unwrap()["healthy"] != true {
+        assert!(began.elapsed() < Duration::from_secs(30));
+        run("INSERT INTO busy DEFAULT VALUES");
+    }
+}
