@@ -269,8 +269,6 @@ pub enum Command {
     Lock(LockRequest),
     /// Ends them. A commit that has this is refused if they have been taken from it.
     Unlock(SubmissionId),
-    /// Moves the window time to this. Each worker works out for itself which rows that takes out of its windows.
-    MoveWindows(i64),
     /// Begins a term, with this entry. Nobody submits it: each voter puts it in a leader's first entry.
     Lead(Stamp),
 }

@@ -52,8 +52,6 @@ pub struct ClusterState {
     pub locks: Arc<StrongLocks>,
     /// Settings of the whole cluster.
     pub settings: Settings,
-    /// The `now()` for which materialized windows are exact. While there are any, it follows the log's time in steps.
-    pub window_time: i64,
     /// Of the migrations that ended last, newest first: why each was aborted, or that it was published.
     outcomes: Arc<VecDeque<(MigrationId, Option<Arc<Error>>)>>,
     /// The sequences that were dropped last, newest first.
@@ -185,7 +183,6 @@ impl ClusterState {
             Command::Restart { sequence, .. } => {
                 expect(self.knows_draws_of(*sequence), "the sequence has been dropped")
             }
-            Command::MoveWindows(to) => expect(*to != self.window_time, "the windows have moved"),
             Command::Set(_) => Ok(()),
             Command::Lock(request) => expect(self.locks.admits(request), "the lock is taken"),
             Command::Unlock(owner) => {
@@ -332,7 +329,6 @@ impl ClusterState {
                     Arc::make_mut(&mut self.placement).doubt(doubted);
                 }
             }
-            Command::MoveWindows(to) => self.window_time = *to,
             Command::Lock(request) => Arc::make_mut(&mut self.locks).set(request),
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,

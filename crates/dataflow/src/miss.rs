@@ -259,7 +259,7 @@ impl Snapshot for Source<'_> {
     }
 
     fn window_time(&self) -> i64 {
-        self.step.state.window_time
+        self.step.window_time()
     }
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {

@@ -183,7 +183,7 @@ impl Snapshot for Background {
     }
 
     fn window_time(&self) -> i64 {
-        self.step.state.window_time
+        self.step.window_time()
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {

@@ -40,8 +40,6 @@ enum Job {
     /// Frees the indexes that overlapping changes each left to the other, and those that a learned read
     /// has replaced, in this catalog version.
     Sweep(u64),
-    /// Keeps the window time close behind the log's.
-    MoveWindows,
 }
 
 impl Migrations {
@@ -88,7 +86,6 @@ impl Migrations {
                 Job::Correct(owner, _) => self.correct_locks(owner).await,
                 Job::Expire(owner) => self.expire_locks(owner).await,
                 Job::Sweep(_) => self.sweep().await,
-                Job::MoveWindows => self.move_windows().await,
             };
             let error = match outcome {
                 Ok(()) => return,
@@ -132,7 +129,6 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
     let Some(me) = placement.worker_at(address) else { return jobs };
     let leads = placement.up_workers().iter().min() == Some(&me);
     jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
-    jobs.extend((leads && state.catalog.windows().next().is_some()).then_some(Job::MoveWindows));
     for (&id, running) in &state.migrations {
         let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
         jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));

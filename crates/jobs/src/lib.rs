@@ -22,7 +22,6 @@ mod progress;
 mod renewal;
 mod staging;
 mod wait;
-mod windows;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

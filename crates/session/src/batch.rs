@@ -72,7 +72,7 @@ impl ReadBatch {
         let step = self.workspace.as_ref().expect("it has a snapshot").step();
         match self.clock {
             Clock::Log => step.entry.time,
-            Clock::Windows => step.state.window_time,
+            Clock::Windows => step.window_time(),
             Clock::Unread | Clock::Worker => {
                 self.clock = Clock::Worker;
                 self.began

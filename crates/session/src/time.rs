@@ -1,9 +1,9 @@
 //! The floor in time of a read, as [`read`](super::read) has one in position.
 //!
 //! There is one clock, the cluster's. But a view that reads the time goes by that of the position at which it is
-//! answered: the entry's, or for a stored window the window time. Both lag. So such a view may answer only from the
+//! answered: the entry's, or for a materialized window the window time. Both lag. So such a view may answer only from the
 //! first position whose time meets the read's floor. If there is none, the read is computed from the tables, at the
-//! present time. A read of stored windows first waits for them to move.
+//! present time. A read of windows first waits for them to move.
 //!
 //! The floor is the time of the proof that makes the read fresh, or the present if it is `strict`. Unless it is
 //! `bounded`, the floor is also no earlier than any time that the session has written at or been shown.
@@ -52,7 +52,7 @@ impl Session {
         self.worker.stream().first_where(floor, |step| has_reached(read, step, earliest))
     }
 
-    /// Likewise, but waits for stored windows to move.
+    /// Likewise, but waits for windows to move.
     pub(super) async fn await_time(
         &mut self,
         read: &ViewQuery,
@@ -65,12 +65,9 @@ impl Session {
         }
         let (earliest, stream) = (self.time_floor(), self.worker.stream());
         let mut head = stream.head();
-        let lag = Duration::from_micros(self.worker.now().abs_diff(head.state.window_time));
+        let lag = Duration::from_micros(self.worker.now().abs_diff(head.window_time()));
         let moved = async {
-            // The window time stands still once the last window has been dropped.
-            while !has_reached(read, &head, earliest)
-                && head.state.catalog.windows().next().is_some()
-            {
+            while !has_reached(read, &head, earliest) {
                 head = stream.wait_for(head.position.next()).await;
             }
         };

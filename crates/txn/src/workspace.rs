@@ -399,7 +399,7 @@ impl Snapshot for StoreAt {
     }
 
     fn window_time(&self) -> i64 {
-        self.step.state.window_time
+        self.step.window_time()
     }
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {

@@ -152,7 +152,7 @@ impl Snapshot for Recorder {
     }
 
     fn window_time(&self) -> i64 {
-        self.step.state.window_time
+        self.step.window_time()
     }
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {

@@ -139,7 +139,7 @@ impl ViewQuery {
 
     /// The `now()` of an answer that is true at `step`, unless the read gives its own.
     pub fn time_at(&self, step: &Step) -> i64 {
-        if self.program.reads_windows() { step.state.window_time } else { step.entry.time }
+        if self.program.reads_windows() { step.window_time() } else { step.entry.time }
     }
 
     /// The time that a read has given among its `params`, if it must.

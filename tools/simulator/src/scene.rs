@@ -108,8 +108,8 @@ pub enum Scene {
     ChangesAcrossPartitions,
     /// A read that uses the time sees what has expired by its own writes, and never goes back in time.
     TimeFloor,
-    /// A connection's staleness bound holds for stored windows that have stopped moving.
-    WindowsStandStill,
+    /// A connection's staleness bound holds for windows while a worker is cut off from the others.
+    WindowsBesideCutOffWorker,
     /// Rows go on expiring while the voters cannot write.
     LogStandsStill,
     /// The clock of the leader or a worker jumps ahead, and behind. With an even seed, the leader is the only voter.
@@ -202,7 +202,7 @@ impl Scene {
             Scene::ChangeThroughLastWorker => outages::through_last_worker(world),
             Scene::ChangesAcrossPartitions => outages::across_partitions(world),
             Scene::TimeFloor => time::time_floor(world),
-            Scene::WindowsStandStill => time::windows_stand_still(world),
+            Scene::WindowsBesideCutOffWorker => time::windows_beside_cut_off_worker(world),
             Scene::LogStandsStill => time::log_stands_still(world),
             Scene::ClockJumps => time::clock_jumps(world),
             Scene::SuspendedWorker => time::suspended_worker(world),

@@ -148,7 +148,7 @@ fn whatever_keeps_losing_comes_to_an_end() {
 fn every_scene_of_clocks_passes() {
     for scene in [
         "time-floor",
-        "windows-stand-still",
+        "windows-beside-cut-off-worker",
         "log-stands-still",
         "clock-jumps",
         "suspended-worker",

@@ -105,7 +105,7 @@ impl Flow {
         kept: Option<&dyn Kept>,
         max_bytes: usize,
     ) -> Flow {
-        let has_tick = steps.iter().any(|it| it.state.window_time != steps[0].state.window_time);
+        let has_tick = steps.iter().any(|it| it.window_time() != steps[0].window_time());
         let changed = steps[1..].iter().flat_map(|step| step.entry.changes.tables());
         let changed = changed.filter_map(|table| graph.nodes.number_of(table));
         let windows = graph.windows.iter().copied().filter(|_| has_tick);

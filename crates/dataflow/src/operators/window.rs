@@ -50,7 +50,7 @@ impl Work<'_> {
     ) -> Result<bool, Stop> {
         let Some(window) = &groups.window else { return Ok(true) };
         if edges.is_none() {
-            *edges = window.edges_at(self.step(at).state.window_time).ok();
+            *edges = window.edges_at(self.step(at).window_time()).ok();
         }
         Ok(window.contains(&row[window.column], edges.as_ref().ok_or(Stop::Unknown)?))
     }
@@ -65,7 +65,7 @@ impl Work<'_> {
     ) -> Result<(), Stop> {
         let window = self.groups(number).window.as_ref().expect("it has a tick");
         let (before, after) = (&self.steps[step - 1], &self.steps[step]);
-        let [from, to] = [before, after].map(|step| window.edges_at(step.state.window_time));
+        let [from, to] = [before, after].map(|step| window.edges_at(step.window_time()));
         let (from, to) = from.ok().zip(to.ok()).ok_or(Stop::Unknown)?;
         let (source, mut lists) = (self.graph.node(self.graph.node(number).sources[0]), Vec::new());
         for (nth, edge) in window.edges.iter().enumerate().filter(|&(nth, _)| from[nth] != to[nth])
@@ -78,7 +78,7 @@ impl Work<'_> {
                 continue;
             }
             // Of a table, the rows for the next moves are kept.
-            let soon = edge.at(after.state.window_time.saturating_add(LOOKAHEAD_MICROS)).ok();
+            let soon = edge.at(after.window_time().saturating_add(LOOKAHEAD_MICROS)).ok();
             let soon = soon.filter(|_| source.table.derivation.is_none());
             ends.extend(soon.and_then(|place| start_of(edge, &place).ok()));
             lists.push(self.list(number, span(index, &ends), before.position));

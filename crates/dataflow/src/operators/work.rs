@@ -283,7 +283,7 @@ impl<'a> Work<'a> {
             }
         }
         if self.graph.uses[number].is_window {
-            let time = |step: usize| self.steps[step].state.window_time;
+            let time = |step: usize| self.steps[step].window_time();
             tasks.extend(steps.filter(|&step| time(step - 1) != time(step)).map(Task::Tick));
         }
         self.states[number].tasks = tasks;

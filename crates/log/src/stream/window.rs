@@ -33,6 +33,14 @@ pub struct Step {
 }
 
 impl Step {
+    /// The window time advances in units of this many microseconds, so that most entries leave windows alone.
+    pub const WINDOW_TICK: i64 = 10_000;
+
+    /// The `now()` for which materialized windows are exact here.
+    pub fn window_time(&self) -> i64 {
+        self.entry.time - self.entry.time.rem_euclid(Self::WINDOW_TICK)
+    }
+
     /// Names this step, and the history that leads to it.
     pub fn stamp(&self) -> Stamp {
         Stamp { term: self.state.lineage.term(), position: self.position }

@@ -1,4 +1,4 @@
-//! Stored windows of time are exact while they are built, written and moved, and when their mover dies.
+//! Materialized windows of time are exact while they are made, written and moved, and when a worker dies.
 //!
 //! A statement is answered at one position, and all its views go by one time. So one statement can read a view,
 //! ask another what time it is, and compare the first with its query over the tables.
@@ -101,18 +101,10 @@ fn compare(cluster: &Cluster, worker: usize, count: usize) -> Result<()> {
     })
 }
 
-/// The worker that moves the windows, which is the one that joined first, and then the others.
-fn mover_first(cluster: &Cluster) -> Result<[usize; 3]> {
-    let first = cluster.status()?["cluster"]["workers"][0]["address"].clone();
-    let mover = cluster.workers.iter().position(|worker| first == worker.listen().to_string());
-    let mover = mover.context("the status lists a worker")?;
-    Ok([0, 1, 2].map(|nth| (mover + nth) % 3))
-}
-
 #[test]
-fn a_window_equals_its_query_under_writes_and_when_its_mover_is_killed() -> Result<()> {
+fn a_window_equals_its_query_under_writes_and_when_a_worker_is_killed() -> Result<()> {
     let mut cluster = cluster()?;
-    let [mover, reader, other] = mover_first(&cluster)?;
+    let [victim, reader, other] = [0, 1, 2];
     let mut client = connect(&cluster, reader)?;
     client.batch_execute(TABLES)?;
     let (stop, writes) = (&AtomicBool::new(false), &AtomicU64::new(0));
@@ -136,7 +128,7 @@ fn a_window_equals_its_query_under_writes_and_when_its_mover_is_killed() -> Resu
         let check = scope.spawn(|| {
             create_views(&mut client)?;
             compare(&cluster, reader, 10)?;
-            cluster.workers[mover].kill()?;
+            cluster.workers[victim].kill()?;
             compare(&cluster, reader, 10)
         });
         let checked = check.join();
@@ -159,9 +151,9 @@ fn wait_past_votes(client: &mut Client, seconds: f64) -> Result<()> {
 }
 
 #[test]
-fn a_cached_answer_outlasts_moves_but_not_its_mover() -> Result<()> {
+fn a_cached_answer_outlasts_moves_but_not_its_rows() -> Result<()> {
     let cluster = cluster()?;
-    let [mover, reader, _] = mover_first(&cluster)?;
+    let [paused, reader] = [0, 1];
     let mut client = connect(&cluster, reader)?;
     client.batch_execute(TABLES)?;
     client.batch_execute(
@@ -181,10 +173,10 @@ fn a_cached_answer_outlasts_moves_but_not_its_mover() -> Result<()> {
 
     client.batch_execute("UPDATE votes SET at = now() + interval '0.1 seconds' WHERE id = 1")?;
     number(&mut client, "SELECT count(*) FROM ahead")?;
-    cluster.workers[mover].pause()?;
+    cluster.workers[paused].pause()?;
     wait_past_votes(&mut client, 1.0)?;
     assert_eq!(number(&mut client, "SELECT count(*) FROM ahead")?, 0);
-    cluster.workers[mover].resume()
+    cluster.workers[paused].resume()
 }
 
 #[test]

@@ -85,13 +85,6 @@ fn leader(world: &World) -> Result<Name> {
     world.voters().into_iter().find(|voter| world.nodes[voter].leads()).context("there is a leader")
 }
 
-/// The worker that moves the windows.
-fn mover(world: &World) -> Result<usize> {
-    let placement = world.placement().context("there is a placement")?;
-    let first = &placement.workers.values().next().context("there is a worker")?.address;
-    (0..4).find(|&it| Name::Worker(it).address() == *first).context("it is known")
-}
-
 pub fn time_floor(world: &mut World) -> Result<String> {
     create_logins(world)?;
     for id in 1..=8 {
@@ -125,17 +118,16 @@ pub fn time_floor(world: &mut World) -> Result<String> {
     Ok("no read missed an expiry, or went back in time".to_owned())
 }
 
-pub fn windows_stand_still(world: &mut World) -> Result<String> {
+pub fn windows_beside_cut_off_worker(world: &mut World) -> Result<String> {
     create_logins(world)?;
     execute(world, 0, "ALTER SYSTEM SET weir.max_staleness = '1h'")?;
-    // The worker that moves the windows still has the log, but not all the shards.
-    let mover = mover(world)?;
-    let links = links_of(world, Name::Worker(mover)).into_iter();
+    // One worker still has the log, but not all the shards.
+    let links = links_of(world, Name::Worker(0)).into_iter();
     links
         .filter(|link| matches!(link, (Name::Worker(_), Name::Worker(_))))
         .for_each(|link| world.network.cut(link));
     world.run_for(2000);
-    with_client(world, ((mover + 1) % 4, "bounded"), async |client| {
+    with_client(world, (1, "bounded"), async |client| {
         client.batch_execute("SET weir.max_staleness = '1s'").await?;
         client.batch_execute("UPDATE logins SET expires = now() WHERE id = 1").await?;
         sleep(Duration::from_secs(1)).await;
@@ -278,7 +270,7 @@ pub fn write_beside_moves(world: &mut World) -> Result<String> {
     ] {
         execute(world, 0, text)?;
     }
-    let (gateway, began) = ((mover(world)? + 1) % 4, world.now());
+    let (gateway, began) = (1, world.now());
     world.network.congest(Name::Worker(gateway), 200);
     execute(world, gateway, "UPDATE users SET karma = karma + 1000 * id")?;
     let took = world.now() - began;

@@ -74,7 +74,7 @@ impl World {
         let position = Position(self.history.len() as u64);
         let mut step = Step { position, entry: Default::default(), state: Arc::default() };
         let state = Arc::make_mut(&mut step.state);
-        (state.catalog, state.window_time) = (self.catalog.clone(), database.window_time);
+        (state.catalog, step.entry.time) = (self.catalog.clone(), database.window_time);
         step.entry.changes = changes.into_iter().collect();
         self.history.push((Arc::new(step), database));
     }
@@ -110,7 +110,8 @@ impl World {
             };
             writes.push((table, (0..width).map(value).collect(), rng.random_bool(0.8)));
         }
-        let time = if rng.random_bool(0.2) { rng.random_range(0..8) } else { time };
+        let time =
+            if rng.random_bool(0.2) { rng.random_range(0..8) * Step::WINDOW_TICK } else { time };
         self.write(writes, time);
     }
 

@@ -65,7 +65,9 @@ fn derivations(fails: bool) -> Vec<Derivation> {
     let above = |value: Expr, least: i64| Some(value.compare(Comparison::Gt, Expr::literal(least)));
     let join = |parts, computed| Derivation::Join(StoredJoin { parts, computed });
     let ago = |comparison, hours: i64| {
-        let time = |hour: i64| Expr::Now.equals(Expr::Literal(Value::Timestamp(hour)));
+        let time = |hour: i64| {
+            Expr::Now.equals(Expr::Literal(Value::Timestamp(hour * weir_log::Step::WINDOW_TICK)))
+        };
         let branches = (0..8).map(|hour| (time(hour), Expr::literal(hour - hours))).collect();
         Edge { comparison, value: Expr::Case { branches, otherwise: Box::new(Expr::NULL) } }
     };
