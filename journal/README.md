@@ -39,14 +39,15 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 ## Dataflow and views
 
 - [pulling-answers](pulling-answers.md): why changes are no longer pushed to held keys, how an answer knows that it is out of date, and what a later prototype found.
-- [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs.
+- [partial-state](partial-state.md): counts and rankings exist only for the keys that are read, and are computed by upqueries.
+- [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs. **Partly superseded:** the planner's rewrites remain; nothing is stored, built or suspended.
 - [keepers](keepers.md): a heavy key is computed once, a cold ranking in one pass, and what followers' lookups cost without hints.
 - [plans-for-real-views](plans-for-real-views.md): what a corpus of natural SQL showed the planner to lack, and what is built at once or only on evidence.
 - [three-more-applications](three-more-applications.md): the plans, the caches and the waits that failed when whole applications were run under load.
 - [queries-find-their-views](queries-find-their-views.md): planning a query as if it were a view, which scans to cache, and counting statements.
 - [learning-by-waste](learning-by-waste.md): which wasteful reads are worth a build, in what order, and how a build is paced.
 - [keeping-plans](keeping-plans.md): every step of a migration had each worker plan all its statements again, which set the held rate.
-- [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge. **Partly superseded:** a window that holds up the others is now suspended, and a read has a floor in time.
+- [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge. **Partly superseded:** each worker now moves the windows that it holds, by the entries' own time, and a read has a floor in time.
 - [the-cost-of-a-fill](the-cost-of-a-fill.md): where a miss's time went, how fills share a thread with hits, and why a site began slowly.
 - [work-aside](work-aside.md): costly rows, large plans and long statements move to threads that serve no client.
 - [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics. **Partly superseded:** a statement's last `LIMIT` now breaks its ties too, unless it reads a materialized view.

@@ -1,5 +1,7 @@
 # Counts and rankings are tables, changed in the same entry as the write
 
+**Partly superseded** by [partial state](partial-state.md). The planner still makes these tables, but they have no rows on disk or in the log.
+
 **The problem.** A miss must not count a video's likes, or rank a topic's videos. So the counts must be stored, and an index by (topic, likes). That index lives
 on other shards than the likes do, and it must be exact at every position, since a read joins it to other tables there.
 

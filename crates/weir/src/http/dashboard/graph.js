@@ -1,4 +1,4 @@
-// Draws a view's stored tables and steps as a graph: tables at the top, and rows flowing down to the view.
+// Draws a view's materializations and steps as a graph: tables at the top, and rows flowing down to the view.
 
 import { svg } from "./draw.js";
 
