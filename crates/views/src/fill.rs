@@ -151,7 +151,10 @@ impl Snapshot for Recorder {
         self.step.state.placement.shard_count()
     }
 
+    /// It is asked for when a window is computed from its tables, whose cells do not end as the time passes.
     fn window_time(&self) -> i64 {
+        let used = &mut *self.used.lock();
+        (used.since, used.is_outdated) = (self.step.position, true);
         self.step.window_time()
     }
 
