@@ -33,6 +33,18 @@ The first four were built together, so their gains are told apart only by counts
 | 10,000 a second | | 4.5; 5.7 | 560; 470 | 91; 64 | 91; 65 |
 | 384 clients | 23,200; 25,200 | 16; 15 | 267; 227 | 26; 20 | 23; 19 |
 
+Later, with the store's own gains too, the build from before all this and the new one took turns:
+
+| Before; after | Writes/s | µs on all nodes | of which the leader |
+|---|--:|--:|--:|
+| One client | 342; 433 | 4,430; 2,900 | 1,390; 740 |
+| 2,500 a second | | 1,270; 1,005 | 280; 190 |
+| 32 clients, twice | 5,187 and 5,779; 7,126 and 7,244 | 926 and 864; 575 and 563 | 169 and 158; 88 and 84 |
+| 96 clients, twice | 10,019 and 10,859; 14,871 and 15,177 | 529 and 504; 324 and 325 | 80 and 76; 40 and 40 |
+| 384 clients | 20,500; 24,600 | 281; 216 | 30; 20 |
+
+A worker may also have eight calls of submissions under way now, not four, and further ones wait 1 ms, not 4. That was not measured by itself.
+
 An entry now costs about 2.3 ms. The saving at 2,500 a second is less than that, because quicker entries are also more: 1,000 a second, where there were 730.
 
 **A kept plan** has its parameters left open, and is used only if it reads by keys. The first version left constant expressions in it, so `id = $1::bigint` could not go to an index. They are now computed before each run,
