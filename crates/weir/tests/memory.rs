@@ -157,7 +157,7 @@ fn bulk_inserts_from_many_clients_stay_within_memory() {
 #[test]
 fn open_cursors_over_a_join_stay_within_memory() {
     const KEYS: usize = 15;
-    let (mut site, mut clients, mut opened) = (Site::start(), Vec::new(), 0);
+    let (mut site, mut clients) = (Site::start(), Vec::new());
     for first in (0..2000).step_by(100) {
         let ids = format!("generate_series({first}, {first} + 99) n");
         site.run(&format!("INSERT INTO stories SELECT n, 0, repeat('x', 15000) FROM {ids}"));
@@ -170,14 +170,17 @@ fn open_cursors_over_a_join_stay_within_memory() {
                  FROM generate_series({first}, {first} + {KEYS} - 1) k JOIN stories ON id = k; FETCH 1 FROM c{number};"
             )
         };
-        let Ok(mut client) = site.cluster.workers[0].connect() else { break };
-        match code_of(&mut client, &format!("BEGIN; {}", String::from_iter((0..4).map(declare)))) {
-            None => opened += 1,
-            Some(code) => assert_eq!(code, SqlState::OUT_OF_MEMORY),
+        let mut client = site.cluster.workers[0].connect().unwrap();
+        client.batch_execute("SET statement_timeout = '10s'").unwrap();
+        let sql = format!("BEGIN; {}", String::from_iter((0..4).map(declare)));
+        // A full worker refuses a statement, at once or after it has waited for room.
+        if let Some(code) = code_of(&mut client, &sql) {
+            assert!(["53200", "57P03", "57014"].contains(&code.code()), "{code:?}");
+            break;
         }
         clients.push(client);
     }
-    assert!(opened >= 10, "{opened}");
+    assert!(clients.len() >= 10, "{}", clients.len());
     site.assert_within_memory("holding cursors open");
 }
 
