@@ -94,8 +94,8 @@ pub const MAX_BRIDGES: usize = 16;
 
 /// What a new operator may spend before it has saved anything.
 pub const FIRST_CREDIT: i64 = 16 << 10;
-/// A pass over all cells is followed by a rest of this long for each, and of at least so long.
-pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(2);
+/// A pass over all cells is followed by a rest of up to this long for each, and of at least so long.
+pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(25);
 pub const LEAST_RENT_INTERVAL: Duration = Duration::from_millis(100);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);

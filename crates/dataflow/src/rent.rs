@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tokio::time::{Instant, sleep};
 use weir_exec::Snapshot;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, unfit};
@@ -102,7 +103,19 @@ impl Cells {
                     self.evict(&operator);
                 }
             }
-            tokio::time::sleep(LEAST_RENT_INTERVAL.max(RENT_INTERVAL_PER_CELL * cells)).await;
+            self.rest_after(cells).await;
+        }
+    }
+
+    /// Waits after a pass over so many `cells`: for long, unless some operator is losing more than another would cost.
+    async fn rest_after(&self, cells: u32) {
+        let end = Instant::now() + RENT_INTERVAL_PER_CELL * cells;
+        loop {
+            sleep(LEAST_RENT_INTERVAL).await;
+            let is_urgent = |it: &Arc<Operator>| it.credit.load(Relaxed) < -i64::from(cells);
+            if Instant::now() >= end || self.live.read().operators.values().any(is_urgent) {
+                return;
+            }
         }
     }
 
