@@ -28,6 +28,11 @@ fn random_views_agree_with_postgres_while_their_keys_are_evicted() {
 }
 
 #[test]
+fn random_views_agree_with_postgres_while_keys_and_operators_come_and_go_at_random() {
+    agrees("16MiB/churned", 0..8);
+}
+
+#[test]
 fn whichever_rows_a_limit_keeps_are_the_same_wherever_they_are_read() {
     let mut pair = Pair::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
     let broken = Vec::from_iter((0..4).flat_map(|seed| choices::play(&mut pair, seed).unwrap()));
@@ -58,6 +63,11 @@ fn random_histories_agree_with_postgres_while_keys_are_held() {
 #[test]
 fn random_histories_agree_with_postgres_while_keys_are_evicted() {
     keeps_its_promises("4KiB", 6..12);
+}
+
+#[test]
+fn random_histories_agree_with_postgres_while_keys_and_operators_come_and_go_at_random() {
+    keeps_its_promises("16MiB/churned", 0..6);
 }
 
 fn replay(script: &str) -> history::Tally {

@@ -70,11 +70,17 @@ pub struct Pair {
     _postgres: Postgres,
 }
 
+/// A cluster with this `--view-memory`. A way of keeping keys may follow that, as in `16MiB/churned`.
+pub(crate) fn start_cluster(weir: &Path, view_memory: &str) -> Result<Cluster> {
+    let mut words = view_memory.split('/').map(str::to_owned);
+    let (view_memory, keeping) = (words.next(), words.next());
+    Cluster::start(Options { voters: 1, view_memory, keeping, ..Options::new(weir) })
+}
+
 impl Pair {
     /// Starts one voter and three workers of the binary `weir`, and a PostgreSQL.
     pub fn start(weir: &Path, view_memory: &str) -> Result<Pair> {
-        let view_memory = Some(view_memory.to_owned());
-        let cluster = Cluster::start(Options { voters: 1, view_memory, ..Options::new(weir) })?;
+        let cluster = start_cluster(weir, view_memory)?;
         let postgres = Postgres::start_with(&["fsync=off", "jit=off"], None)?;
         let mut workers: Vec<_> =
             cluster.workers.iter().map(|node| connect(node.sql())).try_collect()?;

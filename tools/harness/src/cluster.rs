@@ -25,6 +25,8 @@ pub struct Options {
     pub memory: String,
     /// Each node's `--view-memory`.
     pub view_memory: Option<String>,
+    /// The way of keeping keys that is forced on each node, such as `churned`.
+    pub keeping: Option<String>,
     /// Each node's `--threads`.
     pub threads: usize,
     /// The cores that all the nodes share, as `taskset` lists them.
@@ -48,6 +50,7 @@ impl Options {
             workers: 3,
             memory: "512MiB".to_owned(),
             view_memory: None,
+            keeping: None,
             threads: 1,
             cores: None,
             zones: 0,

@@ -82,6 +82,7 @@ impl Node {
         }
         command.args(["--memory", &options.memory, "--threads", &options.threads.to_string()]);
         command.args(options.view_memory.iter().flat_map(|size| ["--view-memory", size]));
+        command.envs(options.keeping.iter().map(|way| ("WEIR_TEST_KEEPING", way)));
         attach(&mut command, &dir)?;
         let mut node = Node { name, zone, place, dir, command, process: None };
         node.start()?;

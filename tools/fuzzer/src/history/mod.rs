@@ -55,7 +55,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Result;
-use weir_harness::{Cluster, LoadWatch, Node, Options};
+use weir_harness::{Cluster, LoadWatch, Node};
 
 use self::oracle::Oracle;
 use self::player::Player;
@@ -115,9 +115,8 @@ impl Tester {
         let (mut cluster, load) = match self.cluster.take() {
             Some(cluster) => cluster,
             None => {
-                let view_memory = Some(self.view_memory.clone());
                 let cluster =
-                    Cluster::start(Options { voters: 1, view_memory, ..Options::new(&self.weir) })?;
+                    crate::pair::start_cluster(&self.weir, &self.view_memory)?;
                 let nodes = cluster.voters.iter().chain(&cluster.workers);
                 let load = LoadWatch::start(nodes.filter_map(Node::pid));
                 (cluster, load)

@@ -42,7 +42,8 @@ struct Flags {
     #[arg(long, default_value_t = 4)]
     clusters: usize,
     /// Each cluster's `--view-memory`, in turn.
-    #[arg(long, value_delimiter = ',', default_value = "32KiB,16MiB,4KiB")]
+    /// A way of keeping keys may follow a size.
+    #[arg(long, value_delimiter = ',', default_value = "32KiB,16MiB,4KiB,16MiB/churned")]
     view_memory: Vec<String>,
     /// Stop a test after this many failures.
     #[arg(long, default_value_t = 10)]
