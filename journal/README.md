@@ -40,6 +40,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 
 - [pulling-answers](pulling-answers.md): why changes are no longer pushed to held keys, how an answer knows that it is out of date, and what a later prototype found.
 - [partial-state](partial-state.md): counts and rankings exist only for the keys that are read, and are computed by upqueries.
+- [following-the-stream](following-the-stream.md): how operators keep the keys of materializations exact, fall behind by themselves, and pay their rent.
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs. **Partly superseded:** the planner's rewrites remain; nothing is stored, built or suspended.
 - [keepers](keepers.md): a heavy key is computed once, a cold ranking in one pass, and what followers' lookups cost without hints.
 - [plans-for-real-views](plans-for-real-views.md): what a corpus of natural SQL showed the planner to lack, and what is built at once or only on evidence.

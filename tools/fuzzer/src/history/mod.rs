@@ -115,8 +115,7 @@ impl Tester {
         let (mut cluster, load) = match self.cluster.take() {
             Some(cluster) => cluster,
             None => {
-                let cluster =
-                    crate::pair::start_cluster(&self.weir, &self.view_memory)?;
+                let cluster = crate::pair::start_cluster(&self.weir, &self.view_memory)?;
                 let nodes = cluster.voters.iter().chain(&cluster.workers);
                 let load = LoadWatch::start(nodes.filter_map(Node::pid));
                 (cluster, load)
