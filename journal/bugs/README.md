@@ -218,7 +218,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [large-worker-refills-slowly](new-large-worker-refills-slowly.md): A worker that lost its disk was not healthy again within 30 s
 - [large-write-passes-voters-memory](new-large-write-passes-voters-memory.md): A write within the limit on a transaction took voters past `--memory`
 - [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
-- [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md) (**open**): One seed of the simulator did not end its last reading in time
+- [last-reading-outlasts-the-simulator](new-last-reading-outlasts-the-simulator.md) (no longer shows): One seed of the simulator did not end its last reading in time
 - [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
 - [lastval-outlives-its-sequence](new-lastval-outlives-its-sequence.md): `lastval()` gave a value of a sequence that was gone
 - [late-action-fits-no-order](new-late-action-fits-no-order.md): A new foreign key deleted rows for an open transaction, where neither order of the two would have
@@ -242,7 +242,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [old-query-after-its-replacement](new-old-query-after-its-replacement.md): A transaction could commit what it made of a view's old query after the replacement had returned
 - [open-portal-lost-its-column](new-open-portal-lost-its-column.md): A portal that was said to be open failed at its first `FETCH`, for a column that had been renamed
 - [order-through-outer-joins](new-order-through-outer-joins.md): Several outer joins lost the order of an array, a series or `VALUES`
-- [outage-fails-an-uncontended-writer](new-outage-fails-an-uncontended-writer.md) (**open**): A block with no rival got `40001` just after an outage of its shards
+- [outage-fails-an-uncontended-writer](new-outage-fails-an-uncontended-writer.md) (no longer shows): A block with no rival got `40001` just after an outage of its shards
 - [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
 - [outage-with-one-worker-away](new-outage-with-one-worker-away.md) (**partly fixed**): With the voters down, one worker that is down makes all others refuse, whatever their bound
 - [padding-after-widening](new-padding-after-widening.md): Making `text` of a `varchar` weakened a constraint that compares it with a `char`

@@ -1,6 +1,6 @@
 # One seed of the simulator did not end its last reading in time
 
-**Status:** open
+**Status:** no longer shows. Its seed has passed since locks replaced the carrying of transactions over migrations, and the simulator's clients changed with them. So it may only have moved to another seed.
 
 **How it showed.** Of seeds 100000 to 100999 at `d60dde2`, 998 passed. One of the others is [another bug](new-drained-workers-hold-up-an-epoch.md). In seed 100903 the cluster became healthy and served,
 but the last reading of all rounds through every worker was not over after 90 s. So its last checks were never made.
@@ -14,6 +14,4 @@ Nothing in the cluster was stuck, and no query got an error. The slowest took 2 
 
 The checker was changed to take up a try at the first query that had no answer. The seed then passed all its checks, with over 80 of its 90 s used. That was undone, since it was less strict:
 it gave each query the time that all 36 had, and it passed a worker that stops answering part of the way through every long pipeline.
-
-**Test.** Expected to fail: `tests/known-bugs/last_reading_outlasts_the_simulator.py`, which runs that seed.
 `a_worker_that_stalls_in_every_long_pipeline_fails_its_survey`, in `tools/checker/src/workload/tests.rs`, keeps the checker strict.

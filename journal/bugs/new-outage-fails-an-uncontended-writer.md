@@ -1,6 +1,6 @@
 # A block with no rival got `40001` just after an outage of its shards
 
-**Status:** open
+**Status:** no longer shows. Its seed has passed since locks replaced the carrying of transactions over migrations, and the simulator's clients changed with them. So it may only have moved to another seed.
 
 **How it showed.** Of seeds 130000 to 130999 at `01dc8b2`, 999 passed. In seed 130997 a block was open across a new foreign key, while a zone was lost and six workers were cut off. It got `40001`, with the detail that a shard's replicas were down. Nothing was lost.
 
@@ -8,5 +8,3 @@
 The seed passes at `7e533e2`, where its run takes another course.
 
 **Fix.** None has been tried.
-
-**Test.** Expected to fail: `tests/known-bugs/outage_fails_an_uncontended_writer.py`, which runs that seed.

@@ -105,7 +105,12 @@ impl Planner<'_> {
                     .for_each(|test| self.hoist_from(test, true, true));
             }
         }
-        let is_test = matches!(plan, Plan::Filter { .. } | Plan::Join { .. });
+        // A system table is told who reads it by a test against a literal.
+        let is_system = |below: &Plan| matches!(below, Plan::Table { id, .. } if weir_plan::is_system_table(*id));
+        let is_test = match &*plan {
+            Plan::Filter { input, .. } => !input.operators().any(is_system),
+            other => matches!(other, Plan::Join { .. }),
+        };
         for expr in plan.exprs_mut() {
             self.hoist_from(expr, is_test, is_of_view);
         }

@@ -240,11 +240,12 @@ impl SystemTable {
         read: &SystemRead,
         catalog: &Catalog,
         values: SequenceValues,
-    ) -> Option<Vec<Row>> {
+    ) -> weir_types::Result<Option<Vec<Row>>> {
         if !self.has_argument() {
-            return matches!(self.source, Source::Empty).then(Vec::new);
+            return Ok(matches!(self.source, Source::Empty).then(Vec::new));
         }
-        let path = path_in(&read.argument).expect("the binder's test has reached the table");
+        let path = path_in(&read.argument)
+            .ok_or_else(|| weir_types::Error::unsupported("a system table in this place"))?;
         let viewpoint = Viewpoint::new(catalog, path);
         let rows = match self.source {
             Source::Catalog(rows) => rows(&viewpoint),
@@ -252,7 +253,7 @@ impl SystemTable {
             _ => unreachable!("it has an argument"),
         };
         let database = Value::text(viewpoint.name_of(viewpoint.path.database));
-        Some(
+        Ok(Some(
             rows.into_iter()
                 .map(|row| {
                     self.fill_in(&database, row)
@@ -261,7 +262,7 @@ impl SystemTable {
                         .collect()
                 })
                 .collect(),
-        )
+        ))
     }
 
     /// A whole row, given the values of the columns that are not constant.

@@ -81,7 +81,11 @@ impl Database {
 
     async fn execute(&mut self, statement: &Statement) -> Result<Written> {
         self.snapshot.system_rows = Some(|read, catalog| {
-            SystemTable::with_id(read.table).unwrap().rows(read, catalog, &|_| None).unwrap()
+            SystemTable::with_id(read.table)
+                .unwrap()
+                .rows(read, catalog, &|_| None)
+                .unwrap()
+                .unwrap()
         });
         let (mut transaction, context) = (self.snapshot.begin(), Context::default());
         let written = match statement {
