@@ -409,7 +409,7 @@ it, in a run of 155 to 174 s. Searches this short are coarse, so a held rate is 
 | twice the peak offered: served; normal again | 80%; 5 s | 140%; 1.3 s. Earlier, on 4 cores, 89%; 6.0 s | `9527d2e` | met on 20 cores |
 | 10,000 connections against 100 | 80% | 73%; 79%; 96% | `05d9371` | missed in two runs of three |
 
-What faults cost is in [promises.md](../docs/promises.md#how-long-faults-hold-clients-up).
+What faults cost is in [past-audits](past-audits.md#how-long-faults-hold-clients-up).
 
 ### Against the baseline
 

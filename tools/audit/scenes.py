@@ -40,7 +40,7 @@ class Scene(Operator):
     SHAPES = {"certificates": dict(prepare=certify), "wrong-folders": {}, "commands": dict(voters=3), "cut-log": {}, "newcomer": {},
               "restart-with-one-away": dict(voters=3), "outage-with-one-away": {}, "largest-row": dict(memory="256MiB"), "wear": {},
               "freed-room": {}, "many-migrations": {}, "deleted-room": dict(workers=1, prepare=small_disk),
-              "crowded-history": dict(workers=1, memory="128MiB"), "returner": {}, "outage-with-one-more": {},
+              "quiet-expiry": {}, "crowded-history": dict(workers=1, memory="128MiB"), "returner": {}, "outage-with-one-more": {},
               "drained-and-stopped": dict(voters=3, workers=6)}
     FORMS, FIRST_PORT, ARE_FAULTS = list(SHAPES), 600, False
 
@@ -276,6 +276,20 @@ class Scene(Operator):
             self.must(f"INSERT INTO t SELECT generate_series({first}, {first + 3999})")
         error = attempt(connection, "COMMIT")
         self.observe(35, "the error of a writer of a new key, after 60 builds", error and f"{error.sqlstate} {error}", None)
+
+    def quiet_expiry(self, cluster):
+        """A row leaves a window that is too large to keep whole. In a busy cluster a write would hide an answer that has outlived its time."""
+        self.migrate("CREATE TABLE u (id int PRIMARY KEY, g text, due timestamptz)",
+                     "INSERT INTO u SELECT i, i || repeat('x', 300), '2100-01-01' FROM generate_series(1, 1500) i",
+                     "CREATE MATERIALIZED VIEW v WITH (key = 'g') AS SELECT g, count(*) AS n FROM u WHERE due > now() GROUP BY g")
+        reads = ["SELECT count(*) FROM v", "SELECT n FROM v WHERE g LIKE '%z'", "SELECT n FROM v WHERE g = 'z'"]
+        self.only_worker = 0
+        self.disconnect()
+        self.must("INSERT INTO u VALUES (0, 'z', now() + interval '5 s')")
+        for sql in reads * 3:
+            self.look(sql)
+        time.sleep(6)
+        self.observe(13, "the groups of a window, after the last has left it", [self.look(sql) for sql in reads], [[[1500]], [], []])
 
     def many_migrations(self, cluster):
         """A writer is open while 300 migrations read the rows of other tables."""
