@@ -12,7 +12,7 @@ use weir_cluster::Submission;
 use weir_exec::{Materializations, Page, RowStream, Snapshot, Sources, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Catalog, Lookup, Prefix, Range, Read, Relations, Target};
+use weir_plan::{Amendment, Catalog, Lookup, ObjectId, Prefix, Range, Read, Relations, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
@@ -138,7 +138,17 @@ impl Workspace {
 
     /// The relations that it has used, but for those that it has made itself.
     pub fn relations(&self) -> Relations {
-        self.relations.lock().existing_in(&self.step().state.catalog)
+        let (catalog, own) = (&self.step().state.catalog, self.transaction.catalog());
+        // The copy of a table whose rewrite it has rolled back goes soon after, by nobody else's doing.
+        let is_given_up = |id: ObjectId| {
+            matches!(id, ObjectId::Table(table) if catalog.table(table).is_some_and(|it| it.is_shadow))
+                && own.object(id).is_none()
+        };
+        let existing = self.relations.lock().existing_in(catalog);
+        match Arc::ptr_eq(catalog, own) {
+            true => existing,
+            false => existing.iter().filter(|&(id, _)| !is_given_up(id)).collect(),
+        }
     }
 
     /// The worker that it runs on.

@@ -460,7 +460,7 @@ async fn the_cost_of_a_parameter_reveals_no_row_that_a_view_hides() {
 }
 
 #[tokio::test]
-async fn explain_counts_rows_only_for_those_who_may_read_them() {
+async fn explain_tells_nothing_of_the_rows_beneath_a_view() {
     let cluster = Cluster::start(small()).unwrap();
     let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
     let site = "
@@ -471,13 +471,15 @@ async fn explain_counts_rows_only_for_those_who_may_read_them() {
         GRANT SELECT ON popular TO web";
     root.batch_execute(site).await.unwrap();
     let web = connect(cluster.workers[0].sql(), "web", "").await.unwrap();
-    let size = async || {
+    let plan = async || {
         let plan = web.query("EXPLAIN SELECT * FROM popular WHERE story = 1", &[]).await.unwrap();
-        plan.last().unwrap().get::<_, &str>(0).trim().to_owned()
+        Vec::from_iter(plan.iter().map(|line| line.get::<_, String>(0)))
     };
-    assert_eq!(size().await, "in 1 indexes");
-    root.batch_execute("GRANT SELECT ON votes TO web").await.unwrap();
-    assert_eq!(size().await, "about 0 rows, and 0 kB in each of 1 indexes");
+    let of_no_rows = plan().await;
+    root.batch_execute("INSERT INTO votes SELECT n, n % 99 FROM generate_series(1, 500) n")
+        .await
+        .unwrap();
+    assert_eq!(plan().await, of_no_rows);
 }
 
 #[tokio::test]

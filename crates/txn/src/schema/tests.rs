@@ -89,14 +89,15 @@ impl Log {
 const SLOW: [&str; 6] = [
     "CREATE INDEX i ON t (a)",
     "CREATE MATERIALIZED VIEW v WITH (key = 'b') AS SELECT id, b FROM t",
-    "CREATE MATERIALIZED VIEW whole AS SELECT count(*) FROM high",
+    "CREATE MATERIALIZED VIEW whole AS SELECT count(*) FROM high JOIN t USING (id) WHERE a = 1 GROUP BY a",
     "CREATE OR REPLACE MATERIALIZED VIEW low WITH (key = 'c') AS SELECT id, a AS c FROM t",
     "ALTER TABLE t ADD d int DEFAULT 1 CHECK (d > 0); CREATE TABLE w (id int PRIMARY KEY)",
     "ALTER TABLE t ADD FOREIGN KEY (c) REFERENCES u (code)",
 ];
 
 /// Each of these is one entry.
-const QUICK: [&str; 9] = [
+const QUICK: [&str; 10] = [
+    "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM high",
     "CREATE TABLE i (id int PRIMARY KEY)",
     "CREATE TABLE other (id int PRIMARY KEY)",
     "CREATE MATERIALIZED VIEW top WITH (key = 'id') AS SELECT id FROM high",

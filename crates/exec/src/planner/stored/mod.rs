@@ -16,7 +16,7 @@ mod windows;
 
 use std::sync::Arc;
 
-use weir_expr::Expr;
+use weir_expr::{Comparison, Expr};
 use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
 
@@ -85,7 +85,16 @@ fn is_storable(expr: &Expr) -> bool {
 /// Whether two filters have the same tests, in whatever order.
 fn is_same_filter(a: &Option<Expr>, b: &Option<Expr>) -> bool {
     let [a, b] = [a, b].map(|filter| Vec::from_iter(filter.iter().flat_map(Expr::conjuncts)));
-    a.iter().all(|test| b.contains(test)) && b.iter().all(|test| a.contains(test))
+    // The sides of a join's equality come in the order of its tables.
+    let is_among = |test: &Expr, tests: &[&Expr]| {
+        tests.iter().any(|&other| match (test, other) {
+            (Expr::Compare(Comparison::Eq, a, b), Expr::Compare(Comparison::Eq, c, d)) => {
+                (a, b) == (c, d) || (a, b) == (d, c)
+            }
+            _ => test == other,
+        })
+    };
+    a.iter().all(|test| is_among(test, &b)) && b.iter().all(|test| is_among(test, &a))
 }
 
 /// The place of `item` in `list`, where it is added if need be.
