@@ -30,7 +30,7 @@ const TABLES: [(&str, &str); 4] = [
 const COUNTS: &str = "(SELECT story, count(*) AS n FROM votes GROUP BY story) c";
 
 /// Each has the columns `k`, `a` and `b`, and is read by `k`, in the order of `a` and `b`.
-const VIEWS: [&str; 10] = [
+const VIEWS: [&str; 11] = [
     "SELECT story AS k, count(*) AS a, max(weight) AS b FROM votes GROUP BY story",
     "SELECT story AS k, sum(60 / weight) AS a, 0 AS b FROM votes GROUP BY story",
     "SELECT story AS k, count(DISTINCT weight) AS a, 0 AS b FROM votes GROUP BY story",
@@ -42,6 +42,7 @@ const VIEWS: [&str; 10] = [
     "SELECT u.region AS k, count(*) AS a, t.tag AS b FROM taggings t JOIN stories s ON s.id = story
      JOIN authors u ON u.id = s.author GROUP BY 1, 3",
     "SELECT t.tag AS k, s.topic AS a, t.id AS b FROM taggings t JOIN stories s ON s.id = story",
+    "SELECT 0 AS k, coalesce(n, 0) AS a, s.id AS b FROM stories s LEFT JOIN COUNTS ON story = s.id",
 ];
 
 /// Half of the stories that are written are among the keys that are read.
