@@ -49,7 +49,7 @@ pub enum Bug {
     GatherNothing,
     /// A keeper's head is taken to be of the position that its asker wants.
     TakeHeadAsItComes,
-    /// A shared pass leaves out what one worker has found.
+    /// A shared pass leaves out what half of the workers have found.
     LoseShareOfPass,
 }
 

@@ -219,7 +219,7 @@ impl Cells {
         let shares = join_all(Vec::from_iter(parts.iter().map(scan))).await.into_iter();
         let mut shares = shares.map(|share| share.ok()?).collect::<Option<Vec<_>>>()?;
         if Bug::LoseShareOfPass.is_planted() {
-            shares.pop();
+            shares.truncate(shares.len() / 2);
         }
         let source = Source::heavy(self, step);
         let upquerier = source.upquerier();
