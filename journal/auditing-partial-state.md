@@ -17,7 +17,7 @@ None of these showed a wrong answer. The scripts were not kept.
 
 | Suspicion | How it was tried |
 |---|---|
-| Following, bridging, heavy keys, narrow and computed indexes | 42 shapes of view over 100 to 30,000 rows, with NULLs and failing rows; some 49,000 statements. Writers raced fills, and the keys were then compared through each worker |
+| Following, bridging, heavy keys, narrow and computed indexes | 42 shapes of view over 100 to 30,000 rows, with NULLs and failing rows; some 46,000 statements. Writers raced fills, and the keys were then compared through each worker |
 | A transaction's own writes over a kept key | About 9,000 reads, at both levels, with savepoints |
 | Its read set misses a write beneath a view | About 2,000 blocks met rivals. None committed with an answer that had changed |
 | A write at `READ COMMITTED` goes by a stale snapshot | 1,810 statements on a worker that had been paused across rivals' commits. Twice Weir had locked the parent of a deferred foreign key before PostgreSQL would |
