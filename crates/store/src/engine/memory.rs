@@ -251,7 +251,8 @@ struct MemoryParcel {
 
 impl MemoryParcel {
     fn pass(&mut self, key: &[u8]) {
-        assert!(*std::mem::replace(&mut self.last, key.to_vec()) < *key, "keys are out of order");
+        let last = std::mem::replace(&mut self.last, key.to_vec());
+        assert!(*last < *key, "{key:?} is not after {last:?}");
     }
 }
 

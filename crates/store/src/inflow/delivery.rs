@@ -78,6 +78,8 @@ struct Packing {
     parcel: Box<dyn Parcel>,
     parts: BTreeSet<Part>,
     late: BTreeSet<Vec<u8>>,
+    /// The last key of the rows that it has put in.
+    last_put: Vec<u8>,
 }
 
 async fn by_parcel(
@@ -88,7 +90,8 @@ async fn by_parcel(
 ) -> Result<bool, EngineError> {
     let (replica, parts) = (pace.replica(), gathered.rows.parts().collect());
     let (engine, parcel) = (replica.engine.clone(), replica.engine.parcel());
-    let mut packing = Packing { gathered, engine, parcel, parts, late: BTreeSet::new() };
+    let (late, last_put) = Default::default();
+    let mut packing = Packing { gathered, engine, parcel, parts, late, last_put };
     let mut has_more = true;
     while has_more {
         if !packing.follow(&*replica.writer.lock().await) || replica.is_short_of_room().await {
@@ -127,8 +130,10 @@ impl Packing {
         let (Gathered { rows, overtaken, .. }, mut bytes) = (&mut self.gathered, 0);
         for _ in 0..STEP_ROWS.min(self.engine.bulk_limits().memory_bytes / 1024) {
             let Some((key, value)) = rows.next()? else { return Ok(false) };
-            if !overtaken.has(key) {
+            // A page that a convoy has kept may start within the one before, so an entry can come twice.
+            if !overtaken.has(key) && key != self.last_put {
                 self.parcel.put(key, value)?;
+                key.clone_into(&mut self.last_put);
             }
             bytes += value.len();
             if bytes >= STEP_BYTES {
