@@ -15,18 +15,26 @@ const SURVEY_PAUSE: Duration = Duration::from_millis(50);
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
 /// A backfill fails once it has had no room for this long. A flush may yet make some, and each store flushes sooner.
 const ROOM_WAIT: Duration = Duration::from_secs(20);
+/// A store that runs out of room drops what it has gathered, which makes some until it has gathered that again.
+/// So room counts only if it lasts this long, or the backfill gets further than ever.
+const LASTING: Duration = Duration::from_secs(5);
 
 impl Migrations {
     pub(crate) async fn watch_backfill(&self, index: IndexId) -> Result<()> {
         let Some(mut last) = self.0.stream.head().state.backfill(index) else { return Ok(()) };
         let (mut recorded, mut had_room) = (Instant::now(), Instant::now());
+        let (mut was_full, mut furthest) = (None::<Instant>, last.rows);
         while !last.done {
             // It would wait for ever, and with it whatever would drop or truncate its table.
             let state = self.0.stream.head().state.clone();
             let mut running = state.migrations.iter();
             match (state.placement.check_room_for_backfill(), had_room.elapsed() > ROOM_WAIT) {
-                (Ok(()), _) => had_room = Instant::now(),
-                (Err(_), false) => {}
+                (Ok(()), _) => {
+                    if last.rows > furthest || was_full.is_none_or(|at| at.elapsed() > LASTING) {
+                        (had_room, furthest) = (Instant::now(), furthest.max(last.rows));
+                    }
+                }
+                (Err(_), false) => was_full = Some(Instant::now()),
                 (Err(full), true) => {
                     let own = running.find(|(_, running)| running.backfills.contains_key(&index));
                     let Some((&id, _)) = own else { return Ok(()) };
