@@ -202,12 +202,14 @@ impl World {
         interval: Millis,
         mut attempt: impl FnMut(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let deadline = self.now() + PATIENCE;
+        // A copy or a backfill then takes a round trip and a write for each row.
+        let patience = if self.shape.rows_per_page == Some(1) { 3 * PATIENCE } else { PATIENCE };
+        let deadline = self.now() + patience;
         loop {
             self.check()?;
             let outcome = attempt(self);
             if outcome.is_ok() || self.now() >= deadline {
-                return outcome.with_context(|| format!("after {} s", PATIENCE / 1000));
+                return outcome.with_context(|| format!("after {} s", patience / 1000));
             }
             self.run_for(interval);
         }

@@ -443,6 +443,8 @@ fn another_aggregate_in_a_view_builds_nothing_for_the_views_above_it() {
     let mut database = Database::after(&format!(
         "CREATE TABLE posts (id int PRIMARY KEY, topic int);
          CREATE TABLE votes (id int PRIMARY KEY, post int, weight int);
+         -- One that Weir made would lack the weight at first, and be widened.
+         CREATE INDEX ON votes (post);
          INSERT INTO posts SELECT g, 1 FROM generate_series(1, 4) g;
          INSERT INTO votes VALUES (1, 2, 1), (2, 2, 1), (3, 4, 5);
          {};

@@ -319,9 +319,19 @@ pub fn migrations_beside_writes(world: &mut World) -> Result<String> {
         client.batch_execute("SELECT 1 / (sum(b) = 200)::int FROM busy").await?;
         // What it has shown its client cannot be taken back.
         let shown = "BEGIN; SELECT n FROM busy WHERE id = 1; ALTER TABLE busy ADD c int; UPDATE busy SET c = n; COMMIT";
-        ensure!(client.batch_execute(shown).await.is_err(), "it read a row that has changed");
-        client.batch_execute("ROLLBACK").await?;
-        client.batch_execute(shown).await.context("the second try of a block")?;
+        let mut outcome = client.simple_query(shown).await;
+        // Its earlier losses may have given it precedence already.
+        if outcome.is_err() {
+            client.batch_execute("ROLLBACK").await?;
+            outcome = client.simple_query(shown).await;
+        }
+        let read =
+            outcome.context("the second try of a block")?.into_iter().find_map(|it| match it {
+                tokio_postgres::SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+                _ => None,
+            });
+        let copied = client.query_one("SELECT c::text FROM busy WHERE id = 1", &[]).await?.get(0);
+        ensure!(read == copied, "it read {read:?}, and then copied {copied:?}");
         Ok(())
     })?;
     Ok(format!("they took {took:?}"))
