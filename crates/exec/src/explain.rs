@@ -19,7 +19,7 @@ pub struct Explanation {
     pub steps: String,
     /// The same, with names in place of the numbers of columns.
     pub named_steps: String,
-    /// The stored tables that it reads, and those beneath them, oldest first.
+    /// The materializations that it reads, and those beneath them, oldest first.
     pub stored: Vec<TableId>,
     /// For each index of a materialization that it reads: the indexes from which a key of that is computed.
     pub upqueries: Vec<(TableId, String)>,
@@ -66,7 +66,7 @@ impl Explanation {
     }
 }
 
-/// One step or stored table of a diagram.
+/// One step or materialization of a diagram.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vertex {
     /// What it is, in a word.
@@ -81,7 +81,7 @@ pub struct Vertex {
     pub inputs: Vec<usize>,
 }
 
-/// How one key of `view` is computed: its stored tables and then its steps, each after its inputs.
+/// How one key of `view` is computed: its materializations and then its steps, each after its inputs.
 pub fn diagram(view: &View, reader: &Reader, catalog: &Catalog) -> Result<Vec<Vertex>> {
     fn draw(
         step: &Step,
@@ -321,7 +321,7 @@ fn describe_upquery(access: &Access, catalog: &Catalog) -> String {
     )
 }
 
-/// What a stored table holds, in one line.
+/// What a materialization holds, in one line.
 pub fn describe_stored(table: &Table, catalog: &Catalog) -> String {
     let what = match table.derivation.as_deref().expect("it is a stored table") {
         Derivation::Groups(groups) => {

@@ -125,7 +125,7 @@ pub const MAX_JOINED_WINDOW_CALLS: usize = 8;
 pub const MAX_JOINED_BRANCHES: usize = 4;
 /// The most that planning spends on finding what an aggregate makes of an outer join's padding.
 pub const MAX_PADDING_FUEL: u64 = 16 << 10;
-/// The largest expression that a stored table may have.
+/// The largest expression that a materialization may have.
 pub const MAX_STORED_NODES: usize = 1024;
 /// The bounds on a plan with its views written out.
 pub const MAX_PLAN_DEPTH: usize = 1000;

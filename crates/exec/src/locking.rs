@@ -47,7 +47,7 @@ impl Transaction {
     }
 
     /// Says whether the rows that its queries and writes start from count as read, from now on. What constraints
-    /// and stored tables look up always does.
+    /// and materializations look up always does.
     pub fn record_queries(&mut self, records: bool) {
         self.records_queries = records;
     }

@@ -181,7 +181,7 @@ pub(crate) struct HashKey {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Grouping {
     /// Whether the input may be read several times, for a part of the groups each, if they do not fit in memory.
-    /// That is for reads of views, which must serve at any size while their stored tables cannot.
+    /// That is for reads of views, which must serve at any size, even with no materialization.
     pub may_split: bool,
     pub input: Step,
     pub group: Vec<usize>,

@@ -227,7 +227,7 @@ struct Directory {
     names: SharedMap<(NamespaceId, Arc<str>), ObjectId>,
     indexes: SharedMap<TableId, Arc<[Arc<Index>]>>,
     readers: SharedMap<ReaderId, ViewId>,
-    /// The stored tables that read each table, oldest first.
+    /// The materializations that read each table, oldest first.
     derived: SharedMap<TableId, Arc<[TableId]>>,
     /// Those that have a window of time.
     windows: Vec<TableId>,
@@ -344,12 +344,12 @@ impl Catalog {
         found
     }
 
-    /// The stored tables that read `table`, oldest first.
+    /// The materializations that read `table`, oldest first.
     pub fn derived_from(&self, table: TableId) -> &[TableId] {
         self.directory.derived.get(&table).map_or(&[], Arc::as_ref)
     }
 
-    /// The stored tables that have a window of time, each with its source.
+    /// The materializations that have a window of time, each with its source.
     pub fn windows(&self) -> impl Iterator<Item = (TableId, TableId, &Window)> {
         self.directory.windows.iter().filter_map(|&id| {
             let (source, window) = self.table(id)?.derivation.as_ref()?.window()?;
@@ -368,7 +368,7 @@ impl Catalog {
         self.all_tables().filter(|table| table.is_visible())
     }
 
-    /// Every stored table, oldest first.
+    /// Every materialization, oldest first.
     pub fn stored_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.all_tables().filter(|table| table.derivation.is_some())
     }

@@ -30,7 +30,7 @@ pub struct Table {
     pub foreign_keys: Vec<ForeignKey>,
     /// What `COMMENT ON` said of it.
     pub comment: Option<String>,
-    /// How its rows follow from other tables', if it is a stored table. SQL cannot see such a table.
+    /// How its rows follow from other tables', if it is a materialization. SQL cannot see such a table.
     pub derivation: Option<Arc<Derivation>>,
     /// Its storage parameters, as `name=value`. They tune PostgreSQL's heap, and are kept only for the system catalogs.
     #[serde(default)]
@@ -465,14 +465,14 @@ pub struct Reader {
     pub key: Vec<usize>,
     /// The reads that have been seen to take far more rows than they give, and are now provided for.
     pub learned: Vec<LearnedRead>,
-    /// The indexes that its reads use, and those of the stored tables that they use.
+    /// The indexes that its reads use, and those of the materializations that they use.
     pub indexes: Vec<IndexId>,
     /// The other clauses of the index that asked for it.
     pub clauses: IndexClauses,
 }
 
 impl Reader {
-    /// The most reads that one reader learns. Each may cost every write an index or a stored table.
+    /// The most reads that one reader learns. Each may cost every write an index.
     pub const MAX_LEARNED: usize = 64;
 
     /// What there is yet to learn from a wasteful read with this `pattern`, if anything.

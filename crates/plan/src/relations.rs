@@ -191,7 +191,7 @@ impl Relations {
     }
 
     /// The relations of `old` that `new` defines otherwise, each in the mode that excludes the
-    /// transactions which could tell. Comments, plain indexes, readers and stored tables do not count.
+    /// transactions which could tell. Comments, plain indexes, readers and materializations do not count.
     pub fn changed(old: &Catalog, new: &Catalog) -> Relations {
         let mut changed = Relations::default();
         for before in old.objects() {

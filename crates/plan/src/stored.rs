@@ -10,7 +10,7 @@ use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Value};
 
 use crate::Object;
 
-/// How a stored table's rows follow from those of its sources, which may be stored tables too.
+/// How a materialization's rows follow from those of its sources, which may be materializations too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Derivation {
     /// A row for each group of one table's rows.
@@ -189,7 +189,7 @@ impl Derivation {
 /// What one way of reading a view needs.
 #[derive(Clone, Debug, Default)]
 pub struct Advice {
-    /// The stored tables and the nameless indexes that must be made, in order.
+    /// The materializations and the nameless indexes that must be made, in order.
     pub made: Vec<Object>,
     /// All the indexes that it needs, new or not.
     pub indexes: Vec<IndexId>,

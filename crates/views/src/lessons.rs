@@ -1,6 +1,6 @@
 //! Chooses which wasteful reads to learn from, and in what order.
 //!
-//! To learn a read is to build an index or a stored table for it, which takes a while and then costs every
+//! To learn a read is to make a materialization or an index for it. An index takes a while, and then costs every
 //! write beneath it. So the read that has lately wasted most goes first. One that wastes little, both in each
 //! miss and beside all the worker's other fills, is left as it is.
 

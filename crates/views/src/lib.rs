@@ -2,7 +2,7 @@
 //!
 //! What many reads share is *pushed* to: the stream keeps [cells](Cells) exact, each a row or the head of a
 //! list. What is personal is *pulled*: an [answer](answers) is computed from cells when it is read, and kept
-//! until one of them changes. What would be dear to compute even so is in stored tables, and is read
+//! until one of them changes. What would be dear to compute even so is in materializations, and is read
 //! through cells like any other.
 //!
 //! A read names a *floor*, and its [`Answer`] is true at some position at or after that floor.

@@ -9,7 +9,7 @@ use crate::shrink::shrink;
 use crate::tally::Tally;
 use crate::view::View;
 
-/// How many views one seed makes. They are created in one transaction, and share stored tables.
+/// How many views one seed makes. They are created in one transaction, and share materializations.
 pub const VIEWS_PER_ROUND: usize = 40;
 /// How many views are dropped or given a sibling in the middle of a round.
 const CHANGES: usize = 4;

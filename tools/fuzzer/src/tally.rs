@@ -14,7 +14,7 @@ pub struct Tally {
     pub refusals: BTreeMap<String, usize>,
     /// Materialized views without a key.
     pub whole: usize,
-    /// Views that read a stored table.
+    /// Views that read a materialization.
     pub stored: usize,
     /// Keys of views. Some views have two.
     pub keys: usize,

@@ -112,7 +112,7 @@ fn set_up(world: &mut World, only_contests: bool) -> Result<Rc<Workload<Gateways
     let config = Config {
         groups: one_of(&mut world.random, &[1, 1, 2]),
         kept_rounds: one_of(&mut world.random, &[2, 8]),
-        // Enough rows for a long whole view, and for a stored table that is built in several pages.
+        // Enough rows for a long whole view, and for an index that is built in several pages.
         // At the least rate of backfill, an index on them would take longer than a run.
         ballast: one_of(&mut world.random, &[0, 6]) * usize::from(world.shape.backfill_rate >= 100),
         ballast_padding: 0,

@@ -74,7 +74,7 @@ pub enum Scene {
     MigrationsAtTheFirstTry,
     /// A slow migration and a slow write commit, though the catalog keeps changing.
     BesideChangesOfTheCatalog,
-    /// A slow write commits, though a row that its stored tables go by keeps changing.
+    /// A slow write commits, though a row that its materializations go by keeps changing.
     WriteBesideBusyPartner,
     /// Migrations end, whichever link between two workers is broken.
     BrokenLink,

@@ -1,4 +1,4 @@
-//! Says which indexes and stored tables a view needs, by planning its reads as if any could be had.
+//! Says which indexes and materializations a view needs, by planning its reads as if any could be had.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -192,7 +192,7 @@ impl Planner<'_> {
         index
     }
 
-    /// Makes a stored table, if there is an advisor.
+    /// Makes a materialization, if there is an advisor.
     pub(super) fn add_stored(&mut self, derivation: Derivation) -> Option<TableId> {
         let advisor = self.advisor.as_mut()?;
         let (id, primary) = (TableId((advisor.fresh_id)()), IndexId((advisor.fresh_id)()));
@@ -212,7 +212,7 @@ impl Planner<'_> {
     }
 }
 
-/// How many columns the primary key of a stored table has, and all its columns. Their names are for
+/// How many columns the primary key of a materialization has, and all its columns. Their names are for
 /// `EXPLAIN`. Nothing that reads them needs a type.
 fn columns_of(derivation: &Derivation, catalog: &Catalog) -> (usize, Vec<Column>) {
     let named = |name: &str| Column::new(name, Type::Unknown);

@@ -55,9 +55,9 @@ pub(crate) struct Planner<'a> {
     catalog: Catalog,
     /// The transaction, if there is one. Its writes put some ways of reading out of reach.
     scope: Option<&'a Scope>,
-    /// Present if indexes and stored tables may be made.
+    /// Present if indexes and materializations may be made.
     advisor: Option<Advisor<'a>>,
-    /// Whether the statement reads a view, and whether it may read stored tables for that.
+    /// Whether the statement reads a view, and whether it may read materializations for that.
     reads_views: bool,
     uses_stored: bool,
     /// Whether it is a [query] of tables that is planned as a view would be.

@@ -1,6 +1,6 @@
 //! Leaves out of a view what the view above it does not read.
 //!
-//! That view then reads stored tables that have only what it needs. So its plan, its rankings and what is cached for
+//! That view then reads materializations that have only what it needs. So its plan, its rankings and what is cached for
 //! it all stay when the view beneath is given another aggregate.
 
 use std::collections::BTreeSet;

@@ -167,7 +167,7 @@ impl Planner<'_> {
         *expr = Expr::Param(*number);
     }
 
-    /// Replaces each view by its definition, and the aggregates in those by stored tables.
+    /// Replaces each view by its definition, and the aggregates in those by materializations.
     ///
     /// Within a view, only some columns of `plan` are `read`. A statement is taken to read all of a view's, since
     /// what was built for the view must serve it.

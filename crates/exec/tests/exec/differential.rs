@@ -33,7 +33,7 @@ struct Run {
     seed: u64,
     database: Database,
     random: Generator,
-    /// The reads that were compared, and those of them that had rows and used a stored table.
+    /// The reads that were compared, and those of them that had rows and used a materialization.
     reads: usize,
     stored_reads: usize,
 }
@@ -363,7 +363,7 @@ pub fn chosen_seeds() -> Option<Range<u64>> {
     Some(first.parse().unwrap()..end.parse().unwrap())
 }
 
-/// Makes a run of each seed, and checks that enough of their reads were of stored tables.
+/// Makes a run of each seed, and checks that enough of their reads were of materializations.
 fn for_seeds(usual: Range<u64>, run: impl Fn(u64) -> Run) {
     let chosen = chosen_seeds();
     let runs = chosen.clone().unwrap_or(usual).map(run).map(|run| (run.reads, run.stored_reads));

@@ -199,7 +199,7 @@ struct Tally {
 struct Run<'a> {
     dice: &'a Dice,
     database: Database,
-    /// The rows of each view, computed without stored tables.
+    /// The rows of each view, computed without materializations.
     plain: BTreeMap<ViewId, Vec<Row>>,
     /// What has been run, to be printed with a failure.
     script: Vec<String>,

@@ -99,7 +99,7 @@ impl Editor {
         Ok(())
     }
 
-    /// Removes the [stored tables above](Self::stored_above) a table, or one of its columns.
+    /// Removes the [materializations above](Self::stored_above) a table, or one of its columns.
     pub(super) fn remove_stored_above(
         &mut self,
         table: TableId,
@@ -114,10 +114,10 @@ impl Editor {
         Ok(())
     }
 
-    /// The stored tables that are derived from a table, or from one of its columns.
+    /// The materializations that are derived from a table, or from one of its columns.
     pub(super) fn stored_above(&self, table: TableId, column: Option<usize>) -> Vec<TableId> {
         let mut above = Vec::new();
-        // A stored table is younger than its sources.
+        // A materialization is younger than its sources.
         for stored in self.catalog.stored_tables() {
             let derivation = stored.derivation.as_deref().expect("it is stored");
             let reads = |source: &TableId| {

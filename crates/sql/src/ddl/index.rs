@@ -155,7 +155,7 @@ impl Editor {
     }
 }
 
-/// The stored tables, shadows and implicit indexes that no view and no foreign key needs, apart from the
+/// The materializations, shadows and implicit indexes that no view and no foreign key needs, apart from the
 /// indexes that are `wanted`.
 pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<ObjectId> {
     let readers = catalog.views().flat_map(|view| &view.readers);
@@ -175,7 +175,7 @@ pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<Object
     let is_unused = |index: &Index| {
         index.implicit && index.ready && !needed.contains(&index.id) && !wanted(index.id)
     };
-    // Whoever needs any index of a stored table needs its primary key too.
+    // Whoever needs any index of a materialization needs its primary key too.
     let tables = catalog
         .all_tables()
         .filter(|table| !table.is_visible())

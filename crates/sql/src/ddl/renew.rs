@@ -2,7 +2,7 @@
 //! row, or heirs to the old rows, to which a bulk load adds its own.
 //!
 //! Whatever named an old index is made to name the new one. So nothing that was cached for the old
-//! rows can be served again. The catalog has the stored tables above them built anew.
+//! rows can be served again. That goes for the materializations above them too.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -279,7 +279,7 @@ impl Editor {
         Reader { id, name, key, learned, indexes: Vec::new(), clauses }
     }
 
-    /// Puts `view` in the catalog, with the indexes and the stored tables that its readers need.
+    /// Puts `view` in the catalog, with the indexes and the materializations that its readers need.
     pub(super) fn put_view(&mut self, mut view: View) -> Result<()> {
         fuel::check_stop()?;
         if view.materialized {

@@ -227,7 +227,7 @@ impl Footprint {
             if !matches!(object, Object::Table(table) if table.is_shadow) {
                 self.claims.insert(Claim::Name(schema, object.name().to_owned()));
             }
-            // A stored table is in no schema that a user could drop it with.
+            // A materialization is in no schema that a user could drop it with.
             let is_stored = matches!(holder, Object::Table(table) if table.derivation.is_some());
             self.enters.extend((!is_stored).then_some(schema));
         }
@@ -395,7 +395,7 @@ fn extends(new: &Object, old: &Object) -> bool {
     }
 }
 
-/// The edits that remove the stored tables, shadows and implicit indexes which neither `catalog` nor a running
+/// The edits that remove the materializations, shadows and implicit indexes which neither `catalog` nor a running
 /// migration needs.
 pub fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
     let running = state

@@ -1,7 +1,7 @@
 //! Splits the way from one catalog to another into what is declared and what is published.
 //!
 //! Nothing that is declared can be seen from SQL: new columns are hidden, new indexes are not
-//! ready, stored tables have no name, and new constraints are not in the catalog at all. So a draft of any number of
+//! ready, materializations have no name, and new constraints are not in the catalog at all. So a draft of any number of
 //! statements appears at one position, or not at all.
 
 use std::collections::BTreeMap;

@@ -155,7 +155,7 @@ impl DB for Connection {
     }
 }
 
-/// A stored table is named after its id, which depends on all that was made before it.
+/// A materialization is named after its id, which depends on all that was made before it.
 fn without_ids(line: &str) -> String {
     let mut parts = line.split("stored_");
     let first = parts.next().into_iter();

@@ -209,7 +209,7 @@ impl Planner<'_> {
         group: &[usize],
         aggregates: &[Aggregate],
     ) -> Option<Plan> {
-        // A stored table is sharded and built by its first column, which had best be one of its source's.
+        // A materialization is found by its first column, which had best be one of its source's.
         let keys = group.iter().map(|&column| mapped.columns[column].clone()).collect_vec();
         // Constants come last, since an extreme is looked up by the columns that the key starts with.
         let mut key = keys.iter().unique().cloned().sorted_by_key(Expr::is_constant).collect_vec();
@@ -288,7 +288,7 @@ impl Planner<'_> {
         Some(Plan::unit().join(JoinKind::Left, only, Vec::new(), None).project(values))
     }
 
-    /// Likewise, over a stored table that has the groups' key, and the value of each extreme, as columns.
+    /// Likewise, over a materialization that has the groups' key, and the value of each extreme, as columns.
     fn with_stored_extremes(
         &mut self,
         mut mapped: Mapped,
@@ -352,7 +352,7 @@ impl Planner<'_> {
         Some(Mapped { table, tests: Vec::new(), columns: outputs })
     }
 
-    /// A stored table with just the rows of `join`, if that joins the rows of one table to what they refer to.
+    /// A materialization with just the rows of `join`, if that joins the rows of one table to what they refer to.
     pub(in crate::planner) fn stored_whole(&mut self, join: &Plan) -> Option<Plan> {
         let all = (0..join.width()).collect_vec();
         let joined = self.stored_join(join, &all)?;

@@ -1,4 +1,4 @@
-//! Finds the stored tables that a view can read instead of computing, or has the advisor make them.
+//! Finds the materializations that a view can read instead of computing, or has the advisor make them.
 //!
 //! There are two uses. An [aggregate](groups) is read from its stored groups. And a [ranking](ranking)
 //! by something that no one table has, such as a count, is read from an index of a stored join.
@@ -147,7 +147,7 @@ impl Planner<'_> {
             && times * input.operators().count() <= MAX_COPIED_OPERATORS
     }
 
-    /// All the rows of a stored table.
+    /// All the rows of a materialization.
     fn stored_rows(&self, id: TableId) -> Plan {
         Plan::Table { id, width: self.catalog.table(id).expect("it was found").columns.len() }
     }

@@ -18,7 +18,7 @@ use super::{MARKER, out_of_turn, restore_object};
 const FORMAT: u32 = 7;
 const FIRST_TAGGED: u32 = 7;
 
-/// All that users have made. Stored tables and implicit indexes are left out, and derived again.
+/// All that users have made. Materializations and implicit indexes are left out, and derived again.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Image {
     pub ids: Ids,
