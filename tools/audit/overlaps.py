@@ -6,7 +6,7 @@ import threading, time
 
 import wire
 from cluster import eventually
-from trials import Trial
+from trials import Abandoned, Trial
 
 PENDING_SECONDS = 3  # For which an index of `repeats` is backfilled.
 
@@ -284,14 +284,17 @@ class Straddler(Overlap):
     def after(self, change, write, **fields):
         """A block that has used only a stranger writes once the change has returned. Gives its event."""
         self.create()
-        before = self.opening()
+        before, is_changed = self.opening(), False
         with self.trying(f"{'; '.join(before)} [{change}] {write}", block=True, **fields) as written:
             for sql in ["BEGIN", *before]:
                 self.execute(self.spell(sql))
             self.peer().must("SET lock_timeout = '5s'", self.spell(change), kind="migration", expected=["55P03"])
+            is_changed = True
             self.execute(self.spell(write))
             self.execute("COMMIT")
         self.disconnect()
+        if not is_changed:
+            raise Abandoned
         return written
 
     def new_names(self):
