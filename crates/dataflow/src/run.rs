@@ -22,7 +22,7 @@ use crate::quantum::Quantum;
 use crate::shape::Shape;
 use crate::upquery::Outcome;
 
-/// A question, its answer, and what computing that has cost if it is a materialization's row.
+/// A question, its answer, and what computing that has cost if it is a materialization's row or span.
 type Answer = (Question, Fact, Option<u64>);
 
 pub struct Run {
@@ -74,6 +74,8 @@ enum Kind {
     OnDisk(Position),
     Rows(TableId),
     Lists(TableId, Position),
+    /// The rows of a materialization that cross the edge of a window, and the most rows that could be followed.
+    Spans(TableId, Position, usize),
     Referrers(TableId, usize, Position, usize),
     Extremes(TableId, usize, Position),
 }
@@ -137,9 +139,11 @@ impl Run {
                 Question::Row(range) => {
                     materialization(range).map_or(Kind::OnDisk(first.position), Kind::Rows)
                 }
-                Question::List(range, at, _) => {
-                    materialization(range).map_or(Kind::OnDisk(*at), |it| Kind::Lists(it, *at))
-                }
+                Question::List(range, at, most) => match materialization(range) {
+                    None => Kind::OnDisk(*at),
+                    Some(table) if range.bounds.is_some() => Kind::Spans(table, *at, *most),
+                    Some(table) => Kind::Lists(table, *at),
+                },
                 Question::Referrers(table, nth, _, at, most) => {
                     Kind::Referrers(*table, *nth, *at, *most)
                 }
@@ -152,6 +156,7 @@ impl Run {
                 Kind::Rows(_) => first,
                 Kind::OnDisk(at)
                 | Kind::Lists(_, at)
+                | Kind::Spans(_, at, _)
                 | Kind::Referrers(.., at, _)
                 | Kind::Extremes(.., at) => &self.flow.steps()[(at.0 - first.position.0) as usize],
             };
@@ -178,6 +183,9 @@ impl Run {
                     &steps[(at.0 - steps[0].position.0) as usize],
                     pages,
                 );
+            }
+            if let (Question::List(..), Some(cost)) = (&question, cost) {
+                self.flow.bill(question.clone(), cost);
             }
             self.flow.answer(question, fact);
         }
@@ -277,6 +285,22 @@ impl Cells {
             Kind::Rows(_) => {
                 let rows = self.recall_or_compute(step, &ranges).await?.into_iter();
                 rows.map(|it| known(it.map(|prefix| Fact::Rows([prefix.rows].into())))).collect()
+            }
+            // No index may lead to a span, which then costs a scan however few rows it has.
+            Kind::Spans(.., most) => {
+                let (source, limit) =
+                    (Source::light(self, step), (most as u64).saturating_mul(LOOKUP_COST));
+                let heads = source.upquerier().heads(&ranges, Some(limit)).await?;
+                let mut facts = Vec::new();
+                for (head, question) in heads.into_iter().zip(questions) {
+                    facts.push(match head {
+                        Outcome::Done { value, cost } => {
+                            (self.rest_of(step, question, value).await?, Some(cost))
+                        }
+                        Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
+                    });
+                }
+                facts
             }
             Kind::OnDisk(_) | Kind::Lists(..) => {
                 let heads = self.fetch(step, &ranges).await?.into_iter().zip(questions);

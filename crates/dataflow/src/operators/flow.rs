@@ -179,6 +179,11 @@ impl Flow {
         std::mem::take(&mut self.facts.unasked)
     }
 
+    /// Has the operator that takes the answer to `question` pay the `cost` of computing it.
+    pub fn bill(&mut self, question: Question, cost: u64) {
+        self.facts.bills.insert(question, cost);
+    }
+
     pub fn answer(&mut self, question: Question, fact: Fact) {
         if let Fact::Rows(pages) = &fact {
             self.bytes += pages.iter().map(PackedRows::heap_size).sum::<usize>();

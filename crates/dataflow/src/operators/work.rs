@@ -163,6 +163,8 @@ impl IndexMut<usize> for States {
 #[derive(Default)]
 pub(super) struct Facts {
     pub known: HashMap<Question, Option<Fact>>,
+    /// What some of them have cost, until an operator has paid that.
+    pub bills: HashMap<Question, u64>,
     pub unasked: Vec<Question>,
     pub is_any_new: bool,
 }
@@ -420,6 +422,9 @@ impl<'a> Work<'a> {
 
     pub(super) fn ask(&mut self, question: Question) -> Result<Fact, Stop> {
         if let Some(fact) = self.facts.known.get(&question) {
+            if !self.facts.bills.is_empty() {
+                self.cost += self.facts.bills.remove(&question).unwrap_or(0);
+            }
             return fact.clone().ok_or(Stop::Waiting);
         }
         (self.cost, self.bytes) = (self.cost + LOOKUP_COST, self.bytes + 3 * size_of::<Question>());
