@@ -205,3 +205,27 @@ fn a_transaction_reads_a_kept_ranking_over_its_own_vote_at_any_size() -> Result<
         Ok(read)
     })
 }
+
+/// No index leads to the rows that leave this window, so to follow it costs a scan for each tick.
+#[test]
+fn a_window_over_a_join_that_nobody_reads_stops_being_followed() -> Result<()> {
+    let mut site = Site::start(SIZES[1])?;
+    site.run(
+        "ALTER TABLE posts ADD due timestamptz DEFAULT '2100-01-01';
+         CREATE TABLE tags (post int, name text, PRIMARY KEY (post, name));
+         INSERT INTO tags SELECT id, 't' || id % 5 FROM posts;
+         CREATE MATERIALIZED VIEW open WITH (key = 'name') AS
+           SELECT name, count(*) FILTER (WHERE due > now()) FROM tags JOIN posts ON id = post GROUP BY name",
+    )?;
+    site.run("SELECT * FROM open WHERE name = 't1'")?;
+    weir_harness::wait_for("writes that cost the window nothing", || {
+        let [read] = site.cost([ROWS_READ], |site| {
+            (0..10).try_for_each(|_| {
+                std::thread::sleep(std::time::Duration::from_millis(20));
+                site.run("UPDATE authors SET karma = karma + 1 WHERE id = 0")
+            })
+        })?;
+        ensure!(read < 100, "ten writes read {read} rows");
+        Ok(())
+    })
+}
