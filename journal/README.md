@@ -121,6 +121,11 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [baseline](baseline.md): the first whole version beside PostgreSQL.
 - [figures-of-the-first-release](figures-of-the-first-release.md): every benchmark up to release 0.1, and what its fixes cost.
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control. **Partly superseded:** forwarding, lanes and that storm control are gone.
+- [fill-on-the-hit](fill-on-the-hit.md): a miss is computed where it is looked up, and a statement's future was 67 KB.
+- [the-tail-of-the-site](the-tail-of-the-site.md): a wait for windows that no load explained, what a crash costs, and telling a storm from a burst.
+- [huge-pages](huge-pages.md): a node takes them only while it has room to spare.
+- [a-core-for-each-thread](a-core-for-each-thread.md): workers that know nothing of each other share out a machine's cores.
+- [guided-builds](guided-builds.md): how a profile reaches the compiler, and why that is not the default yet.
 - [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest. **Partly superseded:** it now applies only to lookups in the store.
 - [faults-on-200-workers](faults-on-200-workers.md): two faults of the driver, and too few cores.
 - [noticing-a-cut-off-worker](noticing-a-cut-off-worker.md): each worker probes the next in a ring. **Partly superseded:** such a worker is now marked down, unless half of the workers say the same.

@@ -25,7 +25,7 @@ static SETTINGS_SYMBOL: &c_char = unsafe { &*SETTINGS.as_ptr() };
 
 /// Says whether the system may give the process more huge pages. Those that it has stay.
 ///
-/// They make a read of a large cache a fifth cheaper. But each keeps 2 MiB resident for one live block, and the system
+/// They spare a read of a large cache most misses of the TLB. But each keeps 2 MiB resident for one live block, and the system
 /// fills the gaps in them again, so they are only for a process with room to spare. See `journal/huge-pages.md`.
 pub fn allow_huge_pages(are_allowed: bool) {
     #[cfg(target_os = "linux")]
