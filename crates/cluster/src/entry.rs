@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
 use weir_net::Address;
-use weir_plan::{Amendment, Catalog, Changes, Edit, LockStrength, Read, Relations};
+use weir_plan::{Amendment, Catalog, Changes, Edit, LockStrength, Read, Relations, SubscriptionId};
 use weir_types::{Change, Error, IndexId, Key, PackedRow, Position, SequenceId, TableId};
 
 use crate::{
-    Absorption, Adjustment, Backfill, Loaded, LockRequest, Migration, MigrationId, Setting, Stamp,
+    Absorption, Adjustment, ApplierCommand, Backfill, Loaded, LockRequest, Migration, MigrationId,
+    Setting, Stamp, SubscriptionCommand,
 };
 
 /// Everything that happens at one position: first the commands, then the changes.
@@ -17,7 +18,7 @@ use crate::{
 pub struct Entry {
     /// Microseconds since the Unix epoch. It decreases along the log only where the cluster's clock is set back.
     pub time: i64,
-    /// Changes to the cluster's state. A submission with commands has an entry to itself.
+    /// Changes to the cluster's state. A submission with any that [must come alone](Command::comes_alone) has an entry to itself.
     pub commands: Vec<Command>,
     /// The changes of the accepted transactions.
     pub changes: Changes,
@@ -271,4 +272,15 @@ pub enum Command {
     Unlock(SubmissionId),
     /// Begins a term, with this entry. Nobody submits it: each voter puts it in a leader's first entry.
     Lead(Stamp),
+    /// Changes a subscription to a PostgreSQL server.
+    Subscription(SubscriptionId, SubscriptionCommand),
+}
+
+impl Command {
+    /// Whether its submission needs an entry to itself, ahead of all writes. A subscription's advance does not: no
+    /// other submission can tell that it happened, and its rows must wait for slow workers as any others do.
+    pub fn comes_alone(&self) -> bool {
+        use SubscriptionCommand::InTerm;
+        !matches!(self, Command::Subscription(_, InTerm(_, ApplierCommand::Advance { .. })))
+    }
 }

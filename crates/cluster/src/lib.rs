@@ -19,6 +19,7 @@ mod roll;
 mod roster;
 mod state;
 mod status;
+mod subscription;
 mod tree;
 
 pub use controller::Controller;
@@ -36,4 +37,8 @@ pub use roll::{Attendance, EXCUSE_LIFETIME};
 pub use roster::Roster;
 pub use state::{ClusterState, Setting, Settings};
 pub use status::{Status, WorkerStatus};
+pub use subscription::{
+    ApplierCommand, ConnectionString, Lsn, ReplicationSlot, Subscription, SubscriptionCommand,
+    SubscriptionDefinition, Subscriptions, Unreadable, UnreadableTables, UpstreamPosition,
+};
 pub use tree::FANOUT;

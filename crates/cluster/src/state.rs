@@ -15,7 +15,7 @@ use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
     Absorption, Backfill, Command, Course, Entry, Lineage, MigrationId, Placement, Roster,
-    RunningMigration, StrongLocks, abridged,
+    RunningMigration, StrongLocks, Subscriptions, abridged,
 };
 
 /// How many migrations keep their outcome, for the statements that wait on them.
@@ -52,6 +52,8 @@ pub struct ClusterState {
     pub locks: Arc<StrongLocks>,
     /// Settings of the whole cluster.
     pub settings: Settings,
+    /// The PostgreSQL servers that it follows.
+    pub subscriptions: Arc<Subscriptions>,
     /// Of the migrations that ended last, newest first: why each was aborted, or that it was published.
     outcomes: Arc<VecDeque<(MigrationId, Option<Arc<Error>>)>>,
     /// The sequences that were dropped last, newest first.
@@ -184,6 +186,9 @@ impl ClusterState {
                 expect(self.knows_draws_of(*sequence), "the sequence has been dropped")
             }
             Command::Set(_) => Ok(()),
+            Command::Subscription(id, command) => {
+                self.subscriptions.check(*id, command, &self.catalog)
+            }
             Command::Lock(request) => expect(self.locks.admits(request), "the lock is taken"),
             Command::Unlock(owner) => {
                 expect(self.locks.of(*owner).is_some(), "the transaction has lost its locks")
@@ -329,6 +334,9 @@ impl ClusterState {
                     Arc::make_mut(&mut self.placement).doubt(doubted);
                 }
             }
+            Command::Subscription(id, command) => {
+                Arc::make_mut(&mut self.subscriptions).apply(*id, command);
+            }
             Command::Lock(request) => Arc::make_mut(&mut self.locks).set(request),
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
@@ -399,7 +407,7 @@ impl ClusterState {
     }
 }
 
-fn expect(holds: bool, otherwise: &str) -> Result<()> {
+pub(crate) fn expect(holds: bool, otherwise: &str) -> Result<()> {
     if holds { Ok(()) } else { Err(lost_race(otherwise)) }
 }
 

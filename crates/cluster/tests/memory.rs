@@ -18,6 +18,7 @@ fn table(number: u32) -> [Edit; 2] {
         derivation: None,
         options: vec![],
         is_shadow: false,
+        followed: None,
     };
     [table.into(), Index::new(primary, id, vec![0]).into()]
 }

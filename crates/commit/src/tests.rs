@@ -47,6 +47,7 @@ fn table(id: TableId, primary: IndexId) -> Table {
         derivation: None,
         options: vec![],
         is_shadow: false,
+        followed: None,
     }
 }
 

@@ -1,7 +1,7 @@
 //! A request to commit as it travels, and the leader's answer to it.
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{Stamp, Submission, SubmissionId};
+use weir_cluster::{Command, Stamp, Submission, SubmissionId};
 use weir_types::{Error, Position, SqlState};
 
 use crate::encoded::Encoded;
@@ -81,7 +81,7 @@ pub struct Envelope {
     pub unjudged: Position,
     /// The head of the worker that made it, which is the history that it has read.
     pub head: Option<Stamp>,
-    /// Whether it changes the cluster's state, and not only rows.
+    /// Whether it has a command that [must come alone](Command::comes_alone).
     pub has_commands: bool,
     /// Whether it is to be refused, unless an earlier copy has been judged. The refusal is recorded like
     /// any other, so that no copy which is still on its way can take effect afterwards.
@@ -93,7 +93,7 @@ pub struct Envelope {
 impl Envelope {
     /// Encodes a submission that is first sent after `born` was committed.
     pub fn new(submission: &Submission, born: Position) -> Self {
-        let has_commands = !submission.commands.is_empty();
+        let has_commands = submission.commands.iter().any(Command::comes_alone);
         let (id, submission) = (submission.id, Encoded::of(submission));
         Self { id, born, unjudged: born, head: None, has_commands, is_withdrawn: false, submission }
     }

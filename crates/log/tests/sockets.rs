@@ -63,6 +63,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         derivation: None,
         options: vec![],
         is_shadow: false,
+        followed: None,
     };
     let (name, columns) = ("t_pkey".into(), vec![0]);
     let primary = Index {

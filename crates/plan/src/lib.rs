@@ -14,6 +14,7 @@ mod constraint;
 mod display;
 mod enums;
 mod fill;
+mod followed;
 mod groups;
 mod learned;
 mod lookup;
@@ -41,6 +42,7 @@ pub use collector::Collector;
 pub use column::{Column, Generated, Identity};
 pub use constraint::{Constraint, Requirement};
 pub use fill::{Fill, FillSource};
+pub use followed::{Followed, SubscriptionId};
 pub use learned::LearnedRead;
 pub use lookup::{
     Found, Group, Lookup, Reduce, Selection, Target, filter_project, in_turn, total_order,

@@ -8,7 +8,7 @@ use weir_expr::{Context, Expr, SortKey};
 use weir_types::datetime::Zone;
 use weir_types::{IndexId, PackedRow, ReaderId, Result, Row, TableId, Value, ViewId};
 
-use crate::{Belonging, Column, Derivation, LearnedRead, ObjectId, Query};
+use crate::{Belonging, Column, Derivation, Followed, LearnedRead, ObjectId, Query};
 
 /// A table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,9 @@ pub struct Table {
     /// Whether it is still being [filled](crate::Fill). SQL cannot see such a table either.
     #[serde(default)]
     pub is_shadow: bool,
+    /// The subscription that writes it, if one does. No statement then may.
+    #[serde(default)]
+    pub followed: Option<Arc<Followed>>,
 }
 
 impl Table {
@@ -62,6 +65,7 @@ impl Table {
             derivation,
             options,
             is_shadow,
+            followed: None,
         }
     }
 

@@ -188,6 +188,7 @@ fn schema() -> Vec<Edit> {
         derivation: None,
         options: vec![],
         is_shadow: false,
+        followed: None,
         id: TABLE,
         name: "counters".into(),
         belongs: Default::default(),

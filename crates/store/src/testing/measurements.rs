@@ -73,6 +73,7 @@ impl Bench {
             derivation: None,
             options: vec![],
             is_shadow: false,
+            followed: None,
         };
         let index = |id: IndexId, column| {
             let (name, columns) = (id.to_string(), vec![column]);

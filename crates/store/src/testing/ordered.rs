@@ -49,6 +49,7 @@ fn state() -> ClusterState {
         derivation: None,
         options: vec![],
         is_shadow: false,
+        followed: None,
     };
     let edits = indexes().into_iter().map(Into::into).chain([table.into()]).collect();
     let mut state = ClusterState::default();

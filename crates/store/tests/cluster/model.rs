@@ -219,6 +219,7 @@ impl Writer {
             derivation: None,
             options: vec![],
             is_shadow: false,
+            followed: None,
         }
         .into()
     }

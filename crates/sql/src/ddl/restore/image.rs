@@ -9,7 +9,7 @@ use std::sync::Arc;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Serialize};
 use weir_format::tagged::{self, Layout};
-use weir_plan::{Catalog, Ids, Index, IndexClauses, Namespaces, Object, Reader, Role, View};
+use weir_plan::{Catalog, Ids, Index, IndexClauses, Namespaces, Object, Reader, Role, Table, View};
 use weir_types::{Error, Result, SqlState};
 
 use super::{MARKER, out_of_turn, restore_object};
@@ -51,6 +51,10 @@ pub fn image(catalog: &Catalog) -> Result<String> {
     };
     let stored = catalog.objects().filter_map(|object| match object {
         Object::Table(table) if !table.is_visible() => None,
+        // A backup has no subscription, so what it restores is a plain table.
+        Object::Table(table) if table.followed.is_some() => {
+            Some(Object::Table(Arc::new(Table { followed: None, ..Table::clone(table) })))
+        }
         Object::Table(_) | Object::Sequence(_) | Object::Enum(_) => Some(object.clone()),
         Object::Index(index) if !index.implicit || is_on_row_id(index) => {
             Some(Object::Index(Arc::new(Index { heir_of: None, ..Index::clone(index) })))
