@@ -257,6 +257,7 @@ mod tests {
 
     use super::*;
     use crate::event::Event;
+    use crate::initial::InitialTallies;
     use crate::part::Part;
     use crate::site::comment_id;
 
@@ -266,7 +267,7 @@ mod tests {
     #[test]
     fn each_way_of_spoiling_an_answer_is_caught() {
         let site = Site::new(1, 0.01).unwrap();
-        let ledger = Ledger::new(site, Part::WHOLE);
+        let ledger = Ledger::new(site, Part::WHOLE, InitialTallies::of(&site));
         let rules =
             Rules::parse(READ, Some("story_comments($1), at most 9"), [CHECK].into_iter()).unwrap();
         let key = (2..).find(|&story| site.initial_comments(story).count() == 2).unwrap();

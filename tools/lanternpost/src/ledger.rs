@@ -8,13 +8,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Add;
-use std::sync::atomic::{AtomicI32, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
 use crate::event::Event;
+use crate::initial::InitialTallies;
 use crate::part::Part;
 use crate::site::Site;
 
@@ -38,7 +38,7 @@ pub(crate) enum Tally {
     TopicStories,
 }
 
-const TALLIES: usize = Tally::TopicStories as usize + 1;
+pub(crate) const TALLIES: usize = Tally::TopicStories as usize + 1;
 
 /// What a number in an answer may be, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,26 +113,12 @@ impl History {
 pub(crate) struct Ledger {
     site: Site,
     part: Part,
-    initial: [Vec<AtomicI32>; TALLIES],
+    initial: InitialTallies,
     written: Vec<Mutex<HashMap<(Tally, u64), History>>>,
 }
 
 impl Ledger {
-    /// Goes through all the initial rows, on every core that it may use. It keeps 36 bytes an account.
-    pub(crate) fn new(site: Site, part: Part) -> Ledger {
-        let zeros = || (0..=site.accounts).map(|_| AtomicI32::new(0)).collect::<Vec<_>>();
-        let initial = [(); TALLIES].map(|()| zeros());
-        let add = |tally: Tally, id: u64, change: i64| {
-            initial[tally as usize][id as usize].fetch_add(change as i32, Ordering::Relaxed);
-        };
-        let threads = std::thread::available_parallelism().map_or(1, usize::from) as u64;
-        std::thread::scope(|scope| {
-            for nth in 0..threads {
-                let ids = 1 + nth * site.accounts / threads..=(nth + 1) * site.accounts / threads;
-                let count = move |id| site.initial_rows(id, |event| event.effects(&site, add));
-                scope.spawn(move || ids.for_each(count));
-            }
-        });
+    pub(crate) fn new(site: Site, part: Part, initial: InitialTallies) -> Ledger {
         Ledger { site, part, initial, written: (0..LOCKS).map(|_| Mutex::default()).collect() }
     }
 
@@ -157,8 +143,7 @@ impl Ledger {
 
     /// To be called after the answer has arrived, with a time no later than the read's sending.
     pub(crate) fn bounds(&self, tally: Tally, id: u64, read_sent: Instant) -> Bounds {
-        let initial = self.initial[tally as usize].get(id as usize);
-        let initial = initial.map_or(0, |count| count.load(Ordering::Relaxed).into());
+        let initial = self.initial.get(tally, id);
         let (sent, owed) = match self.written[id as usize % LOCKS].lock().get(&(tally, id)) {
             Some(history) => (history.sent, history.owed_to(read_sent)),
             None => Default::default(),
@@ -191,7 +176,7 @@ mod tests {
     #[test]
     fn a_write_is_optional_once_sent_and_owed_a_second_after_its_acknowledgement() {
         let site = Site::new(1, 0.01).unwrap();
-        let ledger = Ledger::new(site, Part::WHOLE);
+        let ledger = Ledger::new(site, Part::WHOLE, InitialTallies::of(&site));
         let (start, votes) = (Instant::now(), site.initial_votes(1) as i64);
         let at = |ms| ledger.bounds(Tally::StoryVotes, 1, start + Duration::from_millis(ms));
         assert_eq!(at(0), Bounds::exactly(votes));

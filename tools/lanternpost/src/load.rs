@@ -11,13 +11,18 @@ use parking_lot::Mutex;
 use weir_harness::text_rows;
 
 use crate::edits::PastEdits;
+use crate::initial::InitialTallies;
 use crate::ledger::{Ledger, MAX_STALENESS};
 use crate::part::Part;
 use crate::route::Route;
 use crate::site::Site;
 use crate::target::Target;
+use crate::trial::join;
 use crate::views::View;
 use crate::writes::{PastWrites, Writes};
+
+/// The connections that send the writes in doubt again. An overload leaves thousands.
+const SETTLERS: usize = 32;
 
 /// What a load asks for.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -52,6 +57,8 @@ impl Default for Mix {
 pub struct Load {
     /// What its next trials ask for.
     pub mix: Mix,
+    /// The views that its trials leave unread. No rate counts as held while there are any.
+    pub(crate) unread: Vec<String>,
     pub(crate) site: Site,
     pub(crate) part: Part,
     pub(crate) target: Target,
@@ -62,7 +69,7 @@ pub struct Load {
     pub(crate) writes: Mutex<Writes>,
     /// How long its trials have run, which says where the hot set is.
     pub(crate) age: Duration,
-    /// Its row in the site's table of loads. Each load on one site takes the next.
+    /// Its row in the site's table of loads. A part's next load takes the one that is as many further as there are parts.
     claim: u64,
 }
 
@@ -72,16 +79,22 @@ type Saved = (u64, Duration, PastWrites, PastEdits);
 impl Load {
     /// Prepares a load on a site that [`Target::create_site`] has made, and marks the site as used.
     pub fn new(site: Site, part: Part, target: Target) -> Result<Load> {
-        Load::claiming(site, part, target, part.index)
+        Load::claiming(site, part, target, part.index, InitialTallies::of(&site))
     }
 
-    /// Goes on from the load that was [saved](Self::save) in `file`, which must have been the site's last.
-    pub fn resume(site: Site, target: Target, file: &Path) -> Result<Load> {
+    /// Goes on from the load that was [saved](Self::save) in `file`, which must have been this part's last on the site.
+    /// With no such file it is the first.
+    pub fn resume(site: Site, part: Part, target: Target, file: &Path) -> Result<Load> {
+        let initial = InitialTallies::kept_beside(file, &site)?;
+        if !file.exists() {
+            return Load::claiming(site, part, target, part.index, initial);
+        }
         let (claim, age, past, edits): Saved = postcard::from_bytes(&std::fs::read(file)?)?;
-        let last = "SELECT * FROM loads ORDER BY 1 DESC LIMIT 1";
-        let is_last = text_rows(&mut target.connect()?, last)? == [[Some(claim.to_string())]];
+        let Part { index, count } = part;
+        let last = format!("SELECT max(part) FROM loads WHERE part % {count} = {index}");
+        let is_last = text_rows(&mut target.connect()?, &last)? == [[Some(claim.to_string())]];
         ensure!(is_last, "{} is not from this site's last run: load a new one", file.display());
-        let mut load = Load::claiming(site, Part::WHOLE, target, claim + 1)?;
+        let mut load = Load::claiming(site, part, target, claim + count, initial)?;
         let long_ago = Instant::now() - MAX_STALENESS;
         for &event in &past.history {
             load.ledger.sending(event);
@@ -100,7 +113,25 @@ impl Load {
         Ok(std::fs::write(file, postcard::to_stdvec(&saved)?)?)
     }
 
-    fn claiming(site: Site, part: Part, target: Target, claim: u64) -> Result<Load> {
+    /// Has its trials leave these views unread, to find out what the others cost.
+    pub fn leave_unread(&mut self, views: &[String]) -> Result<()> {
+        for name in views {
+            ensure!(self.views.iter().any(|view| view.name == name), "no view is called {name}");
+        }
+        self.unread = views.to_vec();
+        ensure!(self.views_read().any(View::is_keyed), "some view with a key must be read");
+        Ok(())
+    }
+
+    pub(crate) fn is_read(&self, view: &View) -> bool {
+        !self.unread.iter().any(|name| name == view.name)
+    }
+
+    pub(crate) fn views_read(&self) -> impl Iterator<Item = &View> {
+        self.views.iter().filter(|view| self.is_read(view))
+    }
+
+    fn claiming(site: Site, part: Part, target: Target, claim: u64, initial: InitialTallies) -> Result<Load> {
         let mut client = target.connect()?;
         let mut title = String::new();
         site.title(site.stories, &mut title);
@@ -119,10 +150,11 @@ impl Load {
             part,
             target,
             views: View::of(&site),
+            unread: Vec::new(),
             cold: View::cold(),
             mix: Mix::default(),
             migration: View::migration(),
-            ledger: Ledger::new(site, part),
+            ledger: Ledger::new(site, part, initial),
             writes: Mutex::new(Writes::new(site, part)),
             age: Duration::ZERO,
             claim,
@@ -146,7 +178,11 @@ impl Load {
         let mut writes = self.writes.lock();
         let in_doubt = std::mem::take(&mut writes.in_doubt);
         let statements: Vec<_> = in_doubt.iter().map(|event| event.sql(&self.site)).collect();
-        self.target.execute_all(&statements)?;
+        std::thread::scope(|scope| {
+            let shares = statements.chunks(statements.len().div_ceil(SETTLERS).max(SETTLERS));
+            let settlers = shares.map(|share| scope.spawn(|| self.target.execute_all(share)));
+            Vec::from_iter(settlers).into_iter().try_for_each(join)
+        })?;
         for event in in_doubt {
             self.ledger.acknowledged(event, Instant::now());
             writes.acknowledged(event);

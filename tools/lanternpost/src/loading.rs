@@ -36,6 +36,26 @@ const ATTEMPTS: usize = 5;
 const PARTS_PATIENCE: Duration = Duration::from_secs(3600);
 const PARTS_POLL: Duration = Duration::from_millis(500);
 
+/// How a site is created.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Loading {
+    /// How many `COPY`s each server is sent at once. Each keeps one of its threads busy.
+    #[arg(long, default_value_t = 1)]
+    pub copies: u64,
+    /// How many views are created at once. In PostgreSQL more than one can deadlock.
+    #[arg(long, default_value_t = 1)]
+    pub creators: usize,
+    /// Creates all views in one transaction, so that Weir reads each table once for all their indexes.
+    #[arg(long, conflicts_with = "creators")]
+    pub one_migration: bool,
+}
+
+impl Default for Loading {
+    fn default() -> Loading {
+        Loading { copies: 1, creators: 1, one_migration: false }
+    }
+}
+
 /// How far the creation of a site has come.
 #[derive(Clone, Copy, Debug)]
 pub enum Created {
@@ -85,6 +105,11 @@ impl Target {
 
     /// Starts the views in order, each once those that it uses are there.
     fn create_views(&self, views: &[View], progress: &(impl Fn(Created) + Sync)) -> Result<()> {
+        if self.loading.one_migration && self.system == System::Weir {
+            progress(Created::Views(0, views.len() as u64));
+            let statements = Vec::from_iter(views.iter().flat_map(|view| view.create(self.system)));
+            return Ok(self.connect()?.batch_execute(&statements.join(";\n"))?);
+        }
         let ended: Vec<OnceLock<()>> = views.iter().map(|_| OnceLock::new()).collect();
         let queue = Mutex::new(views.iter().enumerate());
         let create = || {
@@ -98,7 +123,7 @@ impl Target {
             })
         };
         std::thread::scope(|scope| {
-            let creators: Vec<_> = (0..self.creators.max(1)).map(|_| scope.spawn(create)).collect();
+            let creators: Vec<_> = (0..self.loading.creators.max(1)).map(|_| scope.spawn(create)).collect();
             creators.into_iter().try_for_each(join)
         })
     }
@@ -109,7 +134,7 @@ impl Target {
         part: Part,
         progress: &(impl Fn(Created) + Sync),
     ) -> Result<()> {
-        let connections = (self.sql.len() as u64).div_ceil(part.count).max(MIN_CONNECTIONS);
+        let connections = (self.sql.len() as u64 * self.loading.copies).div_ceil(part.count).max(MIN_CONNECTIONS);
         let all = batches(site, connections * part.count).into_iter();
         let own: Vec<_> = all.skip(part.index as usize).step_by(part.count as usize).collect();
         let (sent, expected) = (AtomicU64::new(0), own.iter().map(|batch| batch.rows).sum());

@@ -4,6 +4,7 @@
 //! they start: the first makes the view, and the others see it appear.
 
 use std::str::FromStr;
+use std::sync::atomic::AtomicBool;
 use std::thread;
 
 use anyhow::{Context, Error, Result, ensure};
@@ -20,6 +21,7 @@ use crate::views::View;
 /// itself. This asks for one of the same size, which crosses shards as a view's own would.
 const NEW_INDEX: &str =
     "CREATE INDEX IF NOT EXISTS cold_votes_rows ON votes (story_id, account_id)";
+const DROP_INDEX: &str = "DROP INDEX IF EXISTS cold_votes_rows";
 const POLL_S: f64 = 0.5;
 
 /// What happens in a trial, and when. Times are measured seconds.
@@ -67,10 +69,19 @@ impl Programme {
         self.backfill_at.is_none() && self.events.is_empty()
     }
 
+    /// Removes the view and the index that it will make, if an earlier run has left them.
+    pub fn prepare(&self, load: &Load) -> Result<()> {
+        if load.part.is_first() && self.backfill_at.is_some() {
+            load.target.remove_view(&View::cold())?;
+            load.target.execute_all(&[DROP_INDEX.to_owned()])?;
+        }
+        Ok(())
+    }
+
     /// Runs the whole of `trial`. A step that fails is in the report, and the others go on.
-    pub fn play(&self, load: &mut Load, trial: &Trial) -> Result<Report> {
+    pub fn play(&self, load: &mut Load, trial: &Trial, interrupt: &AtomicBool) -> Result<Report> {
         let leads = load.part.is_first();
-        let (report, ()) = load.play(trial, |scene| {
+        let (report, ()) = load.play_until(Some(interrupt), trial, |scene| {
             thread::scope(|scope| {
                 scope.spawn(|| self.open_view(scene, leads));
                 for cue in self.events.iter().filter(|_| leads) {

@@ -37,6 +37,8 @@ pub struct Report {
     pub accounts: u64,
     /// How many views were read from the start.
     pub views: usize,
+    /// The views that were left out of the mix.
+    pub unread: Vec<String>,
     /// Which parts of the load this covers, from 0.
     pub parts: Vec<u64>,
     /// How many parts the load had.
@@ -64,9 +66,11 @@ pub struct Report {
 impl Report {
     /// Adds another part's report of the same trial.
     pub fn merge(&mut self, other: Report) -> Result<()> {
-        let shape = |of: &Report| (of.accounts, of.of_parts, of.rate, of.seconds);
+        let shape = |of: &Report| (of.accounts, of.of_parts, of.rate);
         ensure!(shape(self) == shape(&other), "the reports are of different trials");
         ensure!(!other.parts.iter().any(|part| self.parts.contains(part)), "a part comes twice");
+        // Parts that were interrupted end at slightly different times.
+        self.seconds = self.seconds.min(other.seconds);
         self.parts.extend(other.parts);
         self.read_connections += other.read_connections;
         self.load_cores += other.load_cores;
@@ -95,6 +99,7 @@ impl Report {
             |broken: bool, what: &str| breaches.extend(broken.then(|| what.to_owned()));
         breach(self.rate.is_none(), "a closed loop hides queueing");
         breach(self.parts.len() as u64 != self.of_parts, "some parts are missing");
+        breach(!self.unread.is_empty(), &format!("{} views were left unread", self.unread.len()));
         breach(!self.record.flaws.is_empty(), &self.record.flaws.to_string());
         breach(self.total().answers == 0, "no read was answered");
         breach(!within_bounds(&self.total()), "latency over the whole trial");
@@ -218,6 +223,10 @@ impl fmt::Display for Report {
         )?;
         if self.rate.is_some() && !within_bounds(&total) {
             self.explain_tail(f)?;
+        }
+        if !self.record.refusals.is_empty() {
+            let refusals = self.record.refusals.iter().map(|(why, count)| format!("{why}: {count}"));
+            writeln!(f, "  sent again after {}", Vec::from_iter(refusals).join(", "))?;
         }
         let (flaws, checked) = (&self.record.flaws, total.answers + self.record.warm_up.answers);
         write!(f, "  {} answers checked: {} wrong, ", HumanCount(checked), flaws.wrong)?;

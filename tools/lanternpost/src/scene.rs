@@ -49,8 +49,7 @@ impl<'a> Scene<'a> {
 
     /// Lets the load run until `time_s`. False if the trial is over by then.
     pub fn wait_until(&self, time_s: f64) -> bool {
-        self.stage.sleep_until(Duration::from_secs_f64(time_s.min(self.end_s())));
-        self.now_s() < self.end_s()
+        self.stage.sleep_until(Duration::from_secs_f64(time_s.min(self.end_s()))) && self.now_s() < self.end_s()
     }
 
     /// When the trial ends at the latest.
@@ -81,6 +80,6 @@ impl<'a> Scene<'a> {
 
 impl Drop for Scene<'_> {
     fn drop(&mut self) {
-        self.stage.seconds.fetch_min(self.now_s() as usize + 1, Ordering::Relaxed);
+        self.stage.end_now();
     }
 }

@@ -8,6 +8,7 @@ use postgres::Client;
 use postgres::error::SqlState;
 use weir_harness::{Cluster, Node, Postgres, connect, wait_for};
 
+use crate::loading::Loading;
 use crate::views::{System, View};
 
 /// Where the load goes.
@@ -23,8 +24,8 @@ pub struct Target {
     pub http: Vec<SocketAddr>,
     /// Where reads look first, if anywhere.
     pub cache: Option<Cache>,
-    /// How many of a site's views are created at once.
-    pub creators: usize,
+    /// How a site is created in it.
+    pub loading: Loading,
 }
 
 /// Redis servers that hold answers. A read that finds none asks the database, and leaves one.
@@ -45,7 +46,7 @@ impl Target {
             sql: cluster.workers.iter().map(Node::sql).collect(),
             http: cluster.workers.iter().map(Node::http).collect(),
             cache: None,
-            creators: 1,
+            loading: Loading::default(),
         }
     }
 
@@ -58,7 +59,7 @@ impl Target {
             sql: vec![postgres.sql()],
             http: Vec::new(),
             cache: None,
-            creators: 1,
+            loading: Loading::default(),
         }
     }
 

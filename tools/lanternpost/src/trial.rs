@@ -74,8 +74,8 @@ impl Trial {
 pub struct Progress<'a> {
     /// How many measured seconds have passed.
     pub seconds: usize,
-    /// All that has been seen so far.
-    pub record: &'a Record,
+    /// Adds up all that has been seen so far. That holds up the load, the more the longer it has run.
+    pub record: &'a dyn Fn() -> Record,
     /// What has been done to the system so far.
     pub incidents: &'a [Incident],
 }
@@ -131,7 +131,17 @@ impl Load {
         trial: &Trial,
         script: impl FnOnce(&Scene) -> Result<T> + Send,
     ) -> Result<(Report, T)> {
-        let stage = Stage { has_scene: true, ..Stage::new(self, trial, None)? };
+        self.play_until(None, trial, script)
+    }
+
+    /// Like [`play`](Self::play), but the trial also ends once `interrupt` is set.
+    pub(crate) fn play_until<T: Send>(
+        &mut self,
+        interrupt: Option<&AtomicBool>,
+        trial: &Trial,
+        script: impl FnOnce(&Scene) -> Result<T> + Send,
+    ) -> Result<(Report, T)> {
+        let stage = Stage { has_scene: true, ..Stage::new(self, trial, interrupt)? };
         let (report, outcome) = thread::scope(|scope| {
             let script = scope.spawn(|| script(&Scene::open(&stage)));
             (stage.run(None, None), join(script))
@@ -206,7 +216,7 @@ impl<'a> Stage<'a> {
         // A view keeps its place even if it is not read, since a cache knows it by that.
         let views: Vec<_> = load.views.iter().chain([&load.migration]).collect();
         let running_sum = |sum: &mut u32, view: &&View| {
-            *sum += if trial.reads(view) { view.weight } else { 0 };
+            *sum += if trial.reads(view) && load.is_read(view) { view.weight } else { 0 };
             Some(*sum)
         };
         if load.mix.route == Some(Route::Front) {
@@ -237,6 +247,12 @@ impl<'a> Stage<'a> {
 
     fn seconds(&self) -> usize {
         self.seconds.load(Ordering::Relaxed)
+    }
+
+    /// Makes the present second the last.
+    pub(crate) fn end_now(&self) {
+        let seconds = self.measured_from.elapsed().as_secs() as usize + 1;
+        self.seconds.fetch_min(seconds, Ordering::Relaxed);
     }
 
     pub(crate) fn end(&self) -> Instant {
@@ -284,17 +300,21 @@ impl<'a> Stage<'a> {
                     && self.sleep_until(Duration::from_secs(seconds as u64))
                 {
                     let incidents = self.incidents.lock().clone();
-                    watch(Progress { seconds, record: &sum(), incidents: &incidents });
+                    watch(Progress { seconds, record: &sum, incidents: &incidents });
                 }
             }
             let scraped = !counters.is_empty();
             let cpu_s = drivers.into_iter().map(join).sum::<Result<f64>>()?;
+            if self.is_interrupted() {
+                self.end_now();
+            }
             let mut record = sum();
             record += &audit.map(join).unwrap_or_default();
             Ok(Report {
                 system: load.target.label.clone(),
                 accounts: load.site.accounts,
-                views: load.views.iter().filter(|view| trial.reads(view)).count(),
+                views: load.views_read().filter(|view| trial.reads(view)).count(),
+                unread: load.unread.clone(),
                 parts: vec![load.part.index],
                 of_parts: load.part.count,
                 rate: trial.rate,

@@ -1,5 +1,7 @@
 //! The checker against a real PostgreSQL: silent when it is right, and loud when it is made wrong.
 
+use std::path::Path;
+
 use lanternpost::{Cache, Clients, Flaws, Hooks, Load, Part, Site, Target, Trial};
 use weir_harness::{Postgres, Redis};
 
@@ -43,22 +45,24 @@ fn right_answers_pass_and_a_site_serves_one_run() {
 }
 
 #[test]
-fn a_run_goes_on_from_the_state_of_the_last_and_of_no_other() {
+fn each_part_goes_on_from_the_state_of_its_last_run_and_of_no_other() {
     let (_postgres, site, target) = loaded();
-    let files = ["first", "second"].map(|name| {
-        std::env::temp_dir().join(format!("lanternpost-{}-{name}", std::process::id()))
-    });
-    let trial = Trial { migrate: false, seconds: 2, ..TRIAL };
-    let mut load = Load::new(site, Part::WHOLE, target.clone()).unwrap();
-    for file in &files {
+    let folder = tempfile::tempdir().unwrap();
+    let trial = Trial { migrate: false, seconds: 1, ..TRIAL };
+    let file = |part: u8, run: u8| folder.path().join(format!("{part}-{run}"));
+    let resume = |part: u8, file: &Path| {
+        Load::resume(site, format!("{part}/2").parse().unwrap(), target.clone(), file)
+    };
+    for (part, run) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        let mut load = resume(part, &file(part, run)).unwrap();
         assert_eq!(load.run(&trial, Hooks::default()).unwrap().record.flaws, Flaws::default());
-        load.save(file).unwrap();
-        load = Load::resume(site, target.clone(), file).unwrap();
+        load.save(&file(part, run + 1)).unwrap();
     }
-    load.verify(100).unwrap();
-    for file in &files {
-        assert!(Load::resume(site, target.clone(), file).is_err());
-        std::fs::remove_file(file).unwrap();
+    for (part, other) in [(1, 2), (2, 1)] {
+        for wrong in [file(part, 0), file(part, 1), file(other, 2)] {
+            assert!(resume(part, &wrong).is_err());
+        }
+        resume(part, &file(part, 2)).unwrap().verify(100).unwrap();
     }
 }
 

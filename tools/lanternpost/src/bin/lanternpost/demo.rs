@@ -109,6 +109,7 @@ impl Display {
     }
 
     fn update(&mut self, Progress { seconds, record, incidents }: Progress) {
+        let record = record();
         let Some(last) = seconds.checked_sub(1) else { return };
         self.bar.suspend(|| {
             for incident in &incidents[self.incidents_shown..] {

@@ -51,6 +51,8 @@ enum Command {
     Host(host::Host),
     /// Creates the site in a system that is running.
     Load(run::Create),
+    /// Reads each view of a loaded site at some keys, and lists the slowest.
+    Warm(run::Warm),
     /// Drives a site that has been loaded.
     Run(run::Run),
     /// Combines what the parts of a split run wrote with --json.
@@ -103,6 +105,7 @@ fn main() -> ExitCode {
         Command::Host(host) => host.run(),
         Command::Load(create) => create.run(),
         Command::Migrations(migrations) => migrations.run(),
+        Command::Warm(warm) => warm.run(),
         Command::Run(run) => run.run(),
         Command::Merge(merge) => merge.run(),
         Command::Probe(probe) => probe.run(),

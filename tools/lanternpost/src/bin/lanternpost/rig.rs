@@ -155,7 +155,7 @@ impl Rig {
     pub fn load(&self, mut target: Target) -> Result<Load> {
         target.label = format!("{} on {} cores", target.label, self.core_count());
         // In PostgreSQL two concurrent builds of indexes on one table can deadlock.
-        target.creators = if target.system == System::Weir { self.creators } else { 1 };
+        target.loading.creators = if target.system == System::Weir { self.creators } else { 1 };
         let site = self.shape.site()?;
         create_site(&target, &site, Part::WHOLE)?;
         let mut load = Load::new(site, Part::WHOLE, target)?;

@@ -1,16 +1,19 @@
-//! `load`, `run` and `merge`: the load on a system that somebody else has started.
+//! `load`, `warm`, `run` and `merge`: the load on a system that somebody else has started.
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost::shapes::cpu_time;
 use lanternpost::{
-    Chart, Clients, Crash, Hooks, Load, Mix, Part, Phases, Programme, Progress, Report, Scripted,
-    Site, System, Target, Trial,
+    Chart, Clients, Crash, Hooks, InitialTallies, Load, Loading, Mix, Part, Phases, Programme, Progress, Report, Scripted,
+    Site, System, Target, Trial, Warming,
 };
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Shape, conclude, create_site, print_report};
 
@@ -41,15 +44,38 @@ pub struct Create {
     /// makes the tables, and then the views once the other parts have ended.
     #[arg(long, default_value = "1/1")]
     part: Part,
-    /// How many views are created at once. In PostgreSQL more than one can deadlock.
-    #[arg(long, default_value_t = 1)]
-    creators: usize,
+    #[command(flatten)]
+    loading: Loading,
+    /// The --state of the runs to come. What they need to know of the initial data is worked out meanwhile, and left beside it.
+    #[arg(long)]
+    state: Option<PathBuf>,
 }
 
 impl Create {
     pub fn run(self) -> Result<()> {
-        let target = Target { creators: self.creators, ..self.place.target()? };
-        create_site(&target, &self.place.site()?, self.part)
+        let target = Target { loading: self.loading, ..self.place.target()? };
+        let site = self.place.site()?;
+        let count = |state: &PathBuf| InitialTallies::kept_beside(state, &site).map(drop);
+        std::thread::scope(|scope| {
+            let counting = scope.spawn(|| self.state.iter().try_for_each(count));
+            create_site(&target, &site, self.part)?;
+            counting.join().expect("counting does not panic")
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Warm {
+    #[command(flatten)]
+    place: Where,
+    #[command(flatten)]
+    warming: Warming,
+}
+
+impl Warm {
+    pub fn run(self) -> Result<()> {
+        println!("{}", self.warming.run(&self.place.site()?, &self.place.target()?)?);
+        Ok(())
     }
 }
 
@@ -64,7 +90,7 @@ impl Where {
             address.with_context(|| format!("cannot resolve {name}"))
         };
         Ok(Target {
-            creators: 1,
+            loading: Loading::default(),
             system: self.system,
             label: self.label.clone().unwrap_or_else(|| format!("{:?}", self.system)),
             sql: self.sql.iter().map(resolve).collect::<Result<_>>()?,
@@ -104,6 +130,9 @@ pub struct Run {
     /// Leaves the whole views, such as the front page, unread.
     #[arg(long)]
     keyed_only: bool,
+    /// Leaves these views unread, to find out what the others cost. No rate then counts as held.
+    #[arg(long, value_delimiter = ',')]
+    without: Vec<String>,
     #[command(flatten)]
     clients: Clients,
     #[command(flatten)]
@@ -117,8 +146,9 @@ pub struct Run {
     /// With --start-at, the seconds between trials, in which the cluster recovers.
     #[arg(long, default_value_t = 30)]
     rest: u64,
-    /// Goes on from the run that wrote this file, if it exists, and then writes it for the next.
-    #[arg(long, conflicts_with = "part")]
+    /// Goes on from the run that wrote this file, if it exists, and then writes it for the next. Each part has its own.
+    /// SIGINT or SIGTERM then ends the run early, and the file is still written.
+    #[arg(long)]
     state: Option<PathBuf>,
     /// The servers' process ids, if they are on this machine. Their processor time for a read is then shown.
     #[arg(long, value_delimiter = ',')]
@@ -138,12 +168,41 @@ impl Run {
     pub fn run(self) -> Result<()> {
         let part = self.part.unwrap_or(Part::WHOLE);
         let (site, target) = (self.place.site()?, self.place.target()?);
-        let mut load = match self.state.as_ref().filter(|file| file.exists()) {
-            Some(file) => Load::resume(site, target, file)?,
+        let interrupt = Arc::new(AtomicBool::new(false));
+        let mut load = match &self.state {
+            Some(file) => {
+                for signal in [SIGINT, SIGTERM] {
+                    // A second signal ends the program at once.
+                    signal_hook::flag::register_conditional_default(signal, interrupt.clone())?;
+                    signal_hook::flag::register(signal, interrupt.clone())?;
+                }
+                Load::resume(site, part, target, file)?
+            }
             None => Load::new(site, part, target)?,
         };
+        let mut reports = Vec::new();
+        let ran = self.trials(&mut load, &interrupt, |report| print_report(reports.push_mut(report)));
+        if !part.is_whole() {
+            reports.iter_mut().for_each(|report| report.record.coarsen());
+        }
+        let concluded = conclude(&reports, self.json.as_deref());
+        // Whatever went wrong, the site is of no further use without this.
+        self.state.iter().try_for_each(|file| load.save(file))?;
+        ran.and(concluded)?;
+        if self.verify == 0 || interrupt.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        // Other parts may still be writing until the rest is over.
+        self.wait_for_start(reports.len() as u64).unwrap_or_default();
+        println!("{} answers equal their recomputation", load.verify(self.verify)?);
+        Ok(())
+    }
+
+    fn trials(&self, load: &mut Load, interrupt: &AtomicBool, mut reported: impl FnMut(Report)) -> Result<()> {
         load.mix = self.mix;
-        let scripts = self.kill.clone().zip(self.repair.clone()).filter(|_| part.is_first());
+        load.leave_unread(&self.without)?;
+        let leads = self.part.is_none_or(|part| part.is_first());
+        let scripts = self.kill.clone().zip(self.repair.clone()).filter(|_| leads);
         let mut scripted = scripts.map(|(kill, repair)| Scripted { kill, repair });
         let mut trial = Trial {
             rate: self.rate.first().copied(),
@@ -153,8 +212,6 @@ impl Run {
             keyed_only: self.keyed_only,
             clients: self.clients,
         };
-        let mut reports = Vec::new();
-        let mut reported = |report| print_report(reports.push_mut(report));
         if let Some(trials) = self.search {
             ensure!(self.rate.len() == 1, "a search starts from one rate");
             match load.search(trial, trials, as_crash(&mut scripted), reported)? {
@@ -166,33 +223,26 @@ impl Run {
                 self.rate.len() == 1 && scripted.is_none(),
                 "a programme takes one --rate, and no --kill"
             );
+            self.programme.prepare(load)?;
             self.wait_for_start(0)?;
-            reported(self.programme.play(&mut load, &trial)?);
+            reported(self.programme.play(load, &trial, interrupt)?);
         } else {
             for nth in 0..self.rate.len().max(1) {
                 trial.rate = self.rate.get(nth).copied();
                 self.wait_for_start(nth as u64)?;
-                let (report, cpu) = self.measure(&mut load, &trial, as_crash(&mut scripted))?;
+                let (report, cpu) = self.measure(load, &trial, as_crash(&mut scripted), interrupt)?;
                 let (rate, reads) = (report.read_rate(), report.total().answers as f64);
                 reported(report);
                 if !self.pids.is_empty() {
                     let each_us = cpu.as_secs_f64() * 1e6 / reads;
                     println!("  cost: {rate:.0} reads/s, cpu {each_us:.1} us a read");
                 }
+                if interrupt.load(Ordering::Relaxed) {
+                    break;
+                }
                 load.recover(as_crash(&mut scripted))?;
             }
         }
-        self.state.iter().try_for_each(|file| load.save(file))?;
-        if !part.is_whole() {
-            reports.iter_mut().for_each(|report| report.record.coarsen());
-        }
-        conclude(&reports, self.json.as_deref())?;
-        if self.verify == 0 {
-            return Ok(());
-        }
-        // Other parts may still be writing until the rest is over.
-        self.wait_for_start(reports.len() as u64).unwrap_or_default();
-        println!("{} answers equal their recomputation", load.verify(self.verify)?);
         Ok(())
     }
 
@@ -202,6 +252,7 @@ impl Run {
         load: &mut Load,
         trial: &Trial,
         crash: Option<&mut dyn Crash>,
+        interrupt: &AtomicBool,
     ) -> Result<(Report, Duration)> {
         let (mut during, mut last, mut used) = (None, None, Duration::ZERO);
         let mut watch = |progress: Progress| {
@@ -213,7 +264,7 @@ impl Run {
             used += now.saturating_sub(last.replace(now).unwrap_or(now));
         };
         let crash = crash.map(|crash| crash as &mut dyn Crash);
-        let report = load.run(trial, Hooks { crash, watch: Some(&mut watch), interrupt: None })?;
+        let report = load.run(trial, Hooks { crash, watch: Some(&mut watch), interrupt: Some(interrupt) })?;
         during.map(|child| child?.wait()).transpose()?;
         Ok((report, used))
     }
