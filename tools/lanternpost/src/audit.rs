@@ -83,7 +83,9 @@ impl Load {
         let verify = |first| {
             let views = self.views_read().zip(0..).skip(first).step_by(VERIFIERS);
             let is_ours = |nth| self.part.owns(nth / VERIFIERS as u64);
-            views.map(|(view, nth)| self.verify_view(view, keys, is_ours(nth))).sum::<Result<usize>>()
+            views
+                .map(|(view, nth)| self.verify_view(view, keys, is_ours(nth)))
+                .sum::<Result<usize>>()
         };
         std::thread::scope(|scope| {
             let running: Vec<_> = (0..VERIFIERS).map(|n| scope.spawn(move || verify(n))).collect();
@@ -103,7 +105,8 @@ impl Load {
         let (site, ledger) = (&self.site, &self.ledger);
         let (mut rng, mut compared) = (SmallRng::seed_from_u64(site.seed), 0);
         let mut client = self.connect_to_recompute()?;
-        let mut sample = Vec::from_iter((1..keys).filter_map(|_| view.draw_key(site, self.age, &mut rng)));
+        let mut sample =
+            Vec::from_iter((1..keys).filter_map(|_| view.draw_key(site, self.age, &mut rng)));
         sample.push(HOT_ID);
         // Low ids have the most rows, and the first query that is too slow is the last.
         sample.sort_unstable_by_key(|&key| std::cmp::Reverse(key));

@@ -131,7 +131,13 @@ impl Load {
         self.views.iter().filter(|view| self.is_read(view))
     }
 
-    fn claiming(site: Site, part: Part, target: Target, claim: u64, initial: InitialTallies) -> Result<Load> {
+    fn claiming(
+        site: Site,
+        part: Part,
+        target: Target,
+        claim: u64,
+        initial: InitialTallies,
+    ) -> Result<Load> {
         let mut client = target.connect()?;
         let mut title = String::new();
         site.title(site.stories, &mut title);

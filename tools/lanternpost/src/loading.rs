@@ -123,7 +123,8 @@ impl Target {
             })
         };
         std::thread::scope(|scope| {
-            let creators: Vec<_> = (0..self.loading.creators.max(1)).map(|_| scope.spawn(create)).collect();
+            let creators: Vec<_> =
+                (0..self.loading.creators.max(1)).map(|_| scope.spawn(create)).collect();
             creators.into_iter().try_for_each(join)
         })
     }
@@ -134,7 +135,8 @@ impl Target {
         part: Part,
         progress: &(impl Fn(Created) + Sync),
     ) -> Result<()> {
-        let connections = (self.sql.len() as u64 * self.loading.copies).div_ceil(part.count).max(MIN_CONNECTIONS);
+        let connections =
+            (self.sql.len() as u64 * self.loading.copies).div_ceil(part.count).max(MIN_CONNECTIONS);
         let all = batches(site, connections * part.count).into_iter();
         let own: Vec<_> = all.skip(part.index as usize).step_by(part.count as usize).collect();
         let (sent, expected) = (AtomicU64::new(0), own.iter().map(|batch| batch.rows).sum());

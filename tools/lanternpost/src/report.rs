@@ -225,7 +225,8 @@ impl fmt::Display for Report {
             self.explain_tail(f)?;
         }
         if !self.record.refusals.is_empty() {
-            let refusals = self.record.refusals.iter().map(|(why, count)| format!("{why}: {count}"));
+            let refusals =
+                self.record.refusals.iter().map(|(why, count)| format!("{why}: {count}"));
             writeln!(f, "  sent again after {}", Vec::from_iter(refusals).join(", "))?;
         }
         let (flaws, checked) = (&self.record.flaws, total.answers + self.record.warm_up.answers);

@@ -49,7 +49,8 @@ impl<'a> Scene<'a> {
 
     /// Lets the load run until `time_s`. False if the trial is over by then.
     pub fn wait_until(&self, time_s: f64) -> bool {
-        self.stage.sleep_until(Duration::from_secs_f64(time_s.min(self.end_s()))) && self.now_s() < self.end_s()
+        self.stage.sleep_until(Duration::from_secs_f64(time_s.min(self.end_s())))
+            && self.now_s() < self.end_s()
     }
 
     /// When the trial ends at the latest.

@@ -86,7 +86,9 @@ impl Warming {
             anyhow::Ok(began.elapsed())
         };
         let (began, mut times) = (Instant::now(), Vec::new());
-        while times.is_empty() || times.len() < self.keys && began.elapsed().as_secs() < self.patience {
+        while times.is_empty()
+            || times.len() < self.keys && began.elapsed().as_secs() < self.patience
+        {
             let key = view.draw_key(site, Duration::ZERO, &mut rand::rng());
             times.push(read(key.unwrap_or(HOT_ID))?);
         }

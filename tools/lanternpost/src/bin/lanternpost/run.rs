@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use lanternpost::shapes::cpu_time;
 use lanternpost::{
-    Chart, Clients, Crash, Hooks, InitialTallies, Load, Loading, Mix, Part, Phases, Programme, Progress, Report, Scripted,
-    Site, System, Target, Trial, Warming,
+    Chart, Clients, Crash, Hooks, InitialTallies, Load, Loading, Mix, Part, Phases, Programme,
+    Progress, Report, Scripted, Site, System, Target, Trial, Warming,
 };
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -181,7 +181,8 @@ impl Run {
             None => Load::new(site, part, target)?,
         };
         let mut reports = Vec::new();
-        let ran = self.trials(&mut load, &interrupt, |report| print_report(reports.push_mut(report)));
+        let ran =
+            self.trials(&mut load, &interrupt, |report| print_report(reports.push_mut(report)));
         if !part.is_whole() {
             reports.iter_mut().for_each(|report| report.record.coarsen());
         }
@@ -198,7 +199,12 @@ impl Run {
         Ok(())
     }
 
-    fn trials(&self, load: &mut Load, interrupt: &AtomicBool, mut reported: impl FnMut(Report)) -> Result<()> {
+    fn trials(
+        &self,
+        load: &mut Load,
+        interrupt: &AtomicBool,
+        mut reported: impl FnMut(Report),
+    ) -> Result<()> {
         load.mix = self.mix;
         load.leave_unread(&self.without)?;
         let leads = self.part.is_none_or(|part| part.is_first());
@@ -230,7 +236,8 @@ impl Run {
             for nth in 0..self.rate.len().max(1) {
                 trial.rate = self.rate.get(nth).copied();
                 self.wait_for_start(nth as u64)?;
-                let (report, cpu) = self.measure(load, &trial, as_crash(&mut scripted), interrupt)?;
+                let (report, cpu) =
+                    self.measure(load, &trial, as_crash(&mut scripted), interrupt)?;
                 let (rate, reads) = (report.read_rate(), report.total().answers as f64);
                 reported(report);
                 if !self.pids.is_empty() {
@@ -264,7 +271,8 @@ impl Run {
             used += now.saturating_sub(last.replace(now).unwrap_or(now));
         };
         let crash = crash.map(|crash| crash as &mut dyn Crash);
-        let report = load.run(trial, Hooks { crash, watch: Some(&mut watch), interrupt: Some(interrupt) })?;
+        let report =
+            load.run(trial, Hooks { crash, watch: Some(&mut watch), interrupt: Some(interrupt) })?;
         during.map(|child| child?.wait()).transpose()?;
         Ok((report, used))
     }
