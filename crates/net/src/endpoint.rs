@@ -1,4 +1,4 @@
-//! Typed calls between nodes, over one connection per peer, and a second for control messages.
+//! Typed calls between nodes, over a few [connections](crate::links) for each peer.
 //!
 //! A request is delivered at most once: nothing here retries. A connection is opened by the first
 //! call that needs it, so a node is connected only to the peers that it has business with.
@@ -7,19 +7,21 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{io, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{MaybeDone, maybe_done};
 use futures::{Stream, stream};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::mpsc;
 use weir_format::{Version, Versioned};
 use weir_types::{decode, shared};
 
 use crate::caller::{Caller, PartSender};
-use crate::{Address, Host, Parts, frame::Addressee, server::Server};
+use crate::frame::{self, Addressee, GREETING, Header};
+use crate::{
+    Address, Host, Parts, connection::Connection, links::Lane, outbox::Outbox, server::Server,
+};
 
 /// The most that large frames add to a call's time. The largest takes this long at about 400 KiB a second.
 pub const MAX_TRANSIT: Duration = Duration::from_secs(600);
@@ -37,8 +39,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
-    /// Whether it is of a kind that is answered at once, and is often one of many. While a batch of such requests is
-    /// unanswered, the next gathers.
+    /// Whether it is of a kind that is soon answered, and is often one of many. Those between two nodes, and their
+    /// replies, have one connection to themselves, and leave in batches when a node is busy.
     fn is_quick(&self) -> bool {
         false
     }
@@ -117,7 +119,6 @@ struct Shared {
     host: Host,
     address: Address,
     server: Arc<Server>,
-    callers: Mutex<BTreeMap<(Address, bool), Arc<Caller>>>,
     /// The uptime until which its epoch is known to be the latest.
     proved_until_micros: AtomicU64,
 }
@@ -139,13 +140,7 @@ impl Endpoint {
 
     fn new(host: Host, address: Address) -> Self {
         let server = Arc::new(Server::new(host.traffic().clone(), address.clone()));
-        Self(Arc::new(Shared {
-            host,
-            address,
-            server,
-            callers: Mutex::default(),
-            proved_until_micros: AtomicU64::new(0),
-        }))
+        Self(Arc::new(Shared { host, address, server, proved_until_micros: AtomicU64::new(0) }))
     }
 
     /// The address by which others know this node.
@@ -277,7 +272,8 @@ impl Endpoint {
         request: (R, Option<PartSender>),
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        let caller = self.caller(peer, R::CONTROL);
+        let lane = Lane::of(&request.0);
+        let caller = self.0.server.links.to(peer, lane, || self.dial(peer, lane));
         let to = self.addressee(peer, R::ANY_NODE);
         let mut reply = pin!(caller.call(to, request, self.0.host.traffic()));
         let (before, mut granted, mut left) = (caller.transit(), Duration::ZERO, timeout);
@@ -305,19 +301,27 @@ impl Endpoint {
 
     /// Whether a large reply from `peer` is arriving just now, which any other must wait for.
     pub fn is_receiving_bulk(&self, peer: &Address) -> bool {
-        self.0.callers.lock().get(&(peer.clone(), false)).is_some_and(|it| it.is_receiving_bulk())
+        self.0.server.links.is_receiving_bulk(peer)
     }
 
-    fn caller(&self, peer: &Address, control: bool) -> Arc<Caller> {
-        let key = (peer.clone(), control);
-        let mut callers = self.0.callers.lock();
-        if let Some(caller) = callers.get(&key).filter(|caller| caller.takes_calls()) {
-            return caller.clone();
+    fn dial(&self, peer: &Address, lane: Lane) -> Arc<Caller> {
+        let (host, server, outbox) =
+            (self.0.host.clone(), self.0.server.clone(), Outbox::default());
+        let (seeking, is_serving) =
+            (Header::Seeking { node: peer.checksum() }, lane == Lane::Quick);
+        outbox.push(GREETING.to_vec().into());
+        if is_serving {
+            let offer = (server.cluster.load(Ordering::Relaxed), self.address());
+            outbox.push(frame::encode(&seeking, &offer));
+            outbox.pace(&server.pacer);
+        } else {
+            outbox.push(frame::encode(&seeking, &()));
         }
-        let caller = Arc::new(Caller::new(peer));
-        callers.insert(key, caller.clone());
-        let (running, host, peer) = (caller.clone(), self.0.host.clone(), peer.clone());
-        tokio::spawn(async move { running.run(&host, &peer).await });
+        let caller = Caller::new(outbox, true);
+        let (dialling, peer) = (caller.clone(), peer.clone());
+        tokio::spawn(async move {
+            Connection { caller: &dialling, server: &server, is_serving }.dial(&host, &peer).await
+        });
         caller
     }
 }

@@ -46,7 +46,8 @@ pub enum Header {
     Ping,
     /// A sign of life. The body, if any, is the [transit](Frames::take_transit) since the last that had one.
     Pong,
-    /// The checksum of the name by which the caller has connected.
+    /// The checksum of the name by which the caller has connected. The body, if any, is its own cluster and address,
+    /// with which it offers to [share](crate::links) the connection.
     Seeking { node: u32 },
     /// That is not this node's name.
     Elsewhere,

@@ -8,11 +8,15 @@
 
 mod address;
 mod caller;
+mod connection;
 mod endpoint;
 mod frame;
+mod hedging;
 mod host;
+mod links;
 mod names;
 mod outbox;
+mod pacer;
 mod parts;
 mod pending;
 mod promptness;
@@ -26,6 +30,7 @@ mod traffic;
 pub use address::Address;
 pub use endpoint::{CallError, Endpoint, MAX_TRANSIT, Method, NewestFormat, Request};
 pub use frame::{GREETING, MAX_FRAME_BYTES};
+pub use hedging::{Hedging, RetryBudget};
 pub use host::{Host, Listener, Machine, Socket};
 pub use parts::Parts;
 pub use pending::{Pending, PendingConnections};

@@ -1,9 +1,7 @@
 //! The answering side of a node's connections.
 //!
 //! Requests start in the order they arrive and finish in any order. A handler runs to its end even
-//! if its caller has gone, unless that turns out to be of another cluster. A caller with too many requests in
-//! progress, or too many replies unread, is not read from until that changes. Nor is one whose large
-//! request must wait for those of others to arrive, on a node that limits them.
+//! if its caller has gone, unless that turns out to be of another cluster.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,7 +11,7 @@ use std::{collections::BTreeMap, io, task::Poll, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{Mutex, RwLock};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use weir_format::Versioned;
@@ -21,18 +19,15 @@ use weir_types::shared::{Pieces, decode};
 
 use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
 use crate::{
-    Address, Host, Listener, Method, Pending, PendingConnections, Request, Socket, Tls,
-    outbox::Outbox, parts::Origin, traffic::Traffic,
+    Address, CallError, Host, Listener, Method, Pending, PendingConnections, Request, Socket, Tls,
+    caller::Caller, connection::Connection, links::Links, outbox::Outbox, pacer::Pacer,
+    parts::Origin, traffic::Traffic,
 };
 
-const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// How often to reassure a caller whose ping may be stuck behind a long frame.
-const PONG_INTERVAL: Duration = Duration::from_millis(500);
+pub const PONG_INTERVAL: Duration = Duration::from_millis(500);
 /// A request of up to this size is read without waiting for room.
 const SMALL_FRAME_BYTES: u32 = 256 << 10;
-/// A caller that holds room and sends nothing for this long is hung up on, since others may be waiting.
-/// So is one that reads nothing of a large reply.
-const MAX_STALL: Duration = Duration::from_secs(3);
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -44,7 +39,9 @@ type Handler = Arc<
 >;
 
 pub struct Server {
-    traffic: Traffic,
+    pub traffic: Traffic,
+    pub links: Links,
+    pub pacer: Arc<Pacer>,
     handlers: RwLock<BTreeMap<u32, (Method, Handler)>>,
     /// Zero until this node has joined a cluster.
     pub cluster: Arc<AtomicU64>,
@@ -54,7 +51,7 @@ pub struct Server {
     pub term: Period,
     /// See [`Endpoint::gather_replies`](crate::Endpoint::gather_replies).
     pub gathers: AtomicBool,
-    address: Address,
+    pub address: Address,
     /// The bytes that large requests may take while they arrive: those that are free, and all.
     arriving: OnceLock<(Semaphore, u32)>,
 }
@@ -92,6 +89,8 @@ impl Server {
     pub fn new(traffic: Traffic, address: Address) -> Self {
         Self {
             traffic,
+            links: Links::default(),
+            pacer: Arc::default(),
             handlers: RwLock::default(),
             cluster: Arc::default(),
             stranger_refused: Mutex::default(),
@@ -109,7 +108,7 @@ impl Server {
     }
 
     /// Waits for room for the rest of a frame, if it needs any. One that is larger than all the room arrives alone.
-    async fn room_for(&self, frames: &Frames, outbox: &Outbox) -> Option<SemaphorePermit<'_>> {
+    pub async fn room_for(&self, frames: &Frames, outbox: &Outbox) -> Option<SemaphorePermit<'_>> {
         let bytes = frames.awaited_bytes().filter(|&bytes| bytes > SMALL_FRAME_BYTES)?;
         let (free, all) = self.arriving.get()?;
         let mut room = pin!(free.acquire_many(bytes.min(*all)));
@@ -156,9 +155,8 @@ impl Server {
                     let pending = unproven.admit().await;
                     let (server, tls) = (self.clone(), host.tls().cloned());
                     tokio::spawn(async move {
-                        if let Err(error) = server.converse(socket, tls, pending).await {
-                            tracing::debug!(%error, "a caller's connection ended");
-                        }
+                        let ended = server.converse(socket, tls, pending).await;
+                        tracing::debug!(?ended, "a caller's connection ended");
                     });
                 }
                 Err(error) => {
@@ -174,73 +172,24 @@ impl Server {
         socket: Box<dyn Socket>,
         tls: Option<Tls>,
         pending: Pending,
-    ) -> io::Result<()> {
+    ) -> io::Result<CallError> {
         let socket = pending.run(greet(socket, tls)).await.ok_or(io::ErrorKind::TimedOut)??;
         drop(pending);
-        let (reader, writer) = tokio::io::split(socket);
-        let outbox = Arc::new(Outbox::new(self.gathers.load(Ordering::Relaxed)));
-        tokio::select! {
-            biased;
-            ended = self.receive(reader, &outbox) => ended,
-            error = outbox.drain(writer, &self.traffic, Some(MAX_STALL)) => Err(error),
+        let caller = Caller::new(Outbox::new(self.gathers.load(Ordering::Relaxed)), false);
+        Ok(Connection { caller: &caller, server: self, is_serving: true }.carry(socket).await)
+    }
+
+    /// Shares the connection of `caller`, if the `body` of its first frame is an offer from a member of this cluster.
+    pub fn consider_offer(&self, body: &[u8], caller: &Arc<Caller>) {
+        if let Ok((cluster @ 1.., peer)) = postcard::from_bytes::<(u64, Address)>(body)
+            && cluster == self.cluster.load(Ordering::Relaxed)
+        {
+            caller.outbox.pace(&self.pacer);
+            self.links.adopt((&self.address, &peer), caller);
         }
     }
 
-    async fn receive(
-        &self,
-        mut socket: impl AsyncRead + Unpin,
-        outbox: &Arc<Outbox>,
-    ) -> io::Result<()> {
-        let slots = Arc::new(Semaphore::new(MAX_REQUESTS_IN_PROGRESS));
-        let mut frames = Frames::default();
-        let (mut last_pong, mut room) = (Instant::now(), None);
-        loop {
-            if room.is_none() {
-                room = self.room_for(&frames, outbox).await;
-            }
-            match room {
-                Some(_) => timeout(MAX_STALL, frames.fill(&mut socket)).await??,
-                None => frames.fill(&mut socket).await?,
-            }
-            while let Some((header, body)) = frames.next()? {
-                // From here on it is for the handler to count what it keeps.
-                room = None;
-                outbox.room().await;
-                let mut reply = match header {
-                    Header::Request { call, method, to } => {
-                        self.start((call, outbox), method, to, &body)
-                    }
-                    Header::Ping => std::future::ready(frame::encode(&Header::Pong, &())).boxed(),
-                    Header::Seeking { node } if node == self.address.checksum() => continue,
-                    Header::Seeking { .. } => {
-                        std::future::ready(frame::encode(&Header::Elsewhere, &())).boxed()
-                    }
-                    _ => return Err(frame::damaged("a caller sent a reply")),
-                };
-                // Most requests never wait, and then need no task.
-                if let Some(frame) = (&mut reply).now_or_never() {
-                    outbox.push(frame);
-                    continue;
-                }
-                let slot = slots.clone().acquire_owned().await;
-                // A slow request must not keep alive the replies that a connection left unsent when it ended.
-                let outbox = Arc::downgrade(outbox);
-                tokio::spawn(async move {
-                    let frame = reply.await;
-                    if let Some(outbox) = outbox.upgrade() {
-                        outbox.push(frame);
-                    }
-                    drop(slot);
-                });
-            }
-            if frames.is_mid_frame() && last_pong.elapsed() > PONG_INTERVAL {
-                outbox.push(frame::encode(&Header::Pong, &frames.take_transit()));
-                last_pong = Instant::now();
-            }
-        }
-    }
-
-    fn start(
+    pub fn start(
         &self,
         (call, outbox): (u64, &Arc<Outbox>),
         method: u32,

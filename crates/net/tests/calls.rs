@@ -358,3 +358,100 @@ fn another_version_is_told_which_one_is_spoken() {
         assert!(String::from_utf8_lossy(&answer).contains("speaks weir/017"));
     });
 }
+
+#[derive(Serialize, Deserialize)]
+struct Double(u32);
+
+impl Request for Double {
+    const METHOD: &'static str = "test.double";
+    type Reply = u32;
+
+    fn is_quick(&self) -> bool {
+        true
+    }
+}
+
+/// Runs `test` with two nodes of these clusters.
+fn simulate_pair(clusters: [u64; 2], test: impl AsyncFnOnce(&Endpoint, &Endpoint) + 'static) {
+    let latency = Duration::from_millis(1);
+    let mut builder = turmoil::Builder::new();
+    builder.min_message_latency(latency).max_message_latency(latency).tcp_capacity(1 << 16);
+    let mut simulation = builder.simulation_duration(PATIENCE).build();
+    simulation.client("both", async move {
+        let start = async |nth: usize| {
+            let address = Address::from(format!("both:{}", nth + 1));
+            let node = Endpoint::bind(sim::host(nth as u64), &address, address.clone()).await?;
+            node.join_cluster(clusters[nth]);
+            node.serve(|Double(number)| std::future::ready(2 * number));
+            std::io::Result::Ok(node)
+        };
+        test(&start(0).await?, &start(1).await?).await;
+        Ok(())
+    });
+    simulation.run().unwrap();
+}
+
+async fn double(from: &Endpoint, to: &Endpoint, number: u32) {
+    assert_eq!(from.call(to.address(), Double(number), PATIENCE).await, Ok(2 * number));
+}
+
+fn metric(node: &Endpoint, name: &str) -> u32 {
+    let text = node.host().metrics_text();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+}
+
+#[test]
+fn two_nodes_come_to_share_one_connection_whichever_dials() {
+    for delays_ms in [[0, 0], [0, 100], [100, 0]] {
+        simulate_pair([1, 1], async move |a, b| {
+            let calls = async |from, to, delay_ms| {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                for number in 0..100 {
+                    double(from, to, number).await;
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            };
+            tokio::join!(biased; calls(a, b, delays_ms[0]), calls(b, a, delays_ms[1]));
+            assert_eq!([a, b].map(|node| metric(node, "weir_net_connections")), [1, 1]);
+        });
+    }
+}
+
+#[test]
+fn the_connection_of_a_stranger_is_not_shared() {
+    simulate_pair([1, 2], async |a, b| {
+        for (from, to) in [(a, b), (b, a)] {
+            let reply = from.call(to.address(), Double(1), PATIENCE).await;
+            assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
+        }
+        assert_eq!(metric(b, "weir_net_connections"), 2);
+    });
+}
+
+#[test]
+fn a_busy_link_carries_many_calls_in_a_write_and_is_prompt_again_afterwards() {
+    simulate_pair([1, 1], async |a, b| {
+        let round_trip = async || {
+            let began = Instant::now();
+            double(a, b, 0).await;
+            began.elapsed()
+        };
+        round_trip().await;
+        let (when_idle, mut calls) = (round_trip().await, tokio::task::JoinSet::new());
+        // Each makes 100,000 calls a second, for 200 ms.
+        for number in 0..20_000 {
+            for (from, to) in [(a.clone(), b.clone()), (b.clone(), a.clone())] {
+                calls.spawn(async move { double(&from, &to, number).await });
+            }
+            match number % 100 {
+                0 => tokio::time::sleep(Duration::from_millis(1)).await,
+                _ => tokio::task::yield_now().await,
+            }
+        }
+        calls.join_all().await;
+        let writes = [a, b].map(|node| metric(node, "weir_net_writes_total"));
+        assert!(writes.iter().all(|&writes| writes < 4000), "{writes:?}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        assert_eq!([round_trip().await, round_trip().await], [when_idle; 2]);
+    });
+}

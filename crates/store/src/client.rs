@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
@@ -27,10 +28,12 @@ use crate::server::Server;
 use crate::{Backfills, Page, Priority, Shipment};
 
 /// How often a long scan tells the workers to keep its position.
-const KEEP_INTERVAL: Duration = Duration::from_secs(5);
+const KEEP_INTERVAL: Duration = Duration::from_secs(4);
 /// It first does so when its position has been behind the stream's head for this long, or a second more.
 /// A store keeps every position for at least 10 s, and some readers ask only every 2 s.
 const AGE_SECONDS: usize = 4;
+/// The positions of all its scans are told together, at most this often. An overload makes every read a long one.
+const KEEP_SPACING: Duration = Duration::from_secs(1);
 const MAX_SCANS_TRACKED: usize = 1024;
 /// For a range with no key: the rows that each shard is asked for beyond its share, and at most.
 const SPARE_ROWS_PER_SHARD: usize = 3;
@@ -49,8 +52,9 @@ pub struct Shared {
     pub routing: Mutex<Routing>,
     /// The stream's head of [`AGE_SECONDS`] ago. A position before it has to be kept if it is in use.
     aged: AtomicU64,
-    /// Such positions, each with when it was last kept.
-    scans: Mutex<BTreeMap<Position, Instant>>,
+    /// Such positions, each with when it was last kept. Those that the workers have yet to be told of have no time.
+    scans: Mutex<BTreeMap<Position, Option<Instant>>>,
+    has_untold_scans: Notify,
     shards_asked: Counter,
     pub next_request: AtomicU64,
     pub remote_requests: Counter,
@@ -76,6 +80,7 @@ impl Shards {
             routing: Mutex::default(),
             aged: AtomicU64::new(0),
             scans: Mutex::default(),
+            has_untold_scans: Notify::new(),
             next_request: host.random().into(),
             shards_asked: host
                 .metric("store_shards_asked", "Lookups made by this worker; each asks one shard"),
@@ -91,6 +96,7 @@ impl Shards {
             ),
         });
         tokio::spawn(shared.clone().age_positions());
+        tokio::spawn(shared.clone().tell_of_scans());
         Self(shared)
     }
 
@@ -273,25 +279,42 @@ impl Shared {
         if at.0 >= self.aged.load(Relaxed) {
             return;
         }
-        let now = Instant::now();
-        {
-            let mut scans = self.scans.lock();
-            if scans.get(&at).is_some_and(|&kept| now - kept < KEEP_INTERVAL) {
-                return;
-            }
-            scans.insert(at, now);
-            if scans.len() > MAX_SCANS_TRACKED {
-                scans.retain(|_, kept| now - *kept < KEEP_INTERVAL * 4);
-            }
-            // The oldest come first.
-            if scans.len() > MAX_SCANS_TRACKED && scans.pop_last().is_some_and(|it| it.0 == at) {
-                return;
-            }
+        let mut scans = self.scans.lock();
+        let is_lasting =
+            |kept: &Option<Instant>| kept.is_none_or(|it| it.elapsed() < KEEP_INTERVAL);
+        if scans.get(&at).is_some_and(is_lasting) {
+            return;
         }
-        for member in self.stream.head().state.placement.workers.values().filter(|member| member.up)
-        {
-            let (endpoint, address) = (self.endpoint.clone(), member.address.clone());
-            tokio::spawn(async move { endpoint.call(&address, Keep(at), KEEP_INTERVAL).await });
+        scans.insert(at, None);
+        if scans.len() > MAX_SCANS_TRACKED {
+            scans.retain(|_, kept| kept.is_none_or(|it| it.elapsed() < KEEP_INTERVAL * 4));
+        }
+        // The oldest come first.
+        if scans.len() > MAX_SCANS_TRACKED {
+            scans.pop_last();
+        }
+        self.has_untold_scans.notify_one();
+    }
+
+    /// Tells every worker of the positions that are to be kept, for ever.
+    async fn tell_of_scans(self: Arc<Self>) {
+        loop {
+            self.has_untold_scans.notified().await;
+            let mut untold = Vec::new();
+            for (&at, kept) in self.scans.lock().iter_mut().filter(|(_, kept)| kept.is_none()) {
+                *kept = Some(Instant::now());
+                untold.push(at);
+            }
+            if untold.is_empty() {
+                continue;
+            }
+            let placement = self.stream.head().state.placement.clone();
+            for member in placement.workers.values().filter(|member| member.up) {
+                let (endpoint, address) = (self.endpoint.clone(), member.address.clone());
+                let keep = Keep(untold.clone());
+                tokio::spawn(async move { endpoint.call(&address, keep, KEEP_INTERVAL).await });
+            }
+            sleep(KEEP_SPACING).await;
         }
     }
 }

@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::WorkerId;
-use weir_net::{Address, Endpoint, MAX_TRANSIT};
+use weir_net::{Address, Endpoint, MAX_TRANSIT, Request};
 use weir_plan::{Lookup, Target};
 use weir_types::{Error, Lease, Position, Result, SqlState};
 
@@ -47,8 +47,9 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 /// A large page is slow by nature, and a second copy would have no room.
 const LARGE_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
-/// The wait before the replicas of a shard are all tried again.
-const BACKOFF: Duration = Duration::from_millis(50);
+/// The wait before the replicas of a shard are all tried again. It grows with the time for which no page has come.
+const LEAST_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_millis(400);
 
 /// Larger batches are split, so that none is sent again and again as budgets run out.
 const MAX_BATCH: usize = 512;
@@ -272,7 +273,7 @@ impl<'a> Fetch<'a> {
         let head = self.shared.stream.head();
         let placement = &head.state.placement;
         let shard = lookup.target.shard(placement.shard_count());
-        let worker = self.shared.routing.lock().to_probe(placement, shard);
+        let worker = self.shared.routing.lock().next_probe(placement, shard);
         if let Some(worker) = worker.filter(|_| self.priority <= Priority::Miss) {
             let (address, questions) = (placement.address(worker), vec![(lookup.clone(), None)]);
             tokio::spawn(ask(
@@ -337,7 +338,8 @@ impl<'a> Fetch<'a> {
             }
         }
         if !resting.is_empty() {
-            self.events.push(sleep(BACKOFF).map(|()| Event::Rested(resting)).boxed());
+            let backoff = (self.last_progress.elapsed() / 4).clamp(LEAST_BACKOFF, MAX_BACKOFF);
+            self.events.push(sleep(backoff).map(|()| Event::Rested(resting)).boxed());
         }
         Ok(())
     }
@@ -385,10 +387,15 @@ impl<'a> Fetch<'a> {
         let delay = self.shared.routing.lock().hedge_delay(self.priority, tokens.len());
         let delay = if self.room.is_some() { delay.max(LARGE_HEDGE_DELAY) } else { delay };
         let batch = Batch { worker, tokens, sent: Instant::now(), hedged: false };
+        let (routing, priority) = (&self.shared.routing, self.priority);
         self.events.push(Box::pin(async move {
-            match timeout(delay, &mut reply).await {
-                Ok(answers) => Event::Replied(batch, answers),
-                Err(_) => Event::Slow(batch, reply),
+            loop {
+                if let Ok(answers) = timeout(delay, &mut reply).await {
+                    return Event::Replied(batch, answers);
+                }
+                if routing.lock().hedging(priority).is_due(batch.sent.elapsed()) {
+                    return Event::Slow(batch, reply);
+                }
             }
         }));
     }
@@ -400,7 +407,7 @@ impl<'a> Fetch<'a> {
         }
         let (answers, for_all) = match answers {
             Some(Ok(answers)) => {
-                self.shared.routing.lock().answered(self.priority, sent.elapsed());
+                self.shared.routing.lock().hedging(self.priority).answered(sent.elapsed());
                 (answers, None)
             }
             Some(Err(declined)) => (Vec::new(), Some(declined)),
@@ -523,7 +530,8 @@ fn ask(
     let ask = Ask { id, at, priority, runs: Run::pack(questions), allowance };
     let stopwatch = shared.routing.lock().time(worker, priority);
     Box::pin(async move {
-        let mut awaited = Awaited { endpoint, address, id: Some(id) };
+        // To withdraw a quick request would be about as much work as to answer it.
+        let mut awaited = Awaited { endpoint, address, id: (!ask.is_quick()).then_some(id) };
         let reply = awaited.endpoint.call(&awaited.address, ask, WRITE_PATIENCE).await.ok();
         awaited.id.take_if(|_| reply.is_some());
         if let Some(stopwatch) = stopwatch {

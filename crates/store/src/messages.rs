@@ -122,9 +122,9 @@ impl Request for CopyPage {
     type Reply = Result<RawPage, Declined>;
 }
 
-/// Says that a long scan is still reading at this position.
+/// Says that long scans are still reading at these positions.
 #[derive(Serialize, Deserialize)]
-pub struct Keep(pub Position);
+pub struct Keep(pub Vec<Position>);
 
 impl Request for Keep {
     const METHOD: &'static str = "store.keep";

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_cluster::{Placement, WorkerId};
-use weir_net::{Promptness, Stopwatch};
+use weir_net::{Hedging, Promptness, RetryBudget, Stopwatch};
 use weir_types::ShardId;
 
 use crate::Priority;
@@ -17,17 +17,17 @@ use crate::Priority;
 /// How long a worker that was slow or failed is asked last.
 const SUSPICION: Duration = Duration::from_secs(1);
 
-/// A request is hedged once it has taken this many times as long as is usual.
-const HEDGE_FACTOR: u32 = 4;
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How long each question of a request may add to its time, before that counts as slow.
+const TIME_PER_QUESTION: Duration = Duration::from_micros(50);
 
 /// What this worker has learned of its peers.
 #[derive(Default)]
 pub struct Routing {
     suspected_until: BTreeMap<WorkerId, Instant>,
     promptness: Promptness<WorkerId>,
-    /// A moving average of how long requests of each priority take.
-    usual: [Duration; Priority::COUNT],
+    hedging: [Option<Hedging>; Priority::COUNT],
+    /// Among hundreds of peers many may be passed over at once, and each is due a probe many times a second.
+    probes: RetryBudget,
     /// Rotates the choice among equally good replicas.
     choices: usize,
 }
@@ -64,24 +64,24 @@ impl Routing {
     }
 
     /// A replica of `shard` that is being passed over, and is due to be probed.
-    pub fn to_probe(&self, placement: &Placement, shard: ShardId) -> Option<WorkerId> {
-        placement.live_replicas(shard).find(|worker| self.promptness.is_due(worker))
+    pub fn next_probe(&mut self, placement: &Placement, shard: ShardId) -> Option<WorkerId> {
+        self.probes.earn(1);
+        let due = placement.live_replicas(shard).find(|worker| self.promptness.is_due(worker));
+        due.filter(|_| self.probes.spend())
     }
 
-    pub fn hedge_delay(&self, priority: Priority, questions: usize) -> Duration {
-        let least = match priority {
-            Priority::Write | Priority::Miss => Duration::from_millis(15),
-            Priority::Scan => Duration::from_millis(150),
-            Priority::Backfill => Duration::from_millis(500),
-        };
-        let work = Duration::from_micros(50) * questions as u32;
-        (self.usual[priority as usize] * HEDGE_FACTOR).clamp(least, MAX_HEDGE_DELAY) + work
+    pub fn hedging(&mut self, priority: Priority) -> &mut Hedging {
+        self.hedging[priority as usize].get_or_insert_with(|| {
+            Hedging::new(Duration::from_millis(match priority {
+                Priority::Write | Priority::Miss => 15,
+                Priority::Scan => 150,
+                Priority::Backfill => 500,
+            }))
+        })
     }
 
-    /// Overload slows every replica alike. It lengthens the delay, so hedging does not add to it.
-    pub fn answered(&mut self, priority: Priority, took: Duration) {
-        let usual = &mut self.usual[priority as usize];
-        *usual = (*usual * 15 + took.min(MAX_HEDGE_DELAY)) / 16;
+    pub fn hedge_delay(&mut self, priority: Priority, questions: usize) -> Duration {
+        self.hedging(priority).delay() + TIME_PER_QUESTION * questions as u32
     }
 
     /// Times a request to another worker, if it is of a kind that should be answered at once.

@@ -158,8 +158,8 @@ fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
     let reader = server.clone();
     endpoint.serve(move |request: CopyPage| reader.clone().copy_page(request));
     let history = server.history.clone();
-    endpoint.serve(move |Keep(position)| {
-        history.keep(position);
+    endpoint.serve(move |Keep(positions)| {
+        positions.into_iter().for_each(|position| history.keep(position));
         std::future::ready(())
     });
     let writer = replica.writer.clone();
