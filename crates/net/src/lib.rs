@@ -36,4 +36,4 @@ pub use parts::Parts;
 pub use pending::{Pending, PendingConnections};
 pub use promptness::{Promptness, Stopwatch};
 pub use threads::ThreadGroup;
-pub use tls::{Tls, Trust};
+pub use tls::{Tls, Trust, provider as tls_provider};

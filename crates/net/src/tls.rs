@@ -189,8 +189,9 @@ impl Tls {
     }
 }
 
+/// The cryptography behind all TLS.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
-fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 

@@ -79,6 +79,12 @@ impl Table {
         self.columns.iter().position(Column::is_row_id)
     }
 
+    /// The first of some consecutive row ids: 52 bits of the `time` in microseconds, 64 `random` bits, and 12 to count with.
+    pub fn first_row_id(time: i64, random: u64) -> u128 {
+        const COUNT_BITS: u32 = 12;
+        ((time as u128) << u64::BITS | u128::from(random)) << COUNT_BITS
+    }
+
     /// Its generated columns, hidden or not, each with its expression.
     pub fn generated_columns(&self) -> impl Iterator<Item = (usize, &Expr)> {
         let columns = self.columns.iter().enumerate();

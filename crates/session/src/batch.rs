@@ -251,5 +251,6 @@ impl Session {
     /// Ends a batch that has only read, and so has nothing to commit.
     pub(super) fn end_reads(&mut self) {
         self.batch = None;
+        self.barriers.batch_ended();
     }
 }

@@ -35,6 +35,7 @@ impl Session {
                 self.check_writable("CALL")?;
                 ("CALL", Box::pin(self.worker.migrations().cancel(MigrationId(*id))).await)
             }
+            Statement::Subscription(it) => (it.tag(), Box::pin(self.change_subscription(it)).await),
             Statement::Reset(Some(name)) => ("RESET", self.set(name, None, false)),
             Statement::Reset(None) => {
                 self.reset_settings();

@@ -25,6 +25,7 @@ mod sending;
 pub mod settings;
 mod time;
 mod transaction;
+mod upstream;
 mod view_reads;
 mod worker;
 mod write;
@@ -114,6 +115,7 @@ pub struct Session {
     time_seen: i64,
     /// How fresh the reads must be that have arrived so far.
     horizon: Option<Horizon>,
+    barriers: upstream::Barriers,
     ahead: ReadsAhead,
     /// Reads that are not yet in the worker's counter, which every thread shares.
     uncounted_reads: u64,
@@ -163,6 +165,7 @@ impl Session {
             floor: Position::default(),
             time_seen: i64::MIN,
             horizon: None,
+            barriers: Default::default(),
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
             sampler: Sampler::default(),
@@ -194,6 +197,7 @@ impl Session {
     /// Must be called whenever more arrives from the client, before any of it is run. One proof of
     /// freshness serves every read that had been sent when it was taken, and no other.
     pub fn input_arrived(&mut self) {
+        self.barriers.input_arrived(self.batch.is_some());
         self.horizon = None;
         self.ahead.clear();
     }

@@ -168,6 +168,7 @@ impl Session {
                 Err(error) if may_be_news(&error) && std::mem::take(&mut may_lack_news) => {
                     self.guard.interrupt.check()?;
                     self.worker.latest().await?;
+                    Box::pin(self.worker.upstreams().await_new_names()).await;
                 }
                 Err(error) => {
                     self.start_clock();

@@ -165,7 +165,10 @@ impl Session {
             .filter(|horizon| binding.suits(horizon.catalog(), self.zone(), self.path()))?;
         let is_latest = self.batch.as_ref().map_or(horizon.is_latest, |batch| batch.is_latest);
         (is_latest || !self.needs_latest(binding)).then_some(())?;
-        let floor = self.floor_for(horizon.fresh).max(binding.since);
+        let mut floor = self.floor_for(horizon.fresh).max(binding.since);
+        if let Some(tables) = &binding.followed {
+            floor = self.raise_for_upstream((binding, tables), floor, horizon.now)?;
+        }
         Some((read, self.raise_for_time(read, floor)?))
     }
 
@@ -202,14 +205,16 @@ impl Session {
         }
     }
 
-    /// Takes a read to have happened at `position`, if its catalog is known to be in force there.
+    /// Takes a read to have happened at `position`, if its catalog is known to be in force there, and its tables to be readable.
     fn accept(&mut self, binding: &Binding, position: Position) -> bool {
         let Some(horizon) = &mut self.horizon else { return false };
         if position > horizon.step.position {
             horizon.step = self.worker.stream().head().outline();
         }
         let step = &horizon.step;
-        let known = position <= step.position && Arc::ptr_eq(&binding.catalog, &step.state.catalog);
+        let known = position <= step.position
+            && Arc::ptr_eq(&binding.catalog, &step.state.catalog)
+            && binding.followed.as_ref().is_none_or(|it| self.are_readable_at(it, position));
         if known {
             self.floor = self.floor.max(position);
             binding.view_read.iter().for_each(|read| self.note_time_of(read, position));
@@ -267,10 +272,10 @@ impl Session {
             true => self.prove_latest().await?,
             false => self.prove_freshness(locking).await?,
         };
-        let mut replans = 0..MAX_REPLANS;
-        // Each turn but the last follows a change of the catalog.
+        let (mut replans, mut upstream) = (0..MAX_REPLANS, None);
+        // Each turn but the last follows a change of the catalog, or a wait for an upstream.
         loop {
-            let floor = self.floor_for(fresh);
+            let floor = self.floor_for(fresh).max(upstream.unwrap_or_default());
             let step = self.worker.reach(floor).await?;
             let catalog = &step.state.catalog;
             // Only an ordinary transaction can go on in a catalog that is no longer the latest.
@@ -286,10 +291,17 @@ impl Session {
                 (fresh, is_latest) = (self.prove_latest().await?, true);
                 continue;
             }
+            if let Some(tables) = &binding.followed
+                && !(upstream.is_some() && self.are_readable_from(tables, floor))
+            {
+                let raised = self.await_upstream((&binding, tables), floor, upstream.is_some());
+                upstream = Some(Box::pin(raised).await?);
+                continue;
+            }
             // It is read after the step, so it is no earlier than that of any write there.
             let now = self.worker.now();
             self.horizon = Some(Horizon { fresh, is_latest, step: step.outline(), now });
-            let (floor, context) = (floor.max(binding.since), Context::new(params, now));
+            let floor = floor.max(binding.since);
             let asked = match (&binding.view_read, &binding.timed_read) {
                 (Some(read), _) if self.batch_admits(&binding, company) => {
                     self.await_time(read, floor).await.map(|floor| (read, params.into(), floor))
@@ -330,20 +342,33 @@ impl Session {
                     None => {}
                 }
             }
-            self.worker.metrics().one_off_reads.inc();
-            self.note_present_of(&binding);
-            let rows = if company == Company::Pipeline || self.batch.is_some() {
-                self.open_batch(&step, step.position, now);
-                let (workspace, now) = self.batch_workspace();
-                workspace.query(&binding, &Context::new(params, now)).await?
-            } else {
-                self.floor = self.floor.max(step.position);
-                let mut workspace = self.workspace(step, Purpose::Reading);
-                workspace.transaction.will_not_write();
-                workspace.query(&binding, &context).await?
-            };
-            return Ok(Rows::streamed(rows));
+            return self.query_snapshot((&binding, params), (step, floor, now), company).await;
         }
+    }
+
+    /// Computes a read from the tables: at `step`, which meets its `floor`, or at the position of its batch.
+    async fn query_snapshot(
+        &mut self,
+        (binding, params): (&Binding, &[Value]),
+        (step, floor, now): (Arc<Step>, Position, i64),
+        company: Company,
+    ) -> Result<Rows> {
+        self.worker.metrics().one_off_reads.inc();
+        self.note_present_of(binding);
+        let rows = if company == Company::Pipeline || self.batch.is_some() {
+            self.open_batch(&step, step.position, now);
+            if let Some(tables) = &binding.followed {
+                self.check_upstream_of_batch((binding, tables), floor)?;
+            }
+            let (workspace, now) = self.batch_workspace();
+            workspace.query(binding, &Context::new(params, now)).await?
+        } else {
+            self.floor = self.floor.max(step.position);
+            let mut workspace = self.workspace(step, Purpose::Reading);
+            workspace.transaction.will_not_write();
+            workspace.query(binding, &Context::new(params, now)).await?
+        };
+        Ok(Rows::streamed(rows))
     }
 
     /// Fails if the transaction is read-only, and the query that is about to run does more than read.

@@ -16,6 +16,7 @@ mod row_locks;
 mod savepoints;
 mod snapshot;
 mod statements;
+mod upstream;
 
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub(super) struct Transaction {
     /// What a rollback restores.
     settings: Settings,
     savepoints: Vec<Savepoint>,
+    /// The subscriptions for which its snapshot has been made fresh.
+    fresh_for: Vec<weir_plan::SubscriptionId>,
     data: Option<Data>,
 }
 
@@ -152,6 +155,7 @@ impl Session {
                 began: self.worker.now(),
                 settings: self.settings.clone(),
                 savepoints: Vec::new(),
+                fresh_for: Vec::new(),
                 data: None,
             })
         })

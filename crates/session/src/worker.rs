@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use weir_jobs::Migrations;
 use weir_txn::Gateway;
+use weir_upstream::Upstreams;
 
 use crate::Recalled;
 
@@ -15,17 +16,22 @@ pub struct Worker(Arc<Parts>);
 struct Parts {
     gateway: Gateway,
     migrations: Migrations,
+    upstreams: Upstreams,
     recalled: Recalled,
 }
 
 impl Worker {
-    /// A worker whose sessions commit through `gateway`, and change the schema through `migrations`.
-    pub fn new(gateway: Gateway, migrations: Migrations) -> Worker {
-        Worker(Arc::new(Parts { gateway, migrations, recalled: Recalled::default() }))
+    /// A worker whose sessions commit through `gateway`, change the schema through `migrations`, and subscribe through `upstreams`.
+    pub fn new(gateway: Gateway, migrations: Migrations, upstreams: Upstreams) -> Worker {
+        Worker(Arc::new(Parts { gateway, migrations, upstreams, recalled: Recalled::default() }))
     }
 
     pub(crate) fn migrations(&self) -> &Migrations {
         &self.0.migrations
+    }
+
+    pub(crate) fn upstreams(&self) -> &Upstreams {
+        &self.0.upstreams
     }
 
     pub(crate) fn recalled(&self) -> &Recalled {

@@ -49,6 +49,11 @@ impl Batching {
     }
 }
 
+/// Whether an autocommit write must be run as a transaction is: it locks rows, or must wait for an upstream.
+fn needs_transaction(binding: &Binding) -> bool {
+    binding.followed.is_some() || binding.statement.locking_queries().next().is_some()
+}
+
 impl Session {
     /// Runs a statement that writes rows or locks them.
     pub(super) async fn write(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
@@ -81,7 +86,7 @@ impl Session {
     async fn write_alone(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
         self.batching.apart = self.batching.apart.saturating_sub(1);
         self.await_news().await?;
-        if statement.binding.lock().statement.locking_queries().next().is_none() {
+        if !needs_transaction(&statement.binding.lock()) {
             match self.write_without_locks(statement, input).await {
                 Err(error) if error.message == weir_exec::needs_locks().message => {}
                 result => return result,
@@ -175,6 +180,7 @@ impl Session {
         let binding = statement.binding.lock();
         matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
             && binding.suits(&binding.catalog, self.zone(), self.path())
+            && binding.followed.is_none()
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.batching.apart == 0

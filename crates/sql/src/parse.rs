@@ -91,6 +91,11 @@ fn trees(text: &str) -> Result<Vec<RawStmt>> {
     let located = |error| {
         let mut error = refusal(error);
         error.position = position::of_syntax_error(text, &error.message);
+        if let Some(end) = error.message.find(" at or near ")
+            && crate::before_connection_string(text).len() < text.len()
+        {
+            error.message.truncate(end);
+        }
         error
     };
     let trees = pg_query::parse(text, ParserOptions::DEFAULT).map_err(located)?.protobuf.stmts;

@@ -89,6 +89,8 @@ pub enum Statement {
     },
     /// A change to the schema.
     Ddl(Ddl),
+    /// `CREATE SUBSCRIPTION` or `DROP SUBSCRIPTION`.
+    Subscription(crate::SubscriptionStatement),
     /// `BEGIN`.
     Begin(TransactionModes),
     /// `START TRANSACTION`, which differs from `BEGIN` only in its command tag.

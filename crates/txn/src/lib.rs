@@ -9,6 +9,7 @@ pub mod commit;
 pub mod contention;
 mod draws;
 pub mod follow;
+pub mod followed;
 pub mod footprint;
 mod gateway;
 pub mod grant;

@@ -110,7 +110,8 @@ impl Sessions {
         let guards = self.guards();
         let copy = |guard: &Guard| {
             let mut status = guard.activity.inspect(Status::clone);
-            status.query.truncate(status.query.floor_char_boundary(text_bytes / guards.len()));
+            let shown = weir_sql::before_connection_string(&status.query);
+            status.query.truncate(shown.floor_char_boundary(text_bytes / guards.len()));
             status.query.shrink_to_fit();
             status
         };

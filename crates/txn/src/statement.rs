@@ -17,6 +17,7 @@ use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
 use weir_views::ViewQuery;
 
+use crate::followed::FollowedTables;
 use crate::footprint::{self, COLUMN_BYTES};
 use crate::outcome::Tag;
 use crate::writes;
@@ -130,6 +131,7 @@ impl Source {
                     without_ties: None,
                     timed_read: view_read.take_if(|read| read.program.calls_now()),
                     view_read,
+                    followed: FollowedTables::of(&relations, &catalog),
                     reads_data: reads_data(&statement, &needs),
                     catalog: catalog.clone(),
                     since,
@@ -177,6 +179,8 @@ pub struct Binding {
     pub needs: Needs,
     /// The relations that it uses, each in the mode in which it is to be locked.
     pub relations: Relations,
+    /// Those of them that subscriptions write, if any.
+    pub followed: Option<Arc<FollowedTables>>,
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.
     pub reads_data: bool,
@@ -232,6 +236,7 @@ impl Binding {
             params: self.params.clone(),
             needs: self.needs.clone(),
             relations: self.relations.clone(),
+            followed: self.followed.clone(),
             view_read: None,
             plans: None,
             timed_read: None,

@@ -136,6 +136,12 @@ impl Workspace {
         self.relations.lock().extend(relations.iter());
     }
 
+    /// Notes that it runs `binding`, unless that uses a followed table which is unreadable at its snapshot.
+    fn admit(&self, binding: &Binding) -> Result<()> {
+        self.uses(&binding.relations);
+        binding.followed.as_ref().map_or(Ok(()), |tables| tables.check_snapshot(self.step()))
+    }
+
     /// The relations that it has used, but for those that it has made itself.
     pub fn relations(&self) -> Relations {
         let (catalog, own) = (&self.step().state.catalog, self.transaction.catalog());
@@ -168,7 +174,7 @@ impl Workspace {
         else {
             unreachable!("{:?} is not a query", binding.statement)
         };
-        self.uses(&binding.relations);
+        self.admit(binding)?;
         let program = binding.view_read.as_ref().map(|read| &read.program);
         let planned = match shared.is_empty() {
             true if program.is_some() => self.transaction.plan(query, program, context).await?,
@@ -185,7 +191,7 @@ impl Workspace {
     /// Runs a write statement. If it fails, it has changed nothing.
     pub async fn write(&mut self, binding: &Binding, input: &Input, now: i64) -> Result<Outcome> {
         let (statement, context) = (&binding.statement, &Context::new(input.params(), now));
-        self.uses(&binding.relations);
+        self.admit(binding)?;
         let transaction = &mut self.transaction;
         transaction.keep_plans_in(binding.plans.clone());
         let written = match (statement, input) {

@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::config::Host as Target;
 use tokio_postgres::{Client, Config, NoTls};
 use weir_net::{Address, Host, Socket, Tls};
+use weir_upstream::take_option;
 
 /// The first worker of `weir up`.
 pub const LOCAL_URL: &str = "postgresql://weir@127.0.0.1:5455/weir";
@@ -82,23 +83,6 @@ impl<'a> Gateway<'a> {
         let socket = Tls::connect_trusting(trusted, socket, &address).await;
         socket.with_context(|| format!("cannot verify {address} by {}", trusted.display()))
     }
-}
-
-/// A URL, or a list of `name=value`, without the option `name`; and the last value that it had.
-fn take_option(url: &str, name: &str) -> (String, Option<String>) {
-    let is_url = url.starts_with("postgres://") || url.starts_with("postgresql://");
-    let (start, separator) = match is_url {
-        true => (url.find('?').map_or(url.len(), |mark| mark + 1), "&"),
-        false => (0, " "),
-    };
-    let (mut kept, mut value) = (Vec::new(), None);
-    for option in url[start..].split(separator) {
-        match option.split_once('=') {
-            Some((key, given)) if key == name => value = Some(given.to_owned()),
-            _ => kept.push(option),
-        }
-    }
-    (format!("{}{}", &url[..start], kept.join(separator)), value)
 }
 
 /// The server's own words, if the error is the server's.

@@ -40,5 +40,6 @@ pub fn start(
     survey::serve(&gateway);
     let signalled = gateway.clone();
     gateway.endpoint().serve(move |signal| std::future::ready(signalled.deliver(signal)));
-    Ok(Worker::new(gateway, migrations))
+    let upstreams = weir_upstream::Upstreams::start(&gateway, &migrations);
+    Ok(Worker::new(gateway, migrations, upstreams))
 }

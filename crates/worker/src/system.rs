@@ -44,6 +44,8 @@ impl weir_txn::SystemTables for Tables {
             }
             "weir_operators" => survey::operators(step),
             "weir_queries" => survey::queries(worker, catalog).await,
+            "weir_subscription_tables" => weir_upstream::status::tables(step),
+            "weir_subscriptions" => weir_upstream::status::subscriptions(step, worker.now()),
             "weir_views" => survey::views(worker, step).await,
             "weir_worker_activity" => survey::worker_activity(worker, step).await,
             "weir_workers" => workers(step),

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -19,8 +20,9 @@ const NOBODY: u32 = 65534;
 #[derive(Debug)]
 pub struct Postgres {
     server: Child,
+    command: Command,
     ports: Ports,
-    _root: TempDir,
+    root: TempDir,
 }
 
 impl Postgres {
@@ -33,7 +35,7 @@ impl Postgres {
     pub fn start_with(settings: &[&str], cores: Option<&str>) -> Result<Postgres> {
         let programs = programs()?;
         let root = tempfile::Builder::new().prefix("weir-postgres-").tempdir()?;
-        let (data, log_path) = (root.path().join("data"), root.path().join("log"));
+        let data = root.path().join("data");
         if geteuid().is_root() {
             std::os::unix::fs::chown(root.path(), Some(NOBODY), Some(NOBODY))?;
         }
@@ -53,14 +55,40 @@ impl Postgres {
         let mut server = command("postgres");
         server.args(["-h", "127.0.0.1", "-p", &port.to_string(), "-k", "", "-c", "timezone=UTC"]);
         server.args(settings.iter().flat_map(|setting| ["-c", setting]));
-        let server = server.stderr(File::create(&log_path)?).spawn()?;
-        let postgres = Postgres { server, ports, _root: root };
-
-        let parameters = format!("host=127.0.0.1 port={port} user=weir dbname=postgres");
-        wait_for("PostgreSQL", || Ok(postgres::Client::connect(&parameters, postgres::NoTls)?))
-            .with_context(|| fs::read_to_string(&log_path).unwrap_or_default())?
-            .batch_execute("CREATE DATABASE weir")?;
+        server.stderr(File::create(root.path().join("log"))?);
+        let postgres = Postgres { server: server.spawn()?, command: server, ports, root };
+        postgres.wait_ready()?.batch_execute("CREATE DATABASE weir")?;
         Ok(postgres)
+    }
+
+    fn wait_ready(&self) -> Result<postgres::Client> {
+        let parameters =
+            format!("host=127.0.0.1 port={} user=weir dbname=postgres", self.sql().port());
+        wait_for("PostgreSQL", || Ok(postgres::Client::connect(&parameters, postgres::NoTls)?))
+            .with_context(|| fs::read_to_string(self.root.path().join("log")).unwrap_or_default())
+    }
+
+    /// Ends it at once, with no checkpoint. Unlike SIGKILL, that ends its children too and frees its shared memory.
+    pub fn crash(&mut self) {
+        if let Ok(None) = self.server.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.server), Signal::QUIT);
+            let _ = self.server.wait();
+        }
+    }
+
+    /// Starts it again after a [crash](Self::crash).
+    pub fn restart(&mut self) -> Result<()> {
+        self.server = self.command.spawn()?;
+        self.wait_ready().map(drop)
+    }
+
+    /// Puts a file in its data folder, such as `pg_hba.conf`.
+    pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) -> Result<()> {
+        let path = self.root.path().join("data").join(name);
+        fs::write(&path, contents)?;
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o600))?;
+        let owner = geteuid().is_root().then_some(NOBODY);
+        Ok(std::os::unix::fs::chown(&path, owner, owner)?)
     }
 
     /// Where it serves SQL.
@@ -81,9 +109,7 @@ impl Postgres {
 
 impl Drop for Postgres {
     fn drop(&mut self) {
-        // An immediate shutdown, which unlike SIGKILL ends its children and frees its shared memory.
-        let _ = kill_process(Pid::from_child(&self.server), Signal::QUIT);
-        let _ = self.server.wait();
+        self.crash();
     }
 }
 
@@ -113,7 +139,7 @@ mod tests {
         let postgres = Postgres::start().unwrap();
         let rows = crate::text_rows(&mut postgres.connect().unwrap(), "SELECT 'B' < 'a'").unwrap();
         assert_eq!(rows, [[Some("t".to_owned())]]);
-        let root = postgres._root.path().to_owned();
+        let root = postgres.root.path().to_owned();
         drop(postgres);
         assert!(!root.exists());
     }

@@ -9,7 +9,6 @@ use weir_types::{Result, Row, Value, fuel};
 
 use super::writer::Writer;
 
-const COUNT_BITS: u32 = 12;
 /// The class of the errors that are about a value, and not about the resources to compute it.
 const DATA_EXCEPTION: &str = "22";
 
@@ -35,7 +34,7 @@ impl Writer<'_> {
                 || indexes.any(|it| it.reads(column) && it.covers(row) != Ok(false))
         };
         let (time, random) = (scope.shared.snapshot.clock(), scope.shared.snapshot.random());
-        let first_id = ((time as u128) << u64::BITS | u128::from(random)) << COUNT_BITS;
+        let first_id = Table::first_row_id(time, random);
         let places = 0..rows.len();
         let complete = |at: usize| {
             let (mut values, mut bytes) = (rows[at].to_vec(), 0);

@@ -36,7 +36,10 @@ impl Session {
                 None => self.current_binding(statement).await,
             };
             match binding {
-                Ok(binding) if self.secure(&binding).await? => return Ok(binding),
+                Ok(binding) if self.secure(&binding).await? => match &binding.followed {
+                    Some(tables) if !Box::pin(self.meet_upstream((&binding, tables))).await? => {}
+                    _ => return Ok(binding),
+                },
                 Ok(_) => {}
                 Err(error) => Box::pin(self.follow_schema_after(error)).await?,
             }

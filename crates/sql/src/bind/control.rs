@@ -14,7 +14,7 @@ use super::{Binder, type_name};
 use crate::ast::{self, bail, cast, refuse};
 use crate::system::objects::constraints;
 use crate::viewpoint::Viewpoint;
-use crate::{Isolation, Parsed, Statement, TransactionModes};
+use crate::{Isolation, Parsed, Statement, SubscriptionStatement, TransactionModes};
 
 /// The options that only `VACUUM` has, and that are on or off.
 const VACUUM_FLAGS: [&str; 8] = [
@@ -30,6 +30,9 @@ const VACUUM_FLAGS: [&str; 8] = [
 
 pub(super) fn bind(node: &NodeEnum, text: &str, viewpoint: &Viewpoint) -> Result<Statement> {
     Ok(match node {
+        _ if let Some(statement) = SubscriptionStatement::of(node) => {
+            Statement::Subscription(statement?)
+        }
         NodeEnum::TransactionStmt(statement) => transaction(statement)?,
         NodeEnum::VariableSetStmt(statement) => set(statement)?,
         NodeEnum::AlterSystemStmt(alter) => match alter.setstmt.as_ref().map(set).transpose()? {

@@ -159,6 +159,7 @@ pub fn bind(
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
     let needs = Needs::of(&statement, &binder.uses);
     let relations = statement.relations(&binder.uses, catalog);
+    crate::subscription::check_use(&relations, catalog)?;
     let reads_settings = binder.reads_settings;
     Ok(Bound { statement, without_ties, params, zone, reads_settings, needs, relations })
 }

@@ -75,6 +75,8 @@ pub struct Ddl {
     path: SearchPath,
     /// Whether the role was a superuser then, so that no owner is asked for.
     is_superusers: bool,
+    /// Whether a subscription runs it, and so may change the tables that it writes.
+    is_subscriptions: bool,
     /// The query of `CREATE TABLE AS`. Like any other query, it was bound to one catalog.
     query: Option<Arc<Query>>,
 }
@@ -162,6 +164,7 @@ impl Ddl {
             zone: zone.clone(),
             path: viewpoint.path.clone(),
             is_superusers: viewpoint.is_superuser(),
+            is_subscriptions: false,
             query: None,
             origin: Origin::default(),
         })
@@ -169,6 +172,11 @@ impl Ddl {
 
     pub(crate) fn written_at(self, origin: &Origin) -> Ddl {
         Ddl { origin: origin.clone(), ..self }
+    }
+
+    /// The same statement, as a subscription runs it.
+    pub fn by_subscription(self) -> Ddl {
+        Ddl { is_subscriptions: true, ..self }
     }
 
     /// `CREATE TABLE AS`, with its `query` bound.
@@ -312,8 +320,11 @@ impl Ddl {
             editor.drop_unindexed_expressions()?;
         }
         let fill = editor.finish_rewrite(catalog)?.or(fill);
-        let (catalog, notices) = editor.finish();
-        Ok(Applied { catalog, notices, fill })
+        let (after, notices) = editor.finish();
+        if !self.is_subscriptions {
+            crate::subscription::check_change(catalog, &after, fill.as_ref())?;
+        }
+        Ok(Applied { catalog: after, notices, fill })
     }
 }
 

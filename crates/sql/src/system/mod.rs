@@ -115,6 +115,18 @@ static WEIR: &[Declaration] = &[
         Source::Worker,
     ),
     Declaration(
+        12530,
+        "weir_subscriptions",
+        "name:text database:text upstream:text publications:text[] slot:text state:text lsn:text lag_ms:float8 tables:int8 tables_stopped:int8 rows_copied:int8 rows_expected:int8 last_error:text",
+        Source::Worker,
+    ),
+    Declaration(
+        12531,
+        "weir_subscription_tables",
+        "subscription:text name:text state:text error:text",
+        Source::Worker,
+    ),
+    Declaration(
         12520,
         "weir_backup",
         "position:int8 image:text tables:text[] statements:text[]",

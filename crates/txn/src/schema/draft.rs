@@ -352,6 +352,11 @@ impl Draft {
         Some(Draft { origin, base, catalog, reserved, ..self.clone() })
     }
 
+    /// Adds changes that no statement stands for.
+    pub fn edit(&mut self, edits: &[Edit]) {
+        Arc::make_mut(&mut self.catalog).apply(edits);
+    }
+
     /// Gives `tables` new indexes.
     pub fn renew(&mut self, tables: &[TableId], rows: OldRows) {
         self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows));

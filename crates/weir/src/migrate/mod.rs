@@ -221,7 +221,9 @@ pub async fn show_progress(watcher: &Client) {
 
 /// The start of a statement, on one line, and short of any password.
 fn headline(sql: &str) -> String {
-    let code = sql.lines().filter(|line| !line.trim_start().starts_with("--"));
+    let code = weir_sql::before_connection_string(sql)
+        .lines()
+        .filter(|line| !line.trim_start().starts_with("--"));
     let words = code.flat_map(str::split_whitespace);
     let words: Vec<&str> = words.take_while(|w| !w.to_lowercase().contains("password")).collect();
     words.join(" ").chars().take(HEADLINE_CHARS).collect()

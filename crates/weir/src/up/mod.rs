@@ -3,6 +3,7 @@
 //! `cluster.json` is removed at the start, and appears, whole, once SQL is served. No node outlives
 //! `up`: it stops them when asked to, and they exit by themselves if it is killed.
 
+mod follow;
 mod layout;
 mod process;
 
@@ -10,8 +11,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::TryFutureExt;
 use serde_json::json;
 
+use self::follow::Follow;
 pub use self::layout::Layout;
 use self::layout::Shape;
 use self::process::Process;
@@ -34,12 +37,15 @@ pub struct Up {
     shape: Shape,
     #[command(flatten)]
     limits: Limits,
+    #[command(flatten)]
+    follow: Follow,
 }
 
 impl Up {
     pub async fn run(self) -> Result<()> {
         let stop = crate::stop_requested()?;
         self.limits.memory()?;
+        self.follow.upstream()?;
         let folder = Folder::lock(&self.dir)?;
         for member in Layout::saved(&self.dir)?.iter().flat_map(Layout::members) {
             crate::upgrade::ensure_current(&folder.join(&member.name))?;
@@ -49,7 +55,7 @@ impl Up {
         let start = |member| Process::start(member, &layout, &folder, &self.limits);
         let mut nodes = layout.members().map(start).collect::<Result<Vec<_>>>()?;
         tokio::select! {
-            Err(failure) = supervise(&mut nodes, &layout, &folder) => {
+            Err(failure) = supervise(&mut nodes, &layout, &folder, &self.follow) => {
                 process::stop(&mut nodes, |_| None).await;
                 Err(failure)
             }
@@ -63,17 +69,22 @@ impl Up {
 }
 
 /// Announces the cluster once it serves, and then each node that dies. Returns only a failure to start.
-async fn supervise(nodes: &mut [Process], layout: &Layout, folder: &Folder) -> Result<()> {
+async fn supervise(
+    nodes: &mut [Process],
+    layout: &Layout,
+    folder: &Folder,
+    follow: &Follow,
+) -> Result<()> {
+    let first = layout.members().find(|member| member.is_worker).expect("there is a worker");
+    let (port, http) = (first.sql.port(), first.http);
     tokio::select! {
-        outcome = serving(layout) => outcome?,
+        outcome = serving(layout).and_then(|()| follow.start(port)) => outcome?,
         (node, status) = next_exit(nodes) => {
             bail!("{} could not start ({status}):\n{}", node.member.name, last_words(&node.log))
         }
     }
     let listing = json!({ "nodes": nodes.iter().map(Process::to_json).collect::<Vec<_>>() });
     folder.write(CLUSTER_FILE, format!("{listing:#}\n").as_bytes())?;
-    let first = layout.members().find(|member| member.is_worker).expect("there is a worker");
-    let (port, http) = (first.sql.port(), first.http);
     out!("ready: psql -h 127.0.0.1 -p {port} -U weir weir   (dashboard at http://{http}/)")?;
     loop {
         let (node, status) = next_exit(nodes).await;

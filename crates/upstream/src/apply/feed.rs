@@ -1,0 +1,248 @@
+//! The replication stream of one slot, as a queue of events.
+//!
+//! The server sends each transaction when it commits, and the same changes in the same order every time. So a change is
+//! named by the position of its commit and by its number, and an applier can go on from the middle of a transaction.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use futures::FutureExt;
+use itertools::Itertools;
+use pg_walstream::{LogicalReplicationMessage as Decoded, LogicalReplicationParser, message_types};
+use postgres_protocol::message::frontend::CopyData;
+use tokio::time::Instant;
+use weir_cluster::{Lsn, UpstreamPosition};
+use weir_types::{HashMap, Result};
+
+use crate::catalog::literal;
+use crate::limits::{CHANGE_BYTES, CONFIRM_INTERVAL, PROBE_TIMEOUT, batch_bytes};
+use crate::term::Term;
+use crate::wire::{COPY_BOTH, COPY_DATA, Connection, Message, lost, malformed, too_long};
+
+const DATA: u8 = b'w';
+const KEEPALIVE: u8 = b'k';
+const STATUS: u8 = b'r';
+/// Two positions and a time, none of which is needed.
+const DATA_HEADER_BYTES: usize = 24;
+
+/// An upstream table or partition, as the stream last described it.
+#[derive(Default)]
+pub struct Relation {
+    pub oid: u32,
+    pub columns: Vec<Arc<str>>,
+}
+
+/// An insert, an update, a delete or a `TRUNCATE`.
+pub struct Published {
+    pub at: UpstreamPosition,
+    pub xid: u32,
+    /// A `TRUNCATE` has none.
+    pub relation: Option<Arc<Relation>>,
+    /// The relation that was described just before it. That is the partition, if it is published as the root's.
+    pub described: Option<u32>,
+    message: Bytes,
+    is_cut: bool,
+}
+
+pub enum Event {
+    Change(Published),
+    /// Every transaction that commits before this has been sent. If one has just ended, this has its time too.
+    Reached(Lsn, Option<i64>),
+}
+
+/// A connection that streams a slot's changes.
+pub struct Feed {
+    connection: Connection,
+    /// What has arrived and has not been applied. More is read only while that is within `max_bytes`.
+    pub events: VecDeque<Event>,
+    bytes: usize,
+    max_bytes: usize,
+    relations: HashMap<u32, Arc<Relation>>,
+    described: Option<u32>,
+    /// The open transaction, and the position of its next change.
+    transaction: Option<(u32, UpstreamPosition)>,
+    /// Changes before this were applied in an earlier term.
+    start: UpstreamPosition,
+    /// That of the last [`Event::Reached`].
+    pub reached: Lsn,
+    heard: Instant,
+    confirmed: Instant,
+}
+
+fn decode(message: Bytes) -> Result<Decoded> {
+    let decoded =
+        LogicalReplicationParser::with_protocol_version(1).parse_wal_message_bytes(message);
+    Ok(decoded.map_err(lost)?.message)
+}
+
+impl Published {
+    pub fn decode(&self) -> Result<Decoded> {
+        if self.is_cut { Err(too_long()) } else { decode(self.message.clone()) }
+    }
+}
+
+impl Event {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Event::Change(change) => CHANGE_BYTES + change.message.len(),
+            Event::Reached(..) => size_of::<Event>(),
+        }
+    }
+}
+
+impl Feed {
+    pub async fn start(
+        term: &Term,
+        mut connection: Connection,
+        slot: &str,
+        start: UpstreamPosition,
+    ) -> Result<Feed> {
+        let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
+        let names = literal(&term.definition.publications.iter().map(quoted).join(","));
+        let options = format!("proto_version '1', publication_names {names}");
+        connection
+            .start(&format!("START_REPLICATION SLOT {slot} LOGICAL {} ({options})", start.lsn))
+            .await?;
+        while connection.receive().await?.tag != COPY_BOTH {}
+        Ok(Feed {
+            connection,
+            events: VecDeque::new(),
+            bytes: 0,
+            max_bytes: batch_bytes(&term.gateway),
+            relations: HashMap::default(),
+            described: None,
+            transaction: None,
+            start,
+            reached: start.lsn,
+            heard: Instant::now(),
+            confirmed: Instant::now(),
+        })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= self.max_bytes
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.events.iter().any(|event| matches!(event, Event::Change(_)))
+    }
+
+    /// Forgets the first `count` events.
+    pub fn consume(&mut self, count: usize) {
+        self.bytes -= self.events.drain(..count).map(|event| event.bytes()).sum::<usize>();
+    }
+
+    /// Takes in what has arrived, without waiting.
+    pub fn read_arrived(&mut self) -> Result<()> {
+        tokio::task::unconstrained(self.read_until(|_| false)).now_or_never().unwrap_or(Ok(()))?;
+        match self.is_full() || self.heard.elapsed() < PROBE_TIMEOUT {
+            true => Ok(()),
+            false => Err(lost("its replication stream is silent")),
+        }
+    }
+
+    /// Takes in messages until it is `done` or full. Safe to cancel.
+    pub async fn read_until(&mut self, done: impl Fn(&Feed) -> bool) -> Result<()> {
+        let mut is_first = true;
+        while !self.is_full() && !done(self) {
+            let message = self.connection.receive().await?;
+            if std::mem::take(&mut is_first) {
+                self.heard = Instant::now();
+            }
+            self.take(message)?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, Message { tag, mut body, is_cut }: Message) -> Result<()> {
+        match body.try_get_u8().ok().filter(|_| tag == COPY_DATA) {
+            Some(KEEPALIVE) if self.transaction.is_none() => {
+                self.reach(Lsn(body.try_get_u64().map_err(|_| malformed())?), None);
+            }
+            Some(KEEPALIVE) => {}
+            Some(DATA) if body.len() > DATA_HEADER_BYTES => {
+                body.advance(DATA_HEADER_BYTES);
+                self.take_data(body, is_cut)?;
+            }
+            _ => return Err(lost("its replication stream has ended")),
+        }
+        Ok(())
+    }
+
+    /// Rows stay as they came until they are applied, since they take far less room that way.
+    fn take_data(&mut self, message: Bytes, is_cut: bool) -> Result<()> {
+        use message_types::{DELETE, INSERT, TRUNCATE, UPDATE};
+        let relation = match message[0] {
+            INSERT | UPDATE | DELETE => {
+                let oid = (&message[1..]).try_get_u32().map_err(|_| malformed())?;
+                Some(self.relations.get(&oid).ok_or_else(malformed)?.clone())
+            }
+            TRUNCATE => None,
+            _ => return decode(message).map(|decoded| self.take_frame(decoded)),
+        };
+        let (xid, next) = self.transaction.as_mut().ok_or_else(malformed)?;
+        let change = Published {
+            at: *next,
+            xid: *xid,
+            relation,
+            described: self.described.take(),
+            message,
+            is_cut,
+        };
+        next.changes += 1;
+        if change.at >= self.start {
+            self.push(Event::Change(change));
+        }
+        Ok(())
+    }
+
+    fn take_frame(&mut self, decoded: Decoded) {
+        match decoded {
+            Decoded::Begin { final_lsn, xid, .. } => {
+                self.transaction =
+                    Some((xid, UpstreamPosition { lsn: Lsn(final_lsn), changes: 0 }));
+            }
+            Decoded::Commit { end_lsn, timestamp, .. } => {
+                self.transaction = None;
+                self.reach(Lsn(end_lsn), Some(timestamp));
+            }
+            Decoded::Relation { relation_id: oid, columns, .. } => {
+                let columns = columns.into_iter().map(|column| column.name).collect();
+                self.relations.insert(oid, Arc::new(Relation { oid, columns }));
+                self.described = Some(oid);
+            }
+            _ => {}
+        }
+    }
+
+    fn reach(&mut self, lsn: Lsn, time: Option<i64>) {
+        if lsn > self.reached {
+            self.reached = lsn;
+            match self.events.back_mut() {
+                Some(Event::Reached(last, then)) => (*last, *then) = (lsn, time.or(*then)),
+                _ => self.push(Event::Reached(lsn, time)),
+            }
+        }
+    }
+
+    fn push(&mut self, event: Event) {
+        self.bytes += event.bytes();
+        self.events.push_back(event);
+    }
+
+    /// Now and then lets the server forget what comes before `lsn`, and asks it how far it has read.
+    pub async fn confirm(&mut self, lsn: Lsn) -> Result<()> {
+        if self.confirmed.elapsed() < CONFIRM_INTERVAL {
+            return Ok(());
+        }
+        self.confirmed = Instant::now();
+        let mut status = vec![STATUS];
+        // What has been written, flushed and applied; no time; and the wish for a reply.
+        [lsn.0, lsn.0, lsn.0, 0].into_iter().for_each(|field| status.put_u64(field));
+        status.put_u8(1);
+        self.connection
+            .send(|output| CopyData::new(&status[..]).map(|data| data.write(output)))
+            .await
+    }
+}

@@ -1,0 +1,251 @@
+//! What one commit does to one table: the upstream's changes, laid over the rows in the store.
+//!
+//! The log needs each row as it was, and the upstream sends only its key. It also leaves out long values that have not
+//! changed. So the rows are looked up, by whichever index has the table's replica identity.
+
+use std::sync::Arc;
+
+use pg_walstream::{LogicalReplicationMessage as Decoded, TupleData};
+use smallvec::SmallVec;
+use weir_log::Step;
+use weir_plan::{Index, Prefix, Range, RowOrder};
+use weir_txn::Gateway;
+use weir_types::{Change, HashMap, Key, PackedRow, Result, Value};
+
+use super::diverged;
+use super::feed::{Published, Relation};
+use super::tables::{ColumnMap, Mirrored};
+use crate::catalog::Identity;
+use crate::limits::CHANGE_BYTES;
+use crate::mirror::identity_index;
+use crate::rows::RowMaker;
+use crate::unfit;
+use crate::wire::malformed;
+
+/// How many of the rows that share a key are fetched at once.
+const PAGE_ROWS: usize = 64;
+
+/// A change, with its values read.
+pub struct Edit {
+    /// The key of the row that it updates or deletes. If that is not enough to tell the row, its values too.
+    old: Option<(Key, Vec<Value>)>,
+    new: Option<Vec<Value>>,
+    /// The columns of `new` that keep their old values.
+    unchanged: Vec<usize>,
+}
+
+/// The changes to one table.
+pub struct Overlay {
+    pub mirrored: Arc<Mirrored>,
+    maker: RowMaker,
+    primary: Arc<Index>,
+    /// The index that rows are found by.
+    finder: Arc<Index>,
+    order: RowOrder,
+    compares_whole_rows: bool,
+    layouts: Vec<(Arc<Relation>, ColumnMap)>,
+    groups: HashMap<Key, Group>,
+    /// About what it holds.
+    pub bytes: usize,
+}
+
+/// The rows that have one key in the finder.
+#[derive(Default)]
+struct Group {
+    rows: SmallVec<[Versions; 1]>,
+    unread: Unread,
+}
+
+/// Which of a group's rows in the store have yet to be fetched.
+#[derive(Default, PartialEq)]
+enum Unread {
+    #[default]
+    All,
+    After(Box<Key>),
+    None,
+}
+
+/// A row as it is in the store, and as it is to be.
+struct Versions {
+    before: Option<PackedRow>,
+    after: Option<PackedRow>,
+}
+
+impl Edit {
+    pub fn key(&self) -> Option<&Key> {
+        self.old.as_ref().map(|(key, _)| key)
+    }
+}
+
+impl Overlay {
+    pub fn new(mirrored: &Arc<Mirrored>, step: &Step, gateway: &Gateway) -> Result<Overlay> {
+        let (Mirrored { table, shape, .. }, catalog) = (&**mirrored, &step.state.catalog);
+        let primary = catalog.primary_key(table);
+        let finder = match shape.identity() {
+            Identity::None | Identity::PrimaryKey => primary,
+            Identity::Key(_) | Identity::WholeRow => catalog
+                .index_named(table.belongs.schema, &identity_index(shape))
+                .filter(|index| index.table == table.id)
+                .ok_or_else(|| diverged("the index that finds its rows has been dropped"))?,
+        };
+        Ok(Overlay {
+            mirrored: mirrored.clone(),
+            maker: RowMaker::new(table, catalog, gateway),
+            primary: primary.clone(),
+            finder: finder.clone(),
+            order: RowOrder::of(finder, catalog),
+            compares_whole_rows: shape.identity() == Identity::WholeRow,
+            layouts: Vec::new(),
+            groups: HashMap::default(),
+            bytes: 0,
+        })
+    }
+
+    /// Reads the values of a `change` to `relation`.
+    pub fn read(&mut self, change: &Published, relation: &Arc<Relation>) -> Result<Edit> {
+        let known = self.layouts.iter().position(|(known, _)| Arc::ptr_eq(known, relation));
+        if known.is_none() {
+            self.layouts.push((relation.clone(), self.mirrored.layout(relation)?));
+        }
+        let layout = &self.layouts[known.unwrap_or(self.layouts.len() - 1)].1;
+        let decoded = change.decode()?;
+        let (old, new) = match &decoded {
+            Decoded::Insert { tuple, .. } => (None, Some(tuple)),
+            Decoded::Update { old_tuple, new_tuple, .. } => (old_tuple.as_ref(), Some(new_tuple)),
+            Decoded::Delete { old_tuple, .. } => (Some(old_tuple), None),
+            _ => return Err(malformed()),
+        };
+        let mut unchanged = Vec::new();
+        let old = old.map(|tuple| self.values(tuple, layout, &mut Vec::new())).transpose()?;
+        let new = new.map(|tuple| self.values(tuple, layout, &mut unchanged)).transpose()?;
+        // An update that leaves the key alone has no old row.
+        let keyed =
+            old.as_ref().or(new.as_ref()).filter(|_| !matches!(decoded, Decoded::Insert { .. }));
+        let key = keyed.map(|row| Key::of(self.finder.columns.iter().map(|&column| &row[column])));
+        let old = old.filter(|_| self.compares_whole_rows).unwrap_or_default();
+        Ok(Edit { old: key.map(|key| (key, old)), new, unchanged })
+    }
+
+    fn values(
+        &self,
+        tuple: &TupleData,
+        layout: &[Option<usize>],
+        unchanged: &mut Vec<usize>,
+    ) -> Result<Vec<Value>> {
+        if tuple.columns.len() != layout.len() {
+            return Err(diverged("a row has other columns than its table"));
+        }
+        let mut row = self.maker.blank();
+        for (field, &column) in tuple.columns.iter().zip(layout) {
+            match column {
+                Some(column) if field.is_unchanged() => unchanged.push(column),
+                Some(column) => {
+                    row[column] =
+                        self.maker.read(column, (!field.is_null()).then(|| field.as_bytes()))?
+                }
+                None => {}
+            }
+        }
+        Ok(row)
+    }
+
+    /// The next rows with `key` that the store has to be asked for, if any.
+    pub fn unread(&self, key: &Key) -> Option<Range> {
+        let all = || Range::head(self.finder.id, key.clone(), PAGE_ROWS);
+        match self.groups.get(key).map_or(&Unread::All, |group| &group.unread) {
+            Unread::All => Some(all()),
+            Unread::After(last) => Some(all().after(last)),
+            Unread::None => None,
+        }
+    }
+
+    /// Takes the answer to what was [`unread`](Self::unread) of `key`.
+    pub fn learn(&mut self, key: Key, prefix: &Prefix) {
+        let group = self.groups.entry(key).or_default();
+        for row in prefix.rows.iter() {
+            self.bytes += row.len() + CHANGE_BYTES;
+            if !prefix.is_complete {
+                group.unread = Unread::After(Box::new(self.order.key(row)));
+            }
+            let row = Some(PackedRow::from_bytes(row.to_vec()));
+            group.rows.push(Versions { before: row.clone(), after: row });
+        }
+        if prefix.is_complete {
+            group.unread = Unread::None;
+        }
+    }
+
+    /// Applies `edit`, unless it first needs rows that are [`unread`](Self::unread). Says whether it has.
+    pub fn apply(&mut self, edit: &mut Edit) -> Result<bool> {
+        let old = match &edit.old {
+            Some((key, values)) => match self.take(key, values)? {
+                None => return Ok(false),
+                found => found,
+            },
+            None => None,
+        };
+        let Some(row) = &mut edit.new else { return Ok(true) };
+        for &column in &edit.unchanged {
+            // An update that brings a row within a publication's filter is published as an insert.
+            let old = old
+                .as_ref()
+                .ok_or_else(|| diverged("the upstream has left a long value out of a new row"))?;
+            row[column] = self.order.value(old.as_bytes(), column);
+        }
+        let packed = self.maker.finish(row, old.as_ref())?;
+        self.bytes += packed.as_bytes().len() + CHANGE_BYTES;
+        let key = Key::of(self.finder.columns.iter().map(|&column| &row[column]));
+        let group = self.groups.entry(key).or_default();
+        if self.finder.id == self.primary.id {
+            // The upstream has seen to it that no other row has the key.
+            group.unread = Unread::None;
+            if let Some(only) = group.rows.first_mut() {
+                let duplicate = only.after.replace(packed);
+                return duplicate.map_or(Ok(true), |_| {
+                    Err(diverged("the upstream has added a row that was here already"))
+                });
+            }
+        }
+        group.rows.push(Versions { before: None, after: Some(packed) });
+        Ok(true)
+    }
+
+    /// Removes the row with `key`, and with these `values` if whole rows are compared. `None` if more must be fetched.
+    fn take(&mut self, key: &Key, values: &[Value]) -> Result<Option<PackedRow>> {
+        let Some(group) = self.groups.get_mut(key) else { return Ok(None) };
+        let (table, is_complete) = (&self.maker.table, group.unread == Unread::None);
+        let is_match = |row: &PackedRow| {
+            let mut published = table.visible_columns().filter(|(_, it)| it.generated.is_none());
+            values.is_empty()
+                || published
+                    .all(|(column, _)| self.order.value(row.as_bytes(), column) == values[column])
+        };
+        let mut matches =
+            group.rows.iter_mut().rev().filter(|it| it.after.as_ref().is_some_and(is_match));
+        match matches.next() {
+            // Of several equal rows, any will do.
+            Some(found) if !values.is_empty() => Ok(found.after.take()),
+            _ if !is_complete => Ok(None),
+            Some(_) if matches.next().is_some() => Err(unfit(
+                "two of its rows have the same replica identity",
+            )
+            .with_hint("Give the table a primary key, or its partitions REPLICA IDENTITY FULL.")),
+            Some(found) => Ok(found.after.take()),
+            None => Err(diverged("the upstream has changed a row that is not here")),
+        }
+    }
+
+    /// Its net changes. Deletes come first, since another row may take the primary key that one gives up.
+    pub fn into_changes(self) -> Vec<Change> {
+        let (table, rows) =
+            (self.maker.table.id, self.groups.into_values().flat_map(|group| group.rows));
+        let changed = rows.filter(|row| row.before != row.after);
+        let mut changes = Vec::from_iter(changed.map(|Versions { before, after }| Change {
+            table,
+            before,
+            after,
+        }));
+        changes.sort_by_key(|change| change.after.is_some());
+        changes
+    }
+}

@@ -1,0 +1,112 @@
+//! Asks the upstream where its log ends, and whether its schema has changed.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+use weir_cluster::Lsn;
+use weir_types::Result;
+
+use crate::catalog::{DIGEST, literal};
+use crate::limits::PROBE_TIMEOUT;
+use crate::slot::parse_lsn;
+use crate::term::Term;
+use crate::wire::{Connection, lost, malformed, number};
+
+/// What one probe found.
+pub struct Probe {
+    /// The probe began after this time, on the cluster's clock.
+    pub time: i64,
+    /// It read the upstream's clock after that, in microseconds since 2000, which is how commits are stamped.
+    upstream_time: i64,
+    /// Every commit that had been acknowledged when it began is before this.
+    pub end: Lsn,
+    /// The upstream sends nothing past this yet.
+    pub flushed: Lsn,
+    /// The transactions whose DDL it may have missed: those from the first on, and the others.
+    next_xid: u32,
+    running: Vec<u32>,
+}
+
+/// A connection for probes.
+pub struct Prober {
+    pub connection: Connection,
+    /// The upstream's snapshot at the last probe, and the [`DIGEST`] of its schema there.
+    snapshot: String,
+    pub digest: String,
+    /// How long the last probe took.
+    pub cost: Duration,
+}
+
+impl Probe {
+    /// Whether the probe saw all that this committed transaction did to the schema.
+    pub fn covers(&self, xid: u32) -> bool {
+        (xid.wrapping_sub(self.next_xid) as i32) < 0 && !self.running.contains(&xid)
+    }
+
+    /// A time on the cluster's clock that is no later than this one on the upstream's. The two need not agree.
+    pub fn cluster_time(&self, upstream_time: i64) -> i64 {
+        self.time.saturating_sub(self.upstream_time.saturating_sub(upstream_time).max(0))
+    }
+}
+
+impl Prober {
+    pub async fn connect(term: &Term) -> Result<Prober> {
+        let mut connection = term.connect().await?;
+        // The catalog is read only if some transaction has ended since the last time.
+        let prepare = format!(
+            "SET lock_timeout = '1s';
+             SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0;
+             PREPARE log AS SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(),
+                 (extract(epoch FROM clock_timestamp() - '2000-01-01') * 1000000)::int8;
+             PREPARE digest(text) AS SELECT now, CASE WHEN now <> $1 THEN ({DIGEST}) END
+                 FROM CAST(pg_current_snapshot() AS text) now"
+        );
+        connection.query(&prepare).await?;
+        Ok(Prober {
+            connection,
+            snapshot: String::new(),
+            digest: String::new(),
+            cost: Duration::ZERO,
+        })
+    }
+
+    /// `time` must have passed on the cluster's clock.
+    pub async fn probe(&mut self, time: i64) -> Result<Probe> {
+        let (began, sql) =
+            (Instant::now(), format!("EXECUTE log; EXECUTE digest({})", literal(&self.snapshot)));
+        let [end, flushed, clock, snapshot, digest] =
+            timeout(PROBE_TIMEOUT, self.connection.values(&sql)).await.map_err(lost)??;
+        let xids = snapshot.split([':', ',']).skip(1).filter(|xid| !xid.is_empty());
+        let xids: Vec<u32> =
+            xids.map(|xid| Ok(number::<u64>(xid)? as u32)).collect::<Result<_>>()?;
+        let (&next_xid, running) = xids.split_first().ok_or_else(malformed)?;
+        (self.snapshot, self.cost) = (snapshot, began.elapsed());
+        if !digest.is_empty() {
+            self.digest = digest;
+        }
+        Ok(Probe {
+            time,
+            upstream_time: number(&clock)?,
+            end: parse_lsn(&end)?,
+            flushed: parse_lsn(&flushed)?,
+            next_xid,
+            running: running.to_vec(),
+        })
+    }
+
+    /// Has the upstream flush its log, by committing a transaction that changes nothing.
+    pub async fn force_flush(&mut self) -> Result<()> {
+        let flush = self.connection.query("SELECT pg_logical_emit_message(true, 'weir', '')");
+        timeout(PROBE_TIMEOUT, flush).await.map_err(lost)?.map(drop)
+    }
+}
+
+#[test]
+fn a_probe_covers_the_transactions_that_had_ended_though_their_ids_wrap() {
+    let (end, flushed) = Default::default();
+    let probe = Probe { time: 0, upstream_time: 0, end, flushed, next_xid: 10, running: vec![7] };
+    assert_eq!(
+        [u32::MAX, 6, 7, 9, 10, 11].map(|xid| probe.covers(xid)),
+        [true, true, false, true, false, false]
+    );
+}

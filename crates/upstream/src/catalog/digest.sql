@@ -1,0 +1,15 @@
+-- Changes whenever `shapes.sql` could give something else. Each new version of a row has a later `xmin`.
+SELECT concat(count(*), ' ', sum(xmin::text::int8)) FROM (
+    SELECT xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'f')
+    UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND attrelid = ANY (ARRAY(
+        SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p' AND relkind IN ('r', 'p')))
+    UNION ALL SELECT i.xmin FROM pg_index i JOIN pg_class c ON c.oid = i.indrelid
+        WHERE i.indrelid >= 16384 AND c.oid >= 16384 AND c.relpersistence = 'p' AND c.relkind IN ('r', 'p')
+    UNION ALL SELECT xmin FROM pg_enum
+    UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype = 'e'
+    UNION ALL SELECT xmin FROM pg_inherits
+    UNION ALL SELECT xmin FROM pg_namespace
+    UNION ALL SELECT xmin FROM pg_publication
+    UNION ALL SELECT xmin FROM pg_publication_rel
+    UNION ALL SELECT xmin FROM pg_publication_namespace
+) versions

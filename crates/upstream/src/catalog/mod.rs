@@ -1,0 +1,88 @@
+//! What the upstream's system catalogs say of its published tables.
+
+mod dependents;
+mod shape;
+
+use itertools::Itertools;
+use serde::de::DeserializeOwned;
+use weir_expr::quote_ident;
+use weir_types::{Error, Result, SqlState};
+
+pub use self::dependents::{Dependents, SequenceUse, UpstreamIndex, UpstreamSequence};
+pub use self::shape::{ColumnShape, EnumShape, Identity, Shape};
+use crate::unfit;
+use crate::wire::{Connection, number};
+
+/// A query for a value that changes whenever any [`Shape`] may have.
+pub const DIGEST: &str = include_str!("digest.sql");
+const OLDEST_VERSION: u32 = 150_000;
+
+/// `text` as a constant of SQL.
+pub fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// `texts` as a list of constants.
+pub fn literals(texts: &[String]) -> String {
+    texts.iter().map(|text| literal(text)).join(", ")
+}
+
+/// A name with its schema, as SQL.
+pub fn qualified(schema: &str, name: &str) -> String {
+    format!("{}.{}", quote_ident(schema), quote_ident(name))
+}
+
+/// The rows of a query that gives one JSON document in each.
+async fn documents<T: DeserializeOwned>(connection: &mut Connection, sql: &str) -> Result<Vec<T>> {
+    let read = |text: &String| {
+        serde_json::from_str(text)
+            .map_err(|error| unfit(format!("cannot read the upstream's catalog: {error}")))
+    };
+    connection.query(sql).await?.iter().flatten().map(read).collect()
+}
+
+/// Fails unless the server is set up to be followed.
+pub async fn check_server(connection: &mut Connection) -> Result<()> {
+    let sql = "SHOW server_version_num; SHOW wal_level; SHOW synchronous_standby_names; SELECT pg_is_in_recovery()";
+    let [version, level, standbys, is_standby] = connection.values(sql).await?;
+    if number::<u32>(&version)? < OLDEST_VERSION {
+        Err(Error::unsupported("following a PostgreSQL that is older than 15"))
+    } else if is_standby == "t" {
+        Err(Error::unsupported("following a standby").with_hint("Connect to the primary."))
+    } else if level != "logical" {
+        Err(unfit(format!("the upstream's wal_level is {level}, and must be logical"))
+            .with_hint("Run ALTER SYSTEM SET wal_level = logical there, and restart it."))
+    } else if standbys.contains('*') {
+        // Weir confirms a commit only once it is visible, which it would then not be until Weir had confirmed it.
+        Err(unfit("the upstream could take Weir for a synchronous standby")
+            .with_hint("List the standbys in synchronous_standby_names by name, without *."))
+    } else {
+        Ok(())
+    }
+}
+
+/// Fails unless each of `publications` exists, and publishes every kind of change.
+pub async fn check_publications(
+    connection: &mut Connection,
+    publications: &[String],
+) -> Result<()> {
+    let sql =
+        "SELECT pubname, pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication";
+    let found = connection.query(sql).await?;
+    for name in publications {
+        match found.iter().find(|row| row.first() == Some(name)).and_then(|row| row.last()) {
+            None => {
+                let message = format!("publication \"{name}\" does not exist at the upstream");
+                return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+            }
+            Some(is_whole) if is_whole != "t" => {
+                return Err(unfit(format!(
+                    "publication \"{name}\" leaves out some kinds of change"
+                ))
+                .with_hint("It must publish insert, update, delete and truncate."));
+            }
+            Some(_) => {}
+        }
+    }
+    Ok(())
+}

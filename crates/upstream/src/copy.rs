@@ -1,0 +1,338 @@
+//! Copies tables from the snapshot of a new slot, through several connections at once.
+//!
+//! Each table is read in ranges of its pages. A large one is staged at the shards and published by one entry. Every
+//! copy begins by emptying its table, which the log allows only in the latest term, and which dooms any load that an
+//! earlier applier has yet to publish.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use weir_cluster::{ApplierCommand, Unreadable, UnreadableTables, abridged};
+use weir_expr::quote_ident;
+use weir_jobs::Load;
+use weir_log::Step;
+use weir_plan::{LockMode, ObjectId, Relations, Table};
+use weir_txn::follow::{self, concurrent_change, in_doubt};
+use weir_txn::interrupt::Guard;
+use weir_txn::relation_locks::RelationLocks;
+use weir_txn::size::check_changed_rows;
+use weir_txn::workspace::Observed;
+use weir_types::{Change, Error, Result};
+
+use crate::catalog::{Dependents, Shape, literal, literals};
+use crate::editor::Editor;
+use crate::limits::{
+    BATCHES_HELD, CHANGE_BYTES, MIN_STAGED_BYTES, PROGRESS_INTERVAL, RANGE_PAGES, batch_bytes,
+    copy_connections,
+};
+use crate::rows::RowMaker;
+use crate::slot::NewSlot;
+use crate::term::{Haste, Term};
+use crate::wire::{Connection, DATA_ROW, Message, READY, malformed, number};
+use crate::{is_passing, mirror};
+
+/// One table is read while another's rows are being sorted at the shards.
+const TABLES_AT_ONCE: usize = 3;
+
+/// What the copies of some tables share.
+struct Copier {
+    term: Term,
+    snapshot: String,
+    idle: Mutex<Vec<Connection>>,
+    /// One for each connection that may be in use.
+    turns: Semaphore,
+    copied_rows: AtomicU64,
+}
+
+/// A table that is empty, and how to read its rows.
+struct Job {
+    name: Arc<str>,
+    table: Arc<Table>,
+    /// A step of this term at which it was empty.
+    step: Arc<Step>,
+    /// The table's column for each that the queries give.
+    columns: Vec<usize>,
+    queries: Vec<String>,
+    bytes: u64,
+    expected_rows: u64,
+}
+
+/// Copies `shapes`, which must be listed as unreadable. Says of each where it goes on from, or why it has stopped.
+pub async fn copy(term: &Term, slot: &NewSlot, shapes: &[Shape]) -> Result<UnreadableTables> {
+    let grant = term.gateway.shares().migrations.grant();
+    let _lease = grant.charge_in_turn(BATCHES_HELD * batch_bytes(&term.gateway)).await?;
+    let copier = Arc::new(Copier {
+        term: term.clone(),
+        snapshot: slot.snapshot.clone(),
+        idle: Mutex::default(),
+        turns: Semaphore::new(copy_connections(&term.gateway)),
+        copied_rows: AtomicU64::new(0),
+    });
+    let mut outcomes = UnreadableTables::new();
+    let mut note = |name, outcome: Result<()>| {
+        let state = match outcome {
+            Ok(()) => {
+                Unreadable::CatchingUp { from: slot.start, until: slot.start, rewritten_by: None }
+            }
+            Err(error) if is_passing(&error) => return Err(error),
+            Err(error) => Unreadable::Stopped(abridged(&error)),
+        };
+        outcomes.insert(name, state);
+        Ok(())
+    };
+    let mut jobs = Vec::new();
+    for shape in shapes {
+        match copier.prepare(shape).await {
+            Ok(job) => jobs.push(Arc::new(job)),
+            Err(error) => note(shape.name(), Err(error))?,
+        }
+    }
+    jobs.sort_by_key(|job| job.bytes);
+    let (expected, mut running) =
+        (jobs.iter().map(|job| job.expected_rows).sum::<u64>(), JoinSet::new());
+    loop {
+        while running.len() < TABLES_AT_ONCE
+            && let Some(job) = jobs.pop()
+        {
+            let copier = copier.clone();
+            term.spawn(
+                &mut running,
+                async move { (job.name.clone(), copier.copy_table(job).await) },
+            );
+        }
+        tokio::select! {
+            biased;
+            ended = running.join_next() => match ended {
+                Some(ended) => ended.map_err(|_| in_doubt()).and_then(|(name, outcome)| note(name, outcome))?,
+                None => break,
+            },
+            () = sleep(PROGRESS_INTERVAL) => {}
+        }
+        let rows = copier.copied_rows.load(Relaxed);
+        let is_done = running.is_empty() && jobs.is_empty();
+        term.record(ApplierCommand::Copied(rows, if is_done { rows } else { expected.max(rows) }))
+            .await?;
+    }
+    Ok(outcomes)
+}
+
+/// A connection that sees the upstream as a slot's `snapshot` does.
+pub async fn connect_at(term: &Term, snapshot: &str) -> Result<Connection> {
+    let mut connection = term.connect().await?;
+    let begin = "SET max_parallel_workers_per_gather = 0; COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+    connection.query(&format!("{begin}; SET TRANSACTION SNAPSHOT {}", literal(snapshot))).await?;
+    Ok(connection)
+}
+
+impl Copier {
+    /// One that has met no error is to be put back in `idle`.
+    async fn connection(&self) -> Result<Connection> {
+        let idle = self.idle.lock().pop();
+        match idle {
+            Some(connection) => Ok(connection),
+            None => connect_at(&self.term, &self.snapshot).await,
+        }
+    }
+
+    /// Makes an empty table for `shape`.
+    async fn prepare(&self, shape: &Shape) -> Result<Job> {
+        shape.obstacle().map_or(Ok(()), Err)?;
+        let (term, name, mut connection) = (&self.term, shape.name(), self.connection().await?);
+        let dependents = Dependents::fetch(&mut connection, &name).await?;
+        let empty = |editor: &mut Editor| {
+            mirror::check_name(editor, shape, term.id)?;
+            editor.truncate(&Vec::from_iter(editor.table(shape).map(|table| table.id)));
+            Ok(())
+        };
+        term.alter(Haste::MayWait, empty).await?;
+        term.alter(Haste::MayWait, |editor| mirror::rebuild(editor, shape, &dependents, term.id))
+            .await?;
+
+        let step = term.gateway.stream().head().outline();
+        term.check(&step)?;
+        let table = Editor::new(&step, &term.definition).table(shape)?;
+        let published = shape.columns.iter().filter(|column| !column.is_generated);
+        let columns = published
+            .map(|it| table.column_named(&it.name))
+            .collect::<Option<_>>()
+            .ok_or_else(concurrent_change)?;
+        let mut job =
+            Job { name, table, step, columns, queries: Vec::new(), bytes: 0, expected_rows: 0 };
+        self.divide(shape, &mut job, &mut connection).await?;
+        self.idle.lock().push(connection);
+        Ok(job)
+    }
+
+    /// Gives `job` its queries and its size.
+    async fn divide(
+        &self,
+        shape: &Shape,
+        job: &mut Job,
+        connection: &mut Connection,
+    ) -> Result<()> {
+        let mut filter = "true".to_owned();
+        if shape.is_filtered {
+            let sql = format!(
+                "SELECT string_agg(pg_get_expr(prqual, prrelid), ' OR ') FROM pg_publication_rel r \
+                 JOIN pg_publication p ON p.oid = prpubid WHERE prrelid = {} AND pubname IN ({})",
+                shape.oid,
+                literals(&self.term.definition.publications)
+            );
+            [filter] = connection.values(&sql).await?;
+        }
+        let list =
+            job.columns.iter().map(|&it| quote_ident(&job.table.columns[it].name)).join(", ");
+        let sql = format!(
+            "SELECT oid::regclass, coalesce(pg_relation_size(oid) / current_setting('block_size')::int, 0), \
+             coalesce(pg_table_size(oid), 0), greatest(reltuples::int8, pg_stat_get_live_tuples(oid), 0) \
+             FROM pg_class WHERE relkind = 'r' AND oid IN ({})",
+            shape.parts.iter().map(|part| part.oid).join(", ")
+        );
+        for part in connection.query(&sql).await? {
+            let [part, pages, bytes, rows] = &part[..] else { return Err(malformed()) };
+            let pages = u64::from(number::<u32>(pages)?);
+            let step = (pages / copy_connections(&self.term.gateway) as u64 + 1)
+                .clamp(RANGE_PAGES.0, RANGE_PAGES.1);
+            for first in (0..pages).step_by(step as usize) {
+                let range =
+                    format!("ctid >= '({first},0)' AND ctid < '({},0)'", pages.min(first + step));
+                job.queries
+                    .push(format!("SELECT {list} FROM ONLY {part} WHERE {range} AND ({filter})"));
+            }
+            job.bytes = job.bytes.saturating_add(number(bytes)?);
+            job.expected_rows += number::<u64>(rows)?.min(job.bytes.min(1 << 40));
+        }
+        Ok(())
+    }
+
+    async fn copy_table(&self, job: Arc<Job>) -> Result<()> {
+        let ((batches, arriving), job) = (mpsc::channel(2), &job);
+        let read = async move {
+            let queries = futures::stream::iter(0..job.queries.len()).map(Ok);
+            let most = copy_connections(&self.term.gateway);
+            queries.try_for_each_concurrent(most, |nth| self.read(job, nth, &batches)).await
+        };
+        if job.bytes < MIN_STAGED_BYTES {
+            return tokio::try_join!(biased; read, self.write_to_log(job, arriving)).map(drop);
+        }
+        let ((), mut load) = tokio::try_join!(biased; read, self.stage(job, arriving))?;
+        load.end().await?;
+        load.commit(Guard::default(), job.observed(), RelationLocks::new(&self.term.gateway, 0))
+            .await
+            .map(drop)
+    }
+
+    /// Sends the rows of one query of `job`.
+    async fn read(
+        &self,
+        job: &Arc<Job>,
+        nth: usize,
+        batches: &mpsc::Sender<Vec<Change>>,
+    ) -> Result<()> {
+        let (_turn, gateway) = (self.turns.acquire().await, &self.term.gateway);
+        let (mut connection, mut is_done) = (self.connection().await?, false);
+        connection.start(&job.queries[nth]).await?;
+        while !is_done {
+            let (mut rows, mut room) = (Vec::new(), batch_bytes(gateway) / 4);
+            while !is_done && room > 0 {
+                let message = connection.receive().await?;
+                is_done = message.tag == READY;
+                room = room.saturating_sub(message.body.len() + CHANGE_BYTES);
+                rows.extend((message.tag == DATA_ROW).then_some(message));
+            }
+            let (job, maker) =
+                (job.clone(), RowMaker::new(&job.table, &job.step.state.catalog, gateway));
+            let changes = gateway.host().blocking(move || job.decode(maker, &rows)).await?;
+            self.copied_rows.fetch_add(changes.len() as u64, Relaxed);
+            if !changes.is_empty() {
+                batches.send(changes).await.map_err(|_| concurrent_change())?;
+            }
+        }
+        self.idle.lock().push(connection);
+        Ok(())
+    }
+
+    async fn write_to_log(
+        &self,
+        job: &Job,
+        mut arriving: mpsc::Receiver<Vec<Change>>,
+    ) -> Result<()> {
+        while let Some(changes) = arriving.recv().await {
+            let head = self.term.gateway.stream().head().outline();
+            let table = head.state.catalog.table(job.table.id);
+            table.filter(|it| it.columns == job.table.columns).ok_or_else(concurrent_change)?;
+            let position = self.term.commit(ApplierCommand::Fence, changes, head.position).await?;
+            self.term.gateway.reach(position).await?;
+        }
+        Ok(())
+    }
+
+    /// The rows go as an edit, whose keys are not looked for in the table. That is empty.
+    async fn stage(
+        &self,
+        job: &Job,
+        mut arriving: mpsc::Receiver<Vec<Change>>,
+    ) -> Result<Load, Error> {
+        let Term { gateway, migrations, .. } = &self.term;
+        let mut load = loop {
+            let bounds = (Guard::default(), gateway.shares().migrations.grant());
+            match Load::begin(
+                migrations,
+                bounds,
+                (job.table.id, None),
+                job.observed(),
+                gateway.now(),
+            )
+            .await?
+            {
+                Some(load) => break load,
+                None if let Some(id) = Load::blocker(job.table.id, &gateway.stream().head()) => {
+                    follow::outlast(gateway.stream(), id).await?;
+                }
+                None => {}
+            }
+        };
+        while let Some(changes) = arriving.recv().await {
+            load.edit(&changes).await?;
+        }
+        Ok(load)
+    }
+}
+
+impl Job {
+    /// Has its load refused if anybody has emptied or altered the table since.
+    fn observed(&self) -> Observed {
+        Observed {
+            reads: Vec::new(),
+            locker: None,
+            relations: Relations::from_iter([(
+                ObjectId::Table(self.table.id),
+                LockMode::RowExclusive,
+            )]),
+            catalog: self.step.state.catalog.clone(),
+            snapshot: self.step.position,
+        }
+    }
+
+    fn decode(&self, mut maker: RowMaker, messages: &[Message]) -> Result<Vec<Change>> {
+        let (mut row, mut changes) = (maker.blank(), Vec::with_capacity(messages.len()));
+        for message in messages {
+            for (&column, text) in self.columns.iter().zip(message.fields()?) {
+                row[column] = maker.read(column, text?)?;
+            }
+            changes.push(Change {
+                table: self.table.id,
+                before: None,
+                after: Some(maker.finish(&mut row, None)?),
+            });
+        }
+        check_changed_rows(&changes, &self.step.state.catalog, &self.step.state.placement)
+            .map(|()| changes)
+    }
+}

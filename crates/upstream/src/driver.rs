@@ -1,0 +1,106 @@
+//! Runs the appliers on the worker that the cluster's state gives them to.
+//!
+//! None is handed over. When the state names another worker, one stops and the other starts from what the log says.
+
+use std::collections::BTreeMap;
+
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+use weir_cluster::SubscriptionCommand;
+use weir_log::Step;
+use weir_net::Address;
+use weir_plan::SubscriptionId;
+use weir_types::{Error, Result, SqlState};
+
+use crate::limits::{DRIVER_INTERVAL, MAX_WAITERS, RESTART_PAUSE};
+use crate::term::{self, Term, superseded};
+use crate::wire::Server;
+use crate::{Upstreams, Waiter, cutover, follow};
+
+/// The worker that applies every subscription.
+pub fn applier_at(step: &Step) -> Option<&Address> {
+    let placement = &step.state.placement;
+    Some(placement.address(*placement.up_workers().iter().min()?))
+}
+
+impl Upstreams {
+    pub(crate) fn applies_at(&self, step: &Step) -> bool {
+        applier_at(step) == Some(self.0.gateway.endpoint().address())
+    }
+
+    /// It goes by a timer, and not by entries, so that a cluster with no subscription pays nothing for each commit.
+    pub(crate) async fn drive(self) {
+        let mut running = BTreeMap::<(SubscriptionId, bool), JoinHandle<()>>::new();
+        loop {
+            sleep(DRIVER_INTERVAL).await;
+            let head = self.0.gateway.stream().head();
+            let own = head.state.subscriptions.iter().filter(|_| self.applies_at(&head));
+            let jobs = Vec::from_iter(own.map(|(id, it)| (id, it.is_ending)));
+            for ((id, _), task) in running.extract_if(.., |job, _| !jobs.contains(job)) {
+                self.0.appliers.lock().remove(&id);
+                task.abort();
+            }
+            for job @ (id, is_ending) in jobs {
+                running.entry(job).or_insert_with(|| {
+                    let (sender, waiters) = mpsc::channel(MAX_WAITERS);
+                    self.0.appliers.lock().insert(id, sender);
+                    let task = Box::pin(self.clone().persist(id, is_ending, waiters));
+                    tokio::spawn(self.0.gateway.aside().movable(None, task))
+                });
+            }
+        }
+    }
+
+    /// Begins one term after another, until the subscription has ended or is no longer this worker's.
+    async fn persist(
+        self,
+        id: SubscriptionId,
+        is_ending: bool,
+        mut waiters: mpsc::Receiver<Waiter>,
+    ) {
+        let mut pause = RESTART_PAUSE.0;
+        loop {
+            let began = Instant::now();
+            let outcome = if is_ending {
+                cutover::run(&self, id).await
+            } else {
+                self.follow(id, &mut waiters).await
+            };
+            let Err(error) = outcome else { return };
+            self.report(id, error).await;
+            pause = if began.elapsed() > RESTART_PAUSE.1 {
+                RESTART_PAUSE.0
+            } else {
+                (2 * pause).min(RESTART_PAUSE.1)
+            };
+            sleep(pause).await;
+        }
+    }
+
+    async fn follow(&self, id: SubscriptionId, waiters: &mut mpsc::Receiver<Waiter>) -> Result<()> {
+        let subscription_at =
+            |step: &Step| step.state.subscriptions.get(id).cloned().ok_or_else(superseded);
+        // No term is claimed while the upstream is away.
+        let server = Server::parse(
+            &subscription_at(&self.0.gateway.stream().head())?.definition.connection,
+        )?;
+        let connection = server.connect(&self.0.gateway).await?;
+        let (term, subscription) =
+            Term::claim(self, id).await.map(|(term, step)| (term, subscription_at(&step)))?;
+        let Err(error) = follow::follow(&term, &subscription?, connection, waiters).await;
+        Err(error)
+    }
+
+    /// Has `weir_subscriptions` show a failure, unless it does already, or the failure is only a lost race.
+    async fn report(&self, id: SubscriptionId, error: Error) {
+        let state = self.0.gateway.stream().head().state.clone();
+        let Some(subscription) = state.subscriptions.get(id) else { return };
+        let is_known =
+            subscription.is_failing && subscription.last_error.as_deref() == Some(&error);
+        if !is_known && error.code != SqlState::SERIALIZATION_FAILURE {
+            tracing::warn!(subscription = subscription.definition.name, %error, "a subscription will be tried again");
+            let _ = term::submit(&self.0.gateway, id, SubscriptionCommand::Fail(error)).await;
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Stages a subscription's own changes of the schema. They are written as SQL, so that Weir's usual rules apply.
+
+use std::sync::Arc;
+
+use weir_cluster::{SubscriptionDefinition, WaitingStatement};
+use weir_expr::quote_ident;
+use weir_log::Step;
+use weir_plan::{Catalog, Edit, Followed, Object, RoleId, SearchPath, Table};
+use weir_sql::ddl::{OldRows, check_size};
+use weir_txn::Gateway;
+use weir_txn::schema::draft::{Draft, Request};
+use weir_txn::schema::phases::{Phases, difference};
+use weir_types::datetime::Zone;
+use weir_types::{Result, TableId, panics};
+
+use crate::catalog::Shape;
+use crate::unfit;
+
+/// A draft of the catalog, as the owner of a subscription sees it.
+pub struct Editor {
+    draft: Draft,
+    path: SearchPath,
+    /// Whether the tables that it alters have no rows, so that a rewrite has nothing to copy.
+    pub may_rewrite: bool,
+    has_truncated: bool,
+}
+
+/// The database and the role that a subscription's statements run in.
+pub fn path_of(definition: &SubscriptionDefinition, catalog: &Catalog) -> SearchPath {
+    let owner = catalog.roles().get(definition.owner).filter(|role| role.superuser);
+    SearchPath {
+        database: definition.database,
+        role: owner.map_or(RoleId::ROOT, |role| role.id),
+        setting: "public".into(),
+        crosses_databases: false,
+    }
+}
+
+/// `sql` as a statement that runs in `path`.
+pub fn request(sql: &str, path: &SearchPath, catalog: &Catalog) -> Result<Request> {
+    let statement =
+        WaitingStatement { text: sql.to_owned(), zone: Zone::default(), path: path.clone() };
+    let request = Request::of(&statement, catalog)?;
+    Ok(Request { statement: Some(statement), ..request })
+}
+
+impl Editor {
+    pub fn new(step: &Arc<Step>, definition: &SubscriptionDefinition) -> Editor {
+        let path = path_of(definition, &step.state.catalog);
+        Editor { draft: Draft::new(step), path, may_rewrite: false, has_truncated: false }
+    }
+
+    pub fn draft(&self) -> &Draft {
+        &self.draft
+    }
+
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        self.draft.catalog()
+    }
+
+    /// Stages one statement. If it fails, nothing has changed.
+    pub fn run(&mut self, sql: &str) -> Result<()> {
+        let mut next = self.draft.clone();
+        let staged = panics::contain(|| {
+            let ddl = request(sql, &self.path, self.catalog())?.ddl.by_subscription();
+            next.stage(&ddl, self.draft.origin().entry.time)
+        });
+        if let Err(mut error) = staged {
+            // Nobody who gets this has seen the statement.
+            error.position = None;
+            return Err(error);
+        } else if next.fill().is_some() && !self.may_rewrite {
+            return Err(unfit("it would have to be rewritten"));
+        }
+        self.draft = next;
+        Ok(())
+    }
+
+    /// Stages a change that SQL cannot express.
+    pub fn put(&mut self, object: impl Into<Edit>) {
+        self.draft.edit(&[object.into()]);
+    }
+
+    /// Says who writes `table`.
+    pub fn mark(&mut self, table: &Table, mark: Option<Followed>) {
+        self.put(Table { followed: mark.map(Arc::new), ..table.clone() });
+    }
+
+    /// Empties `tables`. Nothing else may be staged with that.
+    pub fn truncate(&mut self, tables: &[TableId]) {
+        self.draft.renew(tables, OldRows::Dropped);
+        self.has_truncated = true;
+    }
+
+    pub fn ensure_schema(&mut self, schema: &str) -> Result<()> {
+        match self.catalog().namespaces().named(Some(self.path.database), schema) {
+            Some(_) => Ok(()),
+            None => self.run(&format!("CREATE SCHEMA {}", quote_ident(schema))),
+        }
+    }
+
+    pub fn named(&self, schema: &str, name: &str) -> Option<Object> {
+        let schema = self.catalog().namespaces().named(Some(self.path.database), schema)?;
+        self.catalog().named(schema.id, name).cloned()
+    }
+
+    /// The table that has the name of `shape`.
+    pub fn table(&self, shape: &Shape) -> Result<Arc<Table>> {
+        match self.named(&shape.schema, &shape.table) {
+            Some(Object::Table(table)) => Ok(table),
+            _ => Err(unfit(format!("table {} is missing", shape.name()))),
+        }
+    }
+
+    /// What the log is to be sent.
+    pub fn phases(&self, gateway: &Gateway) -> Result<Phases> {
+        let (base, running) = (self.draft.base(), self.draft.origin().state.migrations.values());
+        if self.has_truncated {
+            return Ok(Phases { edits: difference(base, self.catalog()), migration: None });
+        }
+        let pending = running.flat_map(|running| &running.migration.publish);
+        check_size(base, self.catalog(), pending, gateway.shares().trees.capacity())?;
+        Phases::of(&self.draft)
+    }
+}

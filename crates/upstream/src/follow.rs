@@ -1,0 +1,144 @@
+//! One term of an applier: it finds or makes the slot, copies the tables if the slot is new, and applies its changes.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use weir_cluster::{
+    ApplierCommand, ReplicationSlot, Subscription, SubscriptionCommand, Unreadable,
+    UnreadableTables, UpstreamPosition,
+};
+use weir_txn::follow::in_doubt;
+use weir_types::{Result, SqlState};
+
+use crate::apply::{Applier, Feed, Scope, Tables};
+use crate::catalog::{self, Shape};
+use crate::recopy::Recopies;
+use crate::slot::{self, Lifetime};
+use crate::term::{self, Term};
+use crate::wire::Connection;
+use crate::{Waiter, copy, indexes, publication, unfit};
+
+/// A shorter sleep would take as long as this all the same.
+const TIMER_TICK: Duration = Duration::from_millis(1);
+
+/// Follows the upstream until something fails. `subscription` is as it was when the term began.
+pub async fn follow(
+    term: &Term,
+    subscription: &Subscription,
+    connection: Connection,
+    waiters: &mut mpsc::Receiver<Waiter>,
+) -> Result<Infallible> {
+    let applier = start(term, subscription, connection).await?;
+    let Err(error) = run(term, applier, waiters).await;
+    // A slot can never get past a change that was made while its publication did not exist.
+    if error.code == SqlState::UNDEFINED_OBJECT {
+        slot::take_over(term, &mut term.connect().await?, None).await?;
+    }
+    Err(error)
+}
+
+async fn start(
+    term: &Term,
+    subscription: &Subscription,
+    mut connection: Connection,
+) -> Result<Applier> {
+    catalog::check_server(&mut connection).await?;
+    if term.definition.manages_publication {
+        publication::extend(&mut term.connect_impatiently().await?, &term.definition).await?;
+    }
+    catalog::check_publications(&mut connection, &term.definition.publications).await?;
+    let mut replication = term.server.connect_for_replication(&term.gateway).await?;
+    let (history, end) = slot::identify(&mut replication).await?;
+    let name = subscription.slot.as_ref().map(|slot| slot.name.as_str());
+    slot::take_over(term, &mut connection, name).await?;
+    let fault = slot::fault(subscription, (history, end), &mut connection).await?;
+    if let Some(fault) = fault {
+        tracing::warn!(
+            subscription = term.definition.name,
+            fault,
+            "all tables are to be copied again"
+        );
+        let error = unfit(format!("{fault}, so all tables were copied again"));
+        term::submit(&term.gateway, term.id, SubscriptionCommand::Fail(error)).await?;
+        slot::take_over(term, &mut connection, None).await?;
+    }
+    drop(connection);
+    let (name, position, unreadable) = match name.filter(|_| fault.is_none()) {
+        Some(name) => (
+            name.to_owned(),
+            subscription.position,
+            UnreadableTables::clone(&subscription.unreadable),
+        ),
+        None => copy_all(term, &mut replication, history).await?,
+    };
+    let feed = Feed::start(term, replication, &name, position).await?;
+    let mut applier =
+        Applier::new(term, feed, position, Tables::new(Scope::AllBut(BTreeSet::new()), unreadable))
+            .await?;
+    applier.as_of = subscription.as_of.filter(|_| fault.is_none());
+    Ok(applier)
+}
+
+/// Makes a slot and copies every table from its snapshot. Gives its name and its start, and the states of the tables.
+async fn copy_all(
+    term: &Term,
+    replication: &mut Connection,
+    history: (u64, u32),
+) -> Result<(String, UpstreamPosition, UnreadableTables)> {
+    let new = slot::create(term, replication, Lifetime::Subscription).await?;
+    let publications = &term.definition.publications;
+    let shapes =
+        Shape::fetch_all(&mut copy::connect_at(term, &new.snapshot).await?, publications).await?;
+    let catalog = term.gateway.latest().await?.state.catalog.clone();
+    let names = catalog
+        .followed_by(term.id)
+        .map(|(_, mark)| mark.name.clone())
+        .chain(shapes.iter().map(Shape::name));
+    let mut unreadable = UnreadableTables::from_iter(names.map(|name| (name, Unreadable::Copying)));
+    let slot = Arc::new(ReplicationSlot { name: new.name.clone(), history });
+    term.record(ApplierCommand::Restart(slot, new.start, Arc::new(unreadable.clone()))).await?;
+    unreadable.extend(copy::copy(term, &new, &shapes).await?);
+    Ok((new.name, UpstreamPosition { lsn: new.start, changes: 0 }, unreadable))
+}
+
+async fn run(
+    term: &Term,
+    mut applier: Applier,
+    inbox: &mut mpsc::Receiver<Waiter>,
+) -> Result<Infallible> {
+    let (mut recopies, mut indexing, mut waiters) =
+        (Recopies::new(term), JoinSet::new(), Vec::new());
+    term.spawn(&mut indexing, indexes::follow(term.clone()));
+    loop {
+        let began = Instant::now();
+        waiters.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
+        applier.round(std::mem::take(&mut waiters)).await?;
+        recopies.attend(&mut applier).await?;
+        if let Some(ended) = indexing.try_join_next() {
+            return ended.map_err(|_| in_doubt())?;
+        }
+
+        let (urgent, usual) = applier.intervals();
+        let due = async {
+            pause_until(began + usual).await;
+            applier.until_needed().await
+        };
+        tokio::select! {
+            biased;
+            Some(waiter) = inbox.recv() => waiters.push(waiter),
+            due = due => due?,
+        }
+        pause_until(began + urgent).await;
+    }
+}
+
+async fn pause_until(due: Instant) {
+    if due > Instant::now() + TIMER_TICK {
+        sleep_until(due).await;
+    }
+}

@@ -1,0 +1,116 @@
+//! Replication slots at the upstream.
+//!
+//! A slot's name has the term that made it. An applier touches only those of terms up to its own, so one that has been
+//! replaced, and does not know it yet, cannot drop its successor's.
+
+use tokio::time::{Instant, sleep};
+use weir_cluster::{Lsn, Subscription};
+use weir_plan::SubscriptionId;
+use weir_types::{Error, Result, SqlState};
+
+use crate::catalog::literal;
+use crate::limits::{LOGIN_TIMEOUT, RETRY_PAUSE};
+use crate::term::Term;
+use crate::wire::{Connection, malformed, number};
+
+/// A slot that has just been made.
+pub struct NewSlot {
+    pub name: String,
+    /// Its changes are those that commit from here on.
+    pub start: Lsn,
+    /// Names the snapshot that has all others, until the next command on the slot's connection.
+    pub snapshot: String,
+}
+
+/// How long a slot lasts.
+#[derive(Clone, Copy)]
+pub enum Lifetime {
+    Subscription,
+    Connection,
+}
+
+/// What the names of all of a subscription's slots begin with.
+pub fn prefix(id: SubscriptionId) -> String {
+    format!("weir_{:016x}_", id.0)
+}
+
+pub fn parse_lsn(text: &str) -> Result<Lsn> {
+    let half = |text| u32::from_str_radix(text, 16).map(u64::from).map_err(|_| malformed());
+    let (high, low) = text.split_once('/').ok_or_else(malformed)?;
+    Ok(Lsn(half(high)? << 32 | half(low)?))
+}
+
+/// The server's system identifier and timeline, and the end of its log.
+pub async fn identify(replication: &mut Connection) -> Result<((u64, u32), Lsn)> {
+    let [system, timeline, end, _] = replication.values("IDENTIFY_SYSTEM").await?;
+    Ok(((number(&system)?, number(&timeline)?), parse_lsn(&end)?))
+}
+
+/// Makes a slot. That waits for the transactions that are writing at the upstream.
+pub async fn create(
+    term: &Term,
+    replication: &mut Connection,
+    lifetime: Lifetime,
+) -> Result<NewSlot> {
+    let mut slot = format!("{}{}", prefix(term.id), term.number);
+    if let Lifetime::Connection = lifetime {
+        slot += &format!("_{:x} TEMPORARY", term.gateway.host().random() as u32);
+    }
+    let command = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput (SNAPSHOT 'export')");
+    let [name, start, snapshot, _] = replication.values(&command).await?;
+    Ok(NewSlot { name, start: parse_lsn(&start)?, snapshot })
+}
+
+/// Takes the subscription's slots from any earlier applier that is still connected, and drops all but `kept`.
+pub async fn take_over(term: &Term, connection: &mut Connection, kept: Option<&str>) -> Result<()> {
+    let ours = format!(
+        "FROM pg_replication_slots WHERE CASE WHEN starts_with(slot_name, '{}') THEN split_part(slot_name, '_', 3)::int8 <= {} END",
+        prefix(term.id),
+        term.number
+    );
+    let (evict, began) =
+        (format!("SELECT pg_terminate_backend(active_pid) {ours} AND active"), Instant::now());
+    while !connection.query(&evict).await?.is_empty() {
+        if began.elapsed() > LOGIN_TIMEOUT {
+            return Err(Error::new(
+                SqlState::OBJECT_IN_USE,
+                "the replication slot is still in use",
+            ));
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    let kept = literal(kept.unwrap_or_default());
+    connection
+        .query(&format!(
+            "SELECT pg_drop_replication_slot(slot_name) {ours} AND slot_name <> {kept}"
+        ))
+        .await?;
+    Ok(())
+}
+
+/// Why the subscription's slot cannot give every change after its position, if it has one that cannot.
+pub async fn fault(
+    subscription: &Subscription,
+    (history, end): ((u64, u32), Lsn),
+    connection: &mut Connection,
+) -> Result<Option<&'static str>> {
+    let Some(slot) = &subscription.slot else { return Ok(None) };
+    let sql = format!(
+        "SELECT confirmed_flush_lsn FROM pg_replication_slots \
+         WHERE slot_name = {} AND database = current_database() AND plugin = 'pgoutput' AND wal_status <> 'lost'",
+        literal(&slot.name)
+    );
+    let confirmed =
+        connection.query(&sql).await?.concat().pop().map(|it| parse_lsn(&it)).transpose()?;
+    Ok(match confirmed {
+        _ if history != slot.history => {
+            Some("the upstream is another server, or on a new timeline")
+        }
+        _ if end < subscription.position.lsn => Some("the upstream has gone back in time"),
+        None => Some("the replication slot was lost"),
+        Some(confirmed) if confirmed > subscription.position.lsn => {
+            Some("the replication slot has skipped some changes")
+        }
+        Some(_) => None,
+    })
+}

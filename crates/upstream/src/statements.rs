@@ -1,0 +1,282 @@
+//! `CREATE SUBSCRIPTION` and `DROP SUBSCRIPTION`. Each puts one command in the log and waits for the applier, so it
+//! goes on if its client or its worker goes away.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use weir_cluster::{SubscriptionCommand, SubscriptionDefinition, Unreadable};
+use weir_log::Step;
+use weir_net::Request;
+use weir_plan::SubscriptionId;
+use weir_txn::follow;
+use weir_txn::followed::FollowedTables;
+use weir_txn::interrupt::{Guard, canceled};
+use weir_types::{Error, Notice, Position, Result, SqlState};
+
+use crate::catalog::{self, Shape};
+use crate::driver::applier_at;
+use crate::editor::Editor;
+use crate::limits::{LOGIN_TIMEOUT, READ_WAITS};
+use crate::term::submit;
+use crate::wire::{Connection, Server};
+use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication, unfit};
+
+/// Asks the worker that has ended a subscription for the warnings.
+#[derive(Serialize, Deserialize)]
+struct CutoverWarnings(SubscriptionId);
+
+impl Request for CutoverWarnings {
+    const METHOD: &'static str = "upstream.warnings";
+    type Reply = Option<Vec<String>>;
+}
+
+fn warning(message: String) -> Notice {
+    Notice::warning(SqlState::WARNING, message)
+}
+
+impl Upstreams {
+    pub(crate) fn serve_warnings(&self) {
+        let this = self.clone();
+        self.0.gateway.endpoint().serve(move |CutoverWarnings(id)| {
+            let last = this.0.warnings.lock().clone().filter(|(ended, _)| *ended == id);
+            std::future::ready(last.map(|(_, warnings)| warnings))
+        });
+    }
+
+    /// Makes a subscription, and returns once its tables can be read. If it fails or is stopped before that, they are dropped again.
+    pub async fn subscribe(
+        &self,
+        definition: SubscriptionDefinition,
+        guard: &Guard,
+    ) -> Result<(Position, Vec<Notice>)> {
+        let (gateway, definition) = (&self.0.gateway, Arc::new(definition));
+        let id = SubscriptionId(gateway.host().random());
+        let mut notices = self.examine(id, &definition).await?;
+        let created = submit(gateway, id, SubscriptionCommand::Create(definition.clone())).await?;
+        let step = match guard.run(self.until_copied(id, created)).await {
+            Ok(step) => step,
+            Err(error) if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN => {
+                return Err(error);
+            }
+            Err(error) => {
+                match submit(gateway, id, SubscriptionCommand::End { drops_unreadable: true }).await
+                {
+                    Err(failed) if failed.code != SqlState::SERIALIZATION_FAILURE => {
+                        return Err(follow::in_doubt());
+                    }
+                    _ => self.until_removed(id, created).await?,
+                };
+                return Err(error);
+            }
+        };
+        gateway.stream().everywhere(step.position).await?;
+        // It has succeeded, whatever becomes of its notices.
+        notices
+            .extend(guard.run_aside(|| describe(&step, id, &definition)).await.unwrap_or_default());
+        Ok((step.position, notices))
+    }
+
+    /// Fails for whatever can be seen to be wrong before the log is told anything.
+    async fn examine(
+        &self,
+        id: SubscriptionId,
+        definition: &SubscriptionDefinition,
+    ) -> Result<Vec<Notice>> {
+        let (gateway, server) = (&self.0.gateway, Server::parse(&definition.connection)?);
+        let step = gateway.latest().await?.outline();
+        step.state.subscriptions.check_name_free(&definition.name)?;
+        let mut connection = server.connect(gateway).await?;
+        catalog::check_server(&mut connection).await?;
+        server.connect_for_replication(gateway).await?;
+        if definition.manages_publication
+            && publication::exists(&mut connection, definition).await?
+        {
+            let message = format!(
+                "publication \"{}\" already exists at the upstream",
+                definition.publications[0]
+            );
+            return Err(Error::new(SqlState::DUPLICATE_OBJECT, message));
+        }
+        let examined =
+            examine_tables(&mut connection, &Editor::new(&step, definition), id, definition).await;
+        if examined.is_err() && definition.manages_publication {
+            connection.query(&publication::removal(definition)).await?;
+        }
+        examined
+    }
+
+    async fn until_copied(&self, id: SubscriptionId, created: Position) -> Result<Arc<Step>> {
+        let outcome = |step: &Step| {
+            let Some(it) = step.state.subscriptions.get(id).filter(|it| !it.is_ending) else {
+                return Some(Err(canceled("a DROP")));
+            };
+            let failure = it
+                .last_error
+                .as_deref()
+                .filter(|error| it.is_failing && it.slot.is_none() && !is_passing(error));
+            let is_copied =
+                it.as_of.is_some() && !it.unreadable.values().contains(&Unreadable::Copying);
+            failure.cloned().map(Err).or(is_copied.then_some(Ok(())))
+        };
+        follow::reach(self.0.gateway.stream(), created).await?;
+        let step = follow::until(self.0.gateway.stream(), |step| outcome(step).is_some()).await?;
+        outcome(&step).expect("it has one").map(|()| step.outline())
+    }
+
+    async fn until_removed(&self, id: SubscriptionId, after: Position) -> Result<Arc<Step>> {
+        let stream = self.0.gateway.stream();
+        follow::reach(stream, after).await?;
+        let step = follow::until(stream, |step| step.state.subscriptions.get(id).is_none())
+            .await?
+            .outline();
+        stream.everywhere(step.position).await.map(|()| step)
+    }
+
+    /// Ends a subscription once it has all that the upstream has committed, and returns when its tables can be written.
+    pub async fn unsubscribe(
+        &self,
+        id: SubscriptionId,
+        cascade: bool,
+        guard: &Guard,
+    ) -> Result<(Position, Vec<Notice>)> {
+        let gateway = &self.0.gateway;
+        let (ended, mut notices) = loop {
+            let is_drained = guard.run(self.drain(id)).await?;
+            let step = gateway.latest().await?.outline();
+            let Some(subscription) = step.state.subscriptions.get(id).filter(|it| !it.is_ending)
+            else {
+                break (step.position, Vec::new());
+            };
+            let names = step.state.catalog.followed_by(id).map(|(_, mark)| &mark.name);
+            let unreadable = Vec::from_iter(
+                names.filter_map(|name| subscription.unreadable.get_key_value(name)),
+            );
+            let list = unreadable.iter().map(|(name, _)| name).sorted().join(", ");
+            if is_drained
+                && unreadable
+                    .iter()
+                    .any(|(_, state)| matches!(state, Unreadable::CatchingUp { .. }))
+            {
+                continue;
+            } else if !unreadable.is_empty() && !cascade {
+                return Err(unfit(format!("cannot drop the subscription, because some tables lack rows: {list}"))
+                    .with_hint("See weir_subscription_tables. DROP SUBSCRIPTION ... CASCADE drops those tables, and their views."));
+            }
+            let lsn = subscription.position.lsn;
+            let cut = format!(
+                "the upstream does not answer, so the tables lack any of its commits after {lsn}"
+            );
+            let mut notices =
+                Vec::from_iter((!is_drained && subscription.as_of.is_some()).then(|| warning(cut)));
+            notices.extend(
+                (!list.is_empty()).then(|| Notice::new(format!("drop cascades to {list}"))),
+            );
+            match submit(
+                gateway,
+                id,
+                SubscriptionCommand::End { drops_unreadable: !list.is_empty() },
+            )
+            .await
+            {
+                Ok(position) => break (position, notices),
+                Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => {}
+                Err(error) => return Err(error),
+            }
+        };
+        // It can no longer be undone, so a client that stops waiting is told no more than that.
+        let step =
+            guard.run(self.until_removed(id, ended)).await.map_err(|_| follow::in_doubt())?;
+        let warnings = match applier_at(&step) {
+            Some(applier) => gateway
+                .endpoint()
+                .call(applier, CutoverWarnings(id), LOGIN_TIMEOUT)
+                .await
+                .ok()
+                .flatten(),
+            None => None,
+        };
+        let elsewhere = || {
+            vec!["any warnings of the cutover are in the log of the worker that made it".to_owned()]
+        };
+        notices.extend(warnings.unwrap_or_else(elsewhere).into_iter().map(warning));
+        Ok((step.position, notices))
+    }
+
+    /// Waits for all that the upstream has committed, as long as the applier gets on. Says whether that has come.
+    async fn drain(&self, id: SubscriptionId) -> Result<bool> {
+        let (stream, none) = (self.0.gateway.stream(), FollowedTables::default());
+        while stream.head().state.subscriptions.get(id).is_some_and(|it| it.as_of.is_some()) {
+            let began = tokio::time::Instant::now();
+            if self.await_readable((&none, id), Position(0), Freshness::Latest).await.is_ok() {
+                return Ok(true);
+            } else if began.elapsed() < READ_WAITS[2] && !self.is_reachable(id).await {
+                break;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in.
+    async fn is_reachable(&self, id: SubscriptionId) -> bool {
+        let state = self.0.gateway.stream().head().state.clone();
+        let may_pass = |it: &&weir_cluster::Subscription| {
+            !it.is_failing || it.last_error.as_deref().is_some_and(is_passing)
+        };
+        let Some(Ok(server)) = state
+            .subscriptions
+            .get(id)
+            .filter(may_pass)
+            .map(|it| Server::parse(&it.definition.connection))
+        else {
+            return false;
+        };
+        server.connect_for_replication(&self.0.gateway).await.is_ok()
+    }
+}
+
+async fn examine_tables(
+    connection: &mut Connection,
+    editor: &Editor,
+    id: SubscriptionId,
+    definition: &SubscriptionDefinition,
+) -> Result<Vec<Notice>> {
+    let mut left_out = Vec::new();
+    if definition.manages_publication {
+        connection.query(crate::term::IMPATIENCE).await?;
+        left_out = publication::extend(connection, definition).await?;
+    }
+    for shape in Shape::fetch_all(connection, &definition.publications).await? {
+        mirror::check_name(editor, &shape, id)?;
+    }
+    let notice = |(table, error): (String, Error)| {
+        warning(format!("table {table} is not published yet: {}", error.message))
+    };
+    Ok(left_out.into_iter().map(notice).collect())
+}
+
+/// What its maker should know of a new subscription.
+fn describe(
+    step: &Arc<Step>,
+    id: SubscriptionId,
+    definition: &SubscriptionDefinition,
+) -> Result<Vec<Notice>> {
+    let mut notices = Vec::new();
+    for (name, state) in
+        step.state.subscriptions.get(id).into_iter().flat_map(|it| it.unreadable.iter())
+    {
+        if let Unreadable::Stopped(error) = state {
+            notices.push(warning(format!("table {name} cannot be followed: {}", error.message)));
+        }
+    }
+    for (_, mark) in step.state.catalog.followed_by(id) {
+        for column in Shape::of(mark)?.columns.iter().filter(|column| column.becomes_text()) {
+            let (table, name, ty) = (&mark.name, &column.name, &column.type_name);
+            notices.push(Notice::new(format!(
+                "column \"{name}\" of table {table} is text, since Weir lacks type {ty}"
+            )));
+        }
+    }
+    notices.extend(cutover::rehearse(step, id, definition)?.into_iter().map(Notice::new));
+    Ok(notices)
+}

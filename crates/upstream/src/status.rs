@@ -1,0 +1,87 @@
+//! The rows of `weir_subscriptions` and `weir_subscription_tables`. They come from the log alone.
+
+use std::collections::BTreeSet;
+
+use weir_cluster::{Subscription, Unreadable};
+use weir_log::Step;
+use weir_plan::SubscriptionId;
+use weir_types::{Error, Row, Value};
+
+use crate::wire::Server;
+
+/// A row for each subscription at `step`, when the time is `now`.
+pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {
+    let row = |(id, it): (SubscriptionId, &Subscription)| -> Row {
+        let stopped = it.unreadable.iter().filter_map(|(name, state)| match state {
+            Unreadable::Stopped(error) => {
+                Some(format!("table {name} cannot be followed: {}", words(error)))
+            }
+            _ => None,
+        });
+        let (stopped, failure) = (Vec::from_iter(stopped), it.last_error.as_deref().map(words));
+        let state = match () {
+            () if it.is_ending => "ending",
+            () if it.is_failing => "retrying",
+            () if it.as_of.is_none()
+                || it.unreadable.values().any(|it| *it == Unreadable::Copying) =>
+            {
+                "copying"
+            }
+            () => "following",
+        };
+        let definition = &it.definition;
+        Row::from([
+            Value::text(&definition.name),
+            step.state
+                .catalog
+                .namespaces()
+                .get(definition.database)
+                .map(|it| Value::text(&it.name))
+                .into(),
+            Server::parse(&definition.connection).ok().map(|server| server.to_string()).into(),
+            Vec::from_iter(definition.publications.iter().map(Value::text)).into(),
+            it.slot.as_ref().map(|slot| Value::text(&slot.name)).into(),
+            state.into(),
+            it.position.lsn.to_string().into(),
+            it.as_of.map(|time| (now - time).max(0) as f64 / 1e3).into(),
+            (names(step, id, it).len() as i64).into(),
+            (stopped.len() as i64).into(),
+            (it.copied_rows.0 as i64).into(),
+            (it.copied_rows.1 as i64).into(),
+            stopped.into_iter().next().filter(|_| !it.is_failing).or(failure).into(),
+        ])
+    };
+    step.state.subscriptions.iter().map(row).collect()
+}
+
+/// A row for each table of each subscription.
+pub fn tables(step: &Step) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for (id, it) in step.state.subscriptions.iter() {
+        rows.extend(names(step, id, it).into_iter().map(|name| {
+            let (state, error) = match it.unreadable.get(name) {
+                None => ("following", None),
+                Some(Unreadable::Copying) => ("copying", None),
+                Some(Unreadable::CatchingUp { .. }) => ("catching up", None),
+                Some(Unreadable::Stopped(error)) => ("stopped", Some(words(error))),
+            };
+            Row::from([Value::text(&it.definition.name), name.into(), state.into(), error.into()])
+        }));
+    }
+    rows
+}
+
+/// Those of its tables, and of the ones that have not been made.
+fn names<'a>(
+    step: &'a Step,
+    id: SubscriptionId,
+    subscription: &'a Subscription,
+) -> BTreeSet<&'a str> {
+    let made = step.state.catalog.followed_by(id).map(|(_, mark)| &mark.name);
+    made.chain(subscription.unreadable.keys()).map(|name| &**name).collect()
+}
+
+fn words(error: &Error) -> String {
+    let more = error.detail.iter().chain(&error.hint);
+    more.fold(format!("{}.", error.message), |text, sentence| format!("{text} {sentence}"))
+}

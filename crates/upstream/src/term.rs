@@ -1,0 +1,180 @@
+//! The right to write a subscription's tables. The log refuses whatever is submitted here once a later term has begun.
+//!
+//! After a submission whose outcome is unknown, the term must be given up. The next claim settles what became of it.
+
+use std::sync::Arc;
+
+use tokio::task::JoinSet;
+use weir_cluster::{
+    ApplierCommand, Command, Submission, SubscriptionCommand, SubscriptionDefinition,
+};
+use weir_jobs::Migrations;
+use weir_log::{Refusal, Step};
+use weir_plan::{LockMode, ObjectId, SubscriptionId};
+use weir_txn::Gateway;
+use weir_txn::follow::{self, MAX_ATTEMPTS, concurrent_change, in_doubt};
+use weir_txn::interrupt::Guard;
+use weir_txn::schema::footprint::Footprint;
+use weir_types::{Change, Error, Position, Result, SqlState};
+
+use crate::editor::Editor;
+use crate::wire::{Connection, Server};
+use crate::{Upstreams, unfit};
+
+/// Has a connection's queries fail rather than wait behind the upstream's own migrations.
+pub const IMPATIENCE: &str = "SET lock_timeout = '100ms'";
+
+/// One applier's term of one subscription.
+#[derive(Clone)]
+pub struct Term {
+    pub gateway: Gateway,
+    pub migrations: Migrations,
+    pub id: SubscriptionId,
+    pub number: u64,
+    pub definition: Arc<SubscriptionDefinition>,
+    pub server: Arc<Server>,
+}
+
+/// Whether a change of the schema may wait for other migrations, and be one itself.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Haste {
+    AtOnce,
+    MayWait,
+}
+
+/// Submits a command that needs no term.
+pub async fn submit(
+    gateway: &Gateway,
+    id: SubscriptionId,
+    command: SubscriptionCommand,
+) -> Result<Position> {
+    let stream = gateway.stream();
+    let empty = Submission::new(stream.next_id(), stream.head().position);
+    Ok(stream
+        .submit(Submission { commands: vec![Command::Subscription(id, command)], ..empty })
+        .await?)
+}
+
+/// The error for an applier whose term is over.
+pub fn superseded() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, "the subscription has moved on")
+}
+
+impl Term {
+    /// Begins the next term. Gives a step at which it is the latest, and after which no earlier one commits.
+    pub async fn claim(upstreams: &Upstreams, id: SubscriptionId) -> Result<(Term, Arc<Step>)> {
+        let (gateway, migrations) = (upstreams.0.gateway.clone(), upstreams.0.migrations.clone());
+        let latest = gateway.latest().await?;
+        let subscription =
+            latest.state.subscriptions.get(id).filter(|_| upstreams.applies_at(&latest));
+        let subscription = subscription.ok_or_else(superseded)?;
+        let (number, definition) = (subscription.term + 1, subscription.definition.clone());
+        let server = Arc::new(Server::parse(&definition.connection)?);
+        let claimed = submit(&gateway, id, SubscriptionCommand::Claim(number)).await?;
+        let step = gateway.reach(claimed).await?.outline();
+        let term = Term { gateway, migrations, id, number, definition, server };
+        term.check(&step).map(|()| (term, step))
+    }
+
+    /// Fails if it is over by `step`.
+    pub fn check(&self, step: &Step) -> Result<()> {
+        let latest = step.state.subscriptions.get(self.id).map(|it| it.term);
+        if latest == Some(self.number) { Ok(()) } else { Err(superseded()) }
+    }
+
+    /// A new connection to the upstream.
+    pub async fn connect(&self) -> Result<Connection> {
+        self.server.connect(&self.gateway).await
+    }
+
+    /// The same, with [`IMPATIENCE`].
+    pub async fn connect_impatiently(&self) -> Result<Connection> {
+        let mut connection = self.connect().await?;
+        connection.query(IMPATIENCE).await.map(|_| connection)
+    }
+
+    /// Adds to `tasks` one that may plan and run statements.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        tasks: &mut JoinSet<T>,
+        task: impl Future<Output = T> + Send + 'static,
+    ) {
+        tasks.spawn(self.gateway.aside().movable(None, Box::pin(task)));
+    }
+
+    fn submission(&self, command: ApplierCommand, snapshot: Position) -> Submission {
+        let command =
+            Command::Subscription(self.id, SubscriptionCommand::InTerm(self.number, command));
+        Submission {
+            commands: vec![command],
+            ..Submission::new(self.gateway.stream().next_id(), snapshot)
+        }
+    }
+
+    /// Submits `command` alone.
+    pub async fn record(&self, command: ApplierCommand) -> Result<Position> {
+        Ok(self.commit(command, Vec::new(), self.gateway.stream().head().position).await?)
+    }
+
+    /// Submits `command` with `changes`, which were made for the tables as they are defined at `snapshot`. No reads go
+    /// with them, since nobody else writes those tables.
+    pub async fn commit(
+        &self,
+        command: ApplierCommand,
+        changes: Vec<Change>,
+        snapshot: Position,
+    ) -> Result<Position, Refusal> {
+        let runs = changes.chunk_by(|a, b| a.table == b.table);
+        let relations =
+            runs.map(|run| (ObjectId::Table(run[0].table), LockMode::RowExclusive)).collect();
+        self.gateway
+            .stream()
+            .submit(Submission { changes, relations, ..self.submission(command, snapshot) })
+            .await
+    }
+
+    /// Makes the change of the schema that `edit` stages, and returns once this worker has seen it take effect.
+    ///
+    /// It takes no locks, or one idle reader could stop the whole subscription. As on a standby, a transaction that has
+    /// used the table reads on at its snapshot, and gets `40001` if it writes.
+    pub async fn alter<T>(
+        &self,
+        haste: Haste,
+        edit: impl Fn(&mut Editor) -> Result<T>,
+    ) -> Result<T> {
+        let stream = self.gateway.stream();
+        for _ in 0..MAX_ATTEMPTS {
+            let step = self.gateway.latest().await?;
+            self.check(&step)?;
+            let mut editor = Editor::new(&step, &self.definition);
+            let stage = || Ok((edit(&mut editor)?, editor.phases(&self.gateway)?));
+            let (outcome, phases) = Guard::default().run_aside(stage).await?;
+            let (draft, is_migration) = (editor.draft(), phases.migration.is_some());
+            let blocker = Footprint::blocker(draft, &phases);
+            if phases.result().is_empty() {
+                return Ok(outcome);
+            } else if haste == Haste::AtOnce && (is_migration || blocker.is_some()) {
+                return Err(unfit("it cannot be altered without a wait"));
+            } else if let Some(id) = blocker {
+                follow::outlast(stream, id).await?;
+                continue;
+            }
+            let mut submission = self.submission(ApplierCommand::Fence, step.position);
+            submission.commands.push(phases.declaration(draft));
+            match stream.submit(submission).await.map_err(Error::from) {
+                Ok(position) => drop(follow::reach(stream, position).await?),
+                Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => continue,
+                Err(error) => return Err(error),
+            }
+            if is_migration {
+                let end = follow::end_of(stream, draft.migration_id()).await?;
+                end.state
+                    .outcome(draft.migration_id())
+                    .ok_or_else(in_doubt)?
+                    .map_err(Error::clone)?;
+            }
+            return Ok(outcome);
+        }
+        Err(concurrent_change())
+    }
+}

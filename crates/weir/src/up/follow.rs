@@ -1,0 +1,98 @@
+//! `weir up --follow`: a subscription for the cluster, made through the SQL port as any client could.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio_postgres::{AsyncMessage, Client, NoTls};
+use weir_upstream::{Server, literal};
+
+use crate::client::explain;
+use crate::output::{err, out};
+
+const NAME: &str = "upstream";
+const POLL: Duration = Duration::from_millis(200);
+const STATUS: &str = "SELECT upstream, state, tables, rows_copied, rows_expected FROM weir_subscriptions WHERE name = 'upstream'";
+
+#[derive(clap::Args)]
+pub struct Follow {
+    /// Copy this PostgreSQL database's tables, and keep them current. The password may be in PGPASSWORD.
+    #[arg(long, value_name = "URL")]
+    follow: Option<String>,
+    /// Follow only this publication's tables. Otherwise Weir makes a publication, and gives tables with no key REPLICA IDENTITY FULL.
+    #[arg(long, value_name = "NAME", requires = "follow")]
+    publication: Option<String>,
+}
+
+impl Follow {
+    /// The connection string and what may be shown of it, if one was given.
+    pub fn upstream(&self) -> Result<Option<(String, String)>> {
+        let Some(url) = &self.follow else { return Ok(None) };
+        let connection = Server::with_password(url, std::env::var("PGPASSWORD").ok().as_deref());
+        let server = Server::parse(&connection)
+            .context("--follow takes postgres://USER@HOST:PORT/DATABASE")?;
+        Ok(Some((connection.expose().to_owned(), server.to_string())))
+    }
+
+    /// Makes the subscription through the worker at `port`, unless the cluster has it already.
+    pub async fn start(&self, port: u16) -> Result<()> {
+        let Some((connection, shown)) = self.upstream()? else { return Ok(()) };
+        let (client, watcher) = (connect(port).await?, connect(port).await?);
+        if let Some(row) = watcher.query_opt(STATUS, &[]).await? {
+            let other: &str = row.get("upstream");
+            ensure!(other == shown, "this cluster follows {other}. Choose another --dir");
+        } else {
+            let publication = match &self.publication {
+                Some(name) => format!("\"{}\"", name.replace('"', "\"\"")),
+                None => format!(
+                    "weir_{:08x} WITH (manage_publication)",
+                    weir_net::Host::real().random() as u32
+                ),
+            };
+            let create = format!(
+                "CREATE SUBSCRIPTION {NAME} CONNECTION {} PUBLICATION {publication}",
+                literal(&connection)
+            );
+            tokio::select! {
+                created = client.batch_execute(&create) => created.map_err(explain)?,
+                never = show_progress(&watcher) => never,
+            }
+        }
+        let row = connect(port).await?.query_one(STATUS, &[]).await?;
+        out!("{}: {} tables of {shown}", row.get::<_, &str>("state"), row.get::<_, i64>("tables"))
+    }
+}
+
+/// A session whose notices are printed.
+async fn connect(port: u16) -> Result<Client> {
+    let parameters = format!("host=127.0.0.1 port={port} user=weir dbname=weir");
+    let (client, mut connection) =
+        tokio_postgres::connect(&parameters, NoTls).await.map_err(explain)?;
+    tokio::spawn(async move {
+        let mut messages = futures::stream::poll_fn(|context| connection.poll_message(context));
+        while let Some(Ok(message)) = messages.next().await {
+            if let AsyncMessage::Notice(notice) = message {
+                err!("{notice}");
+            }
+        }
+    });
+    Ok(client)
+}
+
+/// Draws a bar for the copy, until it is dropped.
+async fn show_progress(watcher: &Client) -> ! {
+    let template = "{prefix:.bold} {bar:30} {human_pos} of about {human_len} rows, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("it is valid");
+    let bar = ProgressBar::new(0)
+        .with_style(style)
+        .with_prefix("copying")
+        .with_finish(ProgressFinish::AndClear);
+    loop {
+        tokio::time::sleep(POLL).await;
+        if let Ok(Some(row)) = watcher.query_opt(STATUS, &[]).await {
+            bar.set_length(row.get::<_, i64>("rows_expected") as u64);
+            bar.set_position(row.get::<_, i64>("rows_copied") as u64);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! `DROP SUBSCRIPTION` leaves tables that behave as the upstream's did.
+
+use crate::{Pair, answer, small};
+
+const SHOP: &str = "
+    CREATE SEQUENCE invoices START 100 INCREMENT 10; SELECT nextval('invoices');
+    CREATE TABLE users (id serial PRIMARY KEY, email text NOT NULL UNIQUE, name text, active bool NOT NULL DEFAULT true);
+    CREATE UNIQUE INDEX one_name ON users (lower(name)) WHERE active;
+    CREATE TABLE orders (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, email text REFERENCES users (email) ON DELETE CASCADE,
+        total numeric(8, 2) CHECK (total >= 0), state varchar(10) DEFAULT 'new' CHECK (state IN ('new', 'paid')), spot point DEFAULT '(0,0)');
+    INSERT INTO users (email, name) SELECT n || '@example.com', 'user ' || n FROM generate_series(1, 30) n;
+    INSERT INTO orders (email, total) SELECT email, id FROM users";
+
+#[test]
+fn the_tables_get_their_constraints_defaults_and_sequences() {
+    let mut pair = Pair::following(small(), SHOP);
+    pair.there("ALTER TABLE users ADD karma int NOT NULL DEFAULT 1 CHECK (karma > 0); DELETE FROM users WHERE id > 25");
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(
+        pair.there("TABLE pg_replication_slots") + &pair.here("TABLE weir_subscriptions"),
+        ""
+    );
+    for sql in [
+        "INSERT INTO users (email) VALUES ('new@example.com') RETURNING *",
+        "INSERT INTO orders (email) VALUES ('new@example.com') RETURNING *",
+        "SELECT nextval('invoices')",
+        "INSERT INTO users (email) VALUES ('1@example.com')",
+        "INSERT INTO users (email, name) VALUES ('other@example.com', 'USER 1')",
+        "UPDATE users SET karma = NULL",
+        "UPDATE users SET karma = 0",
+        "INSERT INTO orders (id) VALUES (1000)",
+        "UPDATE orders SET email = 'nobody'",
+        "UPDATE orders SET total = -1",
+        "UPDATE orders SET state = 'lost'",
+        "DELETE FROM users WHERE id < 5",
+        "SELECT conname, contype, convalidated FROM pg_constraint WHERE connamespace = 'public'::regnamespace",
+    ] {
+        let [ours, theirs] = [&mut pair.weir, &mut pair.upstream]
+            .map(|it| answer(it, sql).map_err(|error| error.code().clone()));
+        assert_eq!(ours, theirs, "{sql}");
+    }
+    pair.assert_same(&["users", "orders"]);
+    pair.refused("DROP SUBSCRIPTION site", "42704");
+    pair.here("DROP SUBSCRIPTION IF EXISTS site");
+}
+
+#[test]
+fn it_needs_no_upstream_and_leaves_no_table_that_lacks_rows() {
+    let mut pair = Pair::following(
+        small(),
+        &format!("{SHOP}; CREATE TABLE lists AS SELECT '[2:2]={{1}}'::int[] AS items"),
+    );
+    pair.postgres.crash();
+    pair.refused("DROP SUBSCRIPTION site", "55000");
+    pair.here("DROP SUBSCRIPTION site CASCADE");
+    pair.refused("TABLE lists", "42P01");
+    assert_eq!(
+        pair.here("INSERT INTO users (email) VALUES ('new@example.com') RETURNING id, active"),
+        "31|t"
+    );
+    assert_eq!(pair.here("INSERT INTO orders (total) VALUES (1) RETURNING id"), "31");
+    pair.refused("UPDATE orders SET email = 'nobody'", "23503");
+}

@@ -1,0 +1,206 @@
+//! Through any failure, every read is a prefix of the upstream's commits, and the tables are equal in the end.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use weir_harness::{Options, connect, text_rows, wait_for};
+
+use crate::{Pair, WEIR, answer, small};
+
+/// Each transaction takes the next number, records it, and moves money. Some also touch every account, in several entries.
+const BANK: &str = "
+    CREATE TABLE clock (id int PRIMARY KEY, n int8); INSERT INTO clock VALUES (1, 0);
+    CREATE TABLE history (n int8);
+    CREATE TABLE accounts (id int PRIMARY KEY, balance int8, era int8, filler text);
+    INSERT INTO accounts SELECT n, 0, 0, repeat('x', 300) FROM generate_series(0, 4999) n;
+    CREATE FUNCTION step() RETURNS int8 LANGUAGE plpgsql AS $$ DECLARE now int8; BEGIN
+        UPDATE clock SET n = n + 1 RETURNING n INTO now;
+        UPDATE accounts SET balance = balance + now WHERE id = now * 7 % 5000;
+        IF now % 200 = 0 THEN UPDATE accounts SET era = era + 1; END IF;
+        UPDATE accounts SET balance = balance - now WHERE id = now * 13 % 5000;
+        INSERT INTO history VALUES (now);
+        PERFORM pg_sleep(0.004);
+        RETURN now;
+    END $$";
+
+const AUDIT: &str = "SELECT n, (SELECT count(*) FROM history), (SELECT coalesce(sum(n), 0) FROM history), total, eras
+    FROM clock, (SELECT sum(balance) AS total, sum(era) AS eras FROM accounts) sums";
+
+/// A writer at the upstream, and readers of Weir that check every answer.
+#[derive(Default)]
+struct Traffic {
+    acknowledged: AtomicI64,
+    seen: AtomicI64,
+    is_over: AtomicBool,
+}
+
+/// Ends the traffic when it is dropped, even by a panic.
+struct Ending<'a>(&'a Traffic);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        self.0.is_over.store(true, SeqCst);
+    }
+}
+
+impl Traffic {
+    /// Repeats `act`, on one connection after another.
+    fn persist(
+        &self,
+        address: SocketAddr,
+        setup: &str,
+        mut act: impl FnMut(&mut postgres::Client) -> Result<()>,
+    ) {
+        let _ending = Ending(self);
+        while !self.is_over.load(SeqCst) {
+            if let Ok(mut client) = connect(address)
+                && client.batch_execute(setup).is_ok()
+            {
+                while act(&mut client).is_ok() {
+                    if self.is_over.load(SeqCst) {
+                        return;
+                    }
+                }
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn write(&self, address: SocketAddr) {
+        self.persist(address, "", |client| {
+            self.acknowledged.store(client.query_one("SELECT step()", &[])?.get(0), SeqCst);
+            Ok(())
+        });
+    }
+
+    fn read(&self, address: SocketAddr, (consistency, sql): (&str, &str)) {
+        self.persist(address, &format!("SET weir.consistency = {consistency}"), |client| {
+            let (before, rows) = (self.acknowledged.load(SeqCst), text_rows(client, sql)?);
+            let found = Vec::from_iter(
+                rows.concat().into_iter().map(|it| it.unwrap().parse::<i64>().unwrap()),
+            );
+            let n = found[0];
+            assert_eq!(found, [n, n, n * (n + 1) / 2, 0, n / 200 * 5000], "{sql} is no prefix");
+            assert!(consistency != "strict" || n >= before, "{n} is older than {before}");
+            self.seen.fetch_max(n, SeqCst);
+            std::thread::sleep(Duration::from_millis(2));
+            Ok(())
+        });
+    }
+
+    /// Waits until a read has seen a large transaction that is yet to be made.
+    fn await_progress(&self, after: &str) {
+        let goal = (self.acknowledged.load(SeqCst) / 200 + 1) * 200;
+        let has_come = || self.seen.load(SeqCst) >= goal || self.is_over.load(SeqCst);
+        wait_for(after, || has_come().then_some(()).context("no read has seen it")).unwrap();
+    }
+}
+
+/// Runs `faults` under traffic, and compares the tables afterwards.
+fn under_traffic(options: Options, faults: impl FnOnce(&mut Pair, &Traffic)) -> Pair {
+    let (mut pair, traffic) = (Pair::following(options, BANK), &Traffic::default());
+    pair.here(&format!("CREATE MATERIALIZED VIEW audit (n, count, sum, total, eras) AS {AUDIT}"));
+    std::thread::scope(|scope| {
+        let (_ending, upstream) = (Ending(traffic), pair.postgres.sql());
+        scope.spawn(move || traffic.write(upstream));
+        let ways = [
+            ("bounded", "TABLE audit"),
+            ("strict", AUDIT),
+            ("strict", "BEGIN; TABLE audit; COMMIT"),
+        ];
+        for (address, way) in
+            pair.cluster.workers.iter().map(|worker| worker.sql()).cycle().zip(ways)
+        {
+            scope.spawn(move || traffic.read(address, way));
+        }
+        traffic.await_progress("the start");
+        faults(&mut pair, traffic);
+    });
+    pair.upstream = pair.postgres.connect().unwrap();
+    pair.weir = wait_for("a worker", || pair.cluster.workers[0].connect()).unwrap();
+    pair.assert_same(&["clock", "history", "accounts"]);
+    pair.cluster.check_alive().unwrap();
+    pair
+}
+
+#[test]
+fn reads_are_prefixes_while_nodes_and_the_upstream_die() {
+    let mut pair = under_traffic(Options::new(WEIR), |pair, traffic| {
+        let address = pair.here("SELECT address FROM weir_workers ORDER BY id LIMIT 1");
+        let applier =
+            pair.cluster.workers.iter().position(|it| it.listen().to_string() == address).unwrap();
+        pair.cluster.workers[applier].kill().unwrap();
+        traffic.await_progress("the applier's death");
+        pair.cluster.workers[applier].start().unwrap();
+        pair.cluster.wait_healthy().unwrap();
+        traffic.await_progress("its return");
+
+        // It wakes up believing that it is still the applier.
+        pair.cluster.workers[applier].pause().unwrap();
+        traffic.await_progress("the applier's pause");
+        pair.cluster.workers[applier].resume().unwrap();
+
+        let leader = wait_for("a leader", || pair.cluster.leader()).unwrap();
+        pair.cluster.voters[leader].kill().unwrap();
+        traffic.await_progress("the leader's death");
+        pair.postgres.crash();
+        pair.postgres.restart().unwrap();
+        traffic.await_progress("the upstream's crash");
+    });
+    assert_eq!(pair.recopies(), 0);
+    assert_eq!(pair.here("SELECT rows_copied FROM weir_subscriptions"), "5001");
+}
+
+#[test]
+fn a_table_that_is_copied_again_rejoins_the_others_exactly() {
+    let pair = under_traffic(small(), |pair, traffic| {
+        for table in ["history", "accounts"] {
+            pair.there(&format!("VACUUM FULL {table}"));
+            traffic.await_progress(table);
+        }
+    });
+    assert!(pair.recopies() >= 2);
+}
+
+#[test]
+fn everything_is_copied_again_when_the_slot_cannot_be_trusted() {
+    let mut pair = Pair::following(small(), BANK);
+    let faults: [(_, fn(&mut Pair)); 3] = [
+        ("lost", |pair| {
+            drop(pair.there("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"))
+        }),
+        ("skipped", |pair| {
+            pair.there("SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots");
+        }),
+        ("timeline", |pair| {
+            pair.postgres.crash();
+            pair.postgres.write_file("standby.signal", "").unwrap();
+            pair.postgres.restart().unwrap();
+            pair.upstream = pair.postgres.connect().unwrap();
+            assert_eq!(pair.there("SELECT pg_promote(true, 120)"), "t");
+        }),
+    ];
+    for (word, fault) in faults {
+        pair.cluster.workers[0].kill().unwrap();
+        wait_for("the slot to be free", || {
+            ensure!(answer(&mut pair.upstream, "SELECT active FROM pg_replication_slots")? == "f");
+            Ok(())
+        })
+        .unwrap();
+        pair.there("SELECT step()");
+        fault(&mut pair);
+        pair.there("SELECT step()");
+        pair.cluster.workers[0].start().unwrap();
+        pair.weir = wait_for("the worker", || pair.cluster.workers[0].connect()).unwrap();
+        pair.assert_same(&["clock", "history", "accounts"]);
+        assert!(
+            pair.cluster.workers[0]
+                .log()
+                .lines()
+                .any(|line| line.contains("copied again") && line.contains(word))
+        );
+    }
+}

@@ -1,0 +1,168 @@
+//! Subscriptions, each against a real PostgreSQL.
+//!
+//! A read of tables waits for all that the upstream has committed. So these tests compare the first answer that Weir
+//! gives, and try again only if it refuses.
+
+mod cutover;
+mod failures;
+mod reads;
+mod rows;
+mod schema;
+mod setup;
+
+use std::time::Instant;
+
+use anyhow::ensure;
+use postgres::Client;
+use postgres::error::{DbError, SqlState};
+use weir_harness::{Cluster, Options, PATIENCE, Postgres, text_rows, wait_for};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+
+/// A PostgreSQL and a cluster, with a connection to each.
+struct Pair {
+    upstream: Client,
+    weir: Client,
+    cluster: Cluster,
+    postgres: Postgres,
+}
+
+fn start_postgres() -> Postgres {
+    Postgres::start_with(&["fsync=off", "wal_level=logical", "autovacuum=off"], None).unwrap()
+}
+
+fn small() -> Options {
+    Options { voters: 1, workers: 1, ..Options::new(WEIR) }
+}
+
+impl Pair {
+    /// The upstream has run `sql`, and nothing follows it yet.
+    fn apart(options: Options, sql: &str) -> Pair {
+        let (postgres, cluster) = std::thread::scope(|scope| {
+            let cluster = scope.spawn(|| Cluster::start(options).unwrap());
+            (start_postgres(), cluster.join().unwrap())
+        });
+        let (mut upstream, weir) =
+            (postgres.connect().unwrap(), cluster.workers[0].connect().unwrap());
+        upstream.batch_execute(sql).unwrap();
+        Pair { upstream, weir, cluster, postgres }
+    }
+
+    /// A cluster that follows all the tables which `sql` makes, and any later ones.
+    fn following(options: Options, sql: &str) -> Pair {
+        let mut pair =
+            Pair::apart(options, &format!("{sql}; CREATE PUBLICATION site FOR ALL TABLES"));
+        pair.subscribe();
+        pair
+    }
+
+    fn subscription(&self) -> String {
+        format!(
+            "CREATE SUBSCRIPTION site CONNECTION 'postgres://weir@{}/weir' PUBLICATION site",
+            self.postgres.sql()
+        )
+    }
+
+    fn subscribe(&mut self) {
+        self.here(&self.subscription());
+    }
+
+    /// Runs `sql` at the upstream.
+    #[track_caller]
+    fn there(&mut self, sql: &str) -> String {
+        answer(&mut self.upstream, sql).unwrap_or_else(|error| panic!("{sql}: {error}"))
+    }
+
+    /// Runs `sql` on Weir.
+    #[track_caller]
+    fn here(&mut self, sql: &str) -> String {
+        answer(&mut self.weir, sql)
+            .unwrap_or_else(|error| panic!("{sql}: {error}\n{}", self.states()))
+    }
+
+    fn states(&mut self) -> String {
+        format!(
+            "{:?}",
+            answer(&mut self.weir, "TABLE weir_subscriptions; TABLE weir_subscription_tables")
+        )
+    }
+
+    /// The error that Weir gives for `sql`, which must have this `code`.
+    #[track_caller]
+    fn refused(&mut self, sql: &str, code: &str) -> String {
+        let error = answer(&mut self.weir, sql).expect_err(sql);
+        assert_eq!(error.code().code(), code, "{sql}: {error}");
+        error.to_string()
+    }
+
+    /// Asserts that each of `tables` has the same columns and rows in both.
+    #[track_caller]
+    fn assert_same(&mut self, tables: &[&str]) {
+        for table in tables {
+            let sql = format!("TABLE {table}");
+            let (ours, theirs) = (self.here(&sql), self.there(&sql));
+            assert!(
+                ours == theirs,
+                "{table} differs:\n{ours:.2000}\nbut the upstream has\n{theirs:.2000}"
+            );
+            let [ours, theirs] = [&mut self.weir, &mut self.upstream].map(|client| {
+                let statement = wait_for("the columns", || Ok(client.prepare(&sql)?)).unwrap();
+                Vec::from_iter(statement.columns().iter().map(|it| it.name().to_owned()))
+            });
+            assert_eq!(ours, theirs, "the columns of {table}");
+        }
+    }
+
+    /// Waits until Weir answers `sql` with `expected`.
+    #[track_caller]
+    fn await_answer(&mut self, sql: &str, expected: &str) {
+        let met = wait_for(sql, || {
+            let found = answer(&mut self.weir, sql)?;
+            ensure!(found == expected, "it is {found}");
+            Ok(())
+        });
+        met.unwrap_or_else(|error| panic!("{error:#}\n{}", self.states()));
+    }
+
+    #[track_caller]
+    fn await_state(&mut self, table: &str, state: &str) {
+        let table = if table.contains('.') { table.to_owned() } else { format!("public.{table}") };
+        self.await_answer(
+            &format!("SELECT state FROM weir_subscription_tables WHERE name = '{table}'"),
+            state,
+        );
+    }
+
+    /// How often some tables have been copied by themselves.
+    fn recopies(&self) -> usize {
+        self.cluster
+            .workers
+            .iter()
+            .map(|worker| worker.log().matches("from a temporary slot").count())
+            .sum()
+    }
+}
+
+/// The rows of `sql`, sorted, a line each. A statement that had no effect and asks to be tried again is.
+fn answer(client: &mut Client, sql: &str) -> Result<String, Box<DbError>> {
+    let began = Instant::now();
+    loop {
+        let error = match text_rows(client, sql) {
+            Ok(rows) => {
+                let line = |row: Vec<Option<String>>| {
+                    Vec::from_iter(row.iter().map(|it| it.as_deref().unwrap_or("NULL"))).join("|")
+                };
+                let mut lines = Vec::from_iter(rows.into_iter().map(line));
+                lines.sort();
+                return Ok(lines.join("\n"));
+            }
+            Err(error) => error,
+        };
+        let refusal =
+            error.downcast_ref::<postgres::Error>().and_then(postgres::Error::as_db_error);
+        let refusal = refusal.unwrap_or_else(|| panic!("{error:#}"));
+        if *refusal.code() != SqlState::CANNOT_CONNECT_NOW || began.elapsed() > PATIENCE {
+            return Err(Box::new(refusal.clone()));
+        }
+    }
+}

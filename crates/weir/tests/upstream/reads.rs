@@ -1,0 +1,85 @@
+//! What clients of Weir may do to followed tables, and how fresh their reads are.
+
+use weir_harness::wait_for;
+
+use crate::{Pair, answer, small};
+
+const COUNTER: &str = "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE counter (id int PRIMARY KEY, n int, mood mood); INSERT INTO counter VALUES (1, 0)";
+
+#[test]
+fn a_followed_table_refuses_writes_and_changes() {
+    let mut pair = Pair::following(small(), COUNTER);
+    for sql in [
+        "INSERT INTO counter VALUES (2, 0)",
+        "WITH gone AS (DELETE FROM counter RETURNING id) TABLE gone",
+        "UPDATE counter SET n = 5",
+        "COPY counter FROM STDIN",
+        "TRUNCATE counter",
+        "TRUNCATE counter RESTART IDENTITY",
+        "SELECT * FROM counter FOR UPDATE",
+        "SELECT 1; LOCK counter",
+        "ALTER TABLE counter ADD extra int",
+        "ALTER TABLE counter ALTER n TYPE int USING 7",
+        "ALTER TABLE counter ADD CHECK (n < 1)",
+        "ALTER TABLE counter RENAME TO other",
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'",
+        "CREATE UNIQUE INDEX ON counter (n)",
+        "CREATE TABLE child (id int REFERENCES counter)",
+        "DROP TABLE counter",
+        "DROP SCHEMA public CASCADE",
+    ] {
+        pair.refused(sql, "25006");
+    }
+    pair.here("CREATE INDEX ON counter (n); COMMENT ON TABLE counter IS 'ours'; GRANT SELECT ON counter TO PUBLIC");
+    pair.there("UPDATE counter SET n = 1");
+    pair.assert_same(&["counter"]);
+}
+
+#[test]
+fn strict_reads_have_all_that_the_upstream_has_committed() {
+    let mut pair = Pair::following(small(), COUNTER);
+    pair.here("CREATE MATERIALIZED VIEW kept WITH (key = 'id') AS TABLE counter; CREATE TABLE copies (n int)");
+    // The upstream has not even flushed such a commit.
+    pair.there("SET synchronous_commit = off");
+    let ways = [
+        "SELECT n FROM counter WHERE id = 1",
+        "SELECT FROM copies WHERE n < 0; SELECT n FROM counter WHERE id = 1",
+        "INSERT INTO copies SELECT n FROM counter RETURNING n",
+    ];
+    for sql in ways.iter().cycle().take(60) {
+        let written = pair.there("UPDATE counter SET n = n + 1 RETURNING n");
+        assert_eq!(pair.here(sql), written, "{sql}");
+    }
+    pair.here("SET weir.consistency = strict");
+    let prepared = pair.weir.prepare("SELECT n::text FROM kept WHERE id = 1").unwrap();
+    for _ in 0..30 {
+        let written = pair.there("UPDATE counter SET n = n + 1 RETURNING n");
+        let row = wait_for("an answer", || Ok(pair.weir.query_one(&prepared, &[])?)).unwrap();
+        assert_eq!(row.get::<_, String>(0), written);
+    }
+}
+
+#[test]
+fn the_staleness_bound_counts_from_the_upstream() {
+    const READ: &str = "SELECT n FROM kept WHERE id = 1";
+    let mut pair = Pair::following(small(), COUNTER);
+    pair.here("CREATE MATERIALIZED VIEW kept WITH (key = 'id') AS TABLE counter; CREATE TABLE own (n int)");
+    assert_eq!(pair.here(READ), "0");
+    pair.postgres.crash();
+    pair.await_answer(
+        "SELECT state, lag_ms > 1000, last_error IS NOT NULL FROM weir_subscriptions",
+        "retrying|t|t",
+    );
+    for sql in [READ, "TABLE counter"] {
+        assert_eq!(pair.weir.simple_query(sql).unwrap_err().code().unwrap().code(), "57P03");
+    }
+    pair.here("INSERT INTO own VALUES (1); TABLE own");
+    let mut tolerant = pair.cluster.workers[0].connect().unwrap();
+    tolerant.batch_execute("SET weir.max_staleness = '1h'").unwrap();
+    assert_eq!(answer(&mut tolerant, READ).unwrap(), "0");
+
+    pair.postgres.restart().unwrap();
+    pair.postgres.connect().unwrap().batch_execute("UPDATE counter SET n = 1").unwrap();
+    pair.await_answer(READ, "1");
+    assert_eq!(pair.recopies(), 0);
+}

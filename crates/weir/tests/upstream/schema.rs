@@ -1,0 +1,108 @@
+//! Columns and tables that come, go or change, and what cannot be followed.
+
+use crate::{Pair, small};
+
+const NOTES: &str = "CREATE TYPE mood AS ENUM ('sad', 'glad');
+    CREATE TABLE notes (id int PRIMARY KEY, title varchar(10) NOT NULL, n int, mood mood); CREATE TABLE other (id int PRIMARY KEY);
+    INSERT INTO notes SELECT n, 'note ' || n, n, 'sad' FROM generate_series(1, 20) n";
+
+#[test]
+fn everyday_migrations_need_no_copy() {
+    let mut pair = Pair::following(small(), NOTES);
+    pair.here("CREATE MATERIALIZED VIEW titles WITH (key = 'id') AS SELECT id, title FROM notes");
+    for change in [
+        "ALTER TABLE notes ADD plain text",
+        "ALTER TABLE notes ADD tags text[] NOT NULL DEFAULT '{a,\"b''c\"}', ADD at timestamptz DEFAULT now()",
+        "UPDATE notes SET n = 0; ALTER TABLE notes ADD late int DEFAULT 1; UPDATE notes SET late = 2 WHERE id < 5",
+        "INSERT INTO notes VALUES (30, 'before'); ALTER TABLE notes DROP n; INSERT INTO notes VALUES (31, 'after')",
+        "UPDATE notes SET plain = 'x'; ALTER TABLE notes RENAME plain TO body; UPDATE notes SET body = 'y' WHERE id = 1",
+        "ALTER TABLE notes ALTER title TYPE text, ALTER title DROP NOT NULL; INSERT INTO notes VALUES (40, NULL), (41, repeat('long', 9))",
+        "ALTER TYPE mood ADD VALUE 'fine' BEFORE 'glad'",
+        "ALTER TABLE notes REPLICA IDENTITY FULL; UPDATE notes SET mood = 'fine' WHERE id = 2",
+    ] {
+        pair.there(change);
+        pair.assert_same(&["notes"]);
+    }
+    pair.there("DELETE FROM notes WHERE id = 3; ALTER TABLE notes RENAME TO memos; DELETE FROM memos WHERE id = 4");
+    pair.await_state("memos", "following");
+    pair.assert_same(&["memos"]);
+    assert_eq!(pair.here("TABLE titles"), pair.there("SELECT id, title FROM memos"));
+
+    let indexes = "SELECT indexname FROM pg_indexes WHERE tablename = 'memos'";
+    pair.there("CREATE INDEX by_title ON memos (lower(title)); CREATE UNIQUE INDEX by_late ON memos (late, id)");
+    pair.await_answer(indexes, "by_late\nby_title\nnotes_pkey");
+    pair.there("DROP INDEX by_late; UPDATE memos SET title = 'New' WHERE id = 1");
+    pair.await_answer(indexes, "by_title\nnotes_pkey");
+    assert_eq!(pair.here("SELECT id FROM memos WHERE lower(title) = 'new'"), "1");
+    assert_eq!(pair.recopies(), 0);
+}
+
+#[test]
+fn a_migration_that_changes_rows_without_a_word_is_noticed() {
+    let mut pair = Pair::following(small(), NOTES);
+    pair.here("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM notes; CREATE ROLE app; GRANT SELECT ON notes TO app");
+    for change in [
+        "ALTER TABLE notes ALTER n TYPE int USING n * 2",
+        "ALTER TABLE notes ALTER n TYPE numeric USING n / 4.0, ALTER id TYPE bigint",
+        "ALTER TABLE notes ADD token uuid DEFAULT gen_random_uuid()",
+        "ALTER TABLE notes DROP token; ALTER TABLE notes ADD token uuid",
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
+        "ALTER TABLE notes DROP CONSTRAINT notes_pkey, ADD PRIMARY KEY (title); UPDATE notes SET id = 1",
+    ] {
+        pair.there(change);
+        pair.assert_same(&["notes"]);
+        assert_eq!(pair.here("TABLE total"), pair.there("SELECT sum(n) FROM notes"));
+    }
+    assert_eq!(pair.here("SELECT has_table_privilege('app', 'notes', 'SELECT')"), "t");
+}
+
+#[test]
+fn tables_come_and_go() {
+    let mut pair = Pair::following(small(), NOTES);
+    pair.there("CREATE SCHEMA app; CREATE TABLE app.fresh AS SELECT generate_series(1, 50) AS id; ALTER TABLE app.fresh ADD PRIMARY KEY (id)");
+    pair.await_state("app.fresh", "following");
+    pair.there("DELETE FROM app.fresh WHERE id > 40; DROP TABLE other; CREATE TABLE other (name text); INSERT INTO other VALUES ('again')");
+    pair.assert_same(&["app.fresh", "other"]);
+
+    pair.here("CREATE VIEW needs_it AS TABLE app.fresh");
+    pair.there("DROP TABLE app.fresh, other");
+    pair.assert_same(&["notes"]);
+    pair.refused("TABLE other", "42P01");
+    pair.refused("TABLE needs_it", "55000");
+    pair.here("DROP VIEW needs_it");
+    pair.await_answer("SELECT name FROM weir_subscription_tables", "public.notes");
+}
+
+#[test]
+fn a_table_that_cannot_be_followed_stops_alone_until_it_can() {
+    let mut pair = Pair::following(
+        small(),
+        &format!(
+            "{NOTES}; CREATE TABLE lists (id int PRIMARY KEY, items int[]);
+             CREATE TABLE docs (body text, words tsvector GENERATED ALWAYS AS (to_tsvector('simple', body)) STORED);
+             CREATE TABLE parent (id int); CREATE TABLE child () INHERITS (parent)"
+        ),
+    );
+    let error_of = |table: &str| {
+        format!("SELECT error FROM weir_subscription_tables WHERE name = 'public.{table}'")
+    };
+    assert!(pair.here(&error_of("docs")).contains("list of columns"));
+    assert!(pair.here(&error_of("parent")).contains("inherit"));
+
+    pair.here("CREATE VIEW numbers AS SELECT n FROM notes");
+    pair.there("INSERT INTO lists VALUES (1, '[5:6]={1,2}'); ALTER TABLE notes DROP n; INSERT INTO other VALUES (1)");
+    pair.assert_same(&["other"]);
+    for (table, reason) in [("lists", "items"), ("notes", "numbers")] {
+        pair.refused(&format!("TABLE {table}"), "55000");
+        assert!(pair.here(&error_of(table)).contains(reason));
+    }
+    assert_eq!(pair.here("SELECT tables_stopped FROM weir_subscriptions"), "4");
+    assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("public.lists, public.notes"));
+
+    pair.here("DROP VIEW numbers");
+    pair.there("UPDATE lists SET items = '{1,2}'");
+    for table in ["lists", "notes"] {
+        pair.await_state(table, "following");
+        pair.assert_same(&[table]);
+    }
+}

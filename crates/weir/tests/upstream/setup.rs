@@ -1,0 +1,178 @@
+//! Making a subscription: who may, how it logs in, and what becomes of its password.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use weir_harness::{Cluster, Ports, connect, http_get, wait_for};
+
+use crate::{Pair, WEIR, answer, small, start_postgres};
+
+const PASSWORD: &str = "hunter2";
+
+#[test]
+fn a_subscription_that_cannot_work_leaves_nothing_behind() {
+    let mut pair = Pair::apart(small(), "CREATE TABLE notes (id int PRIMARY KEY)");
+    let create = &pair.subscription();
+    pair.refused(create, "42704");
+    pair.there("CREATE PUBLICATION site FOR ALL TABLES WITH (publish = 'insert')");
+    pair.refused(create, "55000");
+    pair.there("DROP PUBLICATION site; CREATE PUBLICATION site FOR ALL TABLES");
+    pair.refused(&create.replace("/weir'", "/nowhere'"), "08006");
+    pair.refused(&create.replace("/weir'", "/weir?sslmode=require'"), "08006");
+    pair.refused(&create.replace("postgres://", ""), "42601");
+    pair.refused(&format!("{create} WITH (copy_data = false)"), "0A000");
+    pair.refused(&format!("SELECT 1; {create}"), "25001");
+    pair.here("CREATE TABLE notes (id int); CREATE ROLE app CREATEDB");
+    pair.refused(create, "42P07");
+    pair.here("DROP TABLE notes; SET ROLE app");
+    for sql in [create, "DROP SUBSCRIPTION site", "TABLE weir_subscriptions"] {
+        pair.refused(sql, "42501");
+    }
+    pair.here("RESET ROLE");
+    pair.there(
+        "SELECT pg_create_physical_replication_slot('taken' || n) FROM generate_series(1, 10) n",
+    );
+    assert!(pair.refused(create, "55000").contains("slots"));
+    assert_eq!(pair.here("SELECT name FROM weir_subscriptions UNION SELECT tablename FROM pg_tables WHERE schemaname = 'public'"), "");
+
+    pair.there("SELECT pg_drop_replication_slot('taken1')");
+    pair.subscribe();
+    pair.refused(create, "42710");
+}
+
+#[test]
+fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
+    let mut pair = Pair::apart(
+        small(),
+        &format!(
+            "CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1); CREATE PUBLICATION site FOR ALL TABLES;
+             CREATE ROLE follower LOGIN REPLICATION PASSWORD '{PASSWORD}'; GRANT SELECT ON notes TO follower"
+        ),
+    );
+    let dir = tempfile::tempdir().unwrap();
+    let [ours, others] = ["ours", "others"].map(|name| dir.path().join(name));
+    for certs in [&ours, &others] {
+        assert!(
+            Command::new(WEIR)
+                .args(["certs", "127.0.0.1", "--dir"])
+                .arg(certs)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+    }
+    for (from, to) in
+        [(weir_net::Tls::CERTIFICATE, "server.crt"), (weir_net::Tls::KEY, "server.key")]
+    {
+        pair.postgres
+            .write_file(to, std::fs::read(ours.join("127.0.0.1").join(from)).unwrap())
+            .unwrap();
+    }
+    pair.postgres
+        .write_file(
+            "pg_hba.conf",
+            "host all weir all trust\nhostssl all follower all scram-sha-256\n",
+        )
+        .unwrap();
+    pair.there("ALTER SYSTEM SET ssl = on");
+    pair.postgres.crash();
+    pair.postgres.restart().unwrap();
+    pair.upstream = pair.postgres.connect().unwrap();
+
+    let options = format!(
+        "/weir?sslmode=verify-full&sslrootcert={}'",
+        ours.join(weir_net::Tls::AUTHORITY).display()
+    );
+    let create = pair
+        .subscription()
+        .replace("weir@", &format!("follower:{PASSWORD}@"))
+        .replace("/weir'", &options);
+    let mut shown = String::new();
+    let mistakes = [
+        ("/ours/", "/others/"),
+        ("@127.0.0.1", "@localhost"),
+        ("verify-full", "disable"),
+        ("2@", "22@"),
+    ];
+    for (right, wrong) in mistakes {
+        shown += &pair.refused(&create.replace(right, wrong), "08006");
+    }
+    shown += &pair.refused(&create.replace("CONNECTION", ""), "42601");
+    let mut maker = pair.cluster.workers[0].connect().unwrap();
+    answer(&mut maker, &create).unwrap();
+    pair.there("INSERT INTO notes VALUES (2)");
+    pair.assert_same(&["notes"]);
+
+    shown += &pair.here("TABLE weir_subscriptions; TABLE pg_stat_activity; TABLE weir_queries; TABLE pg_subscription");
+    let worker = &pair.cluster.workers[0];
+    shown += &(http_get(worker.http(), "/api/overview").unwrap()
+        + &worker.log()
+        + &pair.cluster.voters[0].log());
+    assert!(shown.contains("CREATE SUBSCRIPTION site") && !shown.contains(PASSWORD), "{shown}");
+
+    // A backup has the tables, and nothing of the subscription.
+    let (backup, restored) = (dir.path().join("backup"), Cluster::start(small()).unwrap());
+    for (verb, worker) in [("backup", worker), ("restore", &restored.workers[0])] {
+        let url = format!("postgresql://weir@{}/weir", worker.sql());
+        let output = Command::new(WEIR).args([verb, "--url", &url]).arg(&backup).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let sql = "INSERT INTO notes VALUES (3); TABLE notes; TABLE weir_subscriptions";
+    assert_eq!(answer(&mut restored.workers[0].connect().unwrap(), sql).unwrap(), "1\n2\n3");
+}
+
+#[test]
+fn up_follows_a_database_with_no_superuser_and_breaks_none_of_its_writes() {
+    /// Stops `weir up`, even after a panic.
+    struct Up(std::process::Child);
+    impl Drop for Up {
+        fn drop(&mut self) {
+            let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+            let _ = self.0.wait();
+        }
+    }
+    let (mut postgres, dir, ports) =
+        (start_postgres(), tempfile::tempdir().unwrap(), Ports::claim(21).unwrap());
+    postgres.write_file("pg_hba.conf", "host all weir all trust\nhost all app all md5\n").unwrap();
+    postgres.crash();
+    postgres.restart().unwrap();
+    let upstream = &mut postgres.connect().unwrap();
+    let site = "SET password_encryption = md5; CREATE ROLE app LOGIN REPLICATION PASSWORD 'it''s a/b@c'; ALTER DATABASE weir OWNER TO app;
+        SET ROLE app; CREATE TABLE tags (name text); INSERT INTO tags VALUES ('a'), ('b')";
+    upstream.batch_execute(site).unwrap();
+
+    let mut command = Command::new(WEIR);
+    command
+        .args(["up", "--workers", "1", "--log-nodes", "1", "--memory", "256MiB", "--dir"])
+        .arg(dir.path());
+    command.args([
+        "--port",
+        &ports.address(0).port().to_string(),
+        "--follow",
+        &format!("postgres://app@{}/weir", postgres.sql()),
+    ]);
+    command.env("PGPASSWORD", "it's a/b@c").stdout(Stdio::piped());
+    for change in ["DELETE FROM tags WHERE name = 'a'", "UPDATE tags SET name = 'c'"] {
+        let mut up = Up(command.spawn().unwrap());
+        assert!(
+            BufReader::new(up.0.stdout.take().unwrap())
+                .lines()
+                .any(|line| line.unwrap().starts_with("ready"))
+        );
+        let weir = &mut connect(ports.address(0)).unwrap();
+        upstream.batch_execute(change).unwrap();
+        assert_eq!(answer(weir, "TABLE tags"), answer(upstream, "TABLE tags"));
+        if change.starts_with("UPDATE") {
+            upstream
+                .batch_execute("CREATE TABLE later (n int); INSERT INTO later VALUES (1), (2)")
+                .unwrap();
+            wait_for("the new table", || Ok(answer(weir, "TABLE later")?)).unwrap();
+            upstream.batch_execute("DELETE FROM later WHERE n = 1").unwrap();
+            answer(weir, "DROP SUBSCRIPTION upstream").unwrap();
+            assert_eq!(answer(weir, "TABLE later").unwrap(), "2");
+        }
+    }
+    assert_eq!(answer(upstream, "TABLE pg_publication; TABLE pg_replication_slots").unwrap(), "");
+}
