@@ -214,7 +214,7 @@ impl<'a> Review<'a> {
             match self.catalog.table(id).and_then(|table| table.derivation.as_deref()) {
                 Some(Derivation::Groups(groups)) => groups.key.iter().any(Expr::is_bucket),
                 Some(Derivation::Join(join)) => join.computed.iter().any(Expr::is_bucket),
-                None => false,
+                Some(Derivation::Pairs(_)) | None => false,
             }
         })
     }

@@ -343,6 +343,16 @@ pub fn describe_stored(table: &Table, catalog: &Catalog) -> String {
                 clause("with", &groups.aggregates)
             )
         }
+        Derivation::Pairs(pairs) => {
+            let side = |side: &weir_plan::PairSide| {
+                let on = side
+                    .joined_columns()
+                    .into_iter()
+                    .map(|it| column_name(side.table, it, catalog));
+                format!("{} ({})", table_name(side.table, catalog), { on }.join(", "))
+            };
+            format!("pairs of {}", pairs.sides.iter().map(side).join(" and "))
+        }
         Derivation::Join(join) => {
             let parts = join.parts.iter().map(|part| table_name(part.table, catalog));
             format!("rows of {}{}", { parts }.join(" joined to "), clause("with", &join.computed))

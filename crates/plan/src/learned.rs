@@ -13,6 +13,10 @@ pub struct LearnedRead {
     /// Whether it needs more than an index for its key and order, because its tests drop most rows, or
     /// because it merges very many lists.
     pub is_thorough: bool,
+    /// Whether even its usual miss is very long. Only then is a thorough read given materializations of which one write
+    /// can change any number of keys.
+    #[serde(default)]
+    pub may_fan_out: bool,
 }
 
 /// The size of the page that a declared read asks for.
@@ -32,7 +36,11 @@ impl LearnedRead {
         let top = Top { order, limit: Some(Expr::literal(PAGE_ROWS)), ..Top::default() };
         let rows = Plan::View { id: view.id, width: view.query.plan.width() };
         let rows = if given.is_empty() { rows } else { rows.filter(Expr::and(pins)) };
-        (!sorted.is_empty()).then(|| LearnedRead { pattern: rows.top_k(top), is_thorough: false })
+        (!sorted.is_empty()).then(|| LearnedRead {
+            pattern: rows.top_k(top),
+            is_thorough: false,
+            may_fan_out: false,
+        })
     }
 
     /// The read, much as SQL would have it. It is of `view`.

@@ -21,6 +21,7 @@ mod lookup;
 mod namespace;
 mod object;
 mod over;
+mod pairs;
 mod plan;
 mod range;
 mod recursion;
@@ -55,13 +56,14 @@ pub use object::{
     Table, Timing, View,
 };
 pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
+pub use pairs::{PairSide, Pairs};
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
 pub use range::{Heads, KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
 pub use relations::{LockMode, Relations};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use route::{
-    Access, Anchor, Carried, Driver, Given, Joining, Need, Referring, Route, Walk, Way,
+    Access, Anchor, Carried, Driver, Given, Joining, Need, Pairing, Referring, Route, Walk, Way,
 };
 pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};

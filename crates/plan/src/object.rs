@@ -486,10 +486,14 @@ impl Reader {
     pub const MAX_LEARNED: usize = 64;
 
     /// What there is yet to learn from a wasteful read with this `pattern`, if anything.
-    pub fn to_learn(&self, pattern: crate::Plan) -> Option<LearnedRead> {
+    pub fn to_learn(&self, pattern: crate::Plan, may_fan_out: bool) -> Option<LearnedRead> {
         let known = || self.learned.iter().filter(|known| known.pattern == pattern);
-        let (is_thorough, is_done) = (known().next().is_some(), known().any(|k| k.is_thorough));
-        (!is_done && self.learned.len() < Self::MAX_LEARNED)
-            .then_some(LearnedRead { pattern, is_thorough })
+        let is_thorough = known().next().is_some();
+        let is_done = known().any(|known| known.is_thorough && known.may_fan_out >= may_fan_out);
+        (!is_done && self.learned.len() < Self::MAX_LEARNED).then_some(LearnedRead {
+            pattern,
+            is_thorough,
+            may_fan_out,
+        })
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::{Aggregate, AggregateFunction, Comparison, Context, Expr};
 use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Value};
 
-use crate::Object;
+use crate::{Object, Pairs};
 
 /// How a materialization's rows follow from those of its sources, which may be materializations too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub enum Derivation {
     Groups(Groups),
     /// A row for each row of one table, with what it refers to in others.
     Join(StoredJoin),
+    /// A row for each two rows of two tables that agree on some columns.
+    Pairs(Pairs),
 }
 
 /// A stored aggregate. Its row is the key, then the value of each aggregate, and then the state from
@@ -140,6 +142,7 @@ impl Derivation {
         match self {
             Derivation::Groups(groups) => vec![groups.source],
             Derivation::Join(join) => join.parts.iter().map(|part| part.table).collect(),
+            Derivation::Pairs(pairs) => pairs.sides.iter().map(|side| side.table).collect(),
         }
     }
 
@@ -154,6 +157,11 @@ impl Derivation {
             Derivation::Join(join) => {
                 let parts = join.parts.iter().filter(|part| part.table == source);
                 parts.flat_map(|part| part.filter.iter().chain(&part.columns)).collect()
+            }
+            Derivation::Pairs(pairs) => {
+                let sides = pairs.sides.iter().filter(|side| side.table == source);
+                let tested = sides.clone().flat_map(|side| &side.filter).flat_map(Expr::columns);
+                return tested.chain(sides.flat_map(|side| side.columns.iter().copied())).collect();
             }
         };
         let timed = self.window().filter(|(of, _)| *of == source).map(|(_, window)| window.column);
@@ -173,6 +181,9 @@ impl Derivation {
             Derivation::Join(join) => {
                 let kept = join.parts.iter().flat_map(|it| it.filter.iter().chain(&it.columns));
                 kept.chain(&join.computed).cloned().collect()
+            }
+            Derivation::Pairs(pairs) => {
+                pairs.sides.iter().flat_map(|it| it.filter.clone()).collect()
             }
         };
         exprs.retain(|expr| expr.as_column().is_none());

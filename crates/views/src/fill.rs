@@ -22,7 +22,7 @@ use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlS
 
 use crate::answers::{Cached, Name};
 use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL};
-use crate::{Answer, Config, ReadError, ViewQuery, Views};
+use crate::{Answer, Config, Keeping, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
 
@@ -99,7 +99,11 @@ impl Drop for Review<'_> {
         drop(used);
         self.query.fills.add(rows);
         let spent = parts.metrics.fuel.inc_by(fuel) + fuel;
-        let lesson = self.query.lesson.as_ref().filter(|_| is_wasteful);
+        let is_eager = parts.config.keeping == Keeping::Learning;
+        let rows = if is_eager { u32::MAX as usize } else { rows };
+        let lesson = self.query.teacher.as_ref().and_then(|teacher| teacher.after_miss(rows));
+        let (lesson, fuel) =
+            if is_eager { (lesson, spent) } else { (lesson.filter(|_| is_wasteful), fuel) };
         if lesson.is_some_and(|it| parts.lessons.lock().note(it, fuel, spent)) {
             parts.has_lesson.notify_one();
         }
@@ -180,7 +184,10 @@ impl Snapshot for Recorder {
         ranges.retain(|_| is_rented.next() == Some(false));
         let mut fetched = ranges.iter().zip(cells.fetch(&self.step, &ranges).await?);
         let used = &mut *self.used.lock();
-        used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.len() as u64;
+        // A range with no key is merged from all shards.
+        let shards =
+            |range: &Range| if range.key.is_empty() { self.shard_count().into() } else { 1 };
+        used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.iter().map(shards).sum::<u64>();
         let mut next = || fetched.next().map(|(range, version)| used.add(range.index, version));
         Ok(rented.into_iter().filter_map(|prefix| prefix.or_else(&mut next)).collect())
     }

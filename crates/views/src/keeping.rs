@@ -21,6 +21,8 @@ pub enum Keeping {
     Costly,
     /// Keys and operators are evicted, operators are left behind, and their lookups fail, all at random.
     Churned,
+    /// Every miss is learned from, as if it were very long. That changes the catalog, so it is not among [`ALL`](Self::ALL).
+    Learning,
 }
 
 impl Keeping {
@@ -58,7 +60,10 @@ impl std::str::FromStr for Keeping {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Keeping, String> {
-        let found = Self::ALL.into_iter().find(|(known, _)| *known == name);
+        let found = Self::ALL
+            .into_iter()
+            .chain([("learning", Self::Learning)])
+            .find(|(known, _)| *known == name);
         let names = || Self::ALL.map(|(name, _)| name).join(", ");
         found.map(|(_, way)| way).ok_or_else(|| format!("the ways of keeping keys are {}", names()))
     }

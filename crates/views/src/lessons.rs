@@ -4,13 +4,43 @@
 //! write beneath it. So the read that has lately wasted most goes first. One that wastes little, both in each
 //! miss and beside all the worker's other fills, is left as it is.
 
-use weir_plan::LearnedRead;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use weir_plan::{LearnedRead, Plan, Reader};
 use weir_types::{HashMap, HashSet, ReaderId};
 
-use crate::limits::{LESSON_HALF_LIFE, MAX_LESSONS, MAX_UNLEARNED_FUEL, MAX_UNLEARNED_PERCENT};
+use crate::limits::{
+    LEAST_MEAN_ROWS_TO_FAN_OUT, LESSON_HALF_LIFE, MAX_LESSONS, MAX_UNLEARNED_FUEL,
+    MAX_UNLEARNED_PERCENT, PRESUMED_SHORT_MISSES,
+};
 
 /// What a reader could be provided for.
 pub type Lesson = (ReaderId, LearnedRead);
+
+/// Says what the misses of one query have to teach.
+pub struct Teacher {
+    /// Its lesson if its usual miss is short, and if that is very long.
+    lessons: [Option<Lesson>; 2],
+    misses: AtomicUsize,
+    rows: AtomicUsize,
+}
+
+impl Teacher {
+    pub fn new(reader: &Reader, pattern: &Plan) -> Teacher {
+        let lesson = |is_long| Some((reader.id, reader.to_learn(pattern.clone(), is_long)?));
+        Teacher {
+            lessons: [false, true].map(lesson),
+            misses: PRESUMED_SHORT_MISSES.into(),
+            rows: 0.into(),
+        }
+    }
+
+    /// Counts a miss that has read so many `rows`, and gives the lesson, in case that was wasteful.
+    pub fn after_miss(&self, rows: usize) -> Option<&Lesson> {
+        let mean = (self.rows.fetch_add(rows, Relaxed) + rows) / self.misses.fetch_add(1, Relaxed);
+        self.lessons[usize::from(mean >= LEAST_MEAN_ROWS_TO_FAN_OUT)].as_ref()
+    }
+}
 
 /// Its clock is the fuel that the worker's fills have spent.
 #[derive(Default)]
@@ -82,7 +112,14 @@ mod tests {
     use super::*;
 
     fn lesson(id: u32) -> Lesson {
-        (ReaderId(id), LearnedRead { pattern: weir_plan::Plan::unit(), is_thorough: false })
+        (
+            ReaderId(id),
+            LearnedRead {
+                pattern: weir_plan::Plan::unit(),
+                is_thorough: false,
+                may_fan_out: false,
+            },
+        )
     }
 
     /// The order in which lessons are taken after these misses, each of a reader and with its fuel, when

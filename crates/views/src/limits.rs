@@ -43,6 +43,10 @@ pub const UNSERVED_READERS: u32 = 8;
 /// share of the fuel of all fills.
 pub const MAX_UNLEARNED_FUEL: u64 = 4 * fuel::SLICE;
 pub const MAX_UNLEARNED_PERCENT: u64 = 3;
+/// A read is given what one write can change many keys of only if its mean miss takes so many rows. That mean begins with
+/// so many misses of no rows, so that one unusual key does not decide it.
+pub const LEAST_MEAN_ROWS_TO_FAN_OUT: usize = 1024;
+pub const PRESUMED_SHORT_MISSES: usize = 16;
 /// What has been wasted counts for half once fills have spent so much more.
 pub const LESSON_HALF_LIFE: u64 = 2000 * fuel::SLICE;
 /// The most lessons that a worker keeps waiting, and the most that it remembers having taken.

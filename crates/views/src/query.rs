@@ -10,7 +10,7 @@ use weir_plan::{Catalog, Plan, Query, Reader};
 use weir_types::{Key, ReaderId, Value};
 
 use crate::admission::Admission;
-use crate::lessons::Lesson;
+use crate::lessons::Teacher;
 use crate::limits::{FILL_FUEL, UNSERVED_READERS};
 
 /// A query that fills compute. Its answers are cached, unless it [calls `now()`](Program::calls_now). Each read
@@ -23,7 +23,7 @@ pub struct ViewQuery {
     /// What it gives for each column of the first reader's key, if it gives one value for each.
     key: Vec<Expr>,
     /// What that reader could learn from it, should it prove wasteful.
-    pub(crate) lesson: Option<Lesson>,
+    pub(crate) teacher: Option<Arc<Teacher>>,
     /// About what its fills have spent in their first turns.
     pub(crate) usual_fuel: AtomicU64,
     /// What its fills have done since anybody last [asked](Self::take_fills).
@@ -82,14 +82,14 @@ impl ViewQuery {
             .collect::<Option<_>>()
             .unwrap_or_default();
         let is_of_view = |plan: &Plan| matches!(plan, Plan::View { id, .. } if *id == view);
-        let lesson = pattern_of(&query.plan)
+        let teacher = pattern_of(&query.plan)
             .filter(|pattern| fit(reader).is_some() && pattern.operators().any(is_of_view))
-            .and_then(|pattern| Some((reader.id, reader.to_learn(pattern)?)));
+            .map(|pattern| Arc::new(Teacher::new(reader, &pattern)));
         Some(ViewQuery {
             program,
             reader: reader.id,
             key,
-            lesson,
+            teacher,
             usual_fuel: AtomicU64::new(FILL_FUEL),
             fills: Fills::default(),
             admission: None,
@@ -103,7 +103,7 @@ impl ViewQuery {
         ViewQuery {
             reader: program.serving_reader().map_or(unserved, |(_, reader)| reader.id),
             key: Vec::new(),
-            lesson: None,
+            teacher: None,
             usual_fuel: AtomicU64::new(FILL_FUEL),
             fills: Fills::default(),
             admission: Some(Admission::of(&program)),
@@ -125,7 +125,7 @@ impl ViewQuery {
             program,
             reader: self.reader,
             key: self.key.clone(),
-            lesson: self.lesson.clone(),
+            teacher: self.teacher.clone(),
             usual_fuel: self.usual_fuel.load(Relaxed).into(),
             fills: Fills::default(),
             admission: None,

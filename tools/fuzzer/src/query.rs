@@ -86,7 +86,49 @@ impl<'a> Generator<'a> {
     /// A query that is likelier than most to be partial, if it is keyed by `c0`.
     pub fn keyed_query(&self, shape: &[Type]) -> String {
         self.is_keyed.set(true);
-        self.query(shape, &[])
+        if self.dice.one_in(6) { self.of_two_tables(shape) } else { self.query(shape, &[]) }
+    }
+
+    /// A plain query of two tables, in one of the forms that the planner has a rule for and that chance seldom makes.
+    fn of_two_tables(&self, shape: &[Type]) -> String {
+        let (dice, tables) =
+            (self.dice, &self.relations.borrow()[..crate::schema::TABLES.len()].to_vec());
+        let [left, right] = [(); 2].map(|()| dice.pick(tables));
+        let (l, r) = (&left.name, &right.name);
+        self.burn(2);
+        self.used.borrow_mut().extend([l.clone(), r.clone()]);
+        let named = |alias: &str| {
+            let column = |it: &Column| Column { name: format!("{alias}.{}", it.name), ty: it.ty };
+            left.columns.iter().map(column).collect_vec()
+        };
+        let [a, b] = [(); 2].map(|()| dice.pick(&["id", "a", "a"]));
+        let (mut own, on) = ([named("p"), named("q")].concat(), format!("ON p.{a} = q.{b}"));
+        let from = match dice.below(6) {
+            0 => format!(
+                "{l} p LEFT JOIN {r} q {on} WHERE q.{} IS NULL",
+                dice.pick(&["id", "a", "x"])
+            ),
+            1 => {
+                own.retain(|column| column.ty != INT);
+                own.push(Column { name: format!("coalesce(p.{a}, q.{b})"), ty: INT });
+                format!("{l} p FULL JOIN {r} q {on}")
+            }
+            2 => {
+                own = named("p");
+                let operation = dice.pick(&["UNION", "UNION", "EXCEPT", "INTERSECT"]);
+                let rest = format!("a, x, NULL::{} AS y, NULL::{} AS z", own[3].ty, own[4].ty);
+                format!(
+                    "(SELECT {a} AS id, {rest} FROM {l} {operation} SELECT {b}, {rest} FROM {r}) p"
+                )
+            }
+            3 => format!("{l} p JOIN {r} q {on}"),
+            _ => format!("{l} p JOIN {r} q {on} AND p.id {} q.id", dice.pick(&["<>", "<"])),
+        };
+        if !dice.one_in(4) {
+            return self.grouped(shape, &from, &own);
+        }
+        let value = |&ty| self.plain_column(ty, &own).unwrap_or_else(|| types::literal(dice, ty));
+        format!("SELECT {} FROM {from}", targets(shape.iter().map(value)))
     }
 
     /// One of `own` to stand first in a select list, if the query is to be keyed.

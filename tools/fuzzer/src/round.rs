@@ -85,6 +85,11 @@ impl Round<'_> {
                 self.read(read.clone())?;
             }
         }
+        for view in &self.views {
+            // It may have been dropped.
+            let plan = self.pair.explain(&view.read_all().sql).unwrap_or_default();
+            self.tally.paired += usize::from(plan.contains("pairs of"));
+        }
         Ok(())
     }
 

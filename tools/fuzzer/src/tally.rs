@@ -16,6 +16,8 @@ pub struct Tally {
     pub whole: usize,
     /// Views that read a materialization.
     pub stored: usize,
+    /// Those that had learned one of a many-to-many join by the end of their round.
+    pub paired: usize,
     /// Keys of views. Some views have two.
     pub keys: usize,
     /// The keys whose reads scan no whole table.
@@ -52,6 +54,7 @@ impl Tally {
         }
         self.whole += other.whole;
         self.stored += other.stored;
+        self.paired += other.paired;
         self.keys += other.keys;
         self.partial += other.partial;
         self.cached += other.cached;
@@ -84,7 +87,7 @@ impl fmt::Display for Tally {
             f,
             "views        {views} compared, {whole} of them whole; {invalid} more rejected by both"
         )?;
-        writeln!(f, "stored       {}", share(self.stored, views))?;
+        writeln!(f, "materialized {}, and {} with pairs", share(self.stored, views), self.paired)?;
         writeln!(f, "refused      {}", share(self.refused(), views + self.refused()))?;
         for (why, count) in &self.refusals {
             writeln!(f, "               {count}: {why}")?;

@@ -11,7 +11,7 @@ use weir_plan::{Catalog, Derivation, Table};
 use weir_types::TableId;
 
 use super::table::Picker;
-use super::{groups, join};
+use super::{groups, join, pairs};
 use crate::shape::Shape;
 
 /// The operators of one catalog, and their tables. A materialization is younger than its sources, so changes flow
@@ -37,6 +37,7 @@ pub(super) enum Kind {
     Table,
     Groups(groups::Plan),
     Join(join::Plan),
+    Pairs(pairs::Plan),
 }
 
 /// How to get some columns of an operator's row, with fewer lookups than all would take. A sketch may be given
@@ -128,6 +129,7 @@ impl Nodes {
             Some(Derivation::Join(join)) => {
                 Kind::Join(join::Plan::new(join, primary.len(), &sources, self))
             }
+            Some(Derivation::Pairs(pairs)) => Kind::Pairs(pairs::Plan::new(pairs, &sources, self)),
         };
         Node { primary: primary.clone(), table, sources, picker, kind }
     }
@@ -207,7 +209,7 @@ impl Node {
         match self.table.derivation.as_deref() {
             None => Sketch::Whole,
             Some(_) if columns.iter().all(|&column| column < self.primary.len()) => Sketch::Key,
-            Some(Derivation::Groups(_)) => Sketch::Whole,
+            Some(Derivation::Groups(_) | Derivation::Pairs(_)) => Sketch::Whole,
             Some(Derivation::Join(join)) => join::sketch(join, columns),
         }
     }

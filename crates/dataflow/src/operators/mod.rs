@@ -16,6 +16,7 @@ mod graph;
 mod groups;
 mod join;
 mod output;
+mod pairs;
 mod referrers;
 mod table;
 #[cfg(test)]

@@ -228,8 +228,10 @@ impl<'a> Work<'a> {
             (Phase::Fresh, _) if self.has_nothing_to_follow(number) => Phase::Done,
             (Phase::Fresh, kind) => {
                 self.states[number].patches.resize_with(self.graph.shapes(number).len(), Vec::new);
-                if let Kind::Join(plan) = kind {
-                    self.list_newcomers(number, plan);
+                match kind {
+                    Kind::Join(plan) => self.list_newcomers(number, plan),
+                    Kind::Pairs(_) => self.list_paired_newcomers(number),
+                    Kind::Table | Kind::Groups(_) => {}
                 }
                 Phase::Preparing
             }
@@ -259,7 +261,7 @@ impl<'a> Work<'a> {
         match &node.kind {
             Kind::Table => self.graph.uses[number].is_consumed || self.states[number].is_output,
             Kind::Groups(_) => matches!(self.graph.node(node.sources[0]).kind, Kind::Table),
-            Kind::Join(_) => false,
+            Kind::Join(_) | Kind::Pairs(_) => false,
         }
     }
 
@@ -310,6 +312,12 @@ impl<'a> Work<'a> {
             (Task::Referrers(nth, at, key), Kind::Join(plan)) => {
                 self.reach_referrers(number, plan, (*nth, *at, key))
             }
+            (Task::Change(nth, at, key), Kind::Pairs(plan)) => {
+                self.pair_change(number, plan, (*nth, *at, key))
+            }
+            (Task::Newcomer(nth, at, key), Kind::Pairs(_)) => {
+                self.note_paired_newcomer(number, (*nth, *at, key))
+            }
             (Task::Output(at, key), Kind::Groups(_)) => self.output_group(number, *at, key),
             (Task::Output(at, key), _) => self.output_row(number, (*at, key), |_| true),
             _ => unreachable!("no such operator is given that task"),
@@ -347,6 +355,7 @@ impl<'a> Work<'a> {
                 }
             }
             Kind::Join(plan) => return self.join_rows(number, plan, (key, positions), None),
+            Kind::Pairs(_) => return self.pair_rows(number, key, positions),
         };
         both(positions.map(|at| history.at(at)))
     }

@@ -38,6 +38,10 @@ pub const MAX_PAGE_BYTES: usize = 8 << 20;
 
 /// The rows of an index that a walk asks for at a time, at the most.
 pub const MAX_WALKED_ROWS: usize = 4096;
+/// To tell which of two lists is shorter, so many rows of each are read at first, at a time, and in a round of many lists.
+pub const FIRST_RACED_ROWS: usize = 16;
+pub const MAX_RACED_ROWS: usize = 4096;
+pub const RACED_ROWS_PER_ROUND: usize = 2 * MAX_RACED_ROWS;
 /// The first rows of a ranking in which a `min` or a `max` is looked for.
 pub const EXTREME_ROWS: usize = 16;
 /// The most keys whose rows are counted apart, in a sample.

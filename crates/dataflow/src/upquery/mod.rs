@@ -7,12 +7,14 @@
 //! Trouble is one key's. A key that costs more than its caller allows is [`Heavy`](Outcome::Heavy), one for which an
 //! expression fails has [`Failed`](Outcome::Failed), and the rest of the batch goes on.
 
+mod either;
 mod fan_out;
 mod groups;
 mod head;
 mod index;
 mod join;
 mod limits;
+mod pairs;
 mod replay;
 mod routes;
 mod select;

@@ -18,7 +18,7 @@ use weir_plan::{Carried, Found, Route, Selection, Way, in_turn};
 use weir_types::{Result, Row, ShardId, Value, fuel};
 
 use super::limits::{ROW_FUEL, SLICE_ROWS};
-use super::{Outcome, fan_out, groups, index, join, select};
+use super::{Outcome, either, fan_out, groups, index, join, pairs, select};
 
 /// What the operators of one batch share.
 pub(super) struct Replay<'a> {
@@ -109,11 +109,13 @@ impl<'a> Replay<'a> {
     }
 
     fn open_as(&self, route: &Arc<Route>, probes: Vec<Probe>, uses_cells: bool) -> Box<dyn Pieces> {
-        let operator: select::Open = match route.way {
+        let operator: select::Open = match &route.way {
             Way::Index(_) => return Box::new(index::Lookups::new(route.clone(), probes, self)),
             Way::Referrers(_) | Way::Each(_) => return fan_out::open(route.clone(), probes, self),
             Way::Groups(_) => groups::open,
             Way::Join(_) => join::open,
+            Way::Pairs(_) => pairs::open,
+            Way::Either(routes) => return either::open(routes, probes),
         };
         Box::new(select::Selecting::new((route.clone(), operator), probes, uses_cells, self))
     }

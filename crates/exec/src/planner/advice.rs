@@ -23,6 +23,8 @@ pub(super) struct Advisor<'a> {
     pub advises_orders: bool,
     /// Whether the read has proved wasteful even with those, so that its tests are provided for too.
     pub is_thorough: bool,
+    /// Whether it may then have materializations of which one write can change any number of keys.
+    pub may_fan_out: bool,
     /// What has been made, whether or not it came to be used.
     made: Vec<Object>,
     /// The new stored groups that a trial has found the view to need. Those that differ only in their aggregates,
@@ -33,7 +35,7 @@ pub(super) struct Advisor<'a> {
 impl<'a> Advisor<'a> {
     fn new(fresh_id: &'a mut dyn FnMut() -> u32, is_thorough: bool) -> Self {
         let (made, siblings) = Default::default();
-        Advisor { fresh_id, advises_orders: true, is_thorough, made, siblings }
+        Advisor { fresh_id, advises_orders: true, is_thorough, may_fan_out: true, made, siblings }
     }
 
     pub fn has_made(&self, id: IndexId) -> bool {
@@ -66,7 +68,7 @@ fn advice_for(
         let new = Some(step.access()?.table).filter(|&id| catalog.table(id).is_none())?;
         match with.table(new)?.derivation.as_deref()? {
             Derivation::Groups(groups) => catalog.table(groups.source).map(|_| groups.clone()),
-            Derivation::Join(_) => None,
+            Derivation::Join(_) | Derivation::Pairs(_) => None,
         }
     });
     planner.advisor =
@@ -87,7 +89,8 @@ fn advice_for(
         steps.push(planner.compile(first_page(read_of(view, reader, &[]), &[]), &[])?.step);
     }
     for read in &reader.learned {
-        planner.advisor.as_mut().expect("set above").is_thorough = read.is_thorough;
+        let advisor = planner.advisor.as_mut().expect("set above");
+        (advisor.is_thorough, advisor.may_fan_out) = (read.is_thorough, read.may_fan_out);
         steps.push(planner.compile(read.pattern.clone(), &[])?.step);
     }
     planner.advisor.as_mut().expect("set above").is_thorough = false;
@@ -239,6 +242,12 @@ fn columns_of(derivation: &Derivation, catalog: &Catalog) -> (usize, Vec<Column>
             let computed = join.computed.iter().map(|expr| copied(&columns, expr)).collect_vec();
             columns.extend(computed);
             catalog.primary_key(table(join.parts[0].table)).columns.len()
+        }
+        Derivation::Pairs(pairs) => {
+            columns.extend(pairs.layout().map(|(nth, at)| {
+                named(&table(pairs.sides[nth].table).columns[pairs.sides[nth].columns[at]].name)
+            }));
+            pairs.key_columns()
         }
     };
     (key, columns)

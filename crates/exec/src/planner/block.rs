@@ -347,6 +347,20 @@ impl<'p> Block<'p> {
         self.conditions(nth).fold(0, |all, test| all | test.after) & !(1 << nth)
     }
 
+    /// Has all outputs but those that are `read` give NULL.
+    pub fn keep_outputs(&mut self, read: &[usize]) {
+        let unread = self.outputs.iter_mut().enumerate().filter(|(at, _)| !read.contains(at));
+        unread.for_each(|(_, output)| *output = Expr::NULL);
+    }
+
+    /// The columns that anything in it reads.
+    pub fn columns_named(&self) -> BTreeSet<usize> {
+        let mut named = self.columns_used();
+        named.extend(self.tests.iter().flat_map(|test| test.expr.columns()));
+        named.extend(self.classes.iter().flat_map(|class| class.columns.iter().copied()));
+        named
+    }
+
     /// The columns that are read after their source has been joined, or while it is.
     pub fn columns_used(&self) -> BTreeSet<usize> {
         let spanning = self.tests.iter().filter(|test| {

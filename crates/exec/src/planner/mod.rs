@@ -26,6 +26,7 @@ mod prefix;
 pub(crate) mod query;
 mod recursion;
 mod seek;
+mod simplify;
 mod stored;
 mod top;
 mod variants;
@@ -329,6 +330,11 @@ impl<'a> Planner<'a> {
     /// Whether to look for what only a read that has proved wasteful is given.
     fn is_thorough(&self) -> bool {
         self.advisor.as_ref().is_none_or(|advisor| advisor.is_thorough)
+    }
+
+    /// Likewise for what only a read whose usual miss is very long is given, since one write can change many keys of it.
+    fn may_fan_out(&self) -> bool {
+        self.advisor.as_ref().is_none_or(|advisor| advisor.is_thorough && advisor.may_fan_out)
     }
 
     fn is_volatile(&self, plan: &Plan) -> bool {

@@ -133,6 +133,11 @@ fn routes_of_follower(table: TableId, catalog: &Catalog) -> Vec<Arc<Route>> {
         Some(Derivation::Join(join)) => {
             join.parts[1..].iter().map(|part| Route::new(catalog, table, &part.key)).collect()
         }
+        Some(Derivation::Pairs(pairs)) => pairs
+            .sides
+            .iter()
+            .map(|it| Route::new(catalog, it.table, &it.joined_columns()))
+            .collect(),
     }
 }
 

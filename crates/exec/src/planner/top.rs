@@ -2,11 +2,12 @@
 
 use itertools::Itertools;
 use weir_expr::{Comparison, Expr, SortKey};
-use weir_plan::{JoinKind, Numbering, Plan, Top};
+use weir_plan::{JoinKey, JoinKind, Numbering, Plan, Top};
 use weir_types::{Result, Value};
 
 use super::estimate::{LIMITED_LIST_FACTOR, MOST, PAGE_ROWS, Planned, Want};
 use super::facts::{as_pin, bounds, carry, is_fixed, is_unique, pins};
+use super::stored::{is_all_stored, place};
 use super::{Planner, sorted};
 use crate::step::{Join, Limit, Method, Sort, Step};
 
@@ -39,6 +40,17 @@ impl Planner<'_> {
             && let Some(counted) = self.numbered_by_counting(input, top)
         {
             return self.plan(&counted, tests, want);
+        }
+        // If only a few rows are wanted, but not the first, it is enough to number the distinct values.
+        let is_paged = want.rows.is_some()
+            && !want.order.is_empty()
+            && limit.meets(&want.order, input.width(), varies) == 0;
+        if limit.count.is_none()
+            && limit.partition.is_empty()
+            && (is_paged || (0..input.width()).any(|column| pins(&above, column)))
+            && let Some(joined) = self.numbered_by_values(input, top, &below)
+        {
+            return self.plan(&joined, tests, want);
         }
         let guess = |count: &Expr| {
             count.as_literal().and_then(Value::as_int).map_or(PAGE_ROWS, |n| n.max(0) as f64)
@@ -83,6 +95,24 @@ impl Planner<'_> {
         planned.is_single |= limit.count == Some(Expr::literal(1_i64)) && !limit.with_ties;
         let limit = Box::new(limit);
         Ok(Planned { ordered, ..planned.wrap(|input| Step::Limit { input, limit }) }.filter(above))
+    }
+
+    /// The rows of `input`, each joined to the `dense_rank` of its value in the partition that passes `tests`.
+    fn numbered_by_values(&mut self, input: &Plan, top: &Top, tests: &[Expr]) -> Option<Plan> {
+        let is_fit = top.numbering == Some(Numbering::DenseRank) && top.offset.is_none();
+        (is_fit && self.is_thorough() && !top.order.is_empty()).then_some(())?;
+        let mut by = Vec::new();
+        let partition = top.partition.iter().map(|&column| place(&mut by, column)).collect();
+        let order =
+            top.order.iter().map(|key| SortKey { column: place(&mut by, key.column), ..*key });
+        let of_values = Top { partition, order: order.collect(), ..top.clone() };
+        let values = self.stored_aggregate(input, &by, &[]).filter(is_all_stored)?;
+        let (tests, _) = carry(tests.to_vec(), |column| by.iter().position(|&it| it == column));
+        let numbered = tests.into_iter().fold(values, Plan::filter).top_k(of_values);
+        let on =
+            by.iter().enumerate().map(|(right, &left)| JoinKey { left, right, null_safe: true });
+        let joined = input.clone().join(JoinKind::Left, numbered, on.collect(), None);
+        Some(joined.select((0..input.width()).chain([input.width() + by.len()])))
     }
 
     /// Lists the partitions that can have wanted rows, and takes the first rows of each in turn, if that

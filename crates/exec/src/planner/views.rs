@@ -10,6 +10,7 @@ use weir_types::{Error, Result, SqlState, Value};
 use super::estimate::{CATEGORY_ROWS, PART_OF_KEY_ROWS};
 use super::facts::{as_pin, has_params, is_unique};
 use super::narrow::{Columns, narrow};
+use super::simplify::simplified;
 use super::stored::without_padding;
 use super::{Constant, Planner};
 use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
@@ -211,6 +212,9 @@ impl Planner<'_> {
         for input in plan.children_mut() {
             self.expand(input, reads.next(), Place { is_joined, ..place }, depth + 1, operators)?;
         }
+        if let Some(simpler) = simplified(plan, &self.catalog) {
+            *plan = simpler;
+        }
         if let Plan::Aggregate { input, group, aggregates } = plan {
             // Beneath a join, the distinct rows of another are mostly a subquery's arguments, which are
             // looked up one by one.
@@ -219,13 +223,9 @@ impl Planner<'_> {
                 aggregates.is_empty() && input.operators().any(is_join) && place.is_joined;
             let stored = match place.in_view {
                 true if are_arguments => None,
-                true => self.mostly_stored(input, group, aggregates).or_else(|| {
-                    self.by_complement((input, group, aggregates), Self::mostly_stored)
-                }),
+                true => self.in_any_form((input, group, aggregates), Self::mostly_stored),
                 false if self.is_query && !are_arguments => {
-                    self.stored_for_query(input, group, aggregates).or_else(|| {
-                        self.by_complement((input, group, aggregates), Self::stored_for_query)
-                    })
+                    self.in_any_form((input, group, aggregates), Self::stored_for_query)
                 }
                 false if reads_view => self.stored_for_any_key(input, group, aggregates),
                 false => None,

@@ -156,7 +156,11 @@ impl Run {
         let order = order.into_iter().filter(|key| key.column < width).collect();
         let page = rows.clone().top_k(Top { order, limit, ..Top::default() });
         let count = rows.aggregate(Vec::new(), vec![Aggregate::count_rows()]);
-        let learned = |pattern| LearnedRead { pattern, is_thorough: !self.random.one_in(3) };
+        let learned = |pattern| LearnedRead {
+            pattern,
+            is_thorough: !self.random.one_in(3),
+            may_fan_out: true,
+        };
         [page, count].into_iter().map(learned).collect()
     }
 
@@ -164,7 +168,11 @@ impl Run {
     fn learn(&mut self) {
         for view in self.catalog().views() {
             for reader in &view.readers {
-                let plain = LearnedRead { pattern: keyed(view, reader), is_thorough: false };
+                let plain = LearnedRead {
+                    pattern: keyed(view, reader),
+                    is_thorough: false,
+                    may_fan_out: true,
+                };
                 for mut read in self.reads_to_learn(view, reader).into_iter().chain([plain]) {
                     read.is_thorough = false;
                     let learned = weir_sql::ddl::learn(&self.catalog(), reader.id, &read, advise);

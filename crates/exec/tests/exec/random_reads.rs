@@ -333,7 +333,7 @@ impl<'a> Run<'a> {
         self.script.push(format!("-- Learn: {read}"));
         let (catalog, read) = (self.catalog(), &crate::learned::query(&self.database, read).plan);
         let (_, reader) = catalog.reader(reader.id).unwrap();
-        let lesson = pattern_of(read).and_then(|pattern| reader.to_learn(pattern));
+        let lesson = pattern_of(read).and_then(|pattern| reader.to_learn(pattern, true));
         let learned = lesson
             .and_then(|lesson| weir_sql::ddl::learn(&catalog, reader.id, &lesson, advise).unwrap());
         let Some(learned) = learned else { return false };

@@ -72,6 +72,22 @@ impl Generator<'_> {
             0 | 1 if depth > 0 => format!("({})", self.query(depth - 1)),
             2 if self.views > 0 => format!("v{}", dice.below(self.views)),
             3 => format!("(SELECT * FROM {table} s0 WHERE {})", self.test(1)),
+            8 => {
+                let values = |by| {
+                    format!("SELECT {by} AS id, a, a AS b, 0::int8 AS x, NULL::timestamptz AS at")
+                };
+                let operation = dice.pick(&["UNION", "UNION", "EXCEPT", "INTERSECT"]);
+                format!(
+                    "({} FROM {table} {operation} {} FROM {})",
+                    values("id"),
+                    values(by),
+                    self.table()
+                )
+            }
+            9 => format!(
+                "(SELECT coalesce(l.id, r.{by}) AS id, coalesce(l.a, r.a) AS a, r.b, l.x, r.at FROM {table} l FULL JOIN {} r ON r.{by} = l.id)",
+                self.table()
+            ),
             4 | 7 => format!("(SELECT * FROM {table} UNION ALL SELECT * FROM {})", self.table()),
             5 => format!(
                 "(SELECT DISTINCT ON ({by}) {by} AS id, a, b, x, at FROM {table} s ORDER BY {by}, {}, s.id, a)",
@@ -133,6 +149,7 @@ impl Generator<'_> {
             "N.b = S.id",
             "N.b = S.id",
             "N.a = S.a",
+            "N.b = S.b AND N.a <> S.a",
             "N.a = S.a AND N.id = S.b",
             "N.a = S.a AND N.id > S.b",
             "N.x > S.x",

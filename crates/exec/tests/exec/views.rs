@@ -402,7 +402,7 @@ fn a_new_stored_table_does_not_copy_the_aggregates_of_one_that_its_view_shares()
         .iter();
     let counts = stored.filter_map(|&id| match catalog.table(id)?.derivation.as_deref()? {
         Derivation::Groups(groups) => Some(groups.aggregates.len()),
-        Derivation::Join(_) => None,
+        Derivation::Join(_) | Derivation::Pairs(_) => None,
     });
     assert_eq!(counts.collect_vec(), [2, 1]);
 }

@@ -196,6 +196,9 @@ pub(super) fn selectivity(catalog: &Catalog, table: &Table, pin: &Expr) -> u8 {
             let is_key = join.parts.iter().any(|part| part.key.contains(&column));
             if weight > 0 && is_key { IDENTIFIER } else { weight }
         }
+        Some(Derivation::Pairs(pairs)) => {
+            pairs.carried(pin).map_or(0, |(nth, pin)| below(pairs.sides[nth].table, &pin))
+        }
         None if matches!(table.columns[column].ty, Type::Bool) => 0,
         None => {
             let is_key = catalog.primary_key(table).columns.contains(&column)

@@ -7,6 +7,7 @@
 
 mod access;
 mod computed;
+mod pairs;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use weir_types::{IndexId, Key, TableId, Value};
 
 pub use self::access::{Access, Given, Need};
 use self::access::{IDENTIFIER, selectivity};
+pub use self::pairs::Pairing;
 use crate::{Catalog, Derivation, Groups, Index, Reduce, RowOrder, Selection, StoredJoin, Table};
 
 /// A way to find rows. It is followed for many *probes* at once, each of which has a value for every pin.
@@ -46,6 +48,10 @@ pub enum Way {
     Referrers(Box<Referring>),
     /// No pin leads to an index, and the groups may be too many to hold. They are found one anchor at a time.
     Each(Anchor),
+    /// They are the rows of one side of a many-to-many join, each with its list in the other.
+    Pairs(Box<Pairing>),
+    /// Two routes find them, and each probe takes the one that starts from the shorter list.
+    Either([Arc<Route>; 2]),
 }
 
 /// A route to a source.
@@ -139,6 +145,8 @@ impl Route {
             Way::Groups(source) => (source, true),
             Way::Join(joining) => (&joining.root, true),
             Way::Referrers(referring) => (&referring.partner, false),
+            Way::Pairs(pairing) => (&pairing.first, false),
+            Way::Either([usual, _]) => return usual.driver(),
         };
         let mut driver = carried.route.driver();
         driver.places.iter_mut().for_each(|place| *place = carried.places[*place]);
@@ -160,6 +168,8 @@ impl Route {
                 [&referring.partner.route, &referring.then].into_iter().chain(otherwise).collect()
             }
             Way::Each(anchor) => vec![&anchor.values, &anchor.then],
+            Way::Pairs(pairing) => vec![&pairing.first.route, &pairing.second.route],
+            Way::Either(routes) => routes.iter().collect(),
         };
         inner.into_iter().flat_map(|route| route.leaves(is_for_nulls)).collect()
     }
@@ -220,7 +230,7 @@ impl Router<'_> {
     }
 
     fn route(self, table: TableId, pins: Vec<Expr>, selection: Arc<Selection>) -> Arc<Route> {
-        let (table, leading) = (self.table(table), pins.len());
+        let table = self.table(table);
         let way = match (Access::on_disk(self.0, &table, &pins, &selection), &table.derivation) {
             (Some(access), _) => {
                 let computed =
@@ -232,7 +242,10 @@ impl Router<'_> {
             }
             (None, derivation) => match derivation.as_deref().expect("a table is on disk") {
                 Derivation::Groups(groups) => self.groups(&table, groups, &pins, &selection),
-                Derivation::Join(_) => return self.join(table, (pins, leading), selection, &[]),
+                Derivation::Join(join) => {
+                    return self.join_from_either((&table, join), pins, selection);
+                }
+                Derivation::Pairs(pairs) => return self.pairs((&table, pairs), pins, selection),
             },
         };
         finished(table, pins, selection, way)
@@ -289,18 +302,50 @@ impl Router<'_> {
         })
     }
 
+    /// If two parts have pins, either may be read first. No index is made for the sake of that choice.
+    fn join_from_either(
+        self,
+        (table, join): (&Arc<Table>, &StoredJoin),
+        pins: Vec<Expr>,
+        selection: Arc<Selection>,
+    ) -> Arc<Route> {
+        let from = |nth| self.join_from(nth, (table, join), pins.clone(), selection.clone(), &[]);
+        let first = self.first_part(table, join, &pins);
+        let leading = pins.iter().filter(|pin| selectivity(self.0, table, pin) > 0);
+        let parts = leading.filter_map(|pin| Some(join.carried(pin)?.0));
+        let is_keyed = |leaf: &&Route| {
+            let index = self.0.index(leaf.driver().access.index).expect("it was just chosen");
+            Need::of(leaf, self.0).is_some_and(|need| need.met_by(index, self.0).is_some())
+        };
+        // A probe for NULL must not come to scan the root for the rows that lack a partner.
+        let is_cheap = |other: &Arc<Route>| other.leaves(true).iter().all(is_keyed);
+        match parts.filter(|&nth| nth != first).map(from).find(is_cheap) {
+            Some(other) => self.either(from(first), other),
+            None => from(first),
+        }
+    }
+
     /// Only the `leading` pins may decide which part is read first. The parts that are `known` come with the probes.
     fn join(
         self,
-        table: Arc<Table>,
+        (table, join): (&Arc<Table>, &StoredJoin),
         (pins, leading): (Vec<Expr>, usize),
         selection: Arc<Selection>,
         known: &[usize],
     ) -> Arc<Route> {
-        let Some(Derivation::Join(join)) = table.derivation.as_deref() else {
-            unreachable!("{} is a join", table.name)
-        };
-        let way = match self.first_part(&table, join, &pins[..leading]) {
+        let first = self.first_part(table, join, &pins[..leading]);
+        self.join_from(first, (table, join), pins, selection, known)
+    }
+
+    fn join_from(
+        self,
+        first: usize,
+        (table, join): (&Arc<Table>, &StoredJoin),
+        pins: Vec<Expr>,
+        selection: Arc<Selection>,
+        known: &[usize],
+    ) -> Arc<Route> {
+        let way = match first {
             0 => Way::Join(Box::new(self.joining(join, &pins, known))),
             nth => {
                 let part = &join.parts[nth];
@@ -313,15 +358,15 @@ impl Router<'_> {
                 let key = part.key.iter().copied().map(Expr::Column);
                 let inner = key.chain(others.iter().map(|&at| pins[at].clone())).collect();
                 let (inner, all_known) = ((inner, part.key.len()), [known, &[nth]].concat());
-                let then = self.join(table.clone(), inner, selection.clone(), &all_known);
+                let then = self.join((table, join), inner, selection.clone(), &all_known);
                 let marker = Expr::Column(join.start_of(nth));
                 let mut tests = selection.filter.iter().flat_map(Expr::conjuncts);
                 let otherwise = (!tests.any(|test| *test == marker))
-                    .then(|| self.join(table.clone(), (pins.clone(), 0), selection.clone(), known));
+                    .then(|| self.join((table, join), (pins.clone(), 0), selection.clone(), known));
                 Way::Referrers(Box::new(Referring { partner, nth, others, then, otherwise }))
             }
         };
-        finished(table, pins, selection, way)
+        finished(table.clone(), pins, selection, way)
     }
 
     /// The part that has the most selective of `pins`. Of identifiers the root's is taken, which saves a round.

@@ -313,7 +313,7 @@ pub fn learn(
 ) -> Result<Option<Catalog>> {
     let Some((view, before)) = catalog.reader(reader) else { return Ok(None) };
     // Another worker may have asked first.
-    if before.to_learn(read.pattern.clone()).as_ref() != Some(read) {
+    if before.to_learn(read.pattern.clone(), read.may_fan_out).as_ref() != Some(read) {
         return Ok(None);
     }
     // If it already has what plain advice would give it, then that was not enough.

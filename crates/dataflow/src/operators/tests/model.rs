@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use weir_expr::{Aggregate, AggregateFunction, Comparison, Context, Expr, SortKey, evaluate};
 use weir_plan::{
-    Catalog, Column, Derivation, Edge, Edit, Group, Groups, Index, Part, Prefix, Range, RowOrder,
-    StoredJoin, Table, Window,
+    Catalog, Column, Derivation, Edge, Edit, Group, Groups, Index, PairSide, Pairs, Part, Prefix,
+    Range, RowOrder, StoredJoin, Table, Window,
 };
 use weir_types::{IndexId, Key, PackedRow, Row, TableId, Type, Value};
 
@@ -127,12 +127,40 @@ fn derivations(fails: bool) -> Vec<Derivation> {
     ]
 }
 
+/// Many-to-many joins, and what is made of them, from number `first` on.
+fn of_pairs(first: u32, fails: bool) -> Vec<Derivation> {
+    let side = |table, key_columns, columns: &[usize], on: &[usize]| PairSide {
+        table,
+        filter: None,
+        columns: columns.to_vec(),
+        key_columns,
+        on: on.to_vec(),
+    };
+    let (tagged, voted) =
+        (side(TAGGINGS, 1, &[0, 2, 1], &[1]), side(VOTES, 2, &[0, 1, 2], &[1, 2]));
+    let filter = Some(risky(3, fails).compare(Comparison::Gt, Expr::literal(0_i64)));
+    vec![
+        Derivation::Pairs(Pairs { sides: [tagged.clone(), tagged.clone()] }),
+        Derivation::Groups(groups(first, &[3, 5], vec![Aggregate::count_rows()])),
+        Derivation::Pairs(Pairs {
+            sides: [PairSide { filter, ..voted }, PairSide { on: vec![1, 2], ..tagged }],
+        }),
+        Derivation::Join(StoredJoin {
+            parts: vec![root(first + 2, &[0, 1, 2, 5]), partner(2, &[1], &[1])],
+            computed: Vec::new(),
+        }),
+    ]
+}
+
 /// The tables and the materializations, each with an index that starts with each column.
 pub fn catalog(fails: bool) -> Arc<Catalog> {
     let mut all = Vec::from_iter(TABLES.map(|(id, primary, width)| (id, primary, width, None)));
-    for (id, derivation) in (10..).map(TableId).zip(derivations(fails)) {
+    let mut derivations = derivations(fails);
+    derivations.extend(of_pairs(10 + derivations.len() as u32, fails));
+    for (id, derivation) in (10..).map(TableId).zip(derivations) {
         let (primary, width) = match &derivation {
             Derivation::Groups(it) => (it.key.len(), it.key.len() + it.aggregates.len()),
+            Derivation::Pairs(it) => (it.key_columns(), it.layout().count()),
             Derivation::Join(it) => {
                 let root = all.iter().find(|known| known.0 == it.parts[0].table).unwrap();
                 (root.1, it.start_of(it.parts.len()) + it.computed.len())
@@ -175,6 +203,7 @@ impl Database {
         for table in catalog.stored_tables() {
             let rows = match table.derivation.as_deref().unwrap() {
                 Derivation::Groups(groups) => self.groups(groups),
+                Derivation::Pairs(pairs) => self.pairs(pairs),
                 Derivation::Join(join) => {
                     let roots = self.tables[&join.parts[0].table].keys();
                     roots.filter_map(|key| Some((key.clone(), self.joined(join, key)?))).collect()
@@ -196,6 +225,23 @@ impl Database {
             }
         }
         all.into_iter().map(|(key, group)| (key, groups.row_of_selected(group).unwrap())).collect()
+    }
+
+    fn pairs(&self, pairs: &Pairs) -> BTreeMap<Key, Row> {
+        let [lefts, rights] = pairs.sides.each_ref().map(|side| {
+            let passes = |row: &&Row| {
+                side.filter.iter().all(|it| it.holds(row, &Context::default()).unwrap())
+            };
+            let kept = self.tables[&side.table]
+                .values()
+                .filter(passes)
+                .map(|row| Row::from_iter(side.columns.iter().map(|&it| row[it].clone())));
+            Vec::from_iter(kept.map(|row| (row.key(&side.on), row)))
+        });
+        let rows = lefts.iter().filter(|(on, _)| !on.has_null()).flat_map(|(on, left)| {
+            rights.iter().filter(move |it| it.0 == *on).map(|(_, right)| pairs.row([left, right]))
+        });
+        rows.map(|row| (Key::of(&row[..pairs.key_columns()]), row)).collect()
     }
 
     fn joined(&self, join: &StoredJoin, root: &Key) -> Option<Row> {

@@ -180,6 +180,11 @@ fn origins_of(id: TableId, catalog: &Catalog) -> Origins {
             let parts = join.parts.iter();
             parts.flat_map(|part| copied(&part.columns, &origins_of(part.table, catalog))).collect()
         }
+        Some(Derivation::Pairs(pairs)) => {
+            let origin =
+                |(nth, at): (usize, usize)| (pairs.sides[nth].table, pairs.sides[nth].columns[at]);
+            pairs.layout().map(origin).map(Some).collect()
+        }
     };
     origins.resize(table.columns.len(), None);
     origins
@@ -228,7 +233,7 @@ fn expressions_of(id: TableId, catalog: &Catalog) -> Vec<Known> {
             }
             add(id, Vec::new(), join.computed.iter().collect());
         }
-        None => {}
+        Some(Derivation::Pairs(_)) | None => {}
     }
     known
 }

@@ -14,7 +14,7 @@ use crate::planner::facts::{has_params, is_unique};
 
 impl Planner<'_> {
     /// A plan for this aggregate, if it is such a count, and `all` gives a stored plan for the count of all the rows.
-    pub(in crate::planner) fn by_complement(
+    pub(super) fn by_complement(
         &mut self,
         (input, group, aggregates): (&Plan, &[usize], &[Aggregate]),
         all: fn(&mut Self, &Plan, &[usize], &[Aggregate]) -> Option<Plan>,

@@ -16,7 +16,9 @@ use weir_types::{Row, TableId, Value, fuel};
 
 use super::split::{is_all_stored, or_of_no_rows};
 use super::{Mapped, columns, is_storable, place};
-use crate::limits::{MAX_JOINS_BELOW_AGGREGATE, MAX_PADDING_FUEL, MAX_STORED_NODES};
+use crate::limits::{
+    MAX_JOINED_BRANCHES, MAX_JOINS_BELOW_AGGREGATE, MAX_PADDING_FUEL, MAX_STORED_NODES,
+};
 use crate::planner::Planner;
 use crate::planner::block::{Block, members};
 use crate::planner::facts::{
@@ -66,6 +68,9 @@ impl Planner<'_> {
         if let Some(mapped) = Mapped::of(input) {
             return self.stored_groups(mapped, group, aggregates);
         }
+        if let Some(disjoint) = self.disjoint_branches(input) {
+            return self.stored_aggregate(&disjoint, group, aggregates);
+        }
         if let Plan::Union(branches) = input {
             let stages = Stages::of(aggregates)?;
             let is_plain = aggregates.iter().flat_map(Aggregate::exprs).all(is_storable)
@@ -109,6 +114,32 @@ impl Planner<'_> {
             return stored;
         }
         self.aggregate_both_sides(input, group, aggregates).filter(is_all_stored).or(stored)
+    }
+
+    /// A `UNION` of branches that each have no repeats, as a `UNION ALL` in which each lacks the rows of those before it.
+    fn disjoint_branches(&self, union: &Plan) -> Option<Plan> {
+        if let Plan::Project { input, exprs } = union {
+            let Plan::Union(branches) = self.disjoint_branches(input)? else { return None };
+            return Some(Plan::Union(
+                branches.into_iter().map(|it| it.project(exprs.clone())).collect(),
+            ));
+        }
+        let Plan::Aggregate { input, group, aggregates } = union else { return None };
+        let Plan::Union(branches) = &**input else { return None };
+        let is_fit = aggregates.is_empty()
+            && !group.is_empty()
+            && (2..=MAX_JOINED_BRANCHES).contains(&branches.len())
+            && self.may_copy(input, branches.len())
+            && branches.iter().all(|branch| is_unique(branch, group, &self.catalog));
+        let on =
+            group.iter().map(|&c| JoinKey { left: c, right: c, null_safe: true }).collect_vec();
+        let less = |rows: Plan, earlier: &Plan| {
+            rows.join(JoinKind::Anti, earlier.clone(), on.clone(), None)
+        };
+        let own = |nth: usize| {
+            branches[..nth].iter().fold(branches[nth].clone(), less).select(group.iter().copied())
+        };
+        is_fit.then(|| Plan::Union((0..branches.len()).map(own).collect()))
     }
 
     /// A semi or an anti `join`, with the stored distinct keys of its right side in place of that. A left
@@ -412,9 +443,7 @@ impl Planner<'_> {
 
     fn join_for(&self, join: &Plan, read: &[usize]) -> Option<(StoredJoin, Vec<Expr>, Vec<Expr>)> {
         let mut block = Block::of(join, &[], &[], &self.catalog).ok()??;
-        for (column, output) in block.outputs.iter_mut().enumerate() {
-            *output = if read.contains(&column) { output.clone() } else { Expr::NULL };
-        }
+        block.keep_outputs(read);
         let sources = block
             .sources
             .iter()
@@ -438,9 +467,7 @@ impl Planner<'_> {
             key.map(|&c| Some(block.sources[nth].columns.start + sources[nth].place_of(c)?))
                 .collect::<Option<Vec<_>>>()
         };
-        let mut used = block.columns_used();
-        used.extend(block.tests.iter().flat_map(|test| test.expr.columns()));
-        used.extend(block.classes.iter().flat_map(|class| class.columns.iter().copied()));
+        let used = block.columns_named();
         // Which of the block's columns each stored one is. A partner's marker is none.
         let (mut layout, mut parts, mut tests) =
             (Vec::<Option<usize>>::new(), Vec::new(), Vec::new());
@@ -459,12 +486,12 @@ impl Planner<'_> {
             };
             let (source, mapped) = (&block.sources[nth], &sources[nth]);
             // A count that many rows refer to changes them all, with every write beneath it. That is risked
-            // only for a read that has proved wasteful, and only if the root tells which rows those are.
+            // only for a read whose misses are very long, and only if the root tells which rows those are.
             let is_stored = self.catalog.table(mapped.table)?.derivation.is_some();
             let is_shared =
                 nth != root && is_stored && !key.iter().copied().sorted().eq(0..root_key.len());
             let is_of_root = |&at: &usize| layout[at].is_some_and(|c| block.source_of(c) == root);
-            if is_shared && !(self.is_thorough() && key.iter().all(is_of_root)) {
+            if is_shared && !(self.may_fan_out() && key.iter().all(is_of_root)) {
                 return None;
             }
             let marker = Expr::Column(layout.len());

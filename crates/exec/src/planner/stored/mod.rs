@@ -8,6 +8,7 @@
 mod complement;
 mod covering;
 mod groups;
+mod pairs;
 mod ranges;
 mod ranking;
 mod repeats;
@@ -16,7 +17,7 @@ mod windows;
 
 use std::sync::Arc;
 
-use weir_expr::{Comparison, Expr};
+use weir_expr::{Aggregate, Comparison, Expr};
 use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
 
@@ -105,7 +106,27 @@ pub(super) fn place<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     })
 }
 
-impl Planner<'_> {
+/// Gives a plan for an aggregate, of some rows by some columns, that reads materializations.
+pub(super) type Rewrite<'a> = fn(&mut Planner<'a>, &Plan, &[usize], &[Aggregate]) -> Option<Plan>;
+
+impl<'a> Planner<'a> {
+    /// What `rewrite` makes of an aggregate, or else of another form of it.
+    pub(super) fn in_any_form(
+        &mut self,
+        aggregate @ (input, group, aggregates): (&Plan, &[usize], &[Aggregate]),
+        rewrite: Rewrite<'a>,
+    ) -> Option<Plan> {
+        match rewrite(self, input, group, aggregates) {
+            Some(stored) if is_all_stored(&stored) => Some(stored),
+            Some(partly) => self.by_pairs(aggregate, group, rewrite).or(Some(partly)),
+            None => self.by_complement(aggregate, rewrite).or_else(|| {
+                let read =
+                    group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+                self.by_pairs(aggregate, &Vec::from_iter(read), rewrite)
+            }),
+        }
+    }
+
     /// The oldest readable table that is derived from `source`, and in which `fits` finds something.
     fn find_stored<T>(
         &self,

@@ -160,7 +160,7 @@ impl Planner<'_> {
         let root = &block.sources[reached[0]];
         let own = key.iter().filter_map(|column| column.checked_sub(root.columns.start));
         let is_shared = !is_unique(&root.plan, &own.collect_vec(), &self.catalog);
-        let is_wanted = is_thorough || !(is_latest && is_shared);
+        let is_wanted = is_thorough && self.may_fan_out() || !(is_latest && is_shared);
         let mut given = columns(key).into_iter();
         let key =
             primary.iter().filter_map(|column| constant(column).or_else(|| given.next())).collect();

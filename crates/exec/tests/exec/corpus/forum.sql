@@ -106,3 +106,29 @@ SELECT * FROM v WHERE id = 1;
 VIEW v (board_id) AS SELECT p.board_id, p.id, u.name FROM posts p JOIN users u ON u.id = p.user_id;
 SELECT v.*, (SELECT count(*) FROM votes WHERE user_id = 1 AND target_type = 'Post' AND target_id = v.id) FROM v WHERE board_id = 1 ORDER BY id DESC LIMIT 20;
 SELECT v.*, t.value FROM v LEFT JOIN votes t ON t.user_id = 1 AND t.target_type = 'Post' AND t.target_id = v.id WHERE board_id = 1 ORDER BY name, v.id LIMIT 20;
+
+VIEW v (board_id) AS SELECT p.board_id, p.id FROM posts p LEFT JOIN taggings g ON g.post_id = p.id AND g.id > 6 WHERE g.id IS NULL;
+SELECT * FROM v WHERE board_id = 1 ORDER BY id DESC LIMIT 20;
+
+VIEW v (post_id) AS SELECT post_id, count(*) AS silent FROM (SELECT target_id AS post_id, user_id FROM votes EXCEPT SELECT post_id, user_id FROM replies) s GROUP BY post_id;
+SELECT * FROM v WHERE post_id = 1;
+
+VIEW v (post_id) AS SELECT post_id, count(*) AS people FROM (SELECT target_id AS post_id, user_id FROM votes UNION SELECT post_id, user_id FROM replies UNION SELECT id, user_id FROM posts) s GROUP BY post_id;
+SELECT * FROM v WHERE post_id = 1;
+
+VIEW v (post_id) AS SELECT post_id, count(DISTINCT user_id) AS people FROM (SELECT target_id AS post_id, user_id FROM votes UNION ALL SELECT post_id, user_id FROM replies) s GROUP BY post_id;
+SELECT * FROM v WHERE post_id = 1;
+
+VIEW v (user_id) AS SELECT user_id, id FROM posts INTERSECT SELECT user_id, board_id + 3 FROM visits;
+SELECT * FROM v WHERE user_id = 1 ORDER BY id LIMIT 20;
+
+VIEW v () AS SELECT coalesce(r.post_id, g.post_id) AS post_id, r.n, g.n AS tags FROM (SELECT post_id, count(*) AS n FROM replies GROUP BY 1) r FULL JOIN (SELECT post_id, count(*) AS n FROM taggings GROUP BY 1) g ON g.post_id = r.post_id;
+SELECT * FROM v ORDER BY post_id LIMIT 20;
+SELECT * FROM v WHERE post_id = 2;
+
+VIEW v () AS SELECT target_id, n, dense_rank() OVER (ORDER BY n DESC) AS place FROM (SELECT target_id, count(*) AS n FROM votes GROUP BY 1) s;
+SELECT * FROM v ORDER BY target_id LIMIT 20; -- warns: numbers
+SELECT * FROM v WHERE target_id = 7; -- warns: numbers
+
+VIEW v (tag_id) AS SELECT g.tag_id, u.name, count(*) AS n FROM taggings g JOIN posts p ON p.id = g.post_id JOIN replies r ON r.post_id = p.id JOIN users u ON u.id = r.user_id WHERE p.hidden_at IS NULL AND r.user_id <> p.user_id GROUP BY 1, 2;
+SELECT * FROM v WHERE tag_id = 1 ORDER BY n DESC LIMIT 3;

@@ -58,7 +58,7 @@ VIEW v (user_id) AS SELECT DISTINCT ON (f.user_id, f.friend_id) f.user_id, f.fri
 SELECT * FROM v WHERE user_id = 1;
 
 VIEW v (user_id) AS SELECT f.user_id, p.track_id, count(*) AS plays FROM friends f JOIN plays p ON p.user_id = f.friend_id GROUP BY 1, 2;
-SELECT * FROM v WHERE user_id = 1 ORDER BY plays DESC LIMIT 20; -- grows: many-to-many
+SELECT * FROM v WHERE user_id = 1 ORDER BY plays DESC LIMIT 20;
 
 VIEW v (user_id) AS SELECT u.user_id, p.id FROM (SELECT user_id, friend_id FROM friends UNION SELECT user_id, user_id FROM friends) u JOIN plays p ON p.user_id = u.friend_id;
 SELECT * FROM v WHERE user_id = 1 ORDER BY id DESC LIMIT 20;

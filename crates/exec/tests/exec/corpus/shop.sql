@@ -78,7 +78,7 @@ VIEW v (id) AS SELECT p.id, o.id AS other, o.price FROM products p JOIN products
 SELECT * FROM v WHERE id = 1 ORDER BY price LIMIT 10;
 
 VIEW v (product_id) AS SELECT a.product_id, b.product_id AS other, count(*) AS together FROM items a JOIN items b ON b.order_id = a.order_id AND b.product_id <> a.product_id GROUP BY 1, 2;
-SELECT * FROM v WHERE product_id = 1 ORDER BY together DESC LIMIT 10; -- grows: many-to-many
+SELECT * FROM v WHERE product_id = 1 ORDER BY together DESC LIMIT 10;
 
 VIEW v (brand_id) AS SELECT p.brand_id, p.id, sum(s.quantity) AS units FROM products p JOIN stock s ON s.product_id = p.id GROUP BY p.id HAVING sum(s.quantity) < 3;
 SELECT * FROM v WHERE brand_id = 1 ORDER BY units, id LIMIT 20;

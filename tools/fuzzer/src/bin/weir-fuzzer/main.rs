@@ -42,7 +42,7 @@ struct Flags {
     #[arg(long, default_value_t = 4)]
     clusters: usize,
     /// Each cluster's `--view-memory`, in turn.
-    /// A way of keeping keys may follow a size.
+    /// A way of keeping keys may follow a size. For the test of views, `16MiB/learning` has every read learned.
     #[arg(long, value_delimiter = ',', default_value = "32KiB,16MiB,4KiB,16MiB/churned")]
     view_memory: Vec<String>,
     /// Stop a test after this many failures.

@@ -1,0 +1,156 @@
+//! A many-to-many join: a row for each two rows that agree on some columns.
+//!
+//! A change to a row touches its pairs with all the rows of the other side that agreed with it, or now do. Those are a
+//! list as it was before the flow's entries, and the *newcomers* that any of those entries has put in that list. Each
+//! pair is then put together from its two rows, as they are at exactly the position that is asked for.
+//!
+//! A pair too many costs a needless comparison. A pair too few is a wrong answer.
+
+use weir_expr::Context;
+use weir_plan::{Derivation, Index, PairSide, Pairs, Range};
+use weir_types::{IndexId, Key, Position, Row};
+
+use super::graph::{Nodes, Sketch};
+use super::table::Picker;
+use super::work::{Sides, Stop, Task, Work};
+use crate::limits::FIRST_LIST_ROWS;
+
+/// For each side, how its rows are listed, unless no index can.
+pub(super) struct Plan([Option<List>; 2]);
+
+struct List {
+    index: IndexId,
+    /// Which of the columns that the side is joined on the index starts with.
+    key: Vec<usize>,
+    /// Unpacks the side's primary key.
+    picker: Picker,
+}
+
+impl Plan {
+    pub fn new(pairs: &Pairs, sources: &[usize], nodes: &Nodes) -> Plan {
+        Plan([0, 1].map(|nth| {
+            let (node, joined) = (nodes.get(sources[nth]), pairs.sides[nth].joined_columns());
+            let place = |column: &usize| joined.iter().position(|it| it == column);
+            let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
+            let indexes = nodes.catalog.indexes_of(node.table.id).iter().filter(|it| it.ready);
+            let index = indexes.rev().max_by_key(|index| lead(index).len())?;
+            let key = Some(lead(index)).filter(|key| !key.is_empty())?;
+            let picker = Picker::new(&node.table, node.primary.iter().copied());
+            Some(List { index: index.id, key, picker })
+        }))
+    }
+}
+
+/// What is kept of a `row` of a side, if it can be in any pair.
+fn kept(side: &PairSide, row: &Option<Row>) -> Result<Option<Row>, Stop> {
+    let Some(row) = row else { return Ok(None) };
+    let counts = match &side.filter {
+        _ if side.on.iter().any(|&at| row[side.columns[at]].is_null()) => false,
+        Some(filter) => super::work::evaluated(|| filter.holds(row, &Context::default()))?,
+        None => true,
+    };
+    Ok(counts.then(|| side.columns.iter().map(|&column| row[column].clone()).collect()))
+}
+
+impl<'a> Work<'a> {
+    fn pairs(&self, number: usize) -> &'a Pairs {
+        let Derivation::Pairs(pairs) = self.graph.node(number).derivation() else {
+            unreachable!("it is an operator of pairs")
+        };
+        pairs
+    }
+
+    /// What is kept of the row of side `nth` with `key`, before its change `at` a position and after.
+    fn kept_sides(
+        &mut self,
+        number: usize,
+        (nth, at, key): (usize, Position, &Key),
+    ) -> Result<Sides, Stop> {
+        let (side, source) = (&self.pairs(number).sides[nth], self.graph.node(number).sources[nth]);
+        let [old, new] = self.sides(source, (at, key), &Sketch::Whole)?;
+        Ok([kept(side, &old)?, kept(side, &new)?])
+    }
+
+    /// Gives the operator a task for each changed row, which may be a newcomer.
+    pub(super) fn list_paired_newcomers(&mut self, number: usize) {
+        for (nth, &source) in self.graph.node(number).sources.iter().enumerate() {
+            let touched = self.states[source].touched.iter();
+            let tasks = touched.map(|(at, key)| Task::Newcomer(nth, *at, key.clone()));
+            let tasks = Vec::from_iter(tasks);
+            self.states[number].tasks.extend(tasks);
+        }
+    }
+
+    pub(super) fn note_paired_newcomer(
+        &mut self,
+        number: usize,
+        change @ (nth, _, key): (usize, Position, &Key),
+    ) -> Result<(), Stop> {
+        if let [_, Some(row)] = self.kept_sides(number, change)? {
+            self.hold(key, []);
+            let joined = row.key(&self.pairs(number).sides[nth].on);
+            self.states[number].newcomers.entry((nth, joined)).or_default().push(key.clone());
+        }
+        Ok(())
+    }
+
+    /// Takes in a change to the row of side `nth` that has `key`.
+    pub(super) fn pair_change(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        change @ (nth, at, key): (usize, Position, &Key),
+    ) -> Result<(), Stop> {
+        let (sides, on) = (self.kept_sides(number, change)?, &self.pairs(number).sides[nth].on);
+        if sides[0] == sides[1] {
+            return Ok(());
+        }
+        let List { index, key: listed, picker } = plan.0[1 - nth].as_ref().ok_or(Stop::Unknown)?;
+        let primary = &self.graph.node(self.graph.node(number).sources[1 - nth]).primary;
+        let (mut others, mut other) = (Vec::new(), Vec::new());
+        for row in sides.iter().flatten() {
+            let held = Key::of(listed.iter().map(|&at| &row[on[at]]));
+            let range = Range::head(*index, held, FIRST_LIST_ROWS);
+            for packed in self.list(number, range, self.start())?.iter().flat_map(|it| it.iter()) {
+                picker.unpack(packed, &mut other);
+                others.push(Key::of(primary.iter().map(|&column| &other[column])));
+            }
+            let newcomers = self.states[number].newcomers.get(&(1 - nth, row.key(on)));
+            others.extend(newcomers.into_iter().flatten().cloned());
+        }
+        for other in &others {
+            let (first, second) = if nth == 0 { (key, other) } else { (other, key) };
+            let mut pair = first.clone();
+            pair.extend(second);
+            self.cost += 1;
+            self.hold(&pair, []);
+            let state = &mut self.states[number];
+            if state.reached.insert((0, at, pair.clone())) {
+                state.touched.push((at, pair));
+            }
+        }
+        Ok(())
+    }
+
+    /// The pair with `key`, as it is at two positions.
+    pub(super) fn pair_rows(
+        &mut self,
+        number: usize,
+        key: &Key,
+        positions: [Position; 2],
+    ) -> Result<Sides, Stop> {
+        let (pairs, sources) = (self.pairs(number), &self.graph.node(number).sources);
+        let [left, right] = &pairs.sides;
+        let length = key.columns().take(left.key_columns).map(<[u8]>::len).sum();
+        let keys = <[_; 2]>::from(key.as_bytes().split_at(length)).map(Key::from_bytes);
+        // Both are asked for before either is awaited.
+        let [lefts, rights] = [0, 1].map(|nth| self.rows(sources[nth], &keys[nth], positions));
+        let (lefts, rights) = (lefts?, rights?);
+        let pair = |when: usize| {
+            let both = kept(left, &lefts[when])?.zip(kept(right, &rights[when])?);
+            let both = both.filter(|(a, b)| a.key(&left.on) == b.key(&right.on));
+            Ok(both.map(|(a, b)| pairs.row([&a, &b])))
+        };
+        Ok([pair(0)?, pair(1)?])
+    }
+}
