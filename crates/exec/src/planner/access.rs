@@ -332,8 +332,10 @@ impl Request<'_> {
     /// The pinned columns, and then those of the order if it `is_ordered`, or else one with a range.
     /// An index without the pinned flags will do instead, unless the advice `is_thorough`.
     fn ideal(&self, is_ordered: bool, is_thorough: bool) -> Option<Ideal> {
-        // An index is sharded by its first column, so that must not be a flag.
-        let key = self.pins.iter().filter(|(_, rows)| *rows < FLAG_ROWS).map(|(pin, _)| pin.column);
+        // An index on disk is sharded by its first column, so that must not be a flag.
+        let is_in_memory = self.table.derivation.is_some() && self.table.projection().is_none();
+        let takes_flags = is_in_memory && is_ordered && is_thorough;
+        let key = self.pins.iter().filter(|(_, rows)| *rows < FLAG_ROWS || takes_flags).map(|(pin, _)| pin.column);
         let key = key.collect_vec();
         let pinned = self.pins.iter().filter(|_| !key.is_empty());
         let mut columns = pinned.map(|(pin, _)| SortKey::ascending(pin.column)).collect_vec();

@@ -12,7 +12,7 @@ use weir_plan::{JoinKey, JoinKind, Plan, is_system_table};
 use weir_types::{Result, fuel};
 
 use super::block::{Block, Sources};
-use super::estimate::{CATEGORY_ROWS, FILTER_SHARE, MOST, Planned, Want};
+use super::estimate::{CATEGORY_ROWS, FILTER_SHARE, KEY_ROWS, LIST_ROWS, MOST, Planned, Want};
 use super::facts::{as_equality, equality, is_unique, lists};
 use super::seek::{listing, scans_all};
 use super::{Planner, sorted};
@@ -114,11 +114,14 @@ impl Planner<'_> {
         let Task { block, want, .. } = *task;
         let (mut best, mut visits) = self.join_all(task, &[], None)?;
         let inner = block.sources.iter().positions(|source| source.kind == JoinKind::Inner);
-        // When no source is keyed, what matters is which can then be looked up from which.
+        // When no source is keyed, what matters is which can then be looked up from which. So it does when a list
+        // of lists is read whole, since another keyed source may lead to single rows.
         for start in inner.clone().take(MAX_STARTS_TRIED) {
-            if !best.is_keyed() && self.tries_left > 0 && start != visits[0].source {
+            let is_nested = want.rows.is_none() && best.cost >= KEY_ROWS * LIST_ROWS;
+            if (is_nested || !best.is_keyed()) && self.tries_left > 0 && start != visits[0].source {
                 let other = self.join_all(task, &[start], None)?;
-                let margin = if self.is_fallible_value(block, start) { 2.0 } else { 1.0 };
+                let is_doubtful = best.is_keyed() || self.is_fallible_value(block, start);
+let margin = if is_doubtful { 2.0 } else { 1.0 };
                 if margin * other.0.cost < best.cost {
                     (best, visits) = other;
                 }

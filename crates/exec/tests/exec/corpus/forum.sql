@@ -132,3 +132,15 @@ SELECT * FROM v WHERE target_id = 7; -- warns: numbers
 
 VIEW v (tag_id) AS SELECT g.tag_id, u.name, count(*) AS n FROM taggings g JOIN posts p ON p.id = g.post_id JOIN replies r ON r.post_id = p.id JOIN users u ON u.id = r.user_id WHERE p.hidden_at IS NULL AND r.user_id <> p.user_id GROUP BY 1, 2;
 SELECT * FROM v WHERE tag_id = 1 ORDER BY n DESC LIMIT 3;
+
+VIEW v () AS SELECT post_id, g.n AS tags, r.n FROM (SELECT post_id, count(*) AS n FROM taggings GROUP BY 1) g FULL JOIN (SELECT post_id, count(*) AS n FROM replies GROUP BY 1) r USING (post_id);
+SELECT * FROM v ORDER BY post_id LIMIT 20;
+
+VIEW v () AS SELECT id FROM posts p WHERE NOT EXISTS (SELECT FROM taggings g WHERE g.post_id = p.id AND g.id > 6);
+SELECT * FROM v ORDER BY id DESC LIMIT 20;
+
+CREATE TABLE opened (user_id bigint, post_id bigint, at timestamptz NOT NULL, PRIMARY KEY (user_id, post_id));
+VIEW v (user_id) AS SELECT f.user_id, count(*) AS fresh FROM follows f JOIN posts p ON p.user_id = f.followed_id LEFT JOIN opened o ON o.user_id = f.user_id AND o.post_id = p.id WHERE o.at IS NULL GROUP BY 1;
+VIEW w (user_id) AS SELECT f.user_id, count(*) AS fresh FROM follows f JOIN posts p ON p.user_id = f.followed_id WHERE NOT EXISTS (SELECT FROM opened o WHERE o.user_id = f.user_id AND o.post_id = p.id) GROUP BY 1;
+SELECT * FROM v WHERE user_id = 1; -- warns: aggregates
+SELECT * FROM w WHERE user_id = 1; -- warns: aggregates
