@@ -335,7 +335,11 @@ impl Request<'_> {
         // An index on disk is sharded by its first column, so that must not be a flag.
         let is_in_memory = self.table.derivation.is_some() && self.table.projection().is_none();
         let takes_flags = is_in_memory && is_ordered && is_thorough;
-        let key = self.pins.iter().filter(|(_, rows)| *rows < FLAG_ROWS || takes_flags).map(|(pin, _)| pin.column);
+        let key = self
+            .pins
+            .iter()
+            .filter(|(_, rows)| *rows < FLAG_ROWS || takes_flags)
+            .map(|(pin, _)| pin.column);
         let key = key.collect_vec();
         let pinned = self.pins.iter().filter(|_| !key.is_empty());
         let mut columns = pinned.map(|(pin, _)| SortKey::ascending(pin.column)).collect_vec();

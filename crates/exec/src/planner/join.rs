@@ -121,7 +121,7 @@ impl Planner<'_> {
             if (is_nested || !best.is_keyed()) && self.tries_left > 0 && start != visits[0].source {
                 let other = self.join_all(task, &[start], None)?;
                 let is_doubtful = best.is_keyed() || self.is_fallible_value(block, start);
-let margin = if is_doubtful { 2.0 } else { 1.0 };
+                let margin = if is_doubtful { 2.0 } else { 1.0 };
                 if margin * other.0.cost < best.cost {
                     (best, visits) = other;
                 }
