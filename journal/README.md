@@ -49,6 +49,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [learning-by-waste](learning-by-waste.md): which wasteful reads are worth a build, in what order, and how a build is paced.
 - [keeping-plans](keeping-plans.md): every step of a migration had each worker plan all its statements again, which set the held rate.
 - [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge. **Partly superseded:** each worker now moves the windows that it holds, by the entries' own time, and a read has a floor in time.
+- [windows-over-joins](windows-over-joins.md): a window finds its leaving rows in the tables beneath it, and what scanning the join had cost.
 - [the-cost-of-a-fill](the-cost-of-a-fill.md): where a miss's time went, how fills share a thread with hits, and why a site began slowly. **Partly superseded:** rows now go in batches.
 - [batches-of-packed-fields](batches-of-packed-fields.md): cursors pass a page's rows together and still packed, and joins share their rounds of misses.
 - [a-table-to-prefetch](a-table-to-prefetch.md): the caches have a table of our own, in which a batch of lookups waits for memory twice.

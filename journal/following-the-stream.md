@@ -95,6 +95,4 @@ The simulator's scene `following` reads a key of a view and of its unmaterialize
 - Following works on unpacked values, and allocates for each row. Packed rows would perhaps halve it.
 - A flow holds all its changes at once. An operator whose share passes an eighth of the cache is evicted, where it could take a large entry in parts.
 - A worker's operators run on one thread.
-- A window over a join is not read ahead, so each move of the time is an upquery, which may scan the join. At first the operator paid for that as for one lookup, so it was never evicted:
-  with one key held over 60,000 rows, 100 writes to another table took 5.2 s of processor time. It now pays the real cost, and they take 0.5 s, in an unoptimized build.
 - An operator that is behind needs the stream's window, and is evicted if several very large entries push it out.

@@ -30,7 +30,7 @@ impl Cells {
             entry: Default::default(),
             state: step.state.clone(),
         };
-        next.entry.changes = changes;
+        (next.entry.time, next.entry.changes) = (step.entry.time, changes);
         let (graph, steps) =
             (Arc::new(Graph::new(catalog, [shape.clone()])), vec![step.clone(), Arc::new(next)]);
         let flow = Flow::new(graph, steps, [(shape.table, u64::MAX)], self.flow_bytes);

@@ -76,10 +76,12 @@ pub const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
 /// The most groups that become cells because one flow has looked them up.
 pub const MAX_LEARNED_ROWS: usize = 4096;
 
-/// A window reads the rows that will cross its edges so far ahead. The most that are kept for one edge, for how
-/// many edges, and in how much memory.
-pub const LOOKAHEAD_MICROS: i64 = 400_000;
-pub const MAX_STRETCH_ROWS: usize = 32 << 10;
+/// A window reads the rows that will cross its edges so far ahead, or so many of them. That asks every shard.
+pub const LOOKAHEAD_MICROS: i64 = 3_600_000_000;
+pub const STRETCH_ROWS: usize = 1024;
+/// Rather than take in more changed rows than this at once, it reads them again.
+pub const MAX_STRETCH_CHANGES: usize = 32 << 10;
+/// For how many edges they are kept, and in how much memory.
 pub const MAX_STRETCHES: usize = 256;
 pub const MAX_UPCOMING_BYTES: usize = 8 << 20;
 

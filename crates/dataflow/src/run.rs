@@ -72,6 +72,7 @@ impl Kept for Demand {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     OnDisk(Position),
+    Stretches,
     Rows(TableId),
     Lists(TableId, Position),
     /// The rows of a materialization that cross the edge of a window, and the most rows that could be followed.
@@ -139,6 +140,7 @@ impl Run {
                 Question::Row(range) => {
                     materialization(range).map_or(Kind::OnDisk(first.position), Kind::Rows)
                 }
+                Question::Ahead(_) => Kind::Stretches,
                 Question::List(range, at, most) => match materialization(range) {
                     None => Kind::OnDisk(*at),
                     Some(table) if range.bounds.is_some() => Kind::Spans(table, *at, *most),
@@ -153,7 +155,7 @@ impl Run {
         }
         for (kind, questions) in kinds {
             let step = match kind {
-                Kind::Rows(_) => first,
+                Kind::Rows(_) | Kind::Stretches => first,
                 Kind::OnDisk(at)
                 | Kind::Lists(_, at)
                 | Kind::Spans(_, at, _)
@@ -175,14 +177,6 @@ impl Run {
                 && self.learned.len() < MAX_LEARNED_ROWS
             {
                 self.learned.push((range.clone(), cost));
-            }
-            if let (Question::List(range, at, _), Fact::Rows(pages)) = (&question, &fact) {
-                let steps = self.flow.steps();
-                self.demand.cells.upcoming.keep(
-                    range,
-                    &steps[(at.0 - steps[0].position.0) as usize],
-                    pages,
-                );
             }
             if let (Question::List(..), Some(cost)) = (&question, cost) {
                 self.flow.bill(question.clone(), cost);
@@ -245,7 +239,9 @@ impl Cells {
         let (mut ranges, mut keys) = (Vec::new(), Vec::<Key>::new());
         for question in questions {
             match question {
-                Question::Row(range) | Question::List(range, ..) => ranges.push(range.clone()),
+                Question::Row(range) | Question::List(range, ..) | Question::Ahead(range) => {
+                    ranges.push(range.clone())
+                }
                 Question::Extreme(_, _, key, _) | Question::Referrers(_, _, key, ..) => {
                     keys.push(key.clone())
                 }
@@ -285,6 +281,14 @@ impl Cells {
             Kind::Rows(_) => {
                 let rows = self.recall_or_compute(step, &ranges).await?.into_iter();
                 rows.map(|it| known(it.map(|prefix| Fact::Rows([prefix.rows].into())))).collect()
+            }
+            Kind::Stretches => {
+                let prefixes = self.read_through(step, &ranges).await?;
+                ranges
+                    .iter()
+                    .zip(prefixes)
+                    .for_each(|(it, rows)| self.upcoming.keep(it, step, &rows));
+                vec![(Fact::Unknown, None); ranges.len()]
             }
             // No index may lead to a span, which then costs a scan however few rows it has.
             Kind::Spans(.., most) => {

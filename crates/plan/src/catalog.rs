@@ -326,10 +326,13 @@ impl Catalog {
     /// Whether it has a sum that was made for a narrower type. Views that share its other columns keep it.
     fn sums_widened_column(&self, derivation: &Derivation) -> bool {
         let Derivation::Groups(groups) = derivation else { return false };
-        let columns = self.table(groups.source).map_or(&[][..], |source| &source.columns);
         let sums =
             groups.aggregates.iter().filter(|it| it.function == AggregateFunction::Sum(Type::Int8));
-        sums.filter_map(|sum| columns.get(sum.args[0].as_column()?)).any(|it| it.ty == Type::Int8)
+        let origins = sums.flat_map(|sum| crate::Origin::all(self, groups.source, &sum.args[0]));
+        origins.flatten().any(|origin| {
+            let columns = self.table(origin.table).map_or(&[][..], |table| &table.columns);
+            may_be_bigint(&origin.value, columns)
+        })
     }
 
     /// A table, and all that its rows are derived from.
@@ -509,3 +512,10 @@ accessors!(Index, IndexId, index, index_named, indexes);
 accessors!(View, ViewId, view, view_named, views);
 accessors!(Sequence, SequenceId, sequence, sequence_named, sequences);
 accessors!(Enum, EnumId, enum_type, enum_named, enums);
+
+/// Whether `value` may be that of one of `columns` which is a `bigint`.
+fn may_be_bigint(value: &weir_expr::Expr, columns: &[crate::Column]) -> bool {
+    let mut values = crate::route::alternatives(value).into_iter().flatten();
+    value.as_column().and_then(|it| columns.get(it)).is_some_and(|column| column.ty == Type::Int8)
+        || values.any(|value| may_be_bigint(value, columns))
+}

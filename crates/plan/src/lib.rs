@@ -63,7 +63,8 @@ pub use recursion::Recursion;
 pub use relations::{LockMode, Relations};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use route::{
-    Access, Anchor, Carried, Driver, Given, Joining, Need, Pairing, Referring, Route, Walk, Way,
+    Access, Anchor, Carried, Driver, Given, Joining, Need, Origin, Pairing, Referring, Route, Walk,
+    Way,
 };
 pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};

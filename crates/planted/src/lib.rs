@@ -37,6 +37,8 @@ pub enum Bug {
     KeepKeyThatFailed,
     /// A window goes on counting the rows that have left it.
     KeepRowsThatLeaveWindow,
+    /// A window over a join goes on counting the rows whose partner has left it.
+    KeepRowsWhosePartnerLeaves,
     /// A change to a partner misses the rows that came to refer to it earlier in the same batch of entries.
     MissNewReferrers,
     /// An operator keeps its cells when all the rows of a source are replaced.

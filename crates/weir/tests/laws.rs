@@ -206,26 +206,49 @@ fn a_transaction_reads_a_kept_ranking_over_its_own_vote_at_any_size() -> Result<
     })
 }
 
-/// No index leads to the rows that leave this window, so to follow it costs a scan for each tick.
+/// The same posts leave windows over a table, joins and a `max`.
 #[test]
-fn a_window_over_a_join_that_nobody_reads_stops_being_followed() -> Result<()> {
-    let mut site = Site::start(SIZES[1])?;
-    site.run(
-        "ALTER TABLE posts ADD due timestamptz DEFAULT '2100-01-01';
-         CREATE TABLE tags (post int, name text, PRIMARY KEY (post, name));
-         INSERT INTO tags SELECT id, 't' || id % 5 FROM posts;
-         CREATE MATERIALIZED VIEW open WITH (key = 'name') AS
-           SELECT name, count(*) FILTER (WHERE due > now()) FROM tags JOIN posts ON id = post GROUP BY name",
-    )?;
-    site.run("SELECT * FROM open WHERE name = 't1'")?;
-    weir_harness::wait_for("writes that cost the window nothing", || {
-        let [read] = site.cost([ROWS_READ], |site| {
-            (0..10).try_for_each(|_| {
-                std::thread::sleep(std::time::Duration::from_millis(20));
-                site.run("UPDATE authors SET karma = karma + 1 WHERE id = 0")
+fn the_move_of_a_window_costs_the_rows_that_leave_it() -> Result<()> {
+    const WINDOWS: [&str; 4] = [
+        "SELECT topic AS k, count(*) AS n FROM posts WHERE due > now() GROUP BY 1",
+        "SELECT tag AS k, count(*) FILTER (WHERE due > now()) AS n FROM tags JOIN posts ON id = post GROUP BY 1",
+        "SELECT topic AS k, count(*) AS n FROM (SELECT topic, serial, max(due) AS due FROM posts GROUP BY 1, 2) p
+         WHERE due > now() GROUP BY 1",
+        "SELECT tag AS k, count(*) AS n FROM tags JOIN posts ON id = post WHERE due > now() GROUP BY 1",
+    ];
+    expect_flat(100, |posts| {
+        let mut site = Site::start(posts)?;
+        site.run(
+            "ALTER TABLE posts ADD due timestamptz DEFAULT '2100-01-01', ADD serial int;
+             UPDATE posts SET serial = id;
+             CREATE TABLE tags (post int, tag int, PRIMARY KEY (post, tag));
+             INSERT INTO tags SELECT id, topic FROM posts",
+        )?;
+        for (nth, query) in WINDOWS.iter().enumerate() {
+            site.run(&format!("CREATE MATERIALIZED VIEW open_{nth} WITH (key = 'k') AS {query}"))?;
+        }
+        let expect = |site: &mut Site, count: u64| {
+            (0..WINDOWS.len()).try_for_each(|nth| {
+                let found = site.value(&format!("SELECT n FROM open_{nth} WHERE k = 0"))?;
+                ensure!(found == count.to_string(), "window {nth} has {found} rows, not {count}");
+                Ok(())
             })
-        })?;
-        ensure!(read < 100, "ten writes read {read} rows");
-        Ok(())
+        };
+        expect(&mut site, posts / 7)?;
+        let mut costs = Vec::new();
+        for round in 0..3 {
+            costs.push(site.cost([ROWS_READ, "weir_operators_evicted_total"], |site| {
+                for nth in 1..=10 {
+                    let (id, due) = (7 * (10 * round + nth), format!("interval '{} ms'", 60 * nth));
+                    site.run(&format!("UPDATE posts SET due = now() + {due} WHERE id = {id}"))?;
+                }
+                let left = posts / 7 - 10 * (round + 1);
+                weir_harness::wait_for("the posts to leave", || expect(site, left))
+            })?);
+        }
+        // The first change also computes the groups that the keys were made of.
+        let read = costs[1][0].min(costs[2][0]);
+        ensure!(read < 400 && costs.iter().all(|[_, evicted]| *evicted == 0), "{costs:?}");
+        Ok(read)
     })
 }

@@ -108,6 +108,7 @@ fn following_wrongly() {
         Bug::KeepLostExtreme,
         Bug::KeepKeyThatFailed,
         Bug::KeepRowsThatLeaveWindow,
+        Bug::KeepRowsWhosePartnerLeaves,
         Bug::MissNewReferrers,
         Bug::KeepKeysOverTruncate,
         Bug::ReadOperatorThatIsBehind,

@@ -37,6 +37,8 @@ pub enum Question {
     Row(Range),
     /// All the rows of a range at a position, unless they are more than so many.
     List(Range, Position, usize),
+    /// That the first rows of a span be at hand, from before the flow's entries on. It has no answer.
+    Ahead(Range),
     /// The primary keys of the rows of a join that have a key for the part with this number, at a position, unless
     /// they are more than so many.
     Referrers(TableId, usize, Key, Position, usize),

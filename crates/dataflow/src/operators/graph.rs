@@ -118,13 +118,13 @@ impl Nodes {
         } else {
             let above = catalog.derived_from(id).iter().filter(|&&id| self.number_of(id).is_some());
             let above = above.filter_map(|&id| catalog.table(id)?.derivation.as_deref());
-            let read = above.filter(|it| it.as_groups().is_none()).flat_map(|it| it.columns_of(id));
+            let read = above.flat_map(|it| it.columns_of(id));
             Picker::new(&table, read.chain(primary.iter().copied()))
         };
         let kind = match derivation {
             None => Kind::Table,
             Some(of @ Derivation::Groups(_)) => {
-                Kind::Groups(groups::Plan::new(of, self.get(sources[0]), catalog))
+                Kind::Groups(groups::Plan::new(of, self.get(sources[0]), self))
             }
             Some(Derivation::Join(join)) => {
                 Kind::Join(join::Plan::new(join, primary.len(), &sources, self))
@@ -175,6 +175,11 @@ impl Graph {
                     (&node.kind, &nodes.get(source).kind),
                     (Kind::Groups(_), Kind::Table)
                 );
+            }
+            if let Kind::Groups(groups::Plan { timelines: Some(timelines), .. }) = &node.kind {
+                for &(above, nth) in timelines.iter().flat_map(|timeline| &timeline.path) {
+                    uses[nodes.get(above).sources[nth]].is_consumed = true;
+                }
             }
             uses[number].is_window = node.table.derivation.iter().any(|it| it.window().is_some());
             windows.extend(uses[number].is_window.then_some(number));

@@ -9,14 +9,15 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_expr::{Aggregate, Context};
 use weir_log::Step;
-use weir_plan::{Catalog, ChangedRows, Derivation, Groups};
+use weir_plan::{ChangedRows, Derivation, Groups};
 use weir_planted::Bug;
-use weir_types::{IndexId, Key, Position, TableId, Value};
+use weir_types::{Key, Position, TableId, Value};
 
-use super::graph::{Graph, Node, Sketch};
+use super::graph::{Graph, Node, Nodes, Sketch};
 use super::table::Picker;
+use super::window::Timeline;
 use super::work::{History, Stop, Work, distinct, evaluated, is_same, value_of};
-use super::{Difference, Fact, Kept, Question, window};
+use super::{Difference, Fact, Kept, Question};
 use crate::limits::ROWS_PER_TASK;
 use crate::shape::{Delta, Patch, Shape};
 
@@ -25,8 +26,8 @@ pub(super) struct Plan {
     pub picker: Picker,
     /// What tells the group of a source's row.
     key: Sketch,
-    /// The source's index on the column that its window tests.
-    pub by_time: Option<IndexId>,
+    /// Where the rows are found that cross the edges of its window.
+    pub timelines: Option<Vec<Timeline>>,
 }
 
 /// Tells that a row of the source is in no cell of its groups.
@@ -79,7 +80,7 @@ impl Graph {
 }
 
 impl Plan {
-    pub fn new(derivation: &Derivation, source: &Node, catalog: &Catalog) -> Plan {
+    pub fn new(derivation: &Derivation, source: &Node, nodes: &Nodes) -> Plan {
         let groups = derivation.as_groups().expect("it is of groups");
         let of_key = Vec::from_iter(groups.key.iter().flat_map(|expr| expr.columns()));
         // A key's values need not be spelled as its row has them, which an expression might tell.
@@ -88,7 +89,7 @@ impl Plan {
         Plan {
             linear: groups.accumulated().into_owned(),
             key: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
-            by_time: window::index_for(groups, &read, catalog),
+            timelines: Timeline::all(groups, &read, nodes),
             picker: Picker::new(
                 &source.table,
                 read.into_iter().chain(source.primary.iter().copied()),
@@ -126,6 +127,27 @@ impl<'a> Work<'a> {
         Ok(())
     }
 
+    /// Whether a change `at` a position may be in a cell, if it is to the source's row with `key` at two `positions`.
+    pub(super) fn may_count(
+        &mut self,
+        number: usize,
+        (key, positions): (&Key, [Position; 2]),
+        at: Position,
+    ) -> Result<bool, Stop> {
+        let Some(EarlyTest { firsts, sketch: Some(sketch), .. }) = self.graph.early_test(number)
+        else {
+            return Ok(true);
+        };
+        let source = self.graph.node(number).sources[0];
+        let (sides, mut is_kept) = (self.sketches(source, (key, positions), sketch)?, false);
+        for row in distinct(&sides) {
+            for (shape, &first) in self.graph.shapes(number).iter().zip(firsts) {
+                is_kept |= self.kept.may_have(shape, Key::of([&row[first]]).digest(), at);
+            }
+        }
+        Ok(is_kept)
+    }
+
     /// Counts a change to the row of another operator that has `key`.
     pub(super) fn count_change(
         &mut self,
@@ -136,17 +158,8 @@ impl<'a> Work<'a> {
     ) -> Result<(), Stop> {
         let (node, groups) = (self.graph.node(number), self.groups(number));
         let source = node.sources[0];
-        if let Some(EarlyTest { firsts, sketch: Some(sketch), .. }) = self.graph.early_test(number)
-        {
-            let (sides, mut is_kept) = (self.sides(source, (at, key), sketch)?, false);
-            for row in distinct(&sides) {
-                for (shape, &first) in self.graph.shapes(number).iter().zip(firsts) {
-                    is_kept |= self.kept.may_have(shape, Key::of([&row[first]]).digest(), at);
-                }
-            }
-            if !is_kept {
-                return Ok(());
-            }
+        if !self.may_count(number, (key, [Position(at.0 - 1), at]), at)? {
+            return Ok(());
         }
         match self.sides(source, (at, key), &Sketch::Whole) {
             Ok([old, new]) if is_same(&old, &new) || old == new => {}
@@ -289,6 +302,6 @@ impl<'a> Work<'a> {
 }
 
 /// The key of the group that a row of the source would count for.
-fn key_of(groups: &Groups, row: &[Value]) -> Result<SmallVec<[Value; 4]>, Stop> {
+pub(super) fn key_of(groups: &Groups, row: &[Value]) -> Result<SmallVec<[Value; 4]>, Stop> {
     groups.key.iter().map(|expr| value_of(expr, row)).collect()
 }

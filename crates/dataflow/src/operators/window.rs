@@ -1,30 +1,69 @@
 //! Windows of time: groups that count a row only while it is within edges which move with the time.
 //!
-//! The window time moves by a bare tick in the log. To its groups, a row that leaves a window then is a row that
-//! is deleted. Those rows are a range of an index on the window's column, which is [read ahead](crate::upcoming). None is read while the edge stays
-//! where it is, as that of `current_date` does all day.
+//! To its groups, a row that leaves a window is a row that is deleted. A move of the time costs only those rows.
+//! They are a span of a table's index, which is [read ahead](crate::upcoming), so most moves cost no lookup. If the
+//! source is a materialization, each such row is followed up to it from the table that is the value's [`Origin`].
+//!
+//! A value that has no origin, such as a time plus a partner's interval, is found by scanning the source.
 
 use weir_expr::{Comparison, SortKey};
-use weir_plan::{Catalog, Edge, Groups, Index, Range, RowOrder};
+use weir_plan::{Catalog, Edge, Groups, Index, Origin, Range};
 use weir_planted::Bug;
-use weir_types::{HashSet, IndexId, Key, Position, Value};
+use weir_types::{HashSet, IndexId, Key, PackedRow, Position, TableId, Value};
 
-use super::groups::Plan;
-use super::work::{Stop, Work};
-use crate::limits::{LIST_PAGE_ROWS, LOOKAHEAD_MICROS};
+use super::graph::{Kind, Nodes};
+use super::groups::{Plan, key_of};
+use super::table::Picker;
+use super::work::{Pages, Stop, Task, Work};
+use super::{Fact, Question};
+use crate::limits::{LIST_PAGE_ROWS, LOOKAHEAD_MICROS, STRETCH_ROWS};
 
-/// The index in which to find the rows that cross an edge of the window of `groups`, with the columns that are `read`.
-pub(super) fn index_for(groups: &Groups, read: &[usize], catalog: &Catalog) -> Option<IndexId> {
-    let by = SortKey::ascending(groups.window.as_ref()?.column);
-    let mut indexes = catalog.indexes_of(groups.source).iter();
-    let is_whole = |index: &Index| {
-        let sorted = RowOrder::of(index, catalog).columns;
-        let mut others = read.iter().filter(|&&column| sorted.iter().all(|by| by.column != column));
-        index.held.as_ref().is_none_or(|held| others.all(|column| held.contains(column)))
-    };
-    let fits =
-        |index: &Index| index.ready && index.sort_key(index.columns[0]) == by && is_whole(index);
-    indexes.find(|index| fits(index)).map(|index| index.id)
+/// An index in which to find the rows that cross an edge.
+pub(super) struct Timeline {
+    index: IndexId,
+    /// The way from the source down to its table: each node, and which of its sources comes next. It is empty if the
+    /// index has the source's own rows.
+    pub path: Vec<(usize, usize)>,
+    primary: Vec<usize>,
+    picker: Picker,
+}
+
+impl Timeline {
+    /// Those that together have all such rows for `groups`, of whose source some columns are `read`.
+    pub fn all(groups: &Groups, read: &[usize], nodes: &Nodes) -> Option<Vec<Timeline>> {
+        let (catalog, column) = (&*nodes.catalog, groups.window.as_ref()?.column);
+        let of_origin = |origin: Origin| {
+            let (need, mut number) = (origin.need(catalog)?, nodes.number_of(groups.source)?);
+            let down = |&nth: &usize| {
+                let source = nodes.get(number).sources[nth];
+                (std::mem::replace(&mut number, source), nth)
+            };
+            let path = origin.path.iter().map(down).collect();
+            Some(Timeline { path, ..Timeline::of((need.table, need.next?), &[], catalog)? })
+        };
+        let origins =
+            groups.origins_of_window(catalog).filter(|_| catalog.is_virtual(groups.source));
+        origins
+            .and_then(|origins| origins.into_iter().map(of_origin).collect())
+            .or_else(|| Some(vec![Timeline::of((groups.source, column), read, catalog)?]))
+    }
+
+    fn of(
+        (table, column): (TableId, usize),
+        read: &[usize],
+        catalog: &Catalog,
+    ) -> Option<Timeline> {
+        let fits = |index: &Index| {
+            index.ready
+                && index.sort_key(index.columns[0]) == SortKey::ascending(column)
+                && read.iter().all(|&column| catalog.holds(index, column))
+        };
+        let index = catalog.indexes_of(table).iter().find(|index| fits(index))?.id;
+        let table = catalog.table(table)?;
+        let primary = catalog.primary_key(table).columns.clone();
+        let picker = Picker::new(table, read.iter().chain(&primary).copied());
+        Some(Timeline { index, path: Vec::new(), primary, picker })
+    }
 }
 
 /// The least sort key of a row that is on the upper side of an `edge`, when that is at `place`.
@@ -67,36 +106,125 @@ impl Work<'_> {
         let (before, after) = (&self.steps[step - 1], &self.steps[step]);
         let [from, to] = [before, after].map(|step| window.edges_at(step.window_time()));
         let (from, to) = from.ok().zip(to.ok()).ok_or(Stop::Unknown)?;
-        let (source, mut lists) = (self.graph.node(self.graph.node(number).sources[0]), Vec::new());
-        for (nth, edge) in window.edges.iter().enumerate().filter(|&(nth, _)| from[nth] != to[nth])
-        {
-            let index = plan.by_time.ok_or(Stop::Unknown)?;
-            let mut ends = vec![start_of(edge, &from[nth])?, start_of(edge, &to[nth])?];
-            let crossing = self.kept.at_hand(&span(index, &ends), before.position);
-            if let Some(prefix) = crossing.filter(|prefix| prefix.is_complete) {
-                lists.push(Ok([prefix.rows].into()));
-                continue;
+        let moved = || window.edges.iter().enumerate().filter(|&(nth, _)| from[nth] != to[nth]);
+        if moved().next().is_none() || Bug::KeepRowsThatLeaveWindow.is_planted() {
+            return Ok(());
+        }
+        let (timelines, mut lists) = (plan.timelines.as_ref().ok_or(Stop::Unknown)?, Vec::new());
+        for (nth, edge) in moved() {
+            let ends = [start_of(edge, &from[nth])?, start_of(edge, &to[nth])?];
+            for (line, Timeline { index, .. }) in timelines.iter().enumerate() {
+                let pages = self.crossing(number, edge, span(*index, &ends), before.position);
+                lists.push(pages.map(|pages| (line, pages)));
             }
-            // Of a table, the rows for the next moves are kept.
-            let soon = edge.at(after.window_time().saturating_add(LOOKAHEAD_MICROS)).ok();
-            let soon = soon.filter(|_| source.table.derivation.is_none());
-            ends.extend(soon.and_then(|place| start_of(edge, &place).ok()));
-            lists.push(self.list(number, span(index, &ends), before.position));
         }
         let lists = lists.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let primary = &source.primary;
         let (mut seen, mut row) = (HashSet::default(), Vec::new());
-        for packed in lists.iter().flatten().flat_map(|page| page.iter()) {
-            plan.picker.unpack(packed, &mut row);
-            let is_within = |edges| i64::from(window.contains(&row[window.column], edges));
-            let gain = is_within(&to) - is_within(&from);
-            // A row may cross several edges.
-            let is_new =
-                lists.len() == 1 || seen.insert(Key::of(primary.iter().map(|&it| &row[it])));
-            if gain != 0 && is_new && !Bug::KeepRowsThatLeaveWindow.is_planted() {
-                self.count(number, plan, (&row, gain), after.position)?;
+        for (line, pages) in &lists {
+            let Timeline { path, primary, picker, .. } = &timelines[*line];
+            for packed in pages.iter().flat_map(|page| page.iter()) {
+                picker.unpack(packed, &mut row);
+                let key = || Key::of(primary.iter().map(|&column| &row[column]));
+                if !path.is_empty() {
+                    self.climb(number, (step, *line, path.len()), key());
+                } else if lists.len() == 1 || seen.insert(key()) {
+                    // A row may cross several edges.
+                    self.count_move(number, plan, &row, [&from, &to], after.position)?;
+                }
             }
         }
         Ok(())
+    }
+
+    /// The rows of a `range` that an `edge` has moved over, as they are `at` a position.
+    fn crossing(
+        &mut self,
+        number: usize,
+        edge: &Edge,
+        range: Range,
+        at: Position,
+    ) -> Result<Pages, Stop> {
+        if let Some(prefix) = self.kept.at_hand(&range, at).filter(|prefix| prefix.is_complete) {
+            return Ok([prefix.rows].into());
+        }
+        let (catalog, last) = (&self.graph.nodes.catalog, &self.steps[self.steps.len() - 1]);
+        let times =
+            [self.steps[0].window_time(), last.window_time().saturating_add(LOOKAHEAD_MICROS)];
+        if let [Some(start), Some(end)] = times.map(|it| start_of(edge, &edge.at(it).ok()?).ok())
+            && catalog.index(range.index).is_some_and(|index| catalog.is_on_disk(index))
+        {
+            let ahead = Range { rows: STRETCH_ROWS, ..span(range.index, &[start, end]) };
+            self.ask(Question::Ahead(ahead))?;
+        }
+        self.list(number, range, at)
+    }
+
+    /// Gives a window the task of following the row with `key`, which is at some depth of a timeline's path.
+    fn climb(&mut self, number: usize, (step, line, depth): (usize, usize, usize), key: Key) {
+        self.hold(&key, []);
+        let (state, at) = (&mut self.states[number], self.steps[step].position);
+        if depth > 0 || state.reached.insert((0, at, key.clone())) {
+            state.tasks.push_back(Task::Crossing((step, line, depth), key));
+        }
+    }
+
+    /// Follows such a row one node up, or counts it if it is the source's.
+    pub(super) fn follow_crossing(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        (step, line, depth): (usize, usize, usize),
+        key: &Key,
+    ) -> Result<(), Stop> {
+        let (before, after) = (&self.steps[step - 1], &self.steps[step]);
+        let (path, then) =
+            (&plan.timelines.as_ref().expect("it has one")[line].path, [before.position; 2]);
+        let Some(&(above, nth)) = path[..depth].last() else {
+            let source = self.graph.node(number).sources[0];
+            if self.may_count(number, (key, then), after.position)?
+                && let [Some(row), _] = self.rows(source, key, then)?
+            {
+                let window = self.groups(number).window.as_ref().expect("it has a tick");
+                let [from, to] = [before, after].map(|step| window.edges_at(step.window_time()));
+                let (from, to) = from.ok().zip(to.ok()).ok_or(Stop::Unknown)?;
+                self.count_move(number, plan, &row, [&from, &to], after.position)?;
+            }
+            return Ok(());
+        };
+        let (node, next) = (self.graph.node(above), (step, line, depth - 1));
+        match node.kind {
+            Kind::Groups(_) => {
+                if let [Some(row), _] = self.rows(node.sources[0], key, then)? {
+                    self.climb(number, next, Key::of(key_of(self.groups(above), &row)?));
+                }
+            }
+            _ if nth == 0 => self.climb(number, next, key.clone()),
+            _ if Bug::KeepRowsWhosePartnerLeaves.is_planted() => {}
+            _ => {
+                let most = self.most_rows(number);
+                let question = Question::Referrers(node.table.id, nth, key.clone(), then[0], most);
+                let Fact::Rows(pages) = self.ask(question)? else { return Err(Stop::Unknown) };
+                for packed in pages.iter().flat_map(|page| page.iter()) {
+                    self.climb(number, next, Key::of(PackedRow::values_of(packed)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts a `row` of the source in or out, if the `edges` have moved over it `at` a position.
+    fn count_move(
+        &mut self,
+        number: usize,
+        plan: &Plan,
+        row: &[Value],
+        edges: [&[Value]; 2],
+        at: Position,
+    ) -> Result<(), Stop> {
+        let window = self.groups(number).window.as_ref().expect("it has a tick");
+        match edges.map(|edges| i64::from(window.contains(&row[window.column], edges))) {
+            [was, is] if was == is => Ok(()),
+            [was, is] => self.count(number, plan, (row, is - was), at),
+        }
     }
 }

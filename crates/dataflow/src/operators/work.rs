@@ -29,6 +29,8 @@ pub(super) enum Stop {
 
 pub(super) type Known = Result<Option<Row>, Stop>;
 
+pub(super) type Pages = SmallVec<[PackedRows; 1]>;
+
 /// A row at two positions.
 pub(super) type Sides = [Option<Row>; 2];
 
@@ -76,6 +78,8 @@ pub(super) enum Task {
     Rows(usize, usize),
     /// The move of the window time at the step with this number.
     Tick(usize),
+    /// A row that may cross the edge of a window: the numbers of a step and a timeline, and its depth in that.
+    Crossing((usize, usize, usize), Key),
     /// A row of the source with this number may have changed.
     Change(usize, Position, Key),
     /// A row that has changed may now refer to the part with this number.
@@ -300,6 +304,9 @@ impl<'a> Work<'a> {
                 self.count_rows(number, plan, step, first)
             }
             (&Task::Tick(step), Kind::Groups(plan)) => self.count_crossing(number, plan, step),
+            (Task::Crossing(place, key), Kind::Groups(plan)) => {
+                self.follow_crossing(number, plan, *place, key)
+            }
             (Task::Change(_, at, key), Kind::Groups(plan)) => {
                 self.count_change(number, plan, *at, key)
             }
@@ -414,7 +421,7 @@ impl<'a> Work<'a> {
         number: usize,
         range: Range,
         at: Position,
-    ) -> Result<SmallVec<[PackedRows; 1]>, Stop> {
+    ) -> Result<Pages, Stop> {
         if let Some(prefix) = self.kept.at_hand(&range, at).filter(|prefix| prefix.is_complete) {
             return Ok([prefix.rows].into());
         }

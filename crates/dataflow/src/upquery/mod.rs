@@ -219,13 +219,19 @@ impl<'a> Upquerier<'a> {
         keys: &[Key],
         max_cost: Option<u64>,
     ) -> Result<Vec<Outcome<Vec<Row>>>> {
-        let Some(Derivation::Join(join)) = self.derivation(table) else {
-            unreachable!("it is a join")
+        let (columns, null_safe) = match self.derivation(table) {
+            Some(Derivation::Join(join)) => {
+                (join.parts[nth].key.clone(), join.parts[nth].null_safe)
+            }
+            Some(Derivation::Pairs(pairs)) => {
+                let start = nth * pairs.sides[0].key_columns;
+                ((start..start + pairs.sides[nth].key_columns).collect(), false)
+            }
+            _ => unreachable!("it is a join"),
         };
-        let part = &join.parts[nth];
-        let may_match = |key: &Key| part.null_safe || !key.has_null();
+        let may_match = |key: &Key| null_safe || !key.has_null();
         let sought = Vec::from_iter(keys.iter().filter(|key| may_match(key)).cloned());
-        let mut found = self.find((table, &part.key), &sought, max_cost).await?.into_iter();
+        let mut found = self.find((table, &columns), &sought, max_cost).await?.into_iter();
         let none = || Outcome::Done { value: Vec::new(), cost: 0 };
         Ok(keys
             .iter()

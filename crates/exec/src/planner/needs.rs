@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use weir_expr::SortKey;
-use weir_plan::{Catalog, Derivation, Driver, Groups, Need, Route, StoredJoin};
+use weir_plan::{Catalog, Derivation, Driver, Groups, Need, Origin, Route, StoredJoin};
 use weir_types::{IndexId, TableId};
 
 use super::Planner;
@@ -43,7 +43,7 @@ impl Planner<'_> {
             }
         }
         let routes = self.routes(&read, tables).into_iter();
-        let of_windows = tables.iter().filter_map(|&table| need_of_window(table, &self.catalog));
+        let of_windows = tables.iter().flat_map(|&table| needs_of_window(table, &self.catalog));
         let needs =
             routes.flat_map(|(route, _)| route.needs(&self.catalog)).chain(of_windows).collect();
         indexes.extend(self.meet(needs).into_iter().map(|(index, _)| index));
@@ -126,9 +126,8 @@ fn routes_of_follower(table: TableId, catalog: &Catalog) -> Vec<Arc<Route>> {
         None => Vec::new(),
         Some(Derivation::Groups(groups)) => {
             let old = Route::new(catalog, table, &(0..groups.key.len()).collect_vec());
-            let crossing =
-                groups.window.iter().map(|it| Route::new(catalog, groups.source, &[it.column]));
-            crossing.chain([old]).collect()
+            let origins = groups.origins_of_window(catalog).unwrap_or_default();
+            origins.iter().map(|origin| origin.route(catalog)).chain([old]).collect()
         }
         Some(Derivation::Join(join)) => {
             join.parts[1..].iter().map(|part| Route::new(catalog, table, &part.key)).collect()
@@ -141,11 +140,20 @@ fn routes_of_follower(table: TableId, catalog: &Catalog) -> Vec<Arc<Route>> {
     }
 }
 
-/// The order of the source in which rows cross the edge of a window.
-fn need_of_window(table: TableId, catalog: &Catalog) -> Option<Need> {
-    let Derivation::Groups(groups) = derivation_of(table, catalog)? else { return None };
-    let (source, column) = (catalog.table(groups.source)?, groups.window.as_ref()?.column);
-    Some(Need::new(catalog, source, Vec::new(), &groups.selection(), Some(column)))
+/// The orders in which rows cross the edge of a window: those of the tables that its values come from, or else that
+/// of its source.
+fn needs_of_window(table: TableId, catalog: &Catalog) -> Vec<Need> {
+    let Some(Derivation::Groups(groups @ Groups { window: Some(window), .. })) =
+        derivation_of(table, catalog)
+    else {
+        return Vec::new();
+    };
+    let source = catalog.table(groups.source).expect("a source exists");
+    let origins = groups.origins_of_window(catalog).filter(|_| source.derivation.is_some());
+    let needs = |origins: Vec<Origin>| origins.iter().map(|origin| origin.need(catalog)).collect();
+    origins.and_then(needs).unwrap_or_else(|| {
+        vec![Need::new(catalog, source, Vec::new(), &groups.selection(), Some(window.column))]
+    })
 }
 
 fn derivation_of(table: TableId, catalog: &Catalog) -> Option<&Derivation> {

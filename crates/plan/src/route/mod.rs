@@ -7,6 +7,7 @@
 
 mod access;
 mod computed;
+mod origin;
 mod pairs;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,8 @@ use weir_types::{IndexId, Key, TableId, Value};
 
 pub use self::access::{Access, Given, Need};
 use self::access::{IDENTIFIER, selectivity};
+pub use self::origin::Origin;
+pub(crate) use self::origin::alternatives;
 pub use self::pairs::Pairing;
 use crate::{Catalog, Derivation, Groups, Index, Reduce, RowOrder, Selection, StoredJoin, Table};
 

@@ -373,6 +373,24 @@ fn the_columns_of_their_sources_are_dropped_added_and_widened() -> Result<()> {
 }
 
 #[test]
+fn a_count_outlasts_the_overflow_of_a_sum_beside_it_whose_column_was_widened() -> Result<()> {
+    let (_cluster, mut client) = site()?;
+    for (nth, term) in
+        ["x", "coalesce(x, 0)", "CASE WHEN id > 0 THEN x ELSE 0 END"].iter().enumerate()
+    {
+        client.batch_execute(&format!(
+            "CREATE TABLE t{nth} (id int PRIMARY KEY, k int, x int);
+             CREATE MATERIALIZED VIEW sums{nth} WITH (key = 'k') AS SELECT k, count(*), sum({term}) FROM t{nth} GROUP BY k;
+             CREATE MATERIALIZED VIEW counts{nth} WITH (key = 'k') AS SELECT k, count(*) FROM t{nth} GROUP BY k"
+        ))?;
+        client.batch_execute(&format!("ALTER TABLE t{nth} ALTER x TYPE bigint"))?;
+        client.batch_execute(&format!("INSERT INTO t{nth} VALUES (1, 1, 9e18), (2, 1, 9e18)"))?;
+        ensure!(number(&mut client, &format!("SELECT count FROM counts{nth} WHERE k = 1"))? == 2);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_write_that_they_cannot_follow_succeeds_and_troubles_only_its_keys() -> Result<()> {
     let ((cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
     client.batch_execute(&create_views())?;

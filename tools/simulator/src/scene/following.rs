@@ -30,7 +30,7 @@ const TABLES: [(&str, &str); 4] = [
 const COUNTS: &str = "(SELECT story, count(*) AS n FROM votes GROUP BY story) c";
 
 /// Each has the columns `k`, `a` and `b`, and is read by `k`, in the order of `a` and `b`.
-const VIEWS: [&str; 11] = [
+const VIEWS: &[&str] = &[
     "SELECT story AS k, count(*) AS a, max(weight) AS b FROM votes GROUP BY story",
     "SELECT story AS k, sum(60 / weight) AS a, 0 AS b FROM votes GROUP BY story",
     "SELECT story AS k, count(DISTINCT weight) AS a, 0 AS b FROM votes GROUP BY story",
@@ -43,6 +43,13 @@ const VIEWS: [&str; 11] = [
      JOIN authors u ON u.id = s.author GROUP BY 1, 3",
     "SELECT t.tag AS k, s.topic AS a, t.id AS b FROM taggings t JOIN stories s ON s.id = story",
     "SELECT 0 AS k, coalesce(n, 0) AS a, s.id AS b FROM stories s LEFT JOIN COUNTS ON story = s.id",
+    "SELECT t.tag AS k, count(*) AS a, sum(weight) FILTER (WHERE due > now()) AS b FROM taggings t
+     JOIN votes v ON v.id = t.story GROUP BY 1",
+    "SELECT s.author AS k, count(*) AS a, 0 AS b FROM stories s
+     JOIN (SELECT story, max(due) AS due FROM votes GROUP BY story) m ON story = s.id WHERE due > now() GROUP BY 1",
+    "SELECT t.tag AS k, count(*) AS a, weight AS b FROM taggings t JOIN votes v USING (story) WHERE due > now() GROUP BY 1, 3",
+    "SELECT story AS k, count(*) AS a, 0 AS b FROM (SELECT story, CASE WHEN weight > 5 THEN due END AS due FROM votes) v
+     WHERE due > now() GROUP BY story",
 ];
 
 /// Half of the stories that are written are among the keys that are read.

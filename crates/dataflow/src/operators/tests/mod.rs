@@ -149,6 +149,7 @@ impl World {
         self.tally.questions += 1;
         match question {
             _ if self.rng.random_bool(self.failures) => Fact::Unknown,
+            Question::Ahead(_) => Fact::Unknown,
             Question::Row(range) => all(range, self.reached),
             Question::List(range, at, _) => all(range, at.0 as usize),
             Question::Referrers(table, nth, key, at, _) => {

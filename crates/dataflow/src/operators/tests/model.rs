@@ -124,6 +124,13 @@ fn derivations(fails: bool) -> Vec<Derivation> {
             ],
             Vec::new(),
         ),
+        // Windows over a `max`, and over one that has come through a join.
+        Derivation::Groups(Groups { window: window(3), ..groups(10, &[1], vec![count()]) }),
+        join(
+            vec![root(4, &[0, 1, 2]), partner(10, &[2], &[3])],
+            vec![Expr::Coalesce(columns(&[4, 1]))],
+        ),
+        Derivation::Groups(Groups { window: window(5), ..groups(29, &[1], vec![count()]) }),
     ]
 }
 
