@@ -206,8 +206,8 @@ impl EventListener for FaultListener {
 
 impl Generations {
     /// Opens or creates the store in `root`, and waits for space if that takes any.
-    pub fn open(root: PathBuf, mut options: Options) -> Result<Self, EngineError> {
-        let ballast = Ballast::new(root.clone());
+    pub fn open(root: PathBuf, mut options: Options, flush_bytes: u64) -> Result<Self, EngineError> {
+        let ballast = Ballast::new(root.clone(), flush_bytes);
         options.add_event_listener(ballast.clone());
         let mut failures = 0;
         let (current, next_number) = loop {
@@ -389,6 +389,10 @@ impl Generations {
             let [pending, stored] = bounds.map(|bound| generation.property(bound));
             generation.pace_compactions(|| self.has_room(pending.min(stored)));
         }
+    }
+
+    pub fn lend_room(&self, job_bytes: u64) {
+        self.ballast.lend(job_bytes);
     }
 
     pub fn release_room(&self) {
@@ -669,7 +673,7 @@ impl Generation {
 fn compactions_go_on_once_there_is_room_but_not_again_and_again() {
     let options = super::options(64 * MIB, super::Sizes::new(64 * MIB, MAX_RESERVE));
     let folder = tempfile::tempdir().unwrap();
-    let store = Generations::open(folder.path().into(), options).unwrap().current();
+    let store = Generations::open(folder.path().into(), options, MIB).unwrap().current();
     let compacts_after = |fails, has_room| {
         store.faults.compaction_failed.store(fails, Ordering::SeqCst);
         store.pace_compactions(|| has_room);

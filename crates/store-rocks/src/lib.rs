@@ -105,8 +105,9 @@ impl RocksEngine {
         let root = root.into();
         let sizes = Sizes::new(memory_bytes, reserve_at(&root));
         let options = options(memory_bytes, sizes);
-        let generations = Arc::new(Generations::open(root, options.clone())?);
         let max_batch_bytes = sizes.memtable_bytes.clamp(4 * MIB, 16 * MIB) as usize;
+        let flush_bytes = sizes.memtable_bytes + max_batch_bytes as u64;
+        let generations = Arc::new(Generations::open(root, options.clone(), flush_bytes)?);
         let large_value_bytes = memtable_bytes(memory_bytes) as usize / 2;
         Ok(Self {
             options,

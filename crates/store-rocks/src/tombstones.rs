@@ -88,7 +88,7 @@ impl RocksEngine {
             std::thread::sleep(RETRY_AFTER);
             generation.property(properties::NUM_RUNNING_COMPACTIONS) == 0
         };
-        for _ in 0..ATTEMPTS {
+        for attempt in 0..ATTEMPTS {
             // A store that has been replaced keeps its room for as long as this goes on.
             if !std::ptr::eq(generation, &*self.generation()) {
                 return None;
@@ -96,7 +96,10 @@ impl RocksEngine {
             if !files(generation).any(|it| it.name == file.name && it.level == file.level) {
                 return Some(());
             }
-            self.make_room_to_compact();
+            match attempt {
+                0 => self.generations.lend_room(file.size as u64 + self.sizes.step_bytes),
+                _ => self.make_room_to_compact(),
+            }
             set_blocks(file_bytes);
             let outcome = generation.db.compact_files(&options, [&file.name], level);
             set_blocks(BLOCK_BYTES);

@@ -191,6 +191,21 @@ fn a_disk_that_old_versions_of_rows_have_filled_is_freed_too() {
     disk.with_engine(|engine| assert_freed(engine, &rows));
 }
 
+/// Another program could take that room, and the store would have none for the deletions that free it.
+#[test]
+fn a_flush_that_fits_is_not_given_the_room_that_the_store_holds() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let free = || rustix::fs::statvfs(disk.0.path()).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    let engine = RocksEngine::open(disk.0.path().join("store"), 512 * MIB).unwrap();
+    apply(&engine, &(0..600).map(ascending).collect(), Some(50_000), true);
+    engine.tend();
+    assert!(free() < 85 * MIB, "it holds 16 MiB besides its 29");
+    std::fs::write(disk.0.path().join("other"), vec![1; (free() - 20 * MIB) as usize]).unwrap();
+    apply(&engine, &Keys::from([ascending(600)]), Some(50_000), false);
+    engine.flush().unwrap();
+    assert!(free() < 30 * MIB, "{} MiB are free", free() / MIB);
+}
+
 /// A known issue: see `journal/bugs/new-used-up-reserve-stays-full.md`. If it cannot be run, it fails as expected.
 #[test]
 #[should_panic(expected = "it stays full")]
