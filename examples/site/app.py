@@ -3,18 +3,22 @@
 It has no cache and no counters to keep in step: writes go to tables, and pages are read from views.
 """
 
+import json
 import os
 import secrets
 import time
+from collections.abc import Iterator
 
 import psycopg
-from flask import Flask, abort, redirect, render_template, request, session, url_for
+from flask import Flask, Response, abort, redirect, render_template, request, session, url_for
 from psycopg.rows import dict_row
 from psycopg_pool import ConnectionPool
 
 # Name several workers, as in "host=w1,w2,w3 ...", and connections spread over those that are up.
 DATABASE = os.environ.get("DATABASE", "host=127.0.0.1 port=5455 user=weir dbname=weir")
 ATTEMPTS = 5
+STORY = "SELECT * FROM story WHERE id = %s"
+THREAD = "SELECT * FROM thread WHERE story_id = %s ORDER BY id LIMIT 200"
 
 app = Flask(__name__)
 app.secret_key = secrets.token_bytes()
@@ -76,9 +80,29 @@ def front_page():
 
 @app.get("/stories/<int:id>")
 def story(id):
-    [found] = read("SELECT * FROM story WHERE id = %s", id) or abort(404)
-    thread = read("SELECT * FROM thread WHERE story_id = %s ORDER BY posted_at, id LIMIT 200", id)
+    [found] = read(STORY, id) or abort(404)
+    thread = read(THREAD, id)
     return page("story.html", story=found, thread=thread)
+
+
+@app.get("/stories/<int:id>/changes")
+def changes(id: int) -> Response:
+    """Sends the browser each change to the story and to its thread, as a server-sent event."""
+
+    def events() -> Iterator[str]:
+        queries = {"story": STORY, "thread": THREAD}
+        with psycopg.connect(DATABASE, autocommit=True, load_balance_hosts="random") as connection:
+            connection.execute("LISTEN page")
+            cursor, names = psycopg.ClientCursor(connection), {}
+            for name, query in queries.items():
+                [[watch]] = cursor.execute("SELECT weir_watch('page', %s)", [cursor.mogrify(query, [id])])
+                names[watch] = name
+            while True:
+                for change in connection.notifies(timeout=15):
+                    yield f"event: {names[json.loads(change.payload)['watch']]}\ndata: {change.payload}\n\n"
+                yield ":\n\n"  # Only a write shows that the browser has gone.
+
+    return Response(events(), mimetype="text/event-stream")
 
 
 @app.post("/stories")

@@ -15,7 +15,6 @@ CREATE TABLE comments (
     id        bigint GENERATED ALWAYS AS IDENTITY,
     author    text NOT NULL,
     body      text NOT NULL CHECK (body <> ''),
-    -- Each worker draws ids from a block of its own, so only this tells which comment came first.
     posted_at timestamptz NOT NULL DEFAULT now(),
     PRIMARY KEY (story_id, id)
 );
@@ -29,7 +28,7 @@ SELECT s.id, s.title, s.posted_at,
 FROM stories s;
 
 CREATE MATERIALIZED VIEW thread WITH (key = 'story_id') AS
-SELECT story_id, id, author, body, posted_at FROM comments ORDER BY posted_at, id;
+SELECT story_id, id, author, body, posted_at FROM comments ORDER BY id;
 
 -- Stories leave it by themselves when they are two days old.
 CREATE MATERIALIZED VIEW front_page AS

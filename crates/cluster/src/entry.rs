@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
 use weir_net::Address;
-use weir_plan::{Amendment, Catalog, Changes, Edit, LockStrength, Read, Relations, SubscriptionId};
+use weir_plan::{
+    Amendment, Catalog, Changes, Edit, LockStrength, NamespaceId, Read, Relations, SubscriptionId,
+};
 use weir_types::{Change, Error, IndexId, Key, PackedRow, Position, SequenceId, TableId};
 
 use crate::{
@@ -24,6 +26,21 @@ pub struct Entry {
     pub changes: Changes,
     /// The submissions that took effect here.
     pub ids: Vec<SubmissionId>,
+    /// What those have sent by `NOTIFY`, in order.
+    pub notifications: Vec<Notification>,
+}
+
+/// A message to all sessions that listen to a channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Notification {
+    /// The database whose channel it is.
+    pub database: NamespaceId,
+    /// The session that sent it.
+    pub pid: i32,
+    /// The channel's name.
+    pub channel: String,
+    /// The message.
+    pub payload: String,
 }
 
 impl Entry {
@@ -103,6 +120,8 @@ pub struct Submission {
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
     pub changes: Vec<Change>,
+    /// What listeners are sent if it is accepted.
+    pub notifications: Vec<Notification>,
     /// The rows whose changes the leader may redo, if they are all that has changed.
     pub amendments: Vec<Amendment>,
     /// What it read at earlier snapshots, each with its position. That must not have changed either.
@@ -128,6 +147,7 @@ impl Submission {
             relations: Relations::default(),
             commands: vec![],
             changes: vec![],
+            notifications: vec![],
             amendments: vec![],
             earlier_reads: vec![],
             indexes: vec![],
@@ -177,6 +197,7 @@ impl Submission {
             relations: _,
             commands,
             changes,
+            notifications,
             amendments,
             earlier_reads: _,
             indexes: _,
@@ -184,7 +205,7 @@ impl Submission {
             holder: _,
         } = self;
         // An update that changed nothing at its snapshot may change the newer row that it is redone on.
-        commands.is_empty() && changes.is_empty() && amendments.is_empty()
+        commands.is_empty() && changes.is_empty() && amendments.is_empty() && notifications.is_empty()
     }
 }
 

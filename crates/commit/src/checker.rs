@@ -225,6 +225,7 @@ impl Batch<'_> {
         self.checker.latest.record(&submission.changes, &state.catalog);
         self.checker.state = state;
         self.entry.commands.append(&mut submission.commands);
+        self.entry.notifications.append(&mut submission.notifications);
         self.changes.append(&mut submission.changes);
         Ok(())
     }

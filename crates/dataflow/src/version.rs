@@ -6,18 +6,21 @@
 //!
 //! An operator that is behind may have versions which should have ended by now. So a slot also names its operator's
 //! [`Frontier`], and its version is known to last only that far.
+//!
+//! A watch cannot wait to be read, so it [flags](Versions::flag) its versions, and is told when they end.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use weir_types::Position;
 
 use crate::limits::REPRIEVES;
 
 /// One version of one cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Dependency {
     slot: u32,
     count: u32,
@@ -28,11 +31,16 @@ struct Slot {
     count: AtomicU32,
     /// How many more times its cell is to be spared from eviction, because answers have been served from it.
     reprieves: AtomicU8,
-    /// Whether an answer has been served from it since its operator last asked.
-    has_served: AtomicBool,
+    /// [`HAS_SERVED`] and [`IS_FLAGGED`].
+    marks: AtomicU8,
     /// The number of its frontier, counted from one, or zero for a table's cell.
     frontier: AtomicU16,
 }
+
+/// An answer has been served from the version since its operator last asked.
+const HAS_SERVED: u8 = 1;
+/// Its end is to be reported.
+const IS_FLAGGED: u8 = 2;
 
 /// The frontier of an operator that is as far as the other cells, and that of one which has been evicted.
 const IN_STEP: u64 = u64::MAX;
@@ -45,6 +53,9 @@ pub struct Versions {
     free: Mutex<Vec<Dependency>>,
     frontiers: boxcar::Vec<AtomicU64>,
     free_frontiers: Mutex<Vec<u16>>,
+    flagged_ends: Mutex<Vec<Dependency>>,
+    has_frontier_ended: AtomicBool,
+    has_flagged_end: Notify,
 }
 
 /// The position up to which the cells of one operator have been patched. It must outlast their versions.
@@ -115,12 +126,45 @@ impl Versions {
     pub fn note_use(&self, dependencies: &[Dependency]) {
         for Dependency { slot, .. } in dependencies {
             // Many threads read a hot slot, so it is written only if it must be.
-            let Slot { reprieves, has_served, .. } = &self.slots[*slot as usize];
-            if reprieves.load(Relaxed) < REPRIEVES || !has_served.load(Relaxed) {
+            let Slot { reprieves, marks, .. } = &self.slots[*slot as usize];
+            if reprieves.load(Relaxed) < REPRIEVES || marks.load(Relaxed) & HAS_SERVED == 0 {
                 reprieves.store(REPRIEVES, Relaxed);
-                has_served.store(true, Relaxed);
+                marks.fetch_or(HAS_SERVED, Relaxed);
             }
         }
+    }
+
+    /// Has the end of each of these versions [reported](Self::take_flagged_ends). Says whether all still last.
+    pub fn flag(&self, dependencies: &[Dependency]) -> bool {
+        dependencies.iter().all(|it| {
+            // Either this sees the new count, or `end` sees the flag.
+            let slot = &self.slots[it.slot as usize];
+            slot.marks.fetch_or(IS_FLAGGED, SeqCst);
+            slot.count.load(SeqCst) == it.count
+        }) && self.true_upto(dependencies, Position(0)).is_some()
+    }
+
+    /// The flagged versions that have ended since the last call, and whether all under some frontier have too.
+    pub fn take_flagged_ends(&self) -> (Vec<Dependency>, bool) {
+        (std::mem::take(&mut self.flagged_ends.lock()), self.has_frontier_ended.swap(false, SeqCst))
+    }
+
+    /// Waits until that may have something to tell.
+    pub async fn until_flagged_end(&self) {
+        self.has_flagged_end.notified().await;
+    }
+
+    /// Ends a version, and gives its slot.
+    fn end(&self, version: Dependency) -> &Slot {
+        let slot = &self.slots[version.slot as usize];
+        slot.reprieves.store(0, Relaxed);
+        slot.count.store(version.count + 1, SeqCst);
+        if slot.marks.load(SeqCst) & IS_FLAGGED != 0 {
+            slot.marks.fetch_and(!IS_FLAGGED, Relaxed);
+            self.flagged_ends.lock().push(version);
+            self.has_flagged_end.notify_one();
+        }
+        slot
     }
 }
 
@@ -152,6 +196,8 @@ impl Frontier {
     /// Ends all the versions under it.
     pub fn end(&self) {
         self.hold(Position(ENDED));
+        self.versions.has_frontier_ended.store(true, SeqCst);
+        self.versions.has_flagged_end.notify_one();
     }
 }
 
@@ -176,7 +222,8 @@ impl Current {
 
     /// Whether an answer has been served from its cell since it was last asked.
     pub fn take_service(&self) -> bool {
-        self.versions.slots[self.dependency.slot as usize].has_served.swap(false, Relaxed)
+        let marks = &self.versions.slots[self.dependency.slot as usize].marks;
+        marks.fetch_and(!HAS_SERVED, Relaxed) & HAS_SERVED != 0
     }
 
     /// Ends this version, and begins the next.
@@ -184,10 +231,8 @@ impl Current {
         if self.dependency.count >= u32::MAX - 1 {
             return *self = self.versions.begin_under(self.frontier);
         }
+        self.versions.end(self.dependency);
         self.dependency.count += 1;
-        let slot = &self.versions.slots[self.dependency.slot as usize];
-        slot.reprieves.store(0, Relaxed);
-        slot.count.store(self.dependency.count, Release);
     }
 
     /// Says whether it has [served](Versions::note_use) lately, which it has less each time that it is asked.
@@ -200,10 +245,7 @@ impl Current {
 impl Drop for Current {
     fn drop(&mut self) {
         let next = Dependency { count: self.dependency.count + 1, ..self.dependency };
-        let slot = &self.versions.slots[next.slot as usize];
-        slot.reprieves.store(0, Relaxed);
-        slot.has_served.store(false, Relaxed);
-        slot.count.store(next.count, Release);
+        self.versions.end(self.dependency).marks.fetch_and(!HAS_SERVED, Relaxed);
         // A slot that has run out of counts is retired.
         if next.count < u32::MAX {
             self.versions.free.lock().push(next);

@@ -121,6 +121,11 @@ impl Program {
         PackedRow::append(&params[..self.compiled.params], out);
     }
 
+    /// Whether `other` gives its runs the same [names](Self::name).
+    pub fn is_named_like(&self, other: &Program) -> bool {
+        self.fingerprint == other.fingerprint
+    }
+
     /// Whether it reads a stored window of time. It must then be run with the window time as its `now()`.
     pub fn reads_windows(&self) -> bool {
         self.reads_windows

@@ -323,6 +323,8 @@ impl Load {
         if observed.reads != self.observed.reads {
             observed.relations.extend(self.observed.relations.iter());
             self.observed = observed;
+        } else {
+            self.observed.notifications = observed.notifications;
         }
         let migrations = self.hold.migrations.clone();
         migrations
@@ -384,6 +386,7 @@ impl Load {
             submission
                 .reads
                 .extend(self.checked_against(draft.base()).into_iter().map(Read::Table));
+            submission.notifications.clone_from(&self.observed.notifications);
             let run = started.elapsed();
             match self.worker.contend(submission, (run, Retry::Ours), &mut contention, guard).await
             {

@@ -205,11 +205,19 @@ impl Connection {
                 self.is_idle = true;
                 self.transcript.rest(&self.session);
                 self.wire.leave_room();
+                let is_listening = is_clear && self.session.takes_deliveries();
+                if is_listening {
+                    self.deliver()?;
+                }
                 // A reply that has not been sent can still be replaced, if its batch must be run again or its portal cannot start.
                 if self.session.in_batch() || self.unconfirmed.is_some() {
                     self.session.await_client(self.wire.flush_replies()).await?;
                 } else {
                     self.flush().await?;
+                }
+                if is_listening && self.wire.input.is_empty() {
+                    Box::pin(self.await_input_or_delivery()).await?;
+                    continue;
                 }
                 let header = Header::of(&self.wire.input);
                 let received = match self.session.idle_limit() {
@@ -456,6 +464,10 @@ impl Connection {
         for (name, value) in self.session.take_reports() {
             self.wire.output.message(ParameterStatus::new(name.to_owned(), value));
         }
+        if self.session.takes_deliveries() {
+            // An error comes again once the connection is idle.
+            _ = self.deliver();
+        }
         self.wire.ready(self.session.status());
         // Writes that are done already are answered first.
         self.is_ending = self.written_ahead.is_empty() && self.session.must_end();
@@ -566,7 +578,7 @@ impl Connection {
     ) -> Result<Ran> {
         let outcome = loop {
             let implicit =
-                self.session.in_batch() || (company != Company::Alone && !self.session.in_block());
+                self.session.in_batch() || ((company != Company::Alone || statement.defers_its_effect()) && !self.session.in_block());
             if implicit {
                 self.transcript.begin(&mut self.session);
             }

@@ -16,6 +16,7 @@ mod hit;
 mod implicit;
 mod interval;
 mod login;
+mod notification;
 mod pipeline;
 mod reply;
 mod rerun;

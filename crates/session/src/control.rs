@@ -41,6 +41,9 @@ impl Session {
                 self.reset_settings();
                 ("RESET", Ok(()))
             }
+            Statement::Listen(channel) => ("LISTEN", Box::pin(self.listen(channel)).await),
+            Statement::Unlisten(channel) => ("UNLISTEN", self.unlisten(channel.as_deref())),
+            Statement::Notify { channel, payload } => ("NOTIFY", self.notify(Some(channel), payload)),
             Statement::DiscardAll => ("DISCARD ALL", self.discard_all()),
             Statement::DiscardSequences => {
                 self.last_values.clear();
@@ -145,6 +148,7 @@ impl Session {
         }
         self.close_statements();
         self.portals.close_all();
+        self.listening = None;
         self.last_values.clear();
         self.set(crate::settings::USER, None, false)?;
         self.locks.locker.rewind(&Default::default());

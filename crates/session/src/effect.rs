@@ -17,6 +17,8 @@ use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
 
 use super::{Company, Session};
 
+/// About what the dearest call costs.
+const CALL_FUEL: u64 = 4096;
 /// A year, which is as good as for ever and fits any clock.
 const MAX_SLEEP_S: f64 = 365.0 * 86_400.0;
 
@@ -29,6 +31,13 @@ impl Session {
         params: &[Value],
     ) -> Result<Outcome> {
         let is_write = matches!(effect, Effect::SetValue);
+        if effect.is_deferred() {
+            self.open_implicit();
+        }
+        // A watch's first answer has all that was acknowledged before it was asked for.
+        if effect == Effect::Watch {
+            self.floor = self.floor.max(self.guard.run(self.worker.latest()).await?.position);
+        }
         let query = self.bind_part(arguments, statement).await?;
         // The arguments of a write must be as fresh as a locking read.
         let mut rows = self.query(&query, params, is_write, Company::Alone).await?;
@@ -45,6 +54,7 @@ impl Session {
         let others = statement.columns().map_or(0, |columns| columns.len() - 1);
         for (nth, call) in calls.iter_mut().enumerate() {
             let result = self.call(effect, &call[others..]).await;
+            super::pace(CALL_FUEL).await;
             let has_written = is_write && nth > 0;
             let result = result.map_err(|it| if has_written { after_effect(it) } else { it })?;
             *call = call[..others].iter().cloned().chain([result]).collect();
@@ -65,6 +75,15 @@ impl Session {
                 let wait_ms = if let Value::Int(ms) = *wait { ms } else { 0 };
                 self.signal(pid, Some(wait_ms)).await?.into()
             }
+            (Effect::Notify, channel, payload) => {
+                self.notify(channel.as_str(), payload.as_str().unwrap_or_default())?;
+                Value::text("")
+            }
+            (Effect::Watch, Value::Text(channel), Value::Text(query)) => {
+                self.guard.check()?;
+                Box::pin(self.watch(channel, query)).await?.into()
+            }
+            (Effect::Unwatch, &Value::Int(id), _) => self.unwatch(id)?.into(),
             (Effect::SetConfig, Value::Text(name), value) => {
                 let name = name.to_ascii_lowercase();
                 // A local value lasts for the statement at least.

@@ -15,6 +15,7 @@ mod effect;
 mod explain;
 mod formats;
 mod identity;
+mod listen;
 mod literals;
 mod load;
 mod locks;
@@ -64,6 +65,7 @@ use self::ahead::ReadsAhead;
 use self::batch::ReadBatch;
 use self::cursor::Portals;
 pub use self::cursor::{Params, Portal};
+pub use self::listen::Delivery;
 pub use self::load::Gathered;
 use self::read::Horizon;
 pub(crate) use self::recall::Recalled;
@@ -144,6 +146,7 @@ pub struct Session {
     running: Option<RunningStatement>,
     answer_room: AnswerRoom,
     notices: Vec<Notice>,
+    listening: Option<Box<listen::Listening>>,
 }
 
 impl Session {
@@ -181,6 +184,7 @@ impl Session {
             running: None,
             answer_room: AnswerRoom::default(),
             notices: Vec::new(),
+            listening: None,
         }
     }
 

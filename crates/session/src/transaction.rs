@@ -56,6 +56,7 @@ pub(super) struct Transaction {
     /// The subscriptions for which its snapshot has been made fresh.
     fresh_for: Vec<weir_plan::SubscriptionId>,
     data: Option<Data>,
+    pub actions: crate::listen::Actions,
 }
 
 /// To a transaction's client, a snapshot that is gone means the same as a conflict: run it again.
@@ -157,6 +158,7 @@ impl Session {
                 savepoints: Vec::new(),
                 fresh_for: Vec::new(),
                 data: None,
+                actions: Default::default(),
             })
         })
     }

@@ -8,6 +8,7 @@ use weir_txn::Gateway;
 use weir_upstream::Upstreams;
 
 use crate::Recalled;
+use crate::listen::{Channels, Topics};
 
 /// A node that serves SQL. Clones share everything.
 #[derive(Clone)]
@@ -18,12 +19,16 @@ struct Parts {
     migrations: Migrations,
     upstreams: Upstreams,
     recalled: Recalled,
+    channels: Arc<Channels>,
+    topics: Arc<Topics>,
 }
 
 impl Worker {
     /// A worker whose sessions commit through `gateway`, change the schema through `migrations`, and subscribe through `upstreams`.
     pub fn new(gateway: Gateway, migrations: Migrations, upstreams: Upstreams) -> Worker {
-        Worker(Arc::new(Parts { gateway, migrations, upstreams, recalled: Recalled::default() }))
+        let topics = Arc::new(Topics::new(gateway.clone()));
+        let (recalled, channels) = Default::default();
+        Worker(Arc::new(Parts { gateway, migrations, upstreams, recalled, channels, topics }))
     }
 
     pub(crate) fn migrations(&self) -> &Migrations {
@@ -32,6 +37,14 @@ impl Worker {
 
     pub(crate) fn upstreams(&self) -> &Upstreams {
         &self.0.upstreams
+    }
+
+    pub(crate) fn channels(&self) -> &Arc<Channels> {
+        &self.0.channels
+    }
+
+    pub(crate) fn topics(&self) -> &Arc<Topics> {
+        &self.0.topics
     }
 
     pub(crate) fn recalled(&self) -> &Recalled {

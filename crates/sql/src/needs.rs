@@ -83,6 +83,8 @@ impl Needs {
             Perform { effect: Effect::SetConfig | Effect::Sleep, .. }
             | DiscardAll
             | DiscardSequences => {}
+            Listen(_) | Unlisten(_) | Notify { .. } => {}
+            Perform { effect: Effect::Notify | Effect::Watch | Effect::Unwatch, .. } => {}
             // The worker of the other session decides.
             Perform { effect: Effect::CancelBackend | Effect::TerminateBackend, .. } => {}
             // What these run is bound, and so checked, by itself.

@@ -142,6 +142,17 @@ pub enum Statement {
     Reset(Option<String>),
     /// `SHOW` of one setting, or of all.
     Show(Option<String>),
+    /// `LISTEN`.
+    Listen(String),
+    /// `UNLISTEN` of one channel, or of all.
+    Unlisten(Option<String>),
+    /// `NOTIFY`.
+    Notify {
+        /// Whose listeners it is for.
+        channel: String,
+        /// What they are sent.
+        payload: String,
+    },
     /// `DISCARD ALL`.
     DiscardAll,
     /// `DISCARD SEQUENCES`.
@@ -214,6 +225,19 @@ pub enum Effect {
     SetConfig,
     /// `pg_sleep`, of a `double precision`.
     Sleep,
+    /// `pg_notify`, of two strings.
+    Notify,
+    /// `weir_watch`, of two strings.
+    Watch,
+    /// `weir_unwatch`, of a `bigint`.
+    Unwatch,
+}
+
+impl Effect {
+    /// Whether it takes place only when its transaction commits.
+    pub fn is_deferred(self) -> bool {
+        matches!(self, Effect::Notify | Effect::Watch | Effect::Unwatch)
+    }
 }
 
 impl Statement {

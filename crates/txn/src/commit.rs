@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{Command, MigrationId, Submission, abridged};
+use weir_cluster::{Command, MigrationId, Notification, Submission, abridged};
 use weir_exec::{Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{Amendment, Catalog, Constraint, Read};
@@ -39,6 +39,7 @@ pub struct Committing {
     retry: Retry,
     /// What it makes of the schema, and what can stop the check of that.
     draft: Option<Box<(Draft, Guard)>>,
+    notifications: Vec<Notification>,
 }
 
 /// How a transaction's rows meet the constraints that are being added.
@@ -62,7 +63,12 @@ pub enum Readiness {
 impl Committing {
     /// `retry` says who would run the transaction again after a conflict.
     pub fn new(workspace: Workspace, now: i64, retry: Retry) -> Committing {
-        Committing { workspace, now, retry, draft: None }
+        Committing { workspace, now, retry, draft: None, notifications: Vec::new() }
+    }
+
+    /// The same, with `notifications` to be sent by its commit.
+    pub fn notifying(self, notifications: Vec<Notification>) -> Committing {
+        Committing { notifications, ..self }
     }
 
     /// A record of refusals whose submissions come with the transaction's locks.
@@ -189,6 +195,7 @@ impl Committing {
     fn submission(&self, Pending { mut reads, broken }: Pending) -> Result<Submission> {
         let state = self.workspace.step().state.clone();
         let mut submission = self.workspace.submission();
+        submission.notifications.clone_from(&self.notifications);
         // Only its own catalog has the tables and columns that it makes.
         let catalog = self.transaction().catalog();
         check_rows(&submission.changes, catalog, &state.placement)?;

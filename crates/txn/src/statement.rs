@@ -509,6 +509,11 @@ impl Prepared {
         )
     }
 
+    /// Whether it opens a transaction even when it is alone, which may then conflict.
+    pub fn defers_its_effect(&self) -> bool {
+        matches!(self.binding.lock().statement, Statement::Perform { effect, .. } if effect.is_deferred())
+    }
+
     /// Whether it is `COPY ... FROM STDIN`.
     pub fn is_copy_in(&self) -> bool {
         matches!(self.binding.lock().statement, Statement::CopyIn(_))

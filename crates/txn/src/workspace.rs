@@ -249,6 +249,7 @@ impl Workspace {
     pub fn observed(&self) -> Observed {
         let (reads, step) = (self.transaction.reads(), self.step());
         Observed {
+            notifications: Vec::new(),
             locker: self.locker.clone(),
             reads,
             relations: self.relations(),
@@ -308,6 +309,8 @@ pub struct Observed {
     pub catalog: Arc<Catalog>,
     /// The position at which the reads are known to hold.
     pub snapshot: Position,
+    /// What its commit is to send to listeners.
+    pub notifications: Vec<weir_cluster::Notification>,
 }
 
 /// What the system tables show of a transaction's `catalog`, which its DDL has made of the one that it `moved` on to.

@@ -309,6 +309,7 @@ impl Job {
     /// Has its load refused if anybody has emptied or altered the table since.
     fn observed(&self) -> Observed {
         Observed {
+            notifications: Vec::new(),
             reads: Vec::new(),
             locker: None,
             relations: Relations::from_iter([(

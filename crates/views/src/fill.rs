@@ -223,9 +223,27 @@ impl Views {
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
             return Err(ReadError::Outdated);
         }
+        let cached = self.answer_at(&query, params, &step).await?;
+        let answer = cached.answer().ok_or(ReadError::TooLarge);
+        // No other read will have the same time.
+        if query.program.calls_now() {
+            return answer;
+        }
+        let mut section = parts.answers.section(&*name);
+        if section.peek(&*name).is_none_or(|other| other.upto <= step.position) {
+            let expected = section.len() + usize::from(!section.contains_key(&*name));
+            section.insert(name, cached);
+            parts.metrics.evictions.inc_by((expected - section.len()) as u64);
+        }
+        answer
+    }
+
+    /// Computes an answer at a step that the cells have reached, and whose catalog is the query's.
+    pub(crate) async fn answer_at(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Result<Cached, ReadError> {
+        let parts = &*self.0;
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
-        let (rows, mut used) = self.compute(&query, params, &step).await;
+        let (rows, mut used) = self.compute(query, params, step).await;
         let rows = match rows.transpose() {
             // It may fit once it has a turn at the memory of statements.
             Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => {
@@ -242,7 +260,7 @@ impl Views {
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
         for index in std::mem::take(&mut used.whole) {
-            let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, &step);
+            let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, step);
             (used.since, used.is_outdated) =
                 (used.since.max(since), used.is_outdated || dependency.is_none());
             used.dependencies.extend(dependency);
@@ -250,7 +268,7 @@ impl Views {
         // An answer that reads the time is true at one position only.
         let is_timed = query.program.reads_clock();
         let computed_at = step.entry.time;
-        let cached = Cached {
+        Ok(Cached {
             rows,
             since: if is_timed { step.position } else { used.since },
             upto: step.position,
@@ -261,19 +279,7 @@ impl Views {
             refreshed_at: computed_at,
             grace_ends: computed_at.saturating_add(parts.config.keeping.grace_micros(fuel)),
             reader: query.reader,
-        };
-        let answer = cached.answer().ok_or(ReadError::TooLarge);
-        // No other read will have the same time.
-        if query.program.calls_now() {
-            return answer;
-        }
-        let mut section = parts.answers.section(&*name);
-        if section.peek(&*name).is_none_or(|other| other.upto <= step.position) {
-            let expected = section.len() + usize::from(!section.contains_key(&*name));
-            section.insert(name, cached);
-            parts.metrics.evictions.inc_by((expected - section.len()) as u64);
-        }
-        answer
+        })
     }
 
     async fn compute(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Computed {

@@ -22,6 +22,7 @@ mod query;
 mod read;
 mod scheduler;
 mod storm;
+mod trace;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -54,6 +55,8 @@ use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
 pub use crate::read::Wait;
 use crate::scheduler::{Scheduler, Work};
+pub use crate::trace::Traced;
+pub use weir_dataflow::Dependency;
 pub use crate::usage::{Meter, Pace, Sampler, Usage};
 
 /// How much of a worker the views may use.

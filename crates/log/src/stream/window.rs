@@ -46,11 +46,11 @@ impl Step {
         Stamp { term: self.state.lineage.term(), position: self.position }
     }
 
-    /// The same step, but without its changes unless those are few. It is for whoever may keep it long, as an
+    /// The same step, but without its notifications, or its changes unless those are few. It is for whoever may keep it long, as an
     /// open transaction does its snapshot.
     pub fn outline(self: &Arc<Self>) -> Arc<Step> {
-        let Step { position, entry: Entry { time, commands, changes, ids }, state } = &**self;
-        if changes.size() <= OUTLINE_BYTES {
+        let Step { position, entry: Entry { time, commands, changes, ids, notifications }, state } = &**self;
+        if changes.size() <= OUTLINE_BYTES && notifications.is_empty() {
             return self.clone();
         }
         let (time, commands, ids) = (*time, commands.clone(), ids.clone());

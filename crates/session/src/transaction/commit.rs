@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use weir_cluster::Submission;
+use weir_cluster::{Notification, Submission};
 use weir_exec::Due;
 use weir_log::Refusal;
 use weir_txn::commit::Committing;
 use weir_txn::contention::Retry;
 use weir_txn::follow::concurrent_change;
 use weir_txn::pace;
+use weir_txn::workspace::Observed;
 use weir_types::{Error, Position, Result};
 
 use super::expired;
@@ -59,13 +60,17 @@ impl Session {
         if let Some(Data { provisional, draft, workspace, .. }) = &data {
             provisional.account(draft.as_ref(), &workspace.transaction)?;
         }
+        let notifications = self.transaction.as_ref().map(|open| open.actions.notifications());
+        let (notifications, mut position) = (notifications.unwrap_or_default(), None);
         if let Some(data) = data.filter(Data::has_written) {
-            let position = Box::pin(self.commit_data(data)).await?;
-            self.floor = self.floor.max(position);
+            position = Some(Box::pin(self.commit_data(data, notifications)).await?);
+        } else if !notifications.is_empty() {
+            position = Some(Box::pin(self.commit_without_data(notifications)).await?);
         } else if self.locks.locker.is_in_transaction() {
-            Box::pin(self.commit_locks()).await?;
+            Box::pin(self.commit_without_data(notifications)).await?;
         }
-        self.transaction = None;
+        self.floor = self.floor.max(position.unwrap_or_default());
+        let actions = self.transaction.take().map(|open| open.actions);
         self.floor = self.floor.max(self.locks.locker.floor());
         self.locks.locker.end_transaction();
         self.locks.is_batch_locking = false;
@@ -74,34 +79,37 @@ impl Session {
         self.note_present();
         self.settings.end_transaction();
         self.horizon = None;
+        if let Some(actions) = actions.filter(|actions| !actions.is_empty()) {
+            Box::pin(self.carry_out(actions, position)).await;
+        }
         Ok(())
     }
 
-    /// Ends a transaction that has only taken locks. Its client may have acted on them, and must learn if they were lost.
-    async fn commit_locks(&mut self) -> Result<()> {
+    /// Ends a transaction that has only taken locks or notified. Its client may have acted on those locks, and must learn if they were lost.
+    async fn commit_without_data(&mut self, notifications: Vec<Notification>) -> Result<Position> {
         let stream = self.worker.stream();
-        let empty = Submission::new(stream.next_id(), stream.head().position);
+        let empty = Submission { notifications, ..Submission::new(stream.next_id(), stream.head().position) };
         let run = (Duration::ZERO, Retry::Clients);
         Ok(self
             .worker
             .contend(empty, run, &mut self.locks.contention, &self.guard)
-            .await
-            .map(drop)?)
+            .await?)
     }
 
-    async fn commit_data(&mut self, data: Data) -> Result<Position> {
+    async fn commit_data(&mut self, data: Data, notifications: Vec<Notification>) -> Result<Position> {
         let guard = self.guard.clone();
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
         let position = if let Some(load) = data.load {
-            Box::pin(load.commit(guard, data.workspace.observed(), self.relation_locks.take()))
+            let observed = Observed { notifications, ..data.workspace.observed() };
+            Box::pin(load.commit(guard, observed, self.relation_locks.take()))
                 .await?
         } else if let Some(draft) = data.draft {
             // Boxed, or every statement's future would have room for a migration's.
-            let transaction = Committing::new(data.workspace, self.now(), retry);
+            let transaction = Committing::new(data.workspace, self.now(), retry).notifying(notifications);
             Box::pin(self.commit_migration(draft, transaction)).await.map_err(expired)?
         } else {
             let run = data.run();
-            let transaction = Committing::new(data.workspace, self.now(), retry);
+            let transaction = Committing::new(data.workspace, self.now(), retry).notifying(notifications);
             let locks = &mut self.relation_locks;
             transaction
                 .commit((run, &mut self.locks.contention), locks, &guard)

@@ -1,4 +1,4 @@
-//! Savepoints. A rollback to one undoes writes, DDL, settings, row locks and strong locks, but no read and no weak lock.
+//! Savepoints. A rollback to one undoes writes, DDL, settings, notifications, row locks and strong locks, but no read and no weak lock.
 
 use weir_txn::locks::LockMark;
 use weir_txn::relation_locks::StrongHoldings;
@@ -22,6 +22,7 @@ pub(super) struct Savepoint {
     loaded: bool,
     locks: StrongHoldings,
     row_locks: LockMark,
+    actions: usize,
     _lease: Option<weir_types::Lease>,
 }
 
@@ -41,6 +42,7 @@ impl Session {
             name: name.to_owned(),
             _lease,
             row_locks,
+            actions: open.actions.mark(),
             settings,
             read_only: open.read_only,
             rows: open.data.as_ref().map(|data| data.workspace.transaction.savepoint()),
@@ -76,6 +78,7 @@ impl Session {
             data.load.take_if(|_| !savepoint.loaded);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
         }
+        open.actions.roll_back_to(savepoint.actions);
         (open.failed, open.read_only) = (false, savepoint.read_only);
         let locks = savepoint.locks.clone();
         let row_locks = savepoint.row_locks;

@@ -70,7 +70,14 @@ pub(super) fn bind(node: &NodeEnum, text: &str, viewpoint: &Viewpoint) -> Result
             let names = set.constraints.iter().map(name).collect::<Result<_>>()?;
             Statement::SetConstraints { names, deferred: set.deferred }
         }
-        NodeEnum::UnlistenStmt(_) => Statement::Nothing("UNLISTEN"),
+        NodeEnum::ListenStmt(listen) => Statement::Listen(listen.conditionname.clone()),
+        NodeEnum::UnlistenStmt(unlisten) => {
+            Statement::Unlisten(Some(unlisten.conditionname.clone()).filter(|it| !it.is_empty()))
+        }
+        NodeEnum::NotifyStmt(notify) => Statement::Notify {
+            channel: notify.conditionname.clone(),
+            payload: notify.payload.clone(),
+        },
         NodeEnum::PrepareStmt(prepare) => {
             let params = prepare.argtypes.iter().map(|ty| {
                 // A parameter has no length or scale, and so is neither padded nor rounded.

@@ -57,6 +57,9 @@ impl Binder<'_> {
             }
             ("set_config", 3) => (Effect::SetConfig, [&["text"], &["text"], &["bool"]], Type::Text),
             ("pg_sleep", 1) => (Effect::Sleep, [&["float8"], &[], &[]], Type::Void),
+            ("pg_notify", 2) => (Effect::Notify, [&["text"], &["text"], &[]], Type::Void),
+            ("weir_watch", 2) => (Effect::Watch, [&["text"], &["text"], &[]], Type::Int8),
+            ("weir_unwatch", 1) => (Effect::Unwatch, [&["int8"], &[], &[]], Type::Bool),
             _ => return Ok(None),
         };
         // These could name the column, which is about to be replaced.
@@ -73,7 +76,14 @@ impl Binder<'_> {
         let target_list = before.iter().cloned().chain(target_list).collect();
         let arguments = SelectStmt { target_list, ..select.clone() };
         let name = if target.name.is_empty() { name } else { &target.name }.to_owned();
-        let (arguments, mut columns) = self.part(&arguments, text)?;
+        let (arguments, mut columns) = if effect.is_deferred() {
+            // It shares a transaction with its arguments, so those may write.
+            let arguments = NodeEnum::SelectStmt(Box::new(arguments));
+            let columns = self.chain(&arguments, &[])?.columns().unwrap_or_default().to_vec();
+            (Parsed::new(arguments, text), columns)
+        } else {
+            self.part(&arguments, text)?
+        };
         columns.splice(columns.len() - call.args.len().., [OutputColumn::new(name, ty)]);
         Ok(Some(Statement::Perform { effect, arguments, columns }))
     }

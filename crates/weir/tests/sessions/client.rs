@@ -195,6 +195,7 @@ fn summary(tag: u8, body: &[u8]) -> String {
         b'E' | b'N' => return format!("{} {}", field(b'S'), field(b'C')),
         b'C' => return text(body),
         b'Z' => return format!("ready {}", text(body)),
+        b'A' => return format!("notified {}", text(&body[4..]).replacen("\\x00", ": ", 1)),
         b'K' => return "key".to_owned(),
         b'D' => {
             while let Some(length) = rest.split_off(..4) {

@@ -10,6 +10,7 @@ mod harm;
 mod locks;
 mod malformed;
 mod names;
+mod notifications;
 mod pipelines;
 mod pools;
 mod progress;
@@ -21,6 +22,7 @@ mod sharing;
 mod transactions;
 mod transcripts;
 mod unnamed;
+mod watches;
 
 use weir_harness::{Cluster, Options};
 

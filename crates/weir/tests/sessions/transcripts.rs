@@ -51,6 +51,45 @@ impl Pair {
 }
 
 #[test]
+fn notifications_are_sent_at_commit_once_each_and_in_order() {
+    let mut pair = Pair::start();
+    pair.script(
+        "NOTIFY a, 'too early'
+         LISTEN a
+         LISTEN a
+         NOTIFY A
+         NOTIFY \"A\", 'another channel'
+         SELECT pg_notify('a', name) FROM t WHERE id = 1
+         SELECT pg_notify('a', (n % 2)::text) FROM generate_series(1, 5) n
+         SELECT pg_notify('a', NULL)
+         SELECT pg_notify(NULL, 'x')
+         SELECT pg_notify(repeat('a', 64), 'x')
+         SELECT pg_notify('a', repeat('x', 7999))
+         SELECT pg_notify('a', repeat('x', 8000))
+         NOTIFY a, 'lost'; SELECT 1 / 0
+         BEGIN
+         NOTIFY a, 'it''s kept'; UPDATE t SET grp = 3 WHERE id = 1
+         SAVEPOINT s; NOTIFY a, 'undone'; UNLISTEN a; ROLLBACK TO s
+         NOTIFY b, 'before its LISTEN'; LISTEN b
+         COMMIT
+         BEGIN; LISTEN c; UNLISTEN *; NOTIFY a, 'undone'; ROLLBACK
+         NOTIFY c; NOTIFY b; NOTIFY a
+         BEGIN READ ONLY; NOTIFY a, 'read only'; COMMIT
+         BEGIN; NOTIFY a, 'with a table'; CREATE TABLE u (id int PRIMARY KEY); COMMIT
+         BEGIN; NOTIFY a, 'with an index'; CREATE INDEX ON t (name); COMMIT
+         NOTIFY a, 'with nothing'; DROP TABLE IF EXISTS nowhere
+         WITH new AS (INSERT INTO u VALUES (1) RETURNING id) SELECT pg_notify('a', id::text) FROM new
+         NOTIFY a, 'too late'; UNLISTEN a
+         NOTIFY b, 'still'
+         DISCARD ALL
+         NOTIFY b",
+    );
+    pair.both(&[run("LISTEN a"), run("NOTIFY a, 'in a batch'"), sync()], 1);
+    pair.both(&[parse("", "SELECT pg_notify($1, $2)"), call("", &["a", "bound"]), sync()], 1);
+    pair.finish();
+}
+
+#[test]
 fn errors_have_postgresqls_codes_and_change_nothing() {
     let mut pair = Pair::start();
     pair.script(
