@@ -205,7 +205,10 @@ impl Submission {
             holder: _,
         } = self;
         // An update that changed nothing at its snapshot may change the newer row that it is redone on.
-        commands.is_empty() && changes.is_empty() && amendments.is_empty() && notifications.is_empty()
+        commands.is_empty()
+            && changes.is_empty()
+            && amendments.is_empty()
+            && notifications.is_empty()
     }
 }
 

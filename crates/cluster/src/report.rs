@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_types::{Position, ShardId};
+use weir_types::{Position, ReaderId, ShardId};
 
 use crate::{Placement, Replica};
 
@@ -33,6 +33,8 @@ pub struct Report {
     pub room: Room,
     /// A flush of its store has taken far too long, and has not ended.
     pub disk_stalled: bool,
+    /// A way of reading a view whose reads keep failing there.
+    pub failing_reader: Option<ReaderId>,
     /// The largest submission that its memory can hold: see [`Placement::least_capacity`].
     pub capacity_bytes: u64,
     /// Whether other workers answer it.

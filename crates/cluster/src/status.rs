@@ -86,6 +86,9 @@ impl WorkerStatus {
 }
 
 impl Status {
+    /// How the problem of a view whose reads are refused or time out begins.
+    pub const FAILING_READS: &str = "reads keep failing for the view";
+
     /// Records something that is wrong.
     pub fn add_problem(&mut self, problem: impl Into<String>) {
         self.healthy = false;
@@ -125,6 +128,16 @@ impl Status {
         status.healthy = status.problems.is_empty();
         status.check_workers(placement, reports, expected, now);
         status.check_shards(placement, reports, cut, now);
+        for Member { address, .. } in placement.workers.values() {
+            let reader = reports.recent(address, now).and_then(|report| report.failing_reader);
+            if let Some((view, _)) = reader.and_then(|reader| state.catalog.reader(reader)) {
+                status.add_problem(format!(
+                    "{} {} at worker {address}",
+                    Self::FAILING_READS,
+                    view.name
+                ));
+            }
+        }
         let is_awaited = |it: &&Member| {
             it.is_introduced()
                 || (placement.is_in_doubt()

@@ -379,7 +379,9 @@ impl Migrations {
             (id, Some(migration)) => (migration.succeeds, migration.pid) = (id, wait.locks.pid()),
             (None, None) => {}
         }
-        let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty() || !submission.notifications.is_empty();
+        let has_effects = !submission.changes.is_empty()
+            || !submission.commands.is_empty()
+            || !submission.notifications.is_empty();
         let is_held = phases.migration.is_some()
             && (has_effects || has_used_schema || !submission.reads.is_empty());
         submission.commands.extend(wait.locks.unlock());

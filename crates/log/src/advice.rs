@@ -24,6 +24,13 @@ pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
     let mut advice = about_voters(status);
     advice.extend(about_disks(status));
     advice.extend(status.cluster.iter().flat_map(about_workers));
+    if status.problems.iter().any(|it| it.starts_with(weir_cluster::Status::FAILING_READS)) {
+        advice.push(
+            "EXPLAIN a read of the view that is named, and look it up in weir_queries. If its plan is \
+             good, the workers need more memory or more cores."
+                .into(),
+        );
+    }
     if advice.is_empty() && !status.healthy {
         advice.push(
             "Wait a few seconds and look again: this mends itself. If it lasts, read the log of the \

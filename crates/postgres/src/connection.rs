@@ -577,8 +577,9 @@ impl Connection {
         company: Company,
     ) -> Result<Ran> {
         let outcome = loop {
-            let implicit =
-                self.session.in_batch() || ((company != Company::Alone || statement.defers_its_effect()) && !self.session.in_block());
+            let implicit = self.session.in_batch()
+                || ((company != Company::Alone || statement.defers_its_effect())
+                    && !self.session.in_block());
             if implicit {
                 self.transcript.begin(&mut self.session);
             }

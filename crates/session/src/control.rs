@@ -43,7 +43,9 @@ impl Session {
             }
             Statement::Listen(channel) => ("LISTEN", Box::pin(self.listen(channel)).await),
             Statement::Unlisten(channel) => ("UNLISTEN", self.unlisten(channel.as_deref())),
-            Statement::Notify { channel, payload } => ("NOTIFY", self.notify(Some(channel), payload)),
+            Statement::Notify { channel, payload } => {
+                ("NOTIFY", self.notify(Some(channel), payload))
+            }
             Statement::DiscardAll => ("DISCARD ALL", self.discard_all()),
             Statement::DiscardSequences => {
                 self.last_values.clear();

@@ -206,7 +206,11 @@ impl EventListener for FaultListener {
 
 impl Generations {
     /// Opens or creates the store in `root`, and waits for space if that takes any.
-    pub fn open(root: PathBuf, mut options: Options, flush_bytes: u64) -> Result<Self, EngineError> {
+    pub fn open(
+        root: PathBuf,
+        mut options: Options,
+        flush_bytes: u64,
+    ) -> Result<Self, EngineError> {
         let ballast = Ballast::new(root.clone(), flush_bytes);
         options.add_event_listener(ballast.clone());
         let mut failures = 0;

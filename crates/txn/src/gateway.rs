@@ -148,7 +148,7 @@ impl Gateway {
             system,
             sequences: Sequences::default(),
             sessions: Sessions::default(),
-            queries: Default::default(),
+            queries: crate::queries::Queries::new(&host),
             scripts: ScriptCache::new(shares.script_bytes),
             shares,
             threads,

@@ -15,6 +15,7 @@ mod gateway;
 pub mod grant;
 pub mod input;
 pub mod interrupt;
+pub mod latency;
 pub mod locks;
 pub mod memory;
 pub mod metrics;

@@ -12,6 +12,7 @@ use weir_plan::{NamespaceId, SearchPath};
 use weir_types::{HashMap, ReaderId, Type};
 use weir_views::Pace;
 
+use crate::latency::{Histogram, Latencies};
 use crate::statement::{Binding, Source};
 
 /// A statement that takes this long is noted whether or not it is a sample.
@@ -21,21 +22,14 @@ const MAX_BYTES: usize = 2 << 20;
 const SHAPE_BYTES: usize = 640;
 /// A longer statement is not kept as an example.
 const MAX_EXAMPLE_BYTES: usize = 8 << 10;
-/// Times are counted in so many steps for each doubling, from a microsecond to over an hour.
-const STEPS_PER_DOUBLING: f64 = 2.0;
-const STEPS: usize = 64;
 
 /// The costs of one shape, at one worker or added up over several.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Costs {
-    /// How often it has been run.
-    pub calls: u64,
-    /// How many of those runs had no cached answer.
+    /// Those of its runs.
+    pub times: Latencies,
+    /// How many runs had no cached answer.
     pub misses: u64,
-    /// How long they took in all.
-    pub time: Duration,
-    /// How many took each step of time.
-    steps: Vec<u64>,
     /// The way of reading a view that served the last, if one did.
     pub reader: Option<ReaderId>,
 }
@@ -43,18 +37,8 @@ pub struct Costs {
 impl Costs {
     /// Adds the costs of the same shape elsewhere.
     pub fn add(&mut self, other: &Costs) {
-        (self.calls, self.misses) = (self.calls + other.calls, self.misses + other.misses);
-        (self.time, self.reader) = (self.time + other.time, self.reader.or(other.reader));
-        self.steps.resize(self.steps.len().max(other.steps.len()), 0);
-        self.steps.iter_mut().zip(&other.steps).for_each(|(own, count)| *own += count);
-    }
-
-    /// A time that 99% of the runs were within, rounded up by at most two fifths.
-    pub fn p99(&self) -> Duration {
-        let mut left = self.calls / 100;
-        let is_reached = |&count: &u64| left.checked_sub(count).map(|rest| left = rest).is_none();
-        let step = self.steps.iter().rposition(is_reached).unwrap_or(0);
-        Duration::from_secs_f64((step as f64 / STEPS_PER_DOUBLING).exp2() / 1e6)
+        self.times.add(&other.times);
+        (self.misses, self.reader) = (self.misses + other.misses, self.reader.or(other.reader));
     }
 }
 
@@ -72,8 +56,9 @@ pub struct Example {
 pub type Shape = (NamespaceId, Arc<str>);
 
 /// The shapes that a worker has run.
-#[derive(Default)]
 pub struct Queries {
+    /// The times of all reads, and of all writes.
+    pub histograms: [Histogram; 2],
     /// By which sessions choose their samples.
     pub pace: Pace,
     known: Mutex<Known>,
@@ -91,6 +76,14 @@ fn bytes_of((_, shape): &Shape, example: Option<&Example>) -> usize {
 }
 
 impl Queries {
+    pub(crate) fn new(host: &weir_net::Host) -> Queries {
+        let histograms = [
+            host.metric("read_seconds", "How long queries took at this worker, by samples"),
+            host.metric("write_seconds", "How long write statements took, likewise"),
+        ];
+        Queries { histograms, pace: Pace::default(), known: Mutex::default() }
+    }
+
     /// Notes a run of `source` that stands for so many `calls`. Unless it `is_cached`, it came from a snapshot.
     pub fn note(
         &self,
@@ -119,14 +112,10 @@ impl Queries {
             known.bytes += bytes_of(shape, example.as_ref());
             (Costs::default(), example.map(Arc::new))
         });
-        costs.calls += calls;
+        costs.times.note(time, calls);
         costs.misses += fills + if is_cached { 0 } else { calls };
-        costs.time += time.mul_f64(calls as f64);
         costs.reader = read.map(|read| read.reader);
-        let step = ((time.as_secs_f64() * 1e6).log2() * STEPS_PER_DOUBLING).ceil() as usize;
-        let step = step.min(STEPS - 1);
-        costs.steps.resize(costs.steps.len().max(step + 1), 0);
-        costs.steps[step] += calls;
+        self.histograms[usize::from(binding.statement.writes())].note(time, calls);
     }
 
     /// Every shape, the costliest first.
@@ -137,7 +126,7 @@ impl Queries {
         };
         let mut all = Vec::from_iter(known.shapes.iter().map(copy));
         drop(known);
-        all.sort_by_key(|(_, costs, _)| std::cmp::Reverse(costs.time));
+        all.sort_by_key(|(_, costs, _)| std::cmp::Reverse(costs.times.time));
         all
     }
 }
@@ -146,7 +135,9 @@ impl Known {
     fn forget_cheaper_half(&mut self) {
         let mut all = Vec::from_iter(self.shapes.drain());
         // Even a hit takes about a microsecond.
-        all.sort_by_key(|(_, (costs, _))| costs.time + Duration::from_micros(costs.calls));
+        all.sort_by_key(|(_, (costs, _))| {
+            costs.times.time + Duration::from_micros(costs.times.calls)
+        });
         self.shapes.extend(all.drain(all.len() / 2..));
         let bytes =
             self.shapes.iter().map(|(shape, (_, example))| bytes_of(shape, example.as_deref()));

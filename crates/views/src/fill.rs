@@ -239,7 +239,12 @@ impl Views {
     }
 
     /// Computes an answer at a step that the cells have reached, and whose catalog is the query's.
-    pub(crate) async fn answer_at(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Result<Cached, ReadError> {
+    pub(crate) async fn answer_at(
+        &self,
+        query: &ViewQuery,
+        params: Row,
+        step: &Arc<Step>,
+    ) -> Result<Cached, ReadError> {
         let parts = &*self.0;
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);

@@ -13,6 +13,7 @@
 mod admission;
 mod answers;
 mod aside;
+mod failures;
 mod fill;
 mod keeping;
 mod lessons;
@@ -56,8 +57,8 @@ pub use crate::query::ViewQuery;
 pub use crate::read::Wait;
 use crate::scheduler::{Scheduler, Work};
 pub use crate::trace::Traced;
-pub use weir_dataflow::Dependency;
 pub use crate::usage::{Meter, Pace, Sampler, Usage};
+pub use weir_dataflow::Dependency;
 
 /// How much of a worker the views may use.
 pub struct Config {
@@ -130,6 +131,7 @@ struct Parts {
     scheduler: Arc<Scheduler>,
     lessons: Mutex<Lessons>,
     has_lesson: Notify,
+    failures: failures::Failures,
     shards: Shards,
     metrics: Arc<Metrics>,
     config: Config,
@@ -151,6 +153,7 @@ impl Views {
             scheduler: Scheduler::start(config.threads),
             lessons: Mutex::default(),
             has_lesson: Notify::new(),
+            failures: Default::default(),
             shards,
             metrics,
             config,
@@ -178,6 +181,11 @@ impl Views {
         changes: weir_plan::Changes,
     ) -> Option<Prefix> {
         self.0.cells.amend(step, head, changes).await
+    }
+
+    /// A way of reading a view whose reads keep failing here, if there is any.
+    pub fn failing(&self) -> Option<ReaderId> {
+        self.0.failures.failing()
     }
 
     /// What computes the holes of materializations.

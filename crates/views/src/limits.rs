@@ -75,3 +75,9 @@ pub const MAX_LAG: Duration = Duration::from_secs(5);
 const _: () =
     assert!(2 * MAX_FLIGHTS_PER_VIEW <= MAX_FLIGHTS, "one slow view must leave room for others");
 const _: () = assert!(FILL_FUEL < ROUND_FUEL && ROUND_FUEL < fuel::SLICE, "a slice always waits");
+
+/// A view is failing once its reads have failed for so long, with no longer gap than this.
+pub const FAILING_AFTER: Duration = Duration::from_secs(3);
+pub const FAILURE_GAP: Duration = Duration::from_secs(1);
+/// A read that is given up after so long has failed.
+pub const LONG_WAIT: Duration = Duration::from_millis(90);

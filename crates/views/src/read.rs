@@ -82,7 +82,10 @@ impl Views {
         floor: Position,
         Wait(obstacle): Wait,
     ) -> Outcome {
+        let mut waiting = self.0.failures.wait(query.reader);
         let outcome = self.overcome(query, params, floor, obstacle).await;
+        waiting.has_failed =
+            Some(matches!(outcome, Err(ReadError::Shed | ReadError::Unavailable(_))));
         outcome.map_err(|error| query.after_failure(error, params))
     }
 

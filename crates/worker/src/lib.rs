@@ -8,7 +8,9 @@ mod system;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use survey::{Condition, Definition, Survey, ViewFacts, WorkerFacts};
+pub use survey::{
+    Condition, Definition, Details, Fields, Point, Survey, Topic, ViewFacts, WorkerFacts,
+};
 pub use weir_jobs::MigrationFacts;
 use weir_jobs::{Migrations, Relief, pace_backfills};
 use weir_net::{Endpoint, Host};

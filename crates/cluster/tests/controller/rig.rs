@@ -162,6 +162,7 @@ impl Rig {
                     room: weir_cluster::Room::UNLIMITED,
                     capacity_bytes: if worker.is_small { 20 << 20 } else { 64 << 20 },
                     disk_stalled: worker.stalled,
+                    failing_reader: None,
                     connectivity: worker.connectivity.clone(),
                     progress,
                 },

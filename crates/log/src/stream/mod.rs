@@ -150,6 +150,7 @@ impl Stream {
             drained: false,
             room: Room::UNLIMITED,
             disk_stalled: false,
+            failing_reader: None,
             capacity_bytes: capacity_of(config.memory_bytes),
             connectivity: Connectivity::Good,
             progress,
@@ -386,6 +387,16 @@ impl Stream {
     /// Sets whether the leader is told that a flush of this worker's store does not end.
     pub fn report_disk_stalled(&self, is_stalled: bool) {
         self.0.news.lock().own.disk_stalled = is_stalled;
+    }
+
+    /// Likewise for a way of reading a view whose reads keep failing here.
+    pub fn report_failing_reader(&self, reader: Option<weir_types::ReaderId>) {
+        self.0.news.lock().own.failing_reader = reader;
+    }
+
+    /// What was last [reported](Self::report_room) of the disk.
+    pub fn reported_room(&self) -> Room {
+        self.0.news.lock().own.room
     }
 
     /// Whether other workers are up, and for some seconds most have not answered this one.

@@ -49,7 +49,8 @@ impl Step {
     /// The same step, but without its notifications, or its changes unless those are few. It is for whoever may keep it long, as an
     /// open transaction does its snapshot.
     pub fn outline(self: &Arc<Self>) -> Arc<Step> {
-        let Step { position, entry: Entry { time, commands, changes, ids, notifications }, state } = &**self;
+        let Step { position, entry: Entry { time, commands, changes, ids, notifications }, state } =
+            &**self;
         if changes.size() <= OUTLINE_BYTES && notifications.is_empty() {
             return self.clone();
         }

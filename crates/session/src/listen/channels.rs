@@ -86,7 +86,12 @@ impl Channels {
         }
     }
 
-    async fn dispatch(self: Arc<Self>, stream: Stream, budget: Budget, done: watch::Sender<Position>) {
+    async fn dispatch(
+        self: Arc<Self>,
+        stream: Stream,
+        budget: Budget,
+        done: watch::Sender<Position>,
+    ) {
         let mut at = *done.borrow();
         loop {
             match stream.after(at).await {
@@ -120,8 +125,9 @@ impl Channels {
         let places = 2 * size_of::<super::Mail>() * listeners.len();
         let bytes = weight(notification) + places;
         let lease = budget.charge(bytes).ok();
-        let posted =
-            lease.map(|lease| Arc::new(Posted { notification: notification.clone(), at, _lease: lease }));
+        let posted = lease.map(|lease| {
+            Arc::new(Posted { notification: notification.clone(), at, _lease: lease })
+        });
         let max_bytes = budget.limit() / UNREAD_SHARE;
         for tuning in &listeners {
             if !posted.as_ref().is_some_and(|posted| tuning.mailbox.post(posted, max_bytes)) {

@@ -89,7 +89,8 @@ impl Mailbox {
     }
 
     pub async fn until_filled(&self) {
-        let is_empty = |contents: &Contents| contents.queue.is_empty() && contents.failure.is_none();
+        let is_empty =
+            |contents: &Contents| contents.queue.is_empty() && contents.failure.is_none();
         while is_empty(&self.contents.lock()) {
             self.filled.notified().await;
         }

@@ -299,7 +299,8 @@ impl Topics {
         let change = change.filter(|_| topic.watchers.len() > 1);
         topic.latest = Some(Latest { position: step.position, rows, change });
         let first = topic.watchers.partition_point(|it| !has_changed && it.number <= topic.served);
-        for (mailbox, watch) in topic.watchers[first..].iter().filter_map(|it| it.mailbox.as_ref()) {
+        for (mailbox, watch) in topic.watchers[first..].iter().filter_map(|it| it.mailbox.as_ref())
+        {
             mailbox.mark(*watch);
         }
         topic.served = served;

@@ -74,7 +74,8 @@ impl Session {
         let query = (self.shape_of(text).await?, text.into());
         let own = self.listening.get_or_insert_default();
         let known = own.channels.get_key_value(channel).map(|(known, _)| known.clone());
-        let id = own.last_watch + self.transaction.as_ref().map_or(0, |open| open.actions.watches) + 1;
+        let id =
+            own.last_watch + self.transaction.as_ref().map_or(0, |open| open.actions.watches) + 1;
         let (topics, channel) = (self.worker.topics().clone(), known.unwrap_or(channel.into()));
         self.record(Action::Watch(id, Request { topics, channel, query, lease }), 0)?;
         Ok(id)
@@ -82,9 +83,12 @@ impl Session {
 
     /// `weir_unwatch`. Says whether there was such a watch.
     pub(crate) fn unwatch(&mut self, id: i64) -> Result<bool> {
-        let (Some(own), Some(open)) = (&self.listening, &self.transaction) else { return Ok(false) };
+        let (Some(own), Some(open)) = (&self.listening, &self.transaction) else {
+            return Ok(false);
+        };
         let is_pending = id > own.last_watch && id <= own.last_watch + open.actions.watches;
-        let exists = (is_pending || own.watches.contains_key(&id)) && !open.actions.ended.contains(&id);
+        let exists =
+            (is_pending || own.watches.contains_key(&id)) && !open.actions.ended.contains(&id);
         if exists {
             self.record(Action::Unwatch(id), 0)?;
         }

@@ -88,28 +88,33 @@ impl Session {
     /// Ends a transaction that has only taken locks or notified. Its client may have acted on those locks, and must learn if they were lost.
     async fn commit_without_data(&mut self, notifications: Vec<Notification>) -> Result<Position> {
         let stream = self.worker.stream();
-        let empty = Submission { notifications, ..Submission::new(stream.next_id(), stream.head().position) };
+        let empty = Submission {
+            notifications,
+            ..Submission::new(stream.next_id(), stream.head().position)
+        };
         let run = (Duration::ZERO, Retry::Clients);
-        Ok(self
-            .worker
-            .contend(empty, run, &mut self.locks.contention, &self.guard)
-            .await?)
+        Ok(self.worker.contend(empty, run, &mut self.locks.contention, &self.guard).await?)
     }
 
-    async fn commit_data(&mut self, data: Data, notifications: Vec<Notification>) -> Result<Position> {
+    async fn commit_data(
+        &mut self,
+        data: Data,
+        notifications: Vec<Notification>,
+    ) -> Result<Position> {
         let guard = self.guard.clone();
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
         let position = if let Some(load) = data.load {
             let observed = Observed { notifications, ..data.workspace.observed() };
-            Box::pin(load.commit(guard, observed, self.relation_locks.take()))
-                .await?
+            Box::pin(load.commit(guard, observed, self.relation_locks.take())).await?
         } else if let Some(draft) = data.draft {
             // Boxed, or every statement's future would have room for a migration's.
-            let transaction = Committing::new(data.workspace, self.now(), retry).notifying(notifications);
+            let transaction =
+                Committing::new(data.workspace, self.now(), retry).notifying(notifications);
             Box::pin(self.commit_migration(draft, transaction)).await.map_err(expired)?
         } else {
             let run = data.run();
-            let transaction = Committing::new(data.workspace, self.now(), retry).notifying(notifications);
+            let transaction =
+                Committing::new(data.workspace, self.now(), retry).notifying(notifications);
             let locks = &mut self.relation_locks;
             transaction
                 .commit((run, &mut self.locks.contention), locks, &guard)

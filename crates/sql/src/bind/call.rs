@@ -370,7 +370,14 @@ impl Binder<'_> {
                 ));
             }
             (
-                "setval" | "set_config" | "pg_sleep" | "pg_cancel_backend" | "pg_terminate_backend" | "pg_notify" | "weir_watch" | "weir_unwatch",
+                "setval"
+                | "set_config"
+                | "pg_sleep"
+                | "pg_cancel_backend"
+                | "pg_terminate_backend"
+                | "pg_notify"
+                | "weir_watch"
+                | "weir_unwatch",
                 _,
             ) => {
                 return Err(Error::unsupported(format!("{name} in this place"))

@@ -195,6 +195,11 @@ impl SystemTable {
         TABLES.iter().find(|table| table.id == id)
     }
 
+    /// Every system table.
+    pub fn all() -> impl Iterator<Item = &'static SystemTable> {
+        TABLES.iter()
+    }
+
     pub(crate) fn named(schema: NamespaceId, name: &str) -> Option<&'static SystemTable> {
         TABLES.iter().find(|table| table.name == name && table.schema == schema)
     }
@@ -238,6 +243,11 @@ impl SystemTable {
     /// Its name, without its schema.
     pub fn name(&self) -> &'static str {
         self.name
+    }
+
+    /// The name and the type of each column.
+    pub fn fields(&self) -> impl Iterator<Item = (&'static str, &Type)> {
+        self.columns.iter().map(|column| (column.name, &column.ty))
     }
 
     /// Whether it tells of the running cluster, rather than of the catalog. The map of replicas is

@@ -6,7 +6,7 @@ use serde::Serialize;
 use weir_log::LogStatus;
 use weir_net::{Address, CallError};
 use weir_types::ReaderId;
-use weir_worker::{Condition, Definition, Survey, ViewFacts};
+use weir_worker::{Condition, Definition, Details, Survey, Topic, ViewFacts};
 
 use super::Pages;
 use crate::node::Role;
@@ -37,14 +37,20 @@ impl Pages {
     }
 
     pub(super) async fn definition(&self, id: ReaderId) -> Result<Option<Definition>, CallError> {
+        Definition::ask(&self.endpoint, &self.informant().await?, id).await
+    }
+
+    pub(super) async fn details(&self, topic: Topic) -> Result<Details, CallError> {
+        Details::ask(&self.endpoint, &self.informant().await?, topic).await
+    }
+
+    async fn informant(&self) -> Result<Address, CallError> {
         if let Some(own) = self.own_worker() {
-            return Definition::ask(&self.endpoint, own, id).await;
+            return Ok(own.clone());
         }
         let status = weir_log::status(&self.endpoint, &self.voters).await;
-        match self.informants(&status).first() {
-            Some(worker) => Definition::ask(&self.endpoint, worker, id).await,
-            None => Err(CallError::Unsent("no worker is up".into())),
-        }
+        let first = self.informants(&status).first().copied().cloned();
+        first.ok_or_else(|| CallError::Unsent("no worker is up".into()))
     }
 
     fn own_worker(&self) -> Option<&Address> {

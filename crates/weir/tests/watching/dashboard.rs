@@ -51,6 +51,7 @@ fn the_dashboard_shows_a_busy_cluster_and_then_its_troubles() {
     });
     data_is_never_markup(&browser, &cluster);
     a_migration_shows_its_progress(&browser, &cluster);
+    statements_sessions_and_the_last_hour_are_shown(&browser, &cluster);
     assert_eq!(browser.errors(), json!([]));
 
     let lost = cluster.workers[3].listen().to_string();
@@ -120,4 +121,50 @@ fn a_migration_shows_its_progress(browser: &Browser, cluster: &Cluster) {
     operator.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate").unwrap();
     migration.join().unwrap();
     browser.wait("#work .job", <[String]>::is_empty);
+}
+
+fn statements_sessions_and_the_last_hour_are_shown(browser: &Browser, cluster: &Cluster) {
+    browser.click("nav a[href='#queries']");
+    browser.type_in("#query-search", "story_votes");
+    browser.wait("#query-list td:nth-child(6)", any("story_votes"));
+
+    let [mut holder, mut waiter] = [0, 1].map(|n| cluster.workers[n].connect().unwrap());
+    let lock = format!("BEGIN; LOCK \"{MARKUP}\"");
+    holder.batch_execute(&lock).unwrap();
+    let waiter = std::thread::spawn(move || waiter.batch_execute(&lock).unwrap());
+    browser.click("nav a[href='#sessions']");
+    browser.wait("#session-list tr:has(.bad) code", any(MARKUP));
+    browser.wait("#locks tr", any(&format!("holdsrelation{MARKUP}AccessExclusiveLock")));
+    browser.wait("main img", <[String]>::is_empty);
+    drop(holder);
+    waiter.join().unwrap();
+
+    browser.click("nav a[href='#history']");
+    browser.wait(".plot .legend li", |all| all.len() == 9 && all[8].ends_with("iB"));
+    browser.wait(".plot .series[d^='M']", |lines| lines.len() == 9);
+}
+
+#[test]
+fn a_view_whose_reads_keep_timing_out_makes_the_cluster_unhealthy_until_they_stop() {
+    let cluster = Cluster::start(Options { voters: 1, workers: 1, ..Options::new(WEIR) }).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    let schema = "CREATE TABLE t (id int PRIMARY KEY);
+        INSERT INTO t SELECT generate_series(1, 3000);
+        CREATE MATERIALIZED VIEW slow WITH (key = 'id') AS
+          SELECT a.id, count(*) FROM t a, t b, t c WHERE (a.id + b.id * c.id) % 7 = 0 GROUP BY a.id;
+        SET statement_timeout = 200";
+    schema.split(';').for_each(|statement| client.batch_execute(statement).unwrap());
+    let mut keys = 1..;
+    weir_harness::wait_for("the view to be named", || {
+        let read = format!("SELECT * FROM slow WHERE id > {}", keys.next().unwrap());
+        assert_eq!(client.batch_execute(&read).unwrap_err().code().unwrap().code(), "57014");
+        anyhow::ensure!(cluster.status()?["problems"].to_string().contains("the view slow at"));
+        Ok(())
+    })
+    .unwrap();
+    cluster.wait_healthy().unwrap();
+    let metrics = cluster.metrics().unwrap();
+    let [count, sum] = ["count", "sum"].map(|it| metrics.get(&format!("weir_read_seconds_{it}")));
+    assert_eq!(count.unwrap(), f64::from(keys.start - 1));
+    assert!(sum.unwrap() > 2.0);
 }

@@ -3,6 +3,8 @@
 //! Any worker can take a [`Survey`]: it has a tally brought up the fan-out tree, and puts the names of
 //! its catalog to it. The dashboard, the system views and the cluster's metrics all show that.
 
+mod details;
+mod history;
 mod queries;
 mod sessions;
 mod suggestion;
@@ -22,6 +24,8 @@ use weir_txn::Gateway;
 use weir_types::{Key, ReaderId};
 use weir_views::Usage;
 
+pub use self::details::{Details, Fields, Topic};
+pub use self::history::Point;
 pub(crate) use self::queries::queries;
 pub(crate) use self::sessions::sessions;
 pub(crate) use self::tables::{advice, health, hot_keys, operators, views, worker_activity};
@@ -164,6 +168,10 @@ pub(crate) fn serve(worker: &Gateway) {
     tree::serve::<tally::Count>(worker);
     tree::serve::<queries::ListQueries>(worker);
     tree::serve::<sessions::ListSessions>(worker);
+    tree::serve::<history::Recall>(worker);
+    tokio::spawn(history::record(worker.clone()));
+    let asked = worker.clone();
+    worker.endpoint().serve(move |topic| Details::gather(asked.clone(), topic));
     let surveyor = worker.clone();
     worker.endpoint().serve(move |TakeSurvey| {
         let worker = surveyor.clone();

@@ -57,7 +57,7 @@ impl Question for ListQueries {
 
 fn costliest_first(shapes: Shapes) -> impl Iterator<Item = <Shapes as IntoIterator>::Item> {
     let mut all = Vec::from_iter(shapes);
-    all.sort_by_key(|(_, (costs, _))| Reverse((costs.time, costs.calls)));
+    all.sort_by_key(|(_, (costs, _))| Reverse((costs.times.time, costs.times.calls)));
     all.into_iter()
 }
 
@@ -68,10 +68,10 @@ pub(crate) async fn queries(worker: &Gateway, catalog: &Catalog) -> Vec<Row> {
         Row::from([
             catalog.namespaces().get(database).map(|it| it.name.clone()).into(),
             shape.into(),
-            Value::Int(costs.calls as i64),
-            round(costs.time.as_secs_f64() * 1e3),
-            round(costs.p99().as_secs_f64() * 1e3),
-            round((1.0 - costs.misses as f64 / costs.calls as f64).max(0.0)),
+            Value::Int(costs.times.calls as i64),
+            round(costs.times.time.as_secs_f64() * 1e3),
+            round(costs.times.percentile(99).unwrap_or_default().as_secs_f64() * 1e3),
+            round((1.0 - costs.misses as f64 / costs.times.calls as f64).max(0.0)),
             view.map(|(view, _)| view.name.clone()).into(),
             suggestion.into(),
         ])

@@ -36,7 +36,8 @@ pub(super) fn suggest(example: &Example, costs: &Costs, head: &Arc<Step>) -> Opt
     // A read of a view is provided for without being asked.
     plan.operators().all(|plan| !matches!(plan, Plan::View { .. })).then_some(())?;
     let wanted = Wanted::by(plan, catalog).ok()?;
-    (wanted.scans || costs.time >= COSTLY_MISS.mul_f64(costs.misses.max(1) as f64)).then_some(())?;
+    (wanted.scans || costs.times.time >= COSTLY_MISS.mul_f64(costs.misses.max(1) as f64))
+        .then_some(())?;
     let view = wanted.materializes.then(|| view_for((&parsed, &statement), example, head));
     view.flatten().or_else(|| {
         let all =

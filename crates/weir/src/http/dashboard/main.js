@@ -1,29 +1,42 @@
 // Asks the node for an overview every few seconds, while the page can be seen, and shows it.
 
 import { showCluster, showHealth } from "./cluster.js";
+import { DETAILS } from "./details.js";
 import { byId } from "./draw.js";
 import { chooseView, showViews } from "./views.js";
 
 const PAUSE_MS = 1500;
 const PATIENCE_MS = 15000;
 
-// The address is #views, #views/ID or #nodes.
+let page;
+
+// The address is the name of a page, or #views/ID.
 function route() {
   const [name, id] = location.hash.slice(1).split("/");
-  const page = name === "nodes" ? "nodes" : "views";
+  page = byId(`${name}-page`) ? name : "views";
   for (const section of document.querySelectorAll(".page")) section.hidden = section.id !== `${page}-page`;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${page}` ? "page" : null;
   if (id) chooseView(Number(id));
+  refreshDetails();
 }
 
-async function fetchOverview() {
-  const reply = await fetch(new URL("../api/overview", import.meta.url), { signal: AbortSignal.timeout(PATIENCE_MS) });
+// If they cannot be had, the overview says why.
+async function refreshDetails() {
+  const [show, section] = [DETAILS[page], byId(`${page}-page`)];
+  if (!show) return;
+  const details = await ask(`details/${page}`).catch(() => null);
+  section.classList.toggle("outdated", !details);
+  if (details) show(details);
+}
+
+async function ask(path) {
+  const reply = await fetch(new URL(`../api/${path}`, import.meta.url), { signal: AbortSignal.timeout(PATIENCE_MS) });
   if (!reply.ok) throw new Error(`status ${reply.status}`);
   return reply.json();
 }
 
 async function refresh() {
-  const overview = await fetchOverview().catch((error) => {
+  const overview = await ask("overview").catch((error) => {
     const problem = `this node does not answer (${error.message}), so the figures below are old`;
     showHealth("Unreachable", [problem], ["Open the dashboard of another node, or run `weir status`."]);
   });
@@ -31,13 +44,14 @@ async function refresh() {
   if (!overview) return;
   showCluster(overview);
   showViews(overview.survey);
+  await refreshDetails();
 }
 
 addEventListener("hashchange", route);
 addEventListener("keydown", (event) => {
   if (event.key !== "/" || event.target.matches("input")) return;
   event.preventDefault();
-  byId(byId("views-page").hidden ? "worker-search" : "view-search").focus();
+  byId(`${page}-page`).querySelector("input")?.focus();
 });
 route();
 for (;;) {
