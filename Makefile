@@ -13,6 +13,14 @@ build:
 	@scripts/prerequisites build
 	cargo build --release --locked
 
+# After `make build`. It takes PREFIX, by default /usr/local, and DESTDIR.
+.PHONY: install deb
+install:
+	packaging/install
+
+deb: build
+	packaging/debian/build
+
 demo: build
 	@scripts/prerequisites psql || echo "The demo runs without psql."
 	@target/release/lanternpost demo $(ARGS)

@@ -1,5 +1,5 @@
 //! Types the tutorial into a shell and `psql`, and requires the output that it shows. The example
-//! site, to which it leads, must then fit into the same cluster.
+//! site, to which it leads, must then fit into the same cluster. `WEIR_INSTALLED` may name another binary to try.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
@@ -88,7 +88,8 @@ fn the_tutorial_shows_what_happens() {
         .replace("-p 5455", &format!("-p {sql}"))
         .replace(":5457/", &format!(":{http}/"))
         .replace("$ weir up", &format!("$ weir up --port {sql}"));
-    let binaries = Path::new(env!("CARGO_BIN_EXE_weir")).parent().unwrap();
+    let binary = std::env::var("WEIR_INSTALLED").unwrap_or(env!("CARGO_BIN_EXE_weir").into());
+    let binaries = Path::new(&binary).parent().unwrap();
     let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
 
     let mut shell = Terminal::open(Command::new("sh").current_dir(&dir).env("PATH", path), "echo");
