@@ -266,7 +266,10 @@ impl Connection {
                 self.send_rows(request, &mut rows, None, reply).await.map(drop)
             }
             Ok(rows) => self.reply(request, Outcome::Rows(rows), None).await.map(drop),
-            Err(refusal) => Err(refusal),
+            Err(refusal) => {
+                self.session.note_failed_read(statement);
+                Err(refusal)
+            }
         };
         match sent {
             Ok(()) => {}

@@ -175,8 +175,9 @@ impl Session {
                 }
                 Ok(())
             };
-            self.guard.run(wait).await?;
+            let outcome = self.guard.run(wait).await;
             self.waited += since.elapsed();
+            outcome?;
             self.worker.traffic().reads.record(since.elapsed());
         }
         Ok(())

@@ -22,6 +22,11 @@ impl Session {
         }
     }
 
+    /// Notes a read that was shed or stopped without having come to [`execute`](Self::execute).
+    pub fn note_failed_read(&mut self, statement: &Prepared) {
+        self.note_run(statement, Instant::now(), None);
+    }
+
     /// Notes a statement that `began` then. The rows of its `outcome` may be yet to be computed.
     pub(super) fn note_run(
         &mut self,
