@@ -37,10 +37,4 @@ impl Views {
     pub async fn reach(&self, position: Position) -> Arc<Step> {
         self.0.cells.reach(position).await
     }
-
-    /// The version of the catalog there.
-    pub fn catalog_version(&self) -> u64 {
-        let step = self.reach(Position(0)).now_or_never().expect("any step will do");
-        step.state.catalog.version()
-    }
 }

@@ -6,6 +6,7 @@ use tokio::sync::{Mutex, Semaphore};
 use weir_log::Step;
 use weir_plan::SearchPath;
 use weir_sql::{Environment, Statement};
+use weir_txn::followed::FollowedTables;
 use weir_txn::statement::{Binding, Source};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, Lease, Result, Type, Value, aside};
@@ -35,6 +36,7 @@ pub struct Planned {
     pub query: Arc<ViewQuery>,
     params: Vec<Type>,
     pub encoder: Encoder,
+    followed: Option<Arc<FollowedTables>>,
 }
 
 impl Planned {
@@ -49,7 +51,18 @@ impl Planned {
             ));
         };
         let encoder = Encoder::new(&query.columns, zone)?;
-        Ok(Planned { number: 0, query: read.clone(), params: binding.params.clone(), encoder })
+        Ok(Planned {
+            number: 0,
+            query: read.clone(),
+            params: binding.params.clone(),
+            encoder,
+            followed: binding.followed.clone(),
+        })
+    }
+
+    /// Fails unless each table that follows an upstream can be read at `step`. With `57P03`, it soon can.
+    pub fn check_readable(&self, step: &Step) -> Result<()> {
+        self.followed.as_ref().map_or(Ok(()), |tables| tables.check(step))
     }
 
     /// Whether every answer of `earlier` that is still true is this one's too.

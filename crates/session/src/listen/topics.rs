@@ -7,8 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once, Weak};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use weir_log::Step;
 use weir_txn::Gateway;
 use weir_types::{Error, HashMap, Position, Result, SqlState};
 use weir_views::{Dependency, ReadError};
@@ -131,6 +133,12 @@ impl Tables {
     }
 }
 
+/// Changes whenever the catalog does, or which of its followed tables are readable.
+fn schema_at(step: &Step) -> (u64, u64) {
+    let subscriptions = step.state.subscriptions.iter();
+    (step.state.catalog.version(), subscriptions.map(|(_, it)| it.unreadable_version).sum())
+}
+
 impl Topics {
     pub fn new(gateway: Gateway) -> Topics {
         Topics { gateway, tables: Mutex::default(), started: Once::new() }
@@ -192,7 +200,7 @@ impl Topics {
 
     /// Gives a task to each armed topic whose answer may have changed.
     async fn wake_topics(self: Arc<Self>) {
-        let (views, mut catalog) = (self.gateway.views(), 0);
+        let (views, mut schema) = (self.gateway.views(), (0, 0));
         loop {
             let _ = timeout(CATALOG_POLL, views.versions().until_flagged_end()).await;
             sleep(SETTLING).await;
@@ -209,13 +217,13 @@ impl Topics {
                 self.wake(self.armed_where(has_ended)).await;
             }
             let step = views.reach(Position(0)).await.outline();
-            if std::mem::replace(&mut catalog, step.state.catalog.version()) != catalog {
+            if std::mem::replace(&mut schema, schema_at(&step)) != schema {
                 self.follow_catalog(&step).await;
             }
         }
     }
 
-    async fn follow_catalog(self: &Arc<Self>, step: &weir_log::Step) {
+    async fn follow_catalog(self: &Arc<Self>, step: &Step) {
         let address = |shape: &Arc<Shape>| Arc::as_ptr(shape).addr();
         let mut plans = HashMap::<usize, Option<u32>>::default();
         let is_new = |shape: &&Arc<Shape>| plans.insert(address(shape), None).is_none();
@@ -223,7 +231,15 @@ impl Topics {
             self.tables.lock().topics.values().map(|it| &it.shape).filter(is_new).cloned(),
         );
         for shape in &shapes {
-            plans.insert(address(shape), shape.at(step).await.ok().map(|planned| planned.number));
+            plans.insert(
+                address(shape),
+                shape
+                    .at(step)
+                    .await
+                    .ok()
+                    .filter(|it| it.check_readable(step).is_ok())
+                    .map(|planned| planned.number),
+            );
             tokio::task::yield_now().await;
         }
         let is_outdated = |topic: &Topic, arming: &Arming| {
@@ -312,7 +328,10 @@ impl Topics {
             return Some(true);
         }
         // The topics that were armed when a catalog came have been looked at, and this one was not.
-        let is_planned = views.catalog_version() == step.state.catalog.version();
+        let is_planned = views
+            .reach(Position(0))
+            .now_or_never()
+            .is_some_and(|it| schema_at(&it) == schema_at(&step));
         let arming = arming.filter(|it| is_planned && views.versions().flag(&it.dependencies));
         match &arming {
             Some(arming) => tables.armed.extend(arming.dependencies.iter().map(|&it| (it, id))),
@@ -327,9 +346,13 @@ impl Topics {
         &self,
         shape: &Shape,
         text: &str,
-        step: &Arc<weir_log::Step>,
+        step: &Arc<Step>,
     ) -> Result<Option<(JsonRows, Option<Arming>)>> {
         let (planned, budget) = (shape.at(step).await?, self.gateway.session_budget());
+        match planned.check_readable(step) {
+            Err(error) if error.code == SqlState::CANNOT_CONNECT_NOW => return Ok(None),
+            checked => checked?,
+        }
         let keys = shape.keys(text, &planned)?;
         let (rows, dependencies) =
             match self.gateway.views().trace(&planned.query, &keys, step).await {
