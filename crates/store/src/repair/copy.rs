@@ -1,0 +1,171 @@
+//! Copies shards from peers.
+//!
+//! A shard that is being copied follows the stream like any other, and each page of its older rows
+//! is read at the position that this worker has reached. So no snapshot is held for long, any replica can
+//! give the next page, and a restart resumes from the last that the [inflow](crate::inflow) has stored.
+//!
+//! What is copied must be written to a disk that clients' reads, and perhaps a
+//! voter's fsyncs, are waiting for. So while there are clients, copies yield as backfills do.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep_until, timeout};
+use weir_net::Address;
+use weir_types::{Position, ShardId};
+
+use super::{CALL_TIMEOUT, CHECK_INTERVAL, note_damage, peers};
+use crate::holdings::Holding;
+use crate::inflow::{Cursor, Inflow, Page};
+use crate::messages::{CopyPage, Declined};
+use crate::raw_page::RawPage;
+use crate::server::Server;
+use crate::store::Replica;
+use crate::writer::{Condition, Writer};
+use crate::{Backfills, keys};
+
+/// With full pages, this is enough to overlap one shard's round trips with another's writes.
+pub const CONCURRENT_COPIES: usize = 2;
+/// The room for pages that are on their way is counted in slots. A full page takes this many.
+const FULL_PAGE_SLOTS: usize = 8;
+const SLOTS: usize = CONCURRENT_COPIES * FULL_PAGE_SLOTS;
+/// That part of the bytes of a page.
+const SLOT_BYTES: usize = 32 << 10;
+
+/// The bytes a second that a worker's copies take their share of, and the least that they get:
+/// however much clients suffer, the shards are at risk until they are copied.
+const FULL_RATE: f32 = 400e6;
+const LEAST_RATE: f32 = 16e6;
+/// Tries once to copy each shard that is not whole. Those that are given to this worker meanwhile do not wait
+/// for the slowest of the others, unless the store is unsound: to replace it comes first.
+pub async fn copy_shards(replica: &Replica, server: &Server, sink: (&Backfills, &Mutex<Inflow>)) {
+    let slots = Semaphore::new(SLOTS);
+    let (mut copies, mut begun) = (FuturesUnordered::new(), BTreeSet::new());
+    let mut wanted = partial_shards(&*replica.writer.lock().await);
+    loop {
+        wanted.retain(|&shard| begun.insert(shard));
+        copies.extend(wanted.into_iter().map(|shard| copy(replica, shard, &slots, sink)));
+        if timeout(CHECK_INTERVAL, copies.by_ref().count()).await.is_ok() {
+            return;
+        }
+        let mut look = pin!(async {
+            note_damage(replica, server).await;
+            // A shard that has been gathered is not to wait for one whose peers are slow.
+            sink.1.lock().await.deliver_if_due().await;
+            let writer = replica.writer.lock().await;
+            if writer.condition() == Condition::Sound {
+                partial_shards(&writer)
+            } else {
+                Vec::new()
+            }
+        });
+        // The copies must go on meanwhile, since one may be ahead in the line for the writer.
+        wanted = tokio::select! {
+            biased;
+            wanted = &mut look => wanted,
+            _ = copies.by_ref().count() => look.await,
+        };
+    }
+}
+
+fn partial_shards(writer: &Writer) -> Vec<ShardId> {
+    let all = writer.holdings().all().iter();
+    all.filter(|(_, holding)| **holding != Holding::Whole).map(|(&shard, _)| shard).collect()
+}
+
+/// Copies until the shard is whole or no longer wanted, or until no peer gives the next page.
+///
+/// Small pages cost only their round trips, so a shard that has them keeps one slot and lets other shards begin.
+/// The peer withholds a page that does not fit in it, and the shard then waits for room for a full one again.
+async fn copy(
+    replica: &Replica,
+    shard: ShardId,
+    slots: &Semaphore,
+    (backfills, inflow): (&Backfills, &Mutex<Inflow>),
+) {
+    let full_room = async || {
+        slots.acquire_many(FULL_PAGE_SLOTS as u32).await.expect("the semaphore is never closed")
+    };
+    let mut room = full_room().await;
+    let peers = peers(replica, shard);
+    // How many peers in a row have given nothing. Each may be damaged in another place. An index that
+    // one lacks is done without, and filled later, only when none of them has given it.
+    let mut failures = 0;
+    for peer in peers.iter().cycle() {
+        while failures < 2 * peers.len() {
+            if !replica.has_spare_room().await {
+                return;
+            }
+            let began = Instant::now();
+            let Some((at, from)) = next_page(replica, inflow, shard).await else { return };
+            let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
+            let request = CopyPage { at, shard, from: from.clone(), max_bytes };
+            let reply = replica.endpoint.call(peer, request, CALL_TIMEOUT).await;
+            let is_withheld = matches!(reply, Ok(Err(Declined::NeedsRoom(_))));
+            let mut page = reply.ok().and_then(Result::ok);
+            if failures < peers.len() {
+                page = page.and_then(|page| before_lack(replica, page, shard, &from));
+            }
+            if is_withheld {
+                drop(room);
+                room = full_room().await;
+                continue;
+            }
+            let Some(page) = page else { break };
+            let (rows, bytes, RawPage { chunks, lacking, resume }) =
+                (page.rows(), page.bytes(), page);
+            let page =
+                Page { at, shard, from, chunks, end: Cursor { resume, lacking, scanned: 0 } };
+            if !inflow.lock().await.add(page, Duration::ZERO).await {
+                break;
+            }
+            failures = 0;
+            replica.rows_copied.inc_by(rows);
+            if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
+                yield_to_clients(backfills, began, bytes * SLOTS / room.num_permits()).await;
+            }
+            // The margin spares pages of about a slot from being read twice.
+            if bytes <= SLOT_BYTES / 2 {
+                drop(room.split(room.num_permits() - 1));
+            }
+        }
+        failures += 1;
+        if failures >= 2 * peers.len() {
+            return;
+        }
+    }
+}
+
+/// At which position, and from which key, to read the next page of a shard, if one is wanted.
+async fn next_page(
+    replica: &Replica,
+    inflow: &Mutex<Inflow>,
+    shard: ShardId,
+) -> Option<(Position, Bytes)> {
+    let (mut inflow, writer) = (inflow.lock().await, replica.writer.lock().await);
+    Some((writer.written_keys()?.0, inflow.next_page(&writer, shard)?))
+}
+
+/// What a page has before the first index that it lacks and reads rely on, if that is anything.
+fn before_lack(replica: &Replica, page: RawPage, shard: ShardId, from: &[u8]) -> Option<RawPage> {
+    let head = replica.stream.head();
+    let lacked = page.lacking.iter().find(|&&index| !head.state.is_backfilling(index));
+    let Some(&lacked) = lacked else { return Some(page) };
+    (from < &keys::shard_prefix(lacked, shard)[..]).then(|| page.until(shard, lacked))
+}
+
+pub async fn ask(replica: &Replica, peer: &Address, request: CopyPage) -> Option<RawPage> {
+    replica.endpoint.call(peer, request, CALL_TIMEOUT).await.ok()?.ok()
+}
+
+pub async fn yield_to_clients(backfills: &Backfills, began: Instant, bytes: usize) {
+    if backfills.share() < 1.0 {
+        let rate = (FULL_RATE * backfills.share()).max(LEAST_RATE);
+        sleep_until(began + Duration::from_secs_f32(bytes as f32 / rate)).await;
+    }
+}

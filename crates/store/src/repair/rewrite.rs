@@ -1,0 +1,102 @@
+//! Fills the successor of a damaged store, from that store where it can be read and from peers where it cannot.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::Instant;
+use weir_types::{IndexId, ShardId};
+
+use super::copy::{ask, yield_to_clients};
+use super::peers;
+use super::vouching::{Holders, Quorum, at_stake, reads_through, vouching};
+use crate::engine::EngineError;
+use crate::messages::CopyPage;
+use crate::raw_page::RawPage;
+use crate::store::Replica;
+use crate::writer::Writer;
+use crate::{Backfills, keys};
+
+/// What a rewrite has yet to do: shards of indexes, each with the key that it has reached.
+pub type Rewrite = Vec<((IndexId, ShardId), Bytes)>;
+
+pub async fn begin_rewrite(
+    replica: &Replica,
+    without: Vec<ShardId>,
+) -> Result<Option<Rewrite>, EngineError> {
+    let start = |(index, shard)| Bytes::copy_from_slice(&keys::shard_prefix(index, shard));
+    let parts = replica.write(move |writer| writer.begin_rewrite(&without)).await?;
+    Ok(parts.map(|parts| parts.into_iter().map(|part| (part, start(part))).collect()))
+}
+
+/// Rewrites only the shards that some peer cannot read, and copies the others anew. Tells whether it did.
+/// Otherwise damaged stores with no room for a whole rewrite would wait for each other.
+///
+/// A shard goes on the terms on which a store is emptied: it lacks no replica but this one, and the others are up to date
+/// and have just read it through. They may be damaged elsewhere, but only if their addresses are higher. So no two stores
+/// rely on each other, and the next can go only when this one has saved those shards again.
+pub async fn rewrite_in_part(
+    replica: &Replica,
+    backfills: &Backfills,
+) -> Result<bool, EngineError> {
+    let Some((since, holders)) = at_stake(replica).await else { return Ok(false) };
+    let vouchers = async |holders| vouching(replica, holders, since, Quorum::AllEvenDamaged).await;
+    let mut spare = Holders::new();
+    for (shard, peers) in vouchers(holders).await.unwrap_or_default() {
+        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard, backfills));
+        if !join_all(reads).await.contains(&false) {
+            spare.push((shard, peers));
+        }
+    }
+    let without = Vec::from_iter(spare.iter().map(|(shard, _)| *shard));
+    if without.is_empty() {
+        return Ok(false);
+    }
+    let Some(parts) = begin_rewrite(replica, without.clone()).await? else { return Ok(false) };
+    for (part, from) in parts {
+        if rewrite_part(replica, part, from, backfills).await?.is_some() {
+            return Err(EngineError::Failed("some of its rows are not to be had".into()));
+        }
+    }
+    let _no_flush = replica.flushing.lock().await;
+    if vouchers(spare).await.is_none() {
+        return Err(EngineError::Failed("its peers can no longer do without it".into()));
+    }
+    replica.write(move |writer| writer.finish_rewrite(&without)).await?;
+    tracing::warn!("a part of the damaged store has been rewritten; copying the rest from peers");
+    Ok(true)
+}
+
+/// Gives the successor one shard of one index, from this disk where that can be read and otherwise
+/// from a peer. If no replica has some row, it stops there and gives its key.
+pub async fn rewrite_part(
+    replica: &Replica,
+    (index, shard): (IndexId, ShardId),
+    mut from: Bytes,
+    backfills: &Backfills,
+) -> Result<Option<Bytes>, EngineError> {
+    let prefix = keys::shard_prefix(index, shard);
+    while from.starts_with(&prefix) {
+        let began = Instant::now();
+        let begun = replica.writer.lock().await.begin_rewritten_page((index, shard));
+        let Some((at, disk)) = begun else { break };
+        let start = from.clone();
+        let read = move || RawPage::of(&*disk, (index, shard), &start).ok();
+        let mut page = replica.host.blocking(read).await;
+        let mut peers = peers(replica, shard).into_iter();
+        while let (None, Some(peer)) = (&page, peers.next()) {
+            page = ask(replica, &peer, CopyPage { at, shard, from: from.clone(), max_bytes: None })
+                .await;
+            page.take_if(|page| page.lacking.contains(&index));
+            page.iter_mut().for_each(|page| page.chunks.retain(|of| of == index));
+        }
+        let finish =
+            move |writer: &mut Writer| (writer.finish_rewritten_page(at, page.as_ref()), page);
+        let (is_written, page) = replica.write(finish).await;
+        let (true, Some(page)) = (is_written?, page) else {
+            tracing::warn!(%index, %shard, "no replica gives some rows that this store cannot read");
+            return Ok(Some(from));
+        };
+        yield_to_clients(backfills, began, page.bytes()).await;
+        from = page.resume.unwrap_or_default();
+    }
+    Ok(None)
+}

@@ -1,0 +1,71 @@
+//! Finds out when no peer can give a shard that this worker's stale store has.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_net::Address;
+use weir_types::ShardId;
+
+use super::vouching::{Holders, inventories};
+use super::{RETRY_AFTER, peers};
+use crate::store::Replica;
+
+/// How long a stale store's shard has no source before the worker starts again. That cuts off its clients, and
+/// is done again and again while the fault lasts.
+const STRANDED_PATIENCE: Duration = Duration::from_secs(15);
+
+/// Waits until a shard can only be brought back by the log, from this worker's stale store. All that the
+/// worker has in memory is at a later position, so it has to start again. To others that is a crash.
+///
+/// That is of no use while the log is out of reach, or once it has been cut past the stale store. And it would
+/// discard what may then be the only copy that is up to date.
+pub async fn until_stranded(replica: &Replica) {
+    let mut since = Instant::now();
+    loop {
+        sleep(RETRY_AFTER).await;
+        let is_due = since.elapsed() >= STRANDED_PATIENCE;
+        if (is_due && !could_catch_up(replica).await) || !is_stranded(replica).await {
+            since = Instant::now();
+        } else if is_due {
+            return;
+        }
+    }
+}
+
+async fn could_catch_up(replica: &Replica) -> bool {
+    let durable = replica.writer.lock().await.progress().durable;
+    replica.stream.could_start_from(durable).await
+}
+
+/// Whether no replica serves some shard of the stale store, and a start would lose no last copy.
+///
+/// It discards a provisional store, which the log has never counted on. Even so, each shard that is whole there must
+/// be on another disk. A stale one will do only together with this one: the log reaches back to one of any two.
+async fn is_stranded(replica: &Replica) -> bool {
+    let own = replica.writer.lock().await.stock();
+    if own.stale.is_empty() {
+        return false;
+    }
+    let head = replica.stream.head();
+    let placement = &head.state.placement;
+    let Some(me) = placement.worker_at(replica.endpoint.address()) else { return false };
+    let holders = Holders::from_iter(placement.shards_of(me).map(|it| (it, peers(replica, it))));
+    let stocks = inventories(replica, &holders).await;
+    let is_unserved = |(shard, peers): &(ShardId, Vec<Address>)| {
+        let may_serve = |peer| match stocks.get(peer) {
+            Some(stock) => stock.progress.serving.contains(shard),
+            None => placement.worker_at(peer).is_some_and(|it| placement.is_up(it)),
+        };
+        own.stale.contains(shard)
+            && !own.progress.serving.contains(shard)
+            && !peers.iter().any(may_serve)
+    };
+    let is_elsewhere = |shard| {
+        stocks.values().any(|it| {
+            it.progress.saved.contains(shard)
+                || it.damaged.contains(shard)
+                || it.stale.contains(shard) && own.stale.contains(shard)
+        })
+    };
+    holders.iter().any(is_unserved) && own.progress.serving.iter().all(is_elsewhere)
+}
