@@ -59,6 +59,13 @@ impl Version {
         self.debts.lacks(index, shard) && !self.backfilling.contains(&index)
     }
 
+    /// Whether it has every row of one shard of an index. No version is known to have all that a load will stage.
+    pub fn is_complete(&self, storage: IndexId, shard: ShardId) -> bool {
+        self.holds(shard)
+            && self.schema.stored(storage).is_some()
+            && !self.debts.lacks(storage, shard)
+    }
+
     pub fn holds_target(&self, target: &Target) -> bool {
         self.holds(target.shard(self.shard_count))
     }
@@ -185,6 +192,25 @@ impl History {
         if let Some(version) = versions.at(position).ok().filter(|_| has_room).cloned() {
             versions.kept.insert(position, (version, Instant::now()));
         }
+    }
+
+    /// The *baseline* of a scan for older rows: the earliest kept version from `since` up to `at` that `is_fit`, which is then
+    /// kept for longer. If there is none, `at` is kept for the next page.
+    ///
+    /// A row that the baseline lacks was written after `since`, so whoever has followed the stream from there has it. A page
+    /// may therefore end at the baseline's next row. Otherwise a scan that is slower than the inserts would never end.
+    pub fn baseline(
+        &self,
+        (since, at): (Position, Position),
+        is_fit: impl Fn(&Version) -> bool,
+    ) -> Option<(Position, Arc<Version>)> {
+        let versions = self.versions.read();
+        let mut kept = versions.kept.range(since..).take_while(|(position, _)| **position <= at);
+        let found = kept.find(|(_, (version, _))| is_fit(version));
+        let found = found.map(|(position, (version, _))| (*position, version.clone()));
+        drop(versions);
+        self.keep(found.as_ref().map_or(at, |(position, _)| *position));
+        found
     }
 
     /// Lets go of the versions whose time is up. That is sooner for those whose schemas do not fit in `schema_bytes`.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
-use weir_types::ShardId;
+use weir_types::{Position, ShardId};
 
 /// How much of a shard is here. Either way, the stream is applied to all of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Holdings {
     shards: BTreeMap<ShardId, Holding>,
     /// The same shards, for asking about each row of the stream.
     present: FixedBitSet,
+    /// Each has had every write after this position.
+    since: BTreeMap<ShardId, Position>,
     saved: BTreeSet<ShardId>,
     /// Those that were whole when the flush in progress began, and have been ever since.
     saving: BTreeSet<ShardId>,
@@ -29,9 +31,10 @@ pub struct Holdings {
 
 impl Holdings {
     /// What was found on the disk, and so is durable.
-    pub fn recovered(shards: BTreeMap<ShardId, Holding>) -> Self {
+    pub fn recovered(shards: BTreeMap<ShardId, Holding>, position: Position) -> Self {
+        let since = shards.keys().map(|&shard| (shard, position)).collect();
         let present = shards.keys().map(|shard| usize::from(shard.0)).collect();
-        let mut holdings = Self { shards, present, ..Self::default() };
+        let mut holdings = Self { shards, present, since, ..Self::default() };
         holdings.saved = holdings.whole().collect();
         holdings
     }
@@ -59,7 +62,12 @@ impl Holdings {
         self.whole().any(|shard| !self.saved.contains(&shard))
     }
 
-    pub fn set(&mut self, shard: ShardId, holding: Holding) {
+    pub fn since(&self, shard: ShardId) -> Option<Position> {
+        self.since.get(&shard).copied()
+    }
+
+    pub fn set(&mut self, shard: ShardId, holding: Holding, position: Position) {
+        self.since.entry(shard).or_insert(position);
         self.shards.insert(shard, holding);
         self.present.grow_and_insert(shard.0.into());
     }
@@ -68,6 +76,7 @@ impl Holdings {
         if self.shards.remove(&shard).is_some() {
             self.present.remove(shard.0.into());
         }
+        self.since.remove(&shard);
         self.saved.remove(&shard);
         self.saving.remove(&shard);
     }

@@ -125,6 +125,11 @@ pub fn past(prefix: &[u8]) -> Vec<u8> {
     [prefix, &[u8::MAX; DIGEST_BYTES + 1]].concat()
 }
 
+/// Sorts after every key in the shard of an index that starts with `header`, and yet starts with that.
+pub fn past_part(header: &[u8]) -> Vec<u8> {
+    past(&[header, &[u8::MAX]].concat())
+}
+
 /// `cursor`, which its maker may have given the id of an index, with that of the index's storage.
 pub fn stored_under(storage: IndexId, cursor: &[u8]) -> Vec<u8> {
     let prefix = index_prefix(storage);

@@ -113,6 +113,8 @@ pub struct CopyPage {
     pub at: Position,
     pub shard: ShardId,
     pub from: Bytes,
+    /// The asker has every write to the shard after this, and so needs only the rows of a [baseline](crate::history::History::baseline).
+    pub since: Option<Position>,
     /// A larger page is withheld.
     pub max_bytes: Option<usize>,
 }

@@ -7,17 +7,18 @@
 //! A request is one page, and a statement that has been cancelled asks for no more. If its last
 //! request is still waiting for a thread, the asker withdraws it.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use weir_net::{Host, ThreadGroup};
 use weir_plan::Target;
-use weir_types::{Account, HashMap, Position, fuel};
+use weir_types::{Account, HashMap, Position, ShardId, fuel};
 
-use crate::Priority;
 use crate::admission::Admission;
 use crate::backfill::{Pull, Rows};
 use crate::engine::EngineError;
@@ -26,6 +27,7 @@ use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
 use crate::raw_page::RawPage;
 use crate::read::{Budget, Page, ReadError};
+use crate::{Priority, keys};
 
 /// How long a read waits for the follower to reach its position.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -193,7 +195,10 @@ impl Server {
         let version = self.version(request.at).await?;
         let read = move |server: &Self| {
             let page = version.raw_page(request.shard, &request.from);
-            let page = page.map_err(|error| server.decline(error))?;
+            let mut page = page.map_err(|error| server.decline(error))?;
+            if let Some(since) = request.since {
+                server.skip_newer_rows(request.shard, (since, request.at), &mut page.resume);
+            }
             server.rows_scanned.inc_by(page.rows());
             match request.max_bytes {
                 Some(max) if page.bytes() > max => Err(Declined::NeedsRoom(page.bytes())),
@@ -211,12 +216,35 @@ impl Server {
         let read = move |server: &Self| {
             let (at, version) = server.history.latest();
             let wanted = |shard| for_all || pull.shards.binary_search(&shard).is_ok();
-            let rows =
+            let mut rows =
                 version.rows_for(at, &pull, wanted).map_err(|error| server.decline(error))?;
+            rows.baseline = server
+                .skip_newer_rows(pull.source, (pull.since, at), &mut rows.resume)
+                .unwrap_or(at);
             server.rows_pulled.inc_by(rows.scanned);
             Ok(rows)
         };
         self.in_turn((&self.threads, Priority::Backfill), read).await?
+    }
+
+    /// Moves `resume` on to the next row of a [baseline](History::baseline), and gives the position of that, if there is one.
+    fn skip_newer_rows(
+        &self,
+        shard: ShardId,
+        positions: (Position, Position),
+        resume: &mut Option<Bytes>,
+    ) -> Option<Position> {
+        let from = resume.as_mut()?;
+        let (index, part) = (keys::index_of(from), &from[..keys::HEADER]);
+        let (position, baseline) =
+            self.history.baseline(positions, |it| it.is_complete(index, shard))?;
+        let mut next = keys::past_part(part);
+        let scanned = baseline.rows.scan(part, from, &mut |key, _| {
+            next = key.to_vec();
+            ControlFlow::Break(())
+        });
+        *from = scanned.ok().map(|()| next.into())?;
+        Some(position)
     }
 
     async fn version(&self, at: Position) -> Result<Arc<Version>, Declined> {

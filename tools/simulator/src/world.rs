@@ -202,14 +202,12 @@ impl World {
         interval: Millis,
         mut attempt: impl FnMut(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        // A copy or a backfill then takes a round trip and a write for each row.
-        let patience = if self.shape.rows_per_page == Some(1) { 3 * PATIENCE } else { PATIENCE };
-        let deadline = self.now() + patience;
+        let deadline = self.now() + PATIENCE;
         loop {
             self.check()?;
             let outcome = attempt(self);
             if outcome.is_ok() || self.now() >= deadline {
-                return outcome.with_context(|| format!("after {} s", patience / 1000));
+                return outcome.with_context(|| format!("after {} s", PATIENCE / 1000));
             }
             self.run_for(interval);
         }

@@ -76,7 +76,8 @@ impl Convoy {
     fn serve(&mut self, asker: WorkerId, pull: &Pull) -> Option<Rows> {
         let fits = |page: &&mut Kept| {
             let reaches = page.rows.resume.as_ref().is_none_or(|end| pull.from < end);
-            page.from <= pull.from && reaches && page.rows.at >= pull.not_before
+            let is_recent = page.rows.at >= pull.not_before && page.rows.baseline >= pull.since;
+            page.from <= pull.from && reaches && is_recent
         };
         let rows = self.pages.iter_mut().find(fits)?.rows.only(&pull.shards);
         self.members.insert(asker);

@@ -160,6 +160,11 @@ impl Intake {
         self.open.get(&pass.index).is_some_and(|open| open.pass == pass)
     }
 
+    /// When a pass began.
+    pub fn since(&self, pass: Pass) -> Option<Position> {
+        self.is_open(pass).then(|| self.open[&pass.index].since)
+    }
+
     /// The shards that a pass is for.
     pub fn shards(&self, pass: Pass) -> Option<Vec<ShardId>> {
         self.is_open(pass).then(|| self.debts.0[&pass.index].shards.iter().copied().collect())

@@ -7,12 +7,13 @@
 //!
 //! # Why a finished pass leaves an exact index
 //!
-//! A pass begins at a position `s`, and takes a page that was read at `q` only if `s <= q`.
+//! A pass begins at a position `s`, and takes a page that was read at `q` only if `s <= b <= q`. The page may pass over
+//! rows that were added after its *baseline* `b`, so that a pass ends however fast the table grows.
 //!
 //! - *No stale row.* The [inflow](crate::inflow) skips every key that has been written since `q`, so a row is
 //!   current when it is stored. From then on the stream keeps it so.
 //! - *No missing row.* A row either is in the page that covers its primary key, or was written after
-//!   that page's `q`. If it is skipped or written later, the stream has stored it, because the shard
+//!   that page's `b`. If it is skipped or written later, the stream has stored it, because the shard
 //!   has been here since before `s`.
 //! - *Crashes.* The debts are written in the same batches as the rows and the position, and the
 //!   cursors no earlier than their rows. It goes on from whatever a crash or an old disk leaves.

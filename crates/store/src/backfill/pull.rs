@@ -149,6 +149,7 @@ impl Scan<'_> {
                     shards: self.remainder.shards.clone(),
                     source,
                     from: from.clone(),
+                    since: self.remainder.since,
                     not_before,
                     max_rows: max_rows.min(self.page_rows()),
                 };

@@ -31,6 +31,8 @@ pub struct Pull {
     pub shards: Vec<ShardId>,
     pub source: ShardId,
     pub from: Bytes,
+    /// When the pass began.
+    pub since: Position,
     pub not_before: Position,
     pub max_rows: u64,
 }
@@ -44,6 +46,8 @@ impl Request for Pull {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Rows {
     pub at: Position,
+    /// It may lack rows that were added after this [baseline](crate::history::History::baseline).
+    pub baseline: Position,
     /// The rows that the page covers, for these shards and for others.
     pub scanned: u64,
     pub resume: Option<Bytes>,
@@ -58,8 +62,15 @@ impl Rows {
 
     /// It as the page of the source `shard` that was wanted `from` a key on.
     pub fn into_page(self, shard: ShardId, from: Bytes) -> Page {
-        let Rows { at, scanned, resume, chunks } = self;
-        Page { at, shard, from, chunks, end: Cursor { resume, scanned, lacking: Vec::new() } }
+        let Rows { at, baseline, scanned, resume, chunks } = self;
+        Page {
+            at,
+            baseline,
+            shard,
+            from,
+            chunks,
+            end: Cursor { resume, scanned, lacking: Vec::new() },
+        }
     }
 }
 
@@ -79,7 +90,8 @@ impl Version {
         }
         let (prefix, count) =
             (&keys::shard_prefix(primary.index, pull.source)[..], self.shard_count);
-        let mut page = Rows { at, scanned: 0, resume: None, chunks: Chunks::default() };
+        let mut page =
+            Rows { at, baseline: at, scanned: 0, resume: None, chunks: Chunks::default() };
         let mut piles = vec![vec![Vec::new(); count.into()]; layouts.len()];
         let wanted = Vec::from_iter((0..count).map(ShardId).map(wanted));
         let (mut entry, mut buffer, mut bytes) = (Entry::default(), Vec::new(), 0);

@@ -186,6 +186,7 @@ async fn glean(server: Arc<Server>, Glean(request, sources): Glean) -> Option<Ta
             shards: Vec::new(),
             source,
             from: Bytes::new(),
+            since: request.not_before,
             not_before: request.not_before,
             max_rows: MAX_ROWS_PER_SHARD,
         };

@@ -60,6 +60,8 @@ pub type Cursors = BTreeMap<ShardId, Cursor>;
 /// The entries for a stretch of `shard` that starts at `from`, as they were `at` one position.
 pub struct Page {
     pub at: Position,
+    /// It may lack rows that were added after this, which the stream must therefore have stored.
+    pub baseline: Position,
     pub shard: ShardId,
     pub from: Bytes,
     pub chunks: Chunks<IndexId>,
@@ -157,7 +159,10 @@ impl Inflow {
         let replica = backfills.replica();
         let room = if self.gathered.is_none() { replica.space().await.for_rows } else { u64::MAX };
         let mut writer = replica.writer.lock().await;
-        let is_next = self.next_page(&writer, page.shard).as_ref() == Some(&page.from);
+        let is_next = self.next_page(&writer, page.shard).as_ref() == Some(&page.from)
+            && writer
+                .followed_since(&self.purpose, page.shard)
+                .is_some_and(|it| it <= page.baseline);
         let Some((position, written)) = writer.written_keys().filter(|_| is_next) else {
             return false;
         };

@@ -102,9 +102,9 @@ async fn copy(
                 return;
             }
             let began = Instant::now();
-            let Some((at, from)) = next_page(replica, inflow, shard).await else { return };
+            let Some((since, at, from)) = next_page(replica, inflow, shard).await else { return };
             let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
-            let request = CopyPage { at, shard, from: from.clone(), max_bytes };
+            let request = CopyPage { at, shard, from: from.clone(), since: Some(since), max_bytes };
             let reply = replica.endpoint.call(peer, request, CALL_TIMEOUT).await;
             let is_withheld = matches!(reply, Ok(Err(Declined::NeedsRoom(_))));
             let mut page = reply.ok().and_then(Result::ok);
@@ -119,8 +119,8 @@ async fn copy(
             let Some(page) = page else { break };
             let (rows, bytes, RawPage { chunks, lacking, resume }) =
                 (page.rows(), page.bytes(), page);
-            let page =
-                Page { at, shard, from, chunks, end: Cursor { resume, lacking, scanned: 0 } };
+            let end = Cursor { resume, lacking, scanned: 0 };
+            let page = Page { at, baseline: since, shard, from, chunks, end };
             if !inflow.lock().await.add(page, Duration::ZERO).await {
                 break;
             }
@@ -141,14 +141,18 @@ async fn copy(
     }
 }
 
-/// At which position, and from which key, to read the next page of a shard, if one is wanted.
+/// Since when a shard has been here, and at which position and from which key to read its next page, if one is wanted.
 async fn next_page(
     replica: &Replica,
     inflow: &Mutex<Inflow>,
     shard: ShardId,
-) -> Option<(Position, Bytes)> {
+) -> Option<(Position, Position, Bytes)> {
     let (mut inflow, writer) = (inflow.lock().await, replica.writer.lock().await);
-    Some((writer.written_keys()?.0, inflow.next_page(&writer, shard)?))
+    Some((
+        writer.holdings().since(shard)?,
+        writer.written_keys()?.0,
+        inflow.next_page(&writer, shard)?,
+    ))
 }
 
 /// What a page has before the first index that it lacks and reads rely on, if that is anything.

@@ -61,6 +61,16 @@ impl Writer {
         }
     }
 
+    /// A position after which the stream has stored all that it has written of the rows that are wanted from `shard`.
+    pub fn followed_since(&self, purpose: &Purpose, shard: ShardId) -> Option<Position> {
+        match purpose {
+            Purpose::Backfill(passes) => {
+                passes.iter().filter_map(|&it| self.intake.since(it)).max()
+            }
+            Purpose::Copy => self.holdings.since(shard),
+        }
+    }
+
     /// Takes note of how far `passes` have been gathered, and gives the shards that they are still for.
     pub fn expect(&mut self, passes: &[Pass], cursors: &Cursors) -> Vec<ShardId> {
         passes.iter().for_each(|&pass| self.intake.expect(pass, cursors));
@@ -106,7 +116,11 @@ impl Writer {
         for layout in lacking.iter().filter_map(|&index| self.schema.stored(index)) {
             self.intake.owe(layout, [shard].into(), count, self.position);
         }
-        self.holdings.set(shard, resume.clone().map_or(Holding::Whole, Holding::Copying));
+        self.holdings.set(
+            shard,
+            resume.clone().map_or(Holding::Whole, Holding::Copying),
+            self.position,
+        );
         if resume.is_none() {
             tracing::info!(%shard, "copied a shard");
         }

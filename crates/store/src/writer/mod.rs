@@ -82,7 +82,7 @@ impl Writer {
             time,
             schema: Arc::new(Schema::of(&state)),
             state,
-            holdings: Holdings::recovered(holdings),
+            holdings: Holdings::recovered(holdings, position),
             intake: Intake::recovered(debts, cursors, position),
             inspections: Inspections::default(),
             written_keys: WrittenKeys::after(position),
@@ -222,7 +222,7 @@ impl Writer {
             self.written_keys.begin_era(self.position);
             self.intake.drop_shard(shard, self.position);
             self.holdings.remove(shard);
-            self.holdings.set(shard, Holding::Copying(Bytes::new()));
+            self.holdings.set(shard, Holding::Copying(Bytes::new()), self.position);
         }
     }
 
@@ -283,7 +283,7 @@ impl Writer {
         };
         for &shard in &after {
             if !self.holdings.has(shard) {
-                self.holdings.set(shard, start.clone());
+                self.holdings.set(shard, start.clone(), self.position);
             }
         }
         if before != after {

@@ -5,12 +5,13 @@ mod memory;
 mod model;
 mod world;
 
+use std::num::NonZeroU32;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_cluster::{Command, FANOUT};
+use weir_cluster::{Command, FANOUT, Setting};
 use weir_expr::SortKey;
 use weir_plan::{Lookup, Reduce, Selection, Target};
 use weir_store::{MemoryEngine, Priority};
@@ -233,6 +234,20 @@ fn an_index_is_exact_on_replicas_that_missed_or_lost_its_backfill() {
     world.audit();
     assert_eq!(world.model.borrow().latest().unwrap().1.indexes.len(), 3);
     assert!(world.counter(2, "store_rows_backfilled") > 0);
+}
+
+#[test]
+fn a_backfill_that_is_slower_than_the_inserts_ends() {
+    let mut world = World::with_small_table(4, 13);
+    world.command(Command::Set(Setting::MaxBackfillRate(NonZeroU32::new(150))));
+    let is_backfilling = async |node: world::Node| !node.stream.head().state.migrations.is_empty();
+    world.until("an index is declared", |world| world.on(0, is_backfilling));
+    world.model.borrow_mut().appends = true;
+    let rows = |world: &World| world.model.borrow().latest().unwrap().1.rows.len();
+    let (before, built) = (rows(&world), world.model.borrow().indexes_built);
+    world.until("it is built", |world| world.model.borrow().indexes_built > built);
+    assert!(rows(&world) > 2 * before, "the table grew only from {before} to {}", rows(&world));
+    world.audit();
 }
 
 #[test]

@@ -60,6 +60,8 @@ pub struct Model {
     /// So many rows are to be written at once, even during a pause.
     pub burst: Option<usize>,
     pub indexes_built: usize,
+    /// Whether every write is of an id above all the others.
+    pub appends: bool,
     /// A row's text is a number of about 20 digits, so many times over.
     pub repeats: usize,
 }
@@ -164,7 +166,8 @@ impl Writer {
         let mut changes = Vec::new();
         let repeats = self.model.borrow().repeats;
         for _ in 0..rows {
-            let id = self.random.random_range(0..IDS);
+            let last = self.contents.rows.get_max().filter(|_| self.model.borrow().appends);
+            let id = last.map_or_else(|| self.random.random_range(0..IDS), |(last, _)| last + 1);
             let group = self.random.random_range(-150..50i64).max(0);
             let text = Value::text(self.random.random::<u64>().to_string().repeat(repeats));
             let added = (3..self.contents.columns.len())
