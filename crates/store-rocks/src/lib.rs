@@ -8,6 +8,7 @@ mod disk_watch;
 mod files;
 mod generations;
 mod manifest;
+mod obsolete;
 mod parcel;
 mod resident;
 mod scratch;
@@ -33,6 +34,7 @@ use weir_store::engine::{
 };
 
 use self::generations::{Generation, Generations, reserve_at};
+use self::obsolete::Obsolete;
 use self::parcel::RocksParcel;
 use self::scratch::ScratchFile;
 use self::snapshot::RocksSnapshot;
@@ -51,8 +53,6 @@ const BASE_LEVEL_BYTES: u64 = 32 * MIB;
 /// The size of its files, which doubles with each level from the second below it. A file moves down
 /// without being rewritten if it overlaps nothing there, and a small one often does not.
 const BASE_FILE_BYTES: u64 = 8 * MIB;
-/// How long a file of the last level keeps what only snapshots needed, unless it is rewritten anyway.
-const OBSOLETE_ROWS_DELAY: Duration = Duration::from_secs(600);
 
 /// Smaller deletions, and any beyond this many, are left to the compactions that writes bring about.
 const WORTH_RECLAIMING: u64 = MIB;
@@ -96,6 +96,7 @@ pub struct RocksEngine {
     large_value_bytes: usize,
     /// The one whose chunks have been given room.
     cached: Mutex<Weak<Generation>>,
+    obsolete: Obsolete,
 }
 
 impl RocksEngine {
@@ -116,6 +117,7 @@ impl RocksEngine {
             max_batch_bytes,
             large_value_bytes,
             cached: Mutex::default(),
+            obsolete: Obsolete::default(),
         })
     }
 
@@ -190,7 +192,8 @@ fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     } else {
         1
     });
-    options.set_bottommost_file_compaction_delay(OBSOLETE_ROWS_DELAY.as_secs() as u32);
+    // That is left to `obsolete`.
+    options.set_bottommost_file_compaction_delay(u32::MAX);
     // Rows, records and staged loads differ in their first byte. A file that had both the newest index and the records
     // would overlap every later index, whose files would then be written again to pass it.
     options.set_sst_partitioner_factory(&SstPartitionerFactory::fixed_prefix(1));
@@ -264,6 +267,7 @@ impl Engine for RocksEngine {
         if batch.iter().any(is_large) {
             self.generation().make_way_for_large_value();
         }
+        self.obsolete.note(batch);
         let write = writer_of(batch);
         self.generations.persevere(&write)?;
         self.generations.mirror(write);
@@ -366,6 +370,7 @@ impl Engine for RocksEngine {
 
     fn reclaim(&self) {
         let generation = self.generation();
+        self.drop_obsolete(&generation);
         let Generation { db, deleted, .. } = &*generation;
         let is_unseen = |(_, deletion): &mut (Vec<u8>, u64)| generation.is_unseen(*deletion);
         for (prefix, _) in std::iter::from_fn(|| deleted.lock().pop_front_if(is_unseen)) {

@@ -11,7 +11,7 @@ use rust_rocksdb::{CompactionOptions, LiveFile, properties};
 
 use super::{Generation, LEVELS, RocksEngine};
 
-const LAST_LEVEL: i32 = LEVELS as i32 - 1;
+pub const LAST_LEVEL: i32 = LEVELS as i32 - 1;
 /// RocksDB's own choice.
 const BLOCK_BYTES: u64 = 4 << 10;
 
@@ -112,6 +112,6 @@ impl RocksEngine {
     }
 }
 
-fn files(generation: &Generation) -> std::vec::IntoIter<LiveFile> {
+pub fn files(generation: &Generation) -> std::vec::IntoIter<LiveFile> {
     generation.db.live_files().unwrap_or_default().into_iter()
 }
