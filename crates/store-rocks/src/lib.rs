@@ -7,6 +7,7 @@ mod ballast;
 mod disk_watch;
 mod files;
 mod generations;
+mod level_zero;
 mod manifest;
 mod obsolete;
 mod parcel;
@@ -34,6 +35,7 @@ use weir_store::engine::{
 };
 
 use self::generations::{Generation, Generations, reserve_at};
+use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;
 use self::parcel::RocksParcel;
 use self::scratch::ScratchFile;
@@ -97,6 +99,7 @@ pub struct RocksEngine {
     /// The one whose chunks have been given room.
     cached: Mutex<Weak<Generation>>,
     obsolete: Obsolete,
+    level_zero: Arc<LevelZero>,
 }
 
 impl RocksEngine {
@@ -118,6 +121,7 @@ impl RocksEngine {
             large_value_bytes,
             cached: Mutex::default(),
             obsolete: Obsolete::default(),
+            level_zero: Arc::default(),
         })
     }
 
@@ -280,7 +284,7 @@ impl Engine for RocksEngine {
 
     fn parcel(&self) -> Box<dyn Parcel> {
         Box::new(RocksParcel::new(
-            self.generations.clone(),
+            (self.generations.clone(), self.level_zero.clone()),
             self.options.clone(),
             self.sizes.step_bytes,
             self.large_value_bytes,
@@ -348,6 +352,7 @@ impl Engine for RocksEngine {
 
     fn tend(&self) {
         self.generations.pace_compactions();
+        self.level_zero.tighten(&self.generation());
         self.generations.hold_room();
     }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
 use weir_store::engine::{Batch, EngineError, Parcel, Write};
 
+use super::level_zero::LevelZero;
 use super::resident::{Header, header_of};
 use super::{Generation, Generations, LEVELS, end_of, engine_error};
 
@@ -28,6 +29,7 @@ self_cell::self_cell!(
 
 pub struct RocksParcel {
     generations: Arc<Generations>,
+    level_zero: Arc<LevelZero>,
     /// The one whose folder has the files.
     generation: Arc<Generation>,
     options: Options,
@@ -52,7 +54,7 @@ impl Generation {
 
 impl RocksParcel {
     pub(super) fn new(
-        generations: Arc<Generations>,
+        (generations, level_zero): (Arc<Generations>, Arc<LevelZero>),
         options: Options,
         file_bytes: u64,
         large_value_bytes: usize,
@@ -60,6 +62,7 @@ impl RocksParcel {
         let generation = generations.current();
         Self {
             generations,
+            level_zero,
             generation,
             options,
             files: Vec::new(),
@@ -73,7 +76,8 @@ impl RocksParcel {
 
     /// An empty parcel, for a few keys that go with this one.
     fn sibling(&self) -> Self {
-        Self::new(self.generations.clone(), self.options.clone(), self.file_bytes, usize::MAX)
+        let engine = (self.generations.clone(), self.level_zero.clone());
+        Self::new(engine, self.options.clone(), self.file_bytes, usize::MAX)
     }
 
     /// A parcel of the writes of a small batch.
@@ -208,6 +212,7 @@ impl Parcel for RocksParcel {
         if self.has_large_value {
             self.generations.current().make_way_for_large_value();
         }
+        self.level_zero.admit(self.files.len(), &self.generations.current());
         self.generations.persevere(|generation| self.ingest(batch, generation))?;
         self.generations.mirror(|successor| self.ingest(batch, successor));
         Ok(())
