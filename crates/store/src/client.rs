@@ -138,7 +138,7 @@ impl Shards {
         load: MigrationId,
         flight_bytes: usize,
     ) -> Shipment {
-        Shipment::new(self.0.endpoint.clone(), self.0.stream.clone(), state, load, flight_bytes)
+        Shipment::new(self.0.backfills.replica(), state, load, flight_bytes)
     }
 
     /// The first rows of each range, as they are at exactly `at`, where the cluster has `state`.

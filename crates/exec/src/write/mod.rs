@@ -28,7 +28,17 @@ impl Writer<'_> {
     /// The rows that `copy` makes of `lines`. Columns that `table` has gained since are filled in.
     async fn copied(&mut self, copy: &CopyIn, table: &Table, lines: &[Row]) -> Result<Vec<Row>> {
         self.transaction.scope.keep_sequences(&copy.sequences);
-        let mut rows = self.compute(&copy.row, lines).await?;
+        let rows = self.compute(&copy.row, lines).await?;
+        self.completed(copy, table, rows).await
+    }
+
+    /// The `rows` of a `COPY`, with the columns that are newer than it and those that are generated.
+    async fn completed(
+        &mut self,
+        copy: &CopyIn,
+        table: &Table,
+        mut rows: Vec<Row>,
+    ) -> Result<Vec<Row>> {
         rows.iter_mut().for_each(|row| fit(row, &copy.bound, table));
         self.generate(table, &mut rows, 0).await?;
         Ok(rows)
@@ -99,7 +109,11 @@ impl Transaction {
     ) -> Result<Vec<Row>> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(copy.table)?;
-        let rows = writer.copied(copy, &table, lines).await?;
+        let rows =
+            match copy.row.iter().map(|it| it.as_column()).eq((0..copy.fields.len()).map(Some)) {
+                true => writer.completed(copy, &table, lines.to_vec()).await?,
+                false => writer.copied(copy, &table, lines).await?,
+            };
         let indexes = writer.transaction.scope.catalog.indexes_of(table.id);
         let check = |at: usize| {
             writer.check_row(&table, &rows[at])?;

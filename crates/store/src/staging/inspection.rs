@@ -9,6 +9,7 @@ use weir_types::ShardId;
 
 use super::Manifest;
 use super::checks::{Check, Checks};
+use super::compression::decompress;
 use super::manifest::{REMOVAL, Slot, chunk_prefix};
 use crate::engine::{Engine, EngineError, Parcel, Snapshot};
 use crate::sorter::{Sorter, Sorters};
@@ -138,10 +139,13 @@ impl Inspection {
                 part.unread = Some(key.to_vec());
                 return ControlFlow::Break(());
             }
+            let Ok(chunk) = decompress(chunk).map_err(|damage| outcome = Err(damage)) else {
+                return ControlFlow::Break(());
+            };
             *room = room.saturating_sub(1 + chunk.len() / BYTES_PER_RECORD);
             *missing = missing.checked_sub(1).expect("no chunk was made that was not counted");
             if !slot.is_reference() || part.check.is_some() {
-                outcome = part.records.add((slot.layout.index, shard), chunk);
+                outcome = part.records.add((slot.layout.index, shard), &chunk);
             }
             if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

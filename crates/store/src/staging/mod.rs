@@ -20,6 +20,7 @@
 //!   the records. The entry conflicts with any write after the position that the replicas vouched for.
 
 mod checks;
+mod compression;
 mod depot;
 mod inspection;
 mod manifest;

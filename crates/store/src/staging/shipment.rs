@@ -15,13 +15,15 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_cluster::{Absorption, ClusterState, MigrationId, Placement, WorkerId};
 use weir_log::Stream;
-use weir_net::{Endpoint, Request};
+use weir_net::{Endpoint, Host, Request};
 use weir_types::{Change, Error, HashSet, PackedRow, Result, Row, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::compression::compress;
 use super::manifest::REMOVAL;
 use super::{Breach, Finding, Inspect, Manifest, Records, Stage, Unstaged};
 use crate::layout::{Entry, Schema};
+use crate::store::Replica;
 use crate::{chunks, keys};
 
 /// A chunk ends once it has this much. The engine holds each whole, as it does any value.
@@ -63,6 +65,7 @@ pub struct Shipment {
 }
 
 struct Carrier {
+    host: Host,
     endpoint: Endpoint,
     stream: Stream,
     load: MigrationId,
@@ -71,8 +74,7 @@ struct Carrier {
 
 impl Shipment {
     pub(crate) fn new(
-        endpoint: Endpoint,
-        stream: Stream,
+        replica: &Replica,
         state: &ClusterState,
         load: MigrationId,
         flight_bytes: usize,
@@ -80,7 +82,13 @@ impl Shipment {
         let manifest = Manifest::of(state, &Schema::of(state), load).expect("the load is running");
         let manifest = Arc::new(manifest);
         Self {
-            carrier: Arc::new(Carrier { endpoint, stream, load, shunned_until: Mutex::default() }),
+            carrier: Arc::new(Carrier {
+                host: replica.host.clone(),
+                endpoint: replica.endpoint.clone(),
+                stream: replica.stream.clone(),
+                load,
+                shunned_until: Mutex::default(),
+            }),
             chunks: vec![0; manifest.shard_count.into()],
             open: vec![Vec::new(); manifest.slots.len() * usize::from(manifest.shard_count)],
             ended: Vec::new(),
@@ -249,11 +257,13 @@ impl Shipment {
 
     async fn take_off(&mut self) -> Result<()> {
         (0..self.open.len()).for_each(|place| self.end_chunk(place));
-        let (records, carrier) = (Records::from_iter(self.ended.drain(..)), self.carrier.clone());
+        let (ended, carrier) = (std::mem::take(&mut self.ended).into_iter(), self.carrier.clone());
+        let pack =
+            move || ended.map(|(shard, label, chunk)| (shard, label, compress(chunk))).collect();
         self.boarding_bytes = 0;
         self.referred.clear();
         self.land().await?;
-        self.flying.spawn(async move { carrier.deliver(records).await });
+        self.flying.spawn(async move { carrier.deliver(carrier.host.blocking(pack).await).await });
         Ok(())
     }
 
