@@ -20,7 +20,7 @@ use weir_plan::Target;
 use weir_types::{Account, HashMap, Position, ShardId, fuel};
 
 use crate::admission::Admission;
-use crate::backfill::{Pull, Rows};
+use crate::backfill::{PAGE_BYTES, Pull, Rows};
 use crate::engine::EngineError;
 use crate::history::{Absent, History, Version};
 use crate::large_pages::Allowance;
@@ -208,16 +208,21 @@ impl Server {
         self.in_turn((&self.threads, Priority::Backfill), read).await?
     }
 
-    /// Reads a page for a backfill at the last position: for every shard, or for the asker's.
-    pub async fn rows_for(self: Arc<Self>, pull: Pull, for_all: bool) -> Result<Rows, Declined> {
+    /// Reads a page for a backfill at the last position: one of `shared_bytes` for every shard, or else one for the asker's.
+    pub async fn rows_for(
+        self: Arc<Self>,
+        pull: Pull,
+        shared_bytes: Option<usize>,
+    ) -> Result<Rows, Declined> {
         if self.history.wait_for(pull.not_before, PATIENCE).await.err() == Some(Absent::Behind) {
             return Err(Declined::Behind);
         }
         let read = move |server: &Self| {
             let (at, version) = server.history.latest();
-            let wanted = |shard| for_all || pull.shards.binary_search(&shard).is_ok();
-            let mut rows =
-                version.rows_for(at, &pull, wanted).map_err(|error| server.decline(error))?;
+            let wanted =
+                |shard| shared_bytes.is_some() || pull.shards.binary_search(&shard).is_ok();
+            let rows = version.rows_for(at, &pull, shared_bytes.unwrap_or(PAGE_BYTES), wanted);
+            let mut rows = rows.map_err(|error| server.decline(error))?;
             rows.baseline = server
                 .skip_newer_rows(pull.source, (pull.since, at), &mut rows.resume)
                 .unwrap_or(at);

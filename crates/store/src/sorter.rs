@@ -8,6 +8,7 @@ use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use weir_types::{IndexId, ShardId};
 
@@ -28,13 +29,13 @@ pub type Part = (IndexId, ShardId);
 #[derive(Clone)]
 pub struct Sorters {
     engine: Arc<dyn Engine>,
-    /// Each sorter has a clone, and so has each inspection of a load.
-    users: Arc<()>,
+    /// What they have all been given. Each sorter has a clone, and so has each inspection of a load.
+    all_bytes: Arc<AtomicU64>,
 }
 
 impl Sorters {
     pub fn new(engine: Arc<dyn Engine>) -> Sorters {
-        Sorters { engine, users: Arc::default() }
+        Sorters { engine, all_bytes: Arc::default() }
     }
 
     pub fn sorter(&self) -> Sorter {
@@ -42,7 +43,7 @@ impl Sorters {
             piles: BTreeMap::new(),
             spill: Spill::new(self.engine.clone()),
             memory_bytes: self.engine.bulk_limits().memory_bytes,
-            users: self.users.clone(),
+            all_bytes: self.all_bytes.clone(),
             held_bytes: 0,
             bytes: 0,
             merge: Merge::default(),
@@ -56,7 +57,7 @@ pub struct Sorter {
     piles: BTreeMap<Part, Pile>,
     spill: Spill,
     memory_bytes: usize,
-    users: Arc<()>,
+    all_bytes: Arc<AtomicU64>,
     held_bytes: usize,
     bytes: u64,
     /// The pile that is being given, and the whole key of the last entry.
@@ -76,6 +77,20 @@ impl Sorter {
         self.bytes
     }
 
+    /// Whether all sorters together have been given `bytes`, and this one at least its share of those.
+    pub fn exceeds_share_of(&self, bytes: u64) -> bool {
+        self.all_bytes.load(Relaxed) >= bytes && self.bytes >= bytes / self.sharers() as u64
+    }
+
+    fn sharers(&self) -> usize {
+        (Arc::strong_count(&self.all_bytes) - 1).max(1)
+    }
+
+    fn count(&mut self, chunk: &[u8]) {
+        self.bytes += chunk.len() as u64;
+        self.all_bytes.fetch_add(chunk.len() as u64, Relaxed);
+    }
+
     /// The parts that it has yet to begin to give.
     pub fn parts(&self) -> impl Iterator<Item = Part> {
         self.piles.keys().copied()
@@ -88,8 +103,8 @@ impl Sorter {
 
     /// Takes the entries of a [chunk](crate::chunks).
     pub fn add(&mut self, part: Part, chunk: &[u8]) -> Result<(), EngineError> {
-        self.bytes += chunk.len() as u64;
-        let shares = (Arc::strong_count(&self.users) - 1).clamp(1, MAX_SHARES);
+        self.count(chunk);
+        let shares = self.sharers().min(MAX_SHARES);
         let (room, block_bytes) = (self.memory_bytes / shares, self.block_bytes());
         let pile = self.piles.entry(part).or_default();
         // It may be one very large row.
@@ -131,6 +146,12 @@ impl Sorter {
         self.key.truncate(keys::HEADER);
         self.key.extend_from_slice(head.key());
         Ok(Some((&self.key, head.value())))
+    }
+}
+
+impl Drop for Sorter {
+    fn drop(&mut self) {
+        self.all_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 

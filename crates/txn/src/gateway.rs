@@ -431,9 +431,10 @@ impl Gateway {
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
         let changes_nothing = submission.only_validates();
-        let sent = Instant::now();
+        // Backfills and loads are not to yield to each other's steps.
+        let sent = submission.commands.is_empty().then(Instant::now);
         let verdict = self.stream().submit_until(submission, stop).await;
-        self.traffic().commits.record(sent.elapsed());
+        sent.inspect(|sent| self.traffic().commits.record(sent.elapsed()));
         match verdict {
             Err(Refusal::Unknown) if changes_nothing => Err(Refusal::Unavailable),
             Err(conflict @ Refusal::Conflict { .. }) => {

@@ -2,7 +2,8 @@
 //!
 //! Otherwise a table would be scanned once for each worker. The workers that pull one shard for the same
 //! indexes form a *convoy*: a page is kept until they have all had their part of it, and the first
-//! of them wait for the last, unless that is down or has stopped. Whoever is left behind gets scans of
+//! of them wait for the last, unless that is down or has stopped. One that is storing what it has gathered has
+//! not stopped, however long that takes. Whoever is left behind gets scans of
 //! its own, and is not waited for again. So a convoy only saves work, and nothing is lost with one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -10,22 +11,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_log::Stream;
-use weir_net::Address;
+use weir_net::Endpoint;
 use weir_types::{IndexId, ShardId};
 
-use super::scan::{Pull, Rows};
+use super::IsStoring;
+use super::scan::{PAGE_BYTES, Pull, Rows};
 use crate::messages::Declined;
 use crate::server::Server;
+use crate::store::Replica;
 
 /// How far the first of a convoy may be ahead of the last.
 const PAGES_PER_CONVOY: usize = 3;
-/// The pages that a worker keeps for all its convoys.
-const MAX_PAGES: usize = 12;
+/// The pages that a worker keeps for all its convoys, however little memory it has.
+const MIN_PAGES: usize = 12;
+/// A page grows with the cluster, as far as there is memory. Otherwise a backfill's messages would grow with it.
+const PAGE_BYTES_PER_WORKER: usize = 32 << 10;
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a pull is held before it is told to come again.
 const HOLD: Duration = Duration::from_secs(2);
 /// How long the first wait for the last to take a page, in all and for each worker: between two pages
@@ -37,13 +44,15 @@ const ROOM_POLL: Duration = Duration::from_millis(50);
 
 pub struct Convoys {
     server: Arc<Server>,
-    address: Address,
+    endpoint: Endpoint,
     stream: Stream,
     convoys: Mutex<BTreeMap<(Vec<IndexId>, ShardId), InUse>>,
     /// Those who were left behind. They have finished, or are at other shards, and would otherwise
     /// cost each later convoy its patience too.
     stragglers: Mutex<BTreeSet<(IndexId, WorkerId)>>,
+    /// In bytes.
     room: Arc<Semaphore>,
+    max_page_bytes: usize,
 }
 
 /// A convoy, and when it was last pulled from.
@@ -60,7 +69,7 @@ struct Convoy {
     /// Where the next page starts, unless the last has been read.
     frontier: Option<Bytes>,
     pages: VecDeque<Kept>,
-    /// When the last page was read.
+    /// When the last page was read, or a member was last excused.
     advanced: Instant,
 }
 
@@ -93,10 +102,25 @@ impl Convoy {
         });
     }
 
-    fn leave_stragglers(&mut self, placement: &Placement) -> Vec<WorkerId> {
-        let Some(oldest) = self.pages.front() else { return Vec::new() };
-        let is_stuck = self.advanced.elapsed() > patience(placement);
-        let is_left = |w: &WorkerId| !placement.is_up(*w) || is_stuck && oldest.awaited.contains(w);
+    /// Those who have had time enough to take the oldest page.
+    fn overdue(&self, placement: &Placement) -> Vec<WorkerId> {
+        let oldest = self.pages.front().filter(|_| self.advanced.elapsed() > patience(placement));
+        oldest.into_iter().flat_map(|page| page.awaited.iter().copied()).collect()
+    }
+
+    /// `storing` has the answers of those who have been asked whether they are.
+    fn leave_stragglers(
+        &mut self,
+        placement: &Placement,
+        storing: &BTreeMap<WorkerId, bool>,
+    ) -> Vec<WorkerId> {
+        let overdue = self.overdue(placement);
+        if overdue.iter().any(|worker| storing.get(worker) == Some(&true)) {
+            self.advanced = Instant::now();
+        }
+        let is_left = |w: &WorkerId| {
+            !placement.is_up(*w) || overdue.contains(w) && storing.get(w) == Some(&false)
+        };
         let left = self.members.extract_if(.., is_left).collect();
         self.pages.retain_mut(|page| {
             page.awaited.retain(|worker| self.members.contains(worker));
@@ -107,26 +131,30 @@ impl Convoy {
 }
 
 impl Convoys {
-    pub fn new(server: Arc<Server>, address: Address, stream: Stream) -> Self {
+    pub fn new(server: Arc<Server>, replica: &Replica) -> Self {
+        let room = replica.engine.bulk_limits().memory_bytes.max(MIN_PAGES * PAGE_BYTES);
         Self {
             server,
-            address,
-            stream,
+            endpoint: replica.endpoint.clone(),
+            stream: replica.stream.clone(),
             convoys: Mutex::default(),
             stragglers: Mutex::default(),
-            room: Arc::new(Semaphore::new(MAX_PAGES)),
+            room: Arc::new(Semaphore::new(room)),
+            max_page_bytes: room / MIN_PAGES,
         }
     }
 
     /// A page that is read for its asker alone.
     pub async fn alone(&self, pull: Pull) -> Result<Rows, Declined> {
-        self.server.clone().rows_for(pull, false).await
+        self.server.clone().rows_for(pull, None).await
     }
 
     pub async fn answer(&self, pull: Pull) -> Result<Rows, Declined> {
         let _ = timeout(HOLD, self.stream.wait_for(pull.not_before)).await;
         let Some((asker, shared)) = self.join(&pull) else { return self.alone(pull).await };
         let deadline = Instant::now() + HOLD;
+        let workers = self.stream.head().state.placement.up_workers().len();
+        let bytes = (workers * PAGE_BYTES_PER_WORKER).clamp(PAGE_BYTES, self.max_page_bytes);
         loop {
             let mut convoy = shared.convoy.lock().await;
             let kept = convoy.pages.len();
@@ -142,8 +170,8 @@ impl Convoys {
                 break;
             }
             let is_full = convoy.pages.len() == PAGES_PER_CONVOY;
-            let Some(_room) = self.room.clone().try_acquire_owned().ok().filter(|_| !is_full)
-            else {
+            let room = self.room.clone().try_acquire_many_owned(bytes as u32);
+            let Some(_room) = room.ok().filter(|_| !is_full) else {
                 if Instant::now() >= deadline {
                     return Err(Declined::Overloaded);
                 }
@@ -156,7 +184,7 @@ impl Convoys {
                 .await;
                 continue;
             };
-            let rows = self.server.clone().rows_for(pull.clone(), true).await?;
+            let rows = self.server.clone().rows_for(pull.clone(), Some(bytes)).await?;
             let (part, awaited) = (rows.only(&pull.shards), convoy.members.clone());
             (convoy.frontier, convoy.advanced) = (rows.resume.clone(), Instant::now());
             convoy.pages.push_back(Kept { from: pull.from.clone(), rows, awaited, _room });
@@ -168,8 +196,9 @@ impl Convoys {
 
     /// Forgets the convoys that are over, and has the others leave their stragglers. One that
     /// nobody is waiting on must too, since its pages take room from the rest.
-    pub fn expire(&self) {
-        let state = &self.stream.head().state;
+    pub async fn expire(&self) {
+        let state = &self.stream.head().state.clone();
+        let storing = self.ask_the_overdue(&state.placement).await;
         let idle = IDLE + patience(&state.placement);
         let (mut convoys, mut stragglers) = (self.convoys.lock(), self.stragglers.lock());
         convoys.retain(|(indexes, _), (_, used)| {
@@ -178,10 +207,24 @@ impl Convoys {
         stragglers.retain(|(index, _)| state.is_backfilling(*index));
         for ((indexes, _), (shared, _)) in convoys.iter() {
             let Ok(mut convoy) = shared.convoy.try_lock() else { continue };
-            let left = convoy.leave_stragglers(&state.placement);
+            let left = convoy.leave_stragglers(&state.placement, &storing);
             stragglers.extend(left.into_iter().map(|worker| (indexes[0], worker)));
             shared.changed.notify_waiters();
         }
+    }
+
+    async fn ask_the_overdue(&self, placement: &Placement) -> BTreeMap<WorkerId, bool> {
+        let overdue = |(shared, _): &InUse| Some(shared.convoy.try_lock().ok()?.overdue(placement));
+        let overdue =
+            BTreeSet::from_iter(self.convoys.lock().values().filter_map(overdue).flatten());
+        let ask = async |worker| {
+            let reply = self.endpoint.call(placement.address(worker), IsStoring, QUESTION_TIMEOUT);
+            (worker, reply.await.unwrap_or(false))
+        };
+        join_all(overdue.into_iter().filter(|&it| placement.is_up(it)).map(ask))
+            .await
+            .into_iter()
+            .collect()
     }
 
     /// The convoy for a pull. There is none once the log calls the index complete, since only a few
@@ -189,7 +232,7 @@ impl Convoys {
     fn join(&self, pull: &Pull) -> Option<(WorkerId, Arc<Shared>)> {
         let state = &self.stream.head().state;
         let home = state.placement.address(state.placement.shard_home(pull.source)?);
-        let is_shared = *home == self.address && is_backfilling(&pull.indexes, state);
+        let is_shared = home == self.endpoint.address() && is_backfilling(&pull.indexes, state);
         let asker = state.placement.worker_at(&pull.asker).filter(|_| is_shared)?;
         let new = || {
             let placement = &state.placement;

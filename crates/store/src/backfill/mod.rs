@@ -46,7 +46,7 @@ use weir_types::{IndexId, Position, ShardId};
 use self::convoy::Convoys;
 pub use self::intake::{Cursors, Debts, Intake, Pass};
 pub use self::rest::Rest;
-pub use self::scan::{Pull, Rows};
+pub use self::scan::{PAGE_BYTES, Pull, Rows};
 use self::small::SmallTables;
 use crate::server::Server;
 use crate::store::Replica;
@@ -67,6 +67,17 @@ struct Parts {
     share: AtomicU32,
     /// Each piece of work that is waiting for its part of that has a clone.
     turn: Arc<tokio::sync::Mutex<()>>,
+    /// Each parcel that is being made has a clone.
+    storing: Arc<()>,
+}
+
+/// Asks whether a worker is storing rows that it has gathered, and so pulls no more for now.
+#[derive(Serialize, Deserialize)]
+struct IsStoring;
+
+impl Request for IsStoring {
+    const METHOD: &'static str = "store.is_storing";
+    type Reply = bool;
 }
 
 /// Asks how far a worker has come with an index that was declared by the position `since`.
@@ -98,11 +109,7 @@ impl Backfills {
     }
 
     pub(crate) fn start(replica: Arc<Replica>, server: Arc<Server>) -> Self {
-        let convoys = Convoys::new(
-            server.clone(),
-            replica.endpoint.address().clone(),
-            replica.stream.clone(),
-        );
+        let convoys = Convoys::new(server.clone(), &replica);
         let (small_tables, share) = (SmallTables::default(), 1f32.to_bits().into());
         let this = Self(Arc::new(Parts {
             replica,
@@ -110,6 +117,7 @@ impl Backfills {
             small_tables,
             share,
             turn: Default::default(),
+            storing: Arc::default(),
         }));
         this.serve_small_tables(server);
         let (source, surveyed) = (this.clone(), this.clone());
@@ -118,8 +126,20 @@ impl Backfills {
             async move { source.0.convoys.answer(pull).await }
         });
         this.0.replica.endpoint.serve(move |survey| surveyed.clone().account(survey));
+        let asked = this.0.clone();
+        this.0.replica.endpoint.serve(move |IsStoring| {
+            let is_stuck =
+                asked.replica.is_stalled.load(Ordering::Relaxed) || asked.replica.engine.is_full();
+            std::future::ready(Arc::strong_count(&asked.storing) > 1 && !is_stuck)
+        });
         tokio::spawn(this.clone().run());
+        tokio::spawn(this.clone().expire());
         this
+    }
+
+    /// Has the convoys of other workers wait for this one, until the result is dropped.
+    pub(crate) fn begin_storing(&self) -> Arc<()> {
+        self.0.storing.clone()
     }
 
     /// Sets the part of its time, up to 1, that this worker may spend storing each backfill.

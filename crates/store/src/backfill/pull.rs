@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use weir_cluster::Placement;
 use weir_net::Address;
 use weir_types::{IndexId, Position, ShardId};
@@ -23,9 +23,10 @@ use super::{Backfills, Pass, Rows};
 use crate::inflow::{Inflow, Purpose};
 use crate::messages::Declined;
 
-const MAX_PAGE_ROWS: u64 = 16 << 10;
+/// The rows of a page while there are no clients: in a small cluster, and for each worker of a large one.
+const PAGE_ROWS: (u64, u64) = (16 << 10, 1 << 10);
 /// Smaller pages would cost more in messages, for each worker that shares them, than they spare.
-const ROWS_PER_WORKER: u64 = 64;
+const ROWS_PER_WORKER: u64 = 192;
 const MIN_PAGE_ROWS: u64 = 16;
 
 /// Enough to overlap the reading of one page from this disk with the storing of another.
@@ -71,8 +72,15 @@ impl Backfills {
             for passes in self.scans(passes.into_values()).await {
                 tasks.insert(passes.clone(), tokio::spawn(self.clone().carry_out(passes)));
             }
-            let _ = timeout(UPKEEP_INTERVAL, open.changed()).await;
-            self.0.convoys.expire();
+            let _ = open.changed().await;
+        }
+    }
+
+    /// Likewise.
+    pub(super) async fn expire(self) {
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            self.0.convoys.expire().await;
             self.0.small_tables.expire();
         }
     }
@@ -133,7 +141,7 @@ impl Scan<'_> {
 
     async fn lane(&self, sources: Vec<ShardId>) {
         let replica = &self.backfills.0.replica;
-        let mut max_rows = MAX_PAGE_ROWS;
+        let mut max_rows = self.page_rows(1.0);
         for source in sources {
             let mut failures = 0;
             while let Some(Wanted { indexes, from, not_before }) = self.wanted(source).await {
@@ -151,20 +159,25 @@ impl Scan<'_> {
                     from: from.clone(),
                     since: self.remainder.since,
                     not_before,
-                    max_rows: max_rows.min(self.page_rows()),
+                    max_rows: max_rows.min(self.page_rows(self.backfills.share())),
                 };
                 let rows = match self.fetch(pull, failures).await {
                     Some(Ok(rows)) => rows,
-                    declined => {
-                        // Another replica would have to scan the shard for this worker alone.
-                        failures +=
-                            usize::from(!matches!(declined, Some(Err(Declined::Overloaded))));
+                    // Another replica would have to scan the shard for this worker alone.
+                    Some(Err(Declined::Overloaded)) => {
+                        // The convoy may be waiting for a worker that is storing. It is not to wait for each in turn.
+                        self.inflow.lock().await.deliver_if_half_due().await;
+                        sleep(RETRY_AFTER).await;
+                        continue;
+                    }
+                    _ => {
+                        failures += 1;
                         sleep(RETRY_AFTER).await;
                         continue;
                     }
                 };
                 if self.store(rows, source, from).await {
-                    max_rows = (max_rows + max_rows / 8).min(MAX_PAGE_ROWS);
+                    max_rows = (max_rows + max_rows / 8).min(self.page_rows(1.0));
                 } else {
                     // So much was written while it waited that it can no longer be trusted.
                     max_rows = (max_rows / 2).max(MIN_PAGE_ROWS);
@@ -216,10 +229,11 @@ impl Scan<'_> {
     }
 
     /// Clients may wait behind the reading of a page, so the more it must yield, the less it asks for.
-    fn page_rows(&self) -> u64 {
+    fn page_rows(&self, share: f32) -> u64 {
         let workers = self.backfills.0.replica.stream.head().state.placement.up_workers().len();
-        let yielding = (MAX_PAGE_ROWS as f32 * self.backfills.share().powi(2)) as u64;
-        let rows = yielding.max(512 + ROWS_PER_WORKER * workers as u64);
+        let most = PAGE_ROWS.0.max(PAGE_ROWS.1 * workers as u64);
+        let rows =
+            ((most as f32 * share.powi(2)) as u64).max(ROWS_PER_WORKER * (1 + workers as u64));
         self.max_rate().map_or(rows, |rate| rows.min(rate / 8 + 1))
     }
 

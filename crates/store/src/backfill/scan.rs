@@ -18,7 +18,7 @@ use crate::layout::Entry;
 use crate::messages::Declined;
 use crate::read::ReadError;
 
-/// A page ends here, however few rows it has.
+/// A page ends here, however few rows it has, unless very many workers share it.
 pub const PAGE_BYTES: usize = 1 << 20;
 
 /// Asks for the next page of `source`, a shard of the table, for some shards of `indexes`.
@@ -80,6 +80,7 @@ impl Version {
         &self,
         at: Position,
         pull: &Pull,
+        max_bytes: usize,
         wanted: impl Fn(ShardId) -> bool,
     ) -> Result<Rows, ReadError> {
         let layout = |&index| self.schema.stored(index).ok_or(ReadError::NoSuchIndex(index));
@@ -100,7 +101,7 @@ impl Version {
         let is_computed = layouts.iter().any(|layout| layout.computation.is_some());
         self.rows.scan(prefix, prefix.max(&pull.from), &mut |key, value| {
             let is_spent = is_computed && page.scanned > 0 && meter.spent() >= fuel::PAGE;
-            if page.scanned >= max_rows || bytes >= PAGE_BYTES || is_spent {
+            if page.scanned >= max_rows || bytes >= max_bytes || is_spent {
                 page.resume = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
             }

@@ -190,7 +190,7 @@ async fn glean(server: Arc<Server>, Glean(request, sources): Glean) -> Option<Ta
             not_before: request.not_before,
             max_rows: MAX_ROWS_PER_SHARD,
         };
-        let page = server.clone().rows_for(pull, true).await.ok()?;
+        let page = server.clone().rows_for(pull, Some(MAX_BYTES)).await.ok()?;
         bytes += page.chunks.bytes();
         if page.resume.is_some() || bytes > MAX_BYTES / FANOUT {
             return Some(Table::Large);

@@ -30,6 +30,7 @@ pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: 
     if gathered.rows.bytes() <= pace.replica().engine.bulk_limits().batched_bytes {
         return by_batches(gathered, purpose, pace, rest).await;
     }
+    let _storing = pace.begin_storing();
     let outcome = by_parcel(gathered, purpose.clone(), pace, rest).await;
     outcome.inspect_err(|error| tracing::warn!(%error, "could not store some rows")) == Ok(true)
 }

@@ -31,8 +31,11 @@ use crate::writer::Writer;
 const MAX_GATHERING: Duration = Duration::from_secs(300);
 /// How long a shard that has been copied waits for the others' rows.
 const MAX_WAIT_OF_SHARD: Duration = Duration::from_secs(5);
-/// What is gathered takes its room on the disk twice, and may have this part of what is free.
+/// What is gathered takes its room on the disk twice, and may have this part of what is free. All inflows together may have the next.
 const DISK_SHARE: u64 = 8;
+const DISK_SHARE_OF_ALL: u64 = 4;
+/// How often the progress of a backfill is noted, which takes a look at every shard.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// About what it takes to remember a key.
 const HASH_BYTES: usize = 32;
 
@@ -82,7 +85,19 @@ struct Gathered {
     cursors: Cursors,
     overtaken: Overtaken,
     most_bytes: u64,
+    /// The most that all of this worker's sorters should have.
+    most_bytes_of_all: u64,
     due: Instant,
+    next_report: Instant,
+}
+
+impl Gathered {
+    /// Whether it would be time to deliver, with so many `times` as much.
+    fn is_full(&self, times: u64) -> bool {
+        self.rows.bytes() * times >= self.most_bytes
+            || self.rows.exceeds_share_of(self.most_bytes_of_all / times)
+            || self.overtaken.hashes.len() * times as usize >= self.overtaken.most
+    }
 }
 
 /// The keys that the stream has written in a stretch of positions. They are known by a hash of 128 bits, as in the
@@ -178,6 +193,8 @@ impl Inflow {
                 most: limits.memory_bytes.max(1 << 20) / HASH_BYTES / 2,
             },
             most_bytes: limits.gathered_bytes.min(room / DISK_SHARE) >> self.losses,
+            most_bytes_of_all: room / DISK_SHARE_OF_ALL,
+            next_report: Instant::now(),
             due: Instant::now() + MAX_GATHERING / (1 << self.losses.min(16)),
         });
         if !gathered.overtaken.cover(&writer, page.at) {
@@ -190,7 +207,12 @@ impl Inflow {
         cursor.resume = page.end.resume.as_deref().map(Bytes::copy_from_slice);
         match &self.purpose {
             Purpose::Backfill(passes) => {
-                page.chunks = page.chunks.only(&writer.expect(passes, &gathered.cursors));
+                if Instant::now() >= gathered.next_report {
+                    gathered.next_report = Instant::now() + REPORT_INTERVAL;
+                    writer.expect(passes, &gathered.cursors);
+                }
+                let wanted = passes.iter().find_map(|&pass| writer.intake().shards(pass));
+                page.chunks = page.chunks.only(&wanted.unwrap_or_default());
             }
             Purpose::Copy if cursor.resume.is_none() => {
                 // A little is stored by batches, which gain nothing by waiting.
@@ -221,12 +243,13 @@ impl Inflow {
     }
 
     pub async fn deliver_if_due(&mut self) {
-        let is_due = |it: &Gathered| {
-            it.rows.bytes() >= it.most_bytes
-                || it.overtaken.hashes.len() >= it.overtaken.most
-                || Instant::now() >= it.due
-        };
-        if self.gathered.as_ref().is_some_and(is_due) {
+        if self.gathered.as_ref().is_some_and(|it| it.is_full(1) || Instant::now() >= it.due) {
+            self.deliver().await;
+        }
+    }
+
+    pub async fn deliver_if_half_due(&mut self) {
+        if self.gathered.as_ref().is_some_and(|it| it.is_full(2)) {
             self.deliver().await;
         }
     }

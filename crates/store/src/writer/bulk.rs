@@ -71,10 +71,9 @@ impl Writer {
         }
     }
 
-    /// Takes note of how far `passes` have been gathered, and gives the shards that they are still for.
-    pub fn expect(&mut self, passes: &[Pass], cursors: &Cursors) -> Vec<ShardId> {
+    /// Takes note of how far `passes` have been gathered.
+    pub fn expect(&mut self, passes: &[Pass], cursors: &Cursors) {
         passes.iter().for_each(|&pass| self.intake.expect(pass, cursors));
-        passes.iter().find_map(|&pass| self.intake.shards(pass)).unwrap_or_default()
     }
 
     /// Writes some rows of an inflow, and tells whether the disk took them.
