@@ -17,7 +17,7 @@ mod snapshot;
 mod tombstones;
 
 use std::path::PathBuf;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -63,12 +63,18 @@ const MAX_DELETED: usize = 4096;
 const TOMBSTONE_INTERVAL: Duration = Duration::from_secs(60);
 /// Batches of this many bytes of small rows cost about as much as a parcel.
 const BATCHED_BULK_BYTES: u64 = 256 << 10;
+/// About what a thread takes to merge rows and write them to a file.
+const BULK_THREAD_BYTES: u64 = 8 * MIB;
+/// A store that doubles gains at most so many files that parcels have cut short.
+const SMALL_FILES: u64 = 2048;
 /// How many levels RocksDB's tree has.
 const LEVELS: usize = 7;
 
 /// Sizes that are smaller on a small disk, so that a compaction fits in its reserve. See [`tombstones`].
 #[derive(Clone, Copy)]
 struct Sizes {
+    /// What a large node takes from its cache to sort rows in bulk.
+    more_sorting_bytes: u64,
     memtable_bytes: u64,
     base_level_bytes: u64,
     file_bytes: u64,
@@ -80,6 +86,7 @@ struct Sizes {
 impl Sizes {
     fn new(memory_bytes: u64, reserve: u64) -> Self {
         Self {
+            more_sorting_bytes: (memory_bytes.saturating_sub(512 * MIB) / 16).min(256 * MIB),
             memtable_bytes: memtable_bytes(memory_bytes).min(reserve / 8),
             base_level_bytes: BASE_LEVEL_BYTES.min(reserve / 4),
             file_bytes: BASE_FILE_BYTES.min(reserve / 16),
@@ -98,6 +105,8 @@ pub struct RocksEngine {
     large_value_bytes: usize,
     /// The one whose chunks have been given room.
     cached: Mutex<Weak<Generation>>,
+    /// The size of its files, a moment ago.
+    stored_bytes: AtomicU64,
     obsolete: Obsolete,
     level_zero: Arc<LevelZero>,
 }
@@ -120,6 +129,7 @@ impl RocksEngine {
             max_batch_bytes,
             large_value_bytes,
             cached: Mutex::default(),
+            stored_bytes: AtomicU64::default(),
             obsolete: Obsolete::default(),
             level_zero: Arc::default(),
         })
@@ -158,7 +168,8 @@ fn memtable_bytes(memory_bytes: u64) -> u64 {
 
 fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     let memtable_bytes = sizes.memtable_bytes;
-    let cache_bytes = memory_bytes.saturating_sub(MEMTABLES * memtable_bytes).max(MIB);
+    let cache_bytes =
+        memory_bytes.saturating_sub(MEMTABLES * memtable_bytes + sizes.more_sorting_bytes).max(MIB);
 
     // Filters and indexes are partitioned and cached, or memory would grow with the data.
     let mut table = BlockBasedOptions::default();
@@ -292,12 +303,15 @@ impl Engine for RocksEngine {
     }
 
     fn bulk_limits(&self) -> BulkLimits {
-        let memory_bytes = (self.sizes.memtable_bytes / 2).max(MIB);
+        let memory_bytes = (self.sizes.memtable_bytes / 2).max(MIB) + self.sizes.more_sorting_bytes;
+        let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
         BulkLimits {
             memory_bytes: memory_bytes as usize,
             // More would be merged in several passes.
             gathered_bytes: 64 * memory_bytes,
             batched_bytes: BATCHED_BULK_BYTES,
+            threads: memory_bytes.div_ceil(BULK_THREAD_BYTES) as usize,
+            file_bytes: (stored_bytes / SMALL_FILES).max(MIB / 2),
         }
     }
 
@@ -352,7 +366,10 @@ impl Engine for RocksEngine {
 
     fn tend(&self) {
         self.generations.pace_compactions();
-        self.level_zero.tighten(&self.generation());
+        let generation = self.generation();
+        self.level_zero.tighten(&generation);
+        self.stored_bytes
+            .store(generation.property(properties::LIVE_SST_FILES_SIZE), Ordering::Relaxed);
         self.generations.hold_room();
     }
 

@@ -1,5 +1,6 @@
 //! A parcel is some sorted files, which RocksDB takes into its tree by one edit of its manifest.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
@@ -198,6 +199,20 @@ impl Parcel for RocksParcel {
     fn seal(&mut self) -> Result<(), EngineError> {
         let Some(mut file) = self.open.take() else { return Ok(()) };
         file.with_dependent_mut(|_, file| file.finish()).map_err(engine_error)
+    }
+
+    fn append(&mut self, later: Box<dyn Parcel>) -> Result<(), EngineError> {
+        let mut later: Box<Self> =
+            (later as Box<dyn Any>).downcast().expect("it is of this engine");
+        // Its files would go with the folder of a store that has been replaced.
+        if !Arc::ptr_eq(&self.generation, &later.generation) {
+            return Err(EngineError::Failed("it was replaced while a parcel was made".into()));
+        }
+        self.seal().and_then(|()| later.seal())?;
+        self.files.append(&mut later.files);
+        self.segments.append(&mut later.segments);
+        self.has_large_value |= later.has_large_value;
+        Ok(())
     }
 
     fn prepare(&mut self) -> Result<(), EngineError> {

@@ -19,6 +19,9 @@ use crate::{chunks, keys};
 
 /// The most runs that are merged at once. A block of each takes half the memory.
 const FAN_IN: usize = 128;
+const MAX_BLOCK_BYTES: usize = 128 << 10;
+/// So little is sorted even if it comes in order, since it may be all, and then needs no file.
+const UNSPILLED_BLOCKS: u64 = 64;
 /// However many sorters there are, each has this part of the memory.
 const MAX_SHARES: usize = 16;
 
@@ -39,23 +42,16 @@ impl Sorters {
     }
 
     pub fn sorter(&self) -> Sorter {
-        Sorter {
-            piles: BTreeMap::new(),
-            spill: Spill::new(self.engine.clone()),
-            memory_bytes: self.engine.bulk_limits().memory_bytes,
-            all_bytes: self.all_bytes.clone(),
-            held_bytes: 0,
-            bytes: 0,
-            merge: Merge::default(),
-            key: Vec::new(),
-        }
+        let spill = Arc::new(Spill::new(self.engine.clone()));
+        Sorter::new(spill, self.engine.bulk_limits().memory_bytes, self.all_bytes.clone())
     }
 }
 
 /// Takes entries in any order, and then gives them in that of their keys.
 pub struct Sorter {
     piles: BTreeMap<Part, Pile>,
-    spill: Spill,
+    /// Shared only once it has been split.
+    spill: Arc<Spill>,
     memory_bytes: usize,
     all_bytes: Arc<AtomicU64>,
     held_bytes: usize,
@@ -69,9 +65,17 @@ pub struct Sorter {
 struct Pile {
     unsorted: Vec<u8>,
     runs: Vec<Vec<Block>>,
+    /// One more run, of chunks that came in order.
+    in_order: Vec<Block>,
+    bytes: u64,
 }
 
 impl Sorter {
+    fn new(spill: Arc<Spill>, memory_bytes: usize, all_bytes: Arc<AtomicU64>) -> Sorter {
+        let (piles, merge, key) = Default::default();
+        Sorter { piles, spill, memory_bytes, all_bytes, held_bytes: 0, bytes: 0, merge, key }
+    }
+
     /// The size of all that it has been given.
     pub fn bytes(&self) -> u64 {
         self.bytes
@@ -86,14 +90,34 @@ impl Sorter {
         (Arc::strong_count(&self.all_bytes) - 1).max(1)
     }
 
-    fn count(&mut self, chunk: &[u8]) {
+    fn count(&mut self, part: Part, chunk: &[u8]) {
+        self.piles.entry(part).or_default().bytes += chunk.len() as u64;
         self.bytes += chunk.len() as u64;
         self.all_bytes.fetch_add(chunk.len() as u64, Relaxed);
     }
 
-    /// The parts that it has yet to begin to give.
-    pub fn parts(&self) -> impl Iterator<Item = Part> {
-        self.piles.keys().copied()
+    /// The parts that it has yet to begin to give, each with its size.
+    pub fn parts(&self) -> impl Iterator<Item = (Part, u64)> {
+        self.piles.iter().map(|(&part, pile)| (part, pile.bytes))
+    }
+
+    /// At most `count` sorters of about equal size, which give its entries one after another. It must have given none.
+    pub fn split(mut self, count: usize) -> Vec<Sorter> {
+        let (each, mut all) = (self.bytes.div_ceil(count as u64).max(1), Vec::<Sorter>::new());
+        for (part, pile) in std::mem::take(&mut self.piles) {
+            if all.last().is_none_or(|last| last.bytes + pile.bytes / 2 > each) && all.len() < count
+            {
+                all.push(Sorter::new(
+                    self.spill.clone(),
+                    self.memory_bytes,
+                    self.all_bytes.clone(),
+                ));
+            }
+            let last = all.last_mut().expect("there is at least one");
+            (self.bytes, last.bytes) = (self.bytes - pile.bytes, last.bytes + pile.bytes);
+            last.piles.insert(part, pile);
+        }
+        all
     }
 
     /// The key of the last entry that it gave.
@@ -103,32 +127,46 @@ impl Sorter {
 
     /// Takes the entries of a [chunk](crate::chunks).
     pub fn add(&mut self, part: Part, chunk: &[u8]) -> Result<(), EngineError> {
-        self.count(chunk);
+        self.count(part, chunk);
         let shares = self.sharers().min(MAX_SHARES);
         let (room, block_bytes) = (self.memory_bytes / shares, self.block_bytes());
         let pile = self.piles.entry(part).or_default();
+        let spill = Arc::get_mut(&mut self.spill).expect("it has not been split");
         // It may be one very large row.
         if chunk.len() > room {
-            return pile.spill(chunk, &mut self.spill, block_bytes);
+            return pile.spill(chunk, spill, block_bytes);
         }
         self.held_bytes -= pile.unsorted.capacity();
         pile.unsorted.extend_from_slice(chunk);
         self.held_bytes += pile.unsorted.capacity();
-        if self.held_bytes <= room {
-            return Ok(());
-        }
-        let mut piles = Vec::from_iter(self.piles.values_mut());
-        piles.sort_by_key(|pile| pile.unsorted.capacity());
-        while let Some(pile) = piles.pop().filter(|_| self.held_bytes > room / 2) {
+        while self.held_bytes > room {
+            let pile = self
+                .piles
+                .values_mut()
+                .max_by_key(|pile| pile.unsorted.capacity())
+                .expect("some are held");
             let unsorted = std::mem::take(&mut pile.unsorted);
             self.held_bytes -= unsorted.capacity();
-            pile.spill(&unsorted, &mut self.spill, block_bytes)?;
+            pile.spill(&unsorted, spill, block_bytes)?;
         }
         Ok(())
     }
 
+    /// Likewise, if they are in order, and after all that the part has been given in this way.
+    pub fn add_in_order(&mut self, part: Part, chunk: &[u8]) -> Result<(), EngineError> {
+        if chunk.len() < self.block_bytes()
+            || self.bytes < self.block_bytes() as u64 * UNSPILLED_BLOCKS
+        {
+            return self.add(part, chunk);
+        }
+        self.count(part, chunk);
+        let block = Arc::get_mut(&mut self.spill).expect("it has not been split").write(chunk)?;
+        self.piles.entry(part).or_default().in_order.push(block);
+        Ok(())
+    }
+
     fn block_bytes(&self) -> usize {
-        self.memory_bytes / (2 * FAN_IN)
+        (self.memory_bytes / (2 * FAN_IN)).min(MAX_BLOCK_BYTES)
     }
 
     /// The next whole key and its value. Equal keys come in any order. Nothing may be added from now on.
@@ -136,7 +174,8 @@ impl Sorter {
     pub fn next(&mut self) -> Result<Option<Pair<'_>>, EngineError> {
         self.merge.advance(&self.spill)?;
         while self.merge.0.is_empty() {
-            let Some(((index, shard), pile)) = self.piles.pop_first() else { return Ok(None) };
+            let Some(((index, shard), mut pile)) = self.piles.pop_first() else { return Ok(None) };
+            pile.runs.push(pile.in_order);
             self.key = keys::shard_prefix(index, shard).to_vec();
             let mut rest = Vec::with_capacity(pile.unsorted.len());
             sorted(&pile.unsorted).for_each(|entry| rest.extend_from_slice(entry));
@@ -175,22 +214,26 @@ impl Pile {
     }
 }
 
-/// The first bytes of a key, which order it unless they are equal.
+/// The first bytes of the `key` in `bytes`, which order it unless they are equal.
 #[inline]
-fn start_of(key: &[u8]) -> u128 {
-    let mut start = [0; 16];
-    let length = key.len().min(start.len());
-    start[..length].copy_from_slice(&key[..length]);
-    u128::from_be_bytes(start)
+fn start_of(bytes: &[u8], key: Range<usize>) -> u128 {
+    // Only the last entries need a copy of a varying length, which is a call.
+    let start = bytes[key.start..].first_chunk().copied().unwrap_or_else(|| {
+        let mut start = [0; 16];
+        start[..key.len()].copy_from_slice(&bytes[key.clone()]);
+        start
+    });
+    u128::from_be_bytes(start) & !u128::MAX.unbounded_shr(8 * key.len().min(16) as u32)
 }
 
 /// The encoding of each entry of `chunk`, in the order of their keys.
 fn sorted(chunk: &[u8]) -> impl Iterator<Item = &[u8]> {
     let (mut entries, mut rest) = (Vec::new(), chunk);
     let offset = |rest: &[u8]| u32::try_from(chunk.len() - rest.len()).expect("it is in memory");
-    while let (start, Some((key, _))) = (offset(rest), chunks::take(&mut rest)) {
+    while let (start, Some((key, value))) = (offset(rest), chunks::take(&mut rest)) {
         // In halves, so that an element takes 24 bytes and not 32.
-        let first = start_of(key);
+        let key_end = offset(rest) as usize - value.len();
+        let first = start_of(chunk, key_end - key.len()..key_end);
         entries.push(((first >> 64) as u64, first as u64, start, offset(rest)));
     }
     let start = |entry: &(u64, u64, u32, u32)| u128::from(entry.0) << 64 | u128::from(entry.1);
@@ -301,7 +344,7 @@ impl Head {
         let (key, value) = chunks::take(&mut rest).expect("no block is empty");
         (self.start, self.end) = (self.end, self.bytes.len() - rest.len());
         self.key = self.end - value.len() - key.len()..self.end - value.len();
-        self.start_of_key = start_of(key);
+        self.start_of_key = start_of(&self.bytes, self.key.clone());
         Ok(true)
     }
 }
@@ -356,8 +399,10 @@ mod tests {
             }
             assert_eq!(most_runs == FAN_IN - 1, count == 20_000);
             let mut found = Vec::new();
-            while let Some((key, value)) = sorter.next().unwrap() {
-                found.push((key.to_vec(), value.to_vec()));
+            for mut sorter in sorter.split(3) {
+                while let Some((key, value)) = sorter.next().unwrap() {
+                    found.push((key.to_vec(), value.to_vec()));
+                }
             }
             assert!(found.is_sorted_by_key(|(key, _)| key));
             found.sort();

@@ -45,7 +45,7 @@ use weir_types::{IndexId, Position, ShardId};
 
 use self::convoy::Convoys;
 pub use self::intake::{Cursors, Debts, Intake, Pass};
-pub use self::rest::Rest;
+pub use self::rest::{Effort, Rest};
 pub use self::scan::{PAGE_BYTES, Pull, Rows};
 use self::small::SmallTables;
 use crate::server::Server;
@@ -61,6 +61,7 @@ pub struct Backfills(Arc<Parts>);
 
 struct Parts {
     replica: Arc<Replica>,
+    cores: usize,
     convoys: Convoys,
     small_tables: SmallTables,
     /// The bits of an `f32`.
@@ -117,6 +118,7 @@ impl Backfills {
             small_tables,
             share,
             turn: Default::default(),
+            cores: server.cores,
             storing: Arc::default(),
         }));
         this.serve_small_tables(server);

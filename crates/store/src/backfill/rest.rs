@@ -10,9 +10,11 @@ use crate::writer::Writer;
 
 const MIN_REST: Duration = Duration::from_millis(1);
 pub const MAX_REST: Duration = Duration::from_millis(200);
+/// Each further thread makes further files, and so must have many times the rows that would go by batches.
+const BATCHES_PER_THREAD: u64 = 8;
 const BACKLOG_POLL: Duration = Duration::from_millis(10);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Rest {
     /// Too short yet to be slept.
     owed: Duration,
@@ -20,7 +22,32 @@ pub struct Rest {
     least_share: f32,
 }
 
+/// How one parcel is to be made.
+#[derive(Clone, Copy)]
+pub struct Effort {
+    /// By how many threads.
+    pub threads: usize,
+    /// A shard of an index that has so many bytes gets files of its own.
+    pub file_bytes: u64,
+}
+
 impl Backfills {
+    pub(crate) fn cores(&self) -> usize {
+        self.0.cores
+    }
+
+    /// For a parcel of about `bytes`. Beside clients it takes one core, unless it `is_urgent`. And it then has few files,
+    /// since it will lie over their writes, where their reads must look in each.
+    pub(crate) fn effort(&self, bytes: u64, is_urgent: bool) -> Effort {
+        let (limits, is_idle) = (self.0.replica.engine.bulk_limits(), self.share() >= 1.0);
+        let worthwhile = (bytes / (BATCHES_PER_THREAD * limits.batched_bytes)) as usize;
+        let cores = if is_idle || is_urgent { self.0.cores.min(limits.threads) } else { 1 };
+        Effort {
+            threads: worthwhile.min(cores).max(1),
+            file_bytes: if is_idle { limits.file_bytes } else { u64::MAX },
+        }
+    }
+
     /// Does a piece of work that is to yield to clients as a backfill does, and then rests.
     pub async fn gently<T>(&self, work: impl Future<Output = T>) -> T {
         Rest::default().after(self, work).await

@@ -1,6 +1,7 @@
 //! An engine for the simulator. It keeps exactly the promise of [`Engine`] and no more: a crash
 //! loses every write since the last flush.
 
+use std::any::Any;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -135,7 +136,14 @@ impl Engine for MemoryEngine {
     fn bulk_limits(&self) -> BulkLimits {
         let Disk { rows_per_page, gathered_bytes, .. } = *self.0.lock();
         let memory_bytes = rows_per_page.map_or(16 << 10, |rows| rows.min(16) << 10);
-        BulkLimits { memory_bytes, gathered_bytes, batched_bytes: memory_bytes as u64 / 8 }
+        let batched_bytes = memory_bytes as u64 / 8;
+        BulkLimits {
+            memory_bytes,
+            gathered_bytes,
+            batched_bytes,
+            threads: 3,
+            file_bytes: batched_bytes,
+        }
     }
 
     fn scratch(&self) -> Result<Box<dyn Scratch>, EngineError> {
@@ -272,6 +280,12 @@ impl Parcel for MemoryParcel {
     fn seal(&mut self) -> Result<(), EngineError> {
         self.last.clear();
         Ok(())
+    }
+
+    fn append(&mut self, later: Box<dyn Parcel>) -> Result<(), EngineError> {
+        let later: Box<Self> = (later as Box<dyn Any>).downcast().expect("it is of this engine");
+        later.rows.iter().for_each(|write| self.rows.push(write));
+        self.seal()
     }
 
     fn deliver(self: Box<Self>, batch: &Batch) -> Result<(), EngineError> {

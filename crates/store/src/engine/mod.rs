@@ -6,6 +6,7 @@
 
 mod memory;
 
+use std::any::Any;
 use std::io;
 use std::ops::ControlFlow;
 
@@ -65,6 +66,10 @@ pub struct BulkLimits {
     pub gathered_bytes: u64,
     /// The most that are written by batches. A parcel is far cheaper for each row, but takes a flush and some syncs.
     pub batched_bytes: u64,
+    /// The most threads that the memory allows to work on one parcel.
+    pub threads: usize,
+    /// So much of one shard of an index is worth a file of its own. Files that overlap nothing are never compacted.
+    pub file_bytes: u64,
 }
 
 /// A file with no name, for what does not fit in memory.
@@ -156,13 +161,15 @@ pub trait Engine: Send + Sync {
 
 /// Any number of rows that are made ready aside, to be added to an engine in a moment. Until then
 /// no snapshot sees them, and they do not survive a crash or a wipe.
-pub trait Parcel: Send {
+pub trait Parcel: Any + Send {
     /// Adds a key that is above all the others of its layer.
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError>;
     /// Removes such a key.
     fn delete(&mut self, key: &[u8]) -> Result<(), EngineError>;
     /// Ends a layer. What a later layer says of a key is what counts.
     fn seal(&mut self) -> Result<(), EngineError>;
+    /// Seals it, and adds the layers of another parcel of the same engine.
+    fn append(&mut self, later: Box<dyn Parcel>) -> Result<(), EngineError>;
     /// Seals it, and makes a delivery in the next moments quick.
     fn prepare(&mut self) -> Result<(), EngineError> {
         self.seal()

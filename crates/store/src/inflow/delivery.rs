@@ -2,16 +2,23 @@
 //!
 //! A parcel takes long to make, and the stream goes on meanwhile. A key that it writes after the parcel has passed
 //! that key is *late*. The parcel then gets another layer, which has those keys as they now are.
+//!
+//! Several threads may each pack some of the shards and indexes. They have no key in common, so each looks after
+//! its own late keys, and in the end their parcels are delivered as one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
+use futures::future::try_join_all;
+use tokio::time::sleep;
 use weir_types::IndexId;
 
-use super::{Gathered, Purpose};
+use super::{Cursors, Gathered, Overtaken, Purpose};
 use crate::backfill::Rest;
 use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
-use crate::sorter::Part;
+use crate::sorter::{Part, Sorter};
 use crate::writer::Writer;
 use crate::{Backfills, keys};
 
@@ -24,6 +31,7 @@ const STEP_BYTES: usize = 4 << 20;
 const MAX_LATE: usize = 16 << 10;
 const FEW_LATE: usize = 256;
 const MAX_CLOSING_LAYERS: usize = 4;
+const POLL: Duration = Duration::from_millis(10);
 
 /// Says whether the rows have been stored, and their cursors moved.
 pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: &mut Rest) -> bool {
@@ -32,7 +40,10 @@ pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: 
     }
     let _storing = pace.begin_storing();
     let outcome = by_parcel(gathered, purpose.clone(), pace, rest).await;
-    outcome.inspect_err(|error| tracing::warn!(%error, "could not store some rows")) == Ok(true)
+    if let Err(Some(error)) = &outcome {
+        tracing::warn!(%error, "could not store some rows");
+    }
+    outcome == Ok(true)
 }
 
 async fn by_batches(
@@ -73,11 +84,18 @@ fn write_batch(gathered: &mut Gathered, purpose: &Purpose, writer: &mut Writer) 
     (!writer.store(batch)).then_some(false)
 }
 
+/// Why a parcel was not delivered: the engine's error, if it was not just overtaken or short of room.
+type GivenUp = Option<EngineError>;
+
+/// One thread's share of a parcel.
 struct Packing {
-    gathered: Gathered,
+    rows: Sorter,
+    /// The keys that were written before the packing began, and those since.
+    overtaken: (Arc<Overtaken>, Overtaken),
     engine: Arc<dyn Engine>,
     parcel: Box<dyn Parcel>,
-    parts: BTreeSet<Part>,
+    /// Each with whether it gets files of its own.
+    parts: BTreeMap<Part, bool>,
     late: BTreeSet<Vec<u8>>,
     /// The last key of the rows that it has put in.
     last_put: Vec<u8>,
@@ -88,39 +106,93 @@ async fn by_parcel(
     purpose: Purpose,
     pace: &Backfills,
     rest: &mut Rest,
-) -> Result<bool, EngineError> {
-    let (replica, parts) = (pace.replica(), gathered.rows.parts().collect());
-    let (engine, parcel) = (replica.engine.clone(), replica.engine.parcel());
-    let (late, last_put) = Default::default();
-    let mut packing = Packing { gathered, engine, parcel, parts, late, last_put };
-    let mut has_more = true;
-    while has_more {
-        if !packing.follow(&*replica.writer.lock().await) || replica.is_short_of_room().await {
-            return Ok(false);
+) -> Result<bool, GivenUp> {
+    let Gathered { rows, overtaken, cursors, .. } = gathered;
+    let (engine, overtaken) = (&pace.replica().engine, Arc::new(overtaken));
+    let effort = pace.effort(rows.bytes(), matches!(purpose, Purpose::Copy));
+    let begin = |rows: Sorter| Packing {
+        parts: rows.parts().map(|(part, bytes)| (part, bytes >= effort.file_bytes)).collect(),
+        rows,
+        overtaken: (overtaken.clone(), overtaken.sequel()),
+        engine: engine.clone(),
+        parcel: engine.parcel(),
+        late: BTreeSet::new(),
+        last_put: vec![0; keys::HEADER],
+    };
+    let shares = rows.split(effort.threads);
+    let busy = AtomicUsize::new(shares.len());
+    let shares = shares.into_iter().map(|rows| begin(rows).run(pace, rest.clone(), &busy));
+    let packed = try_join_all(shares).await?;
+    rest.write(pace, move |writer| deliver(packed, (&purpose, &cursors), writer)).await
+}
+
+/// The stream stands still from the last look at the late keys until the parcel is in.
+fn deliver(
+    shares: Vec<Packing>,
+    (purpose, cursors): (&Purpose, &Cursors),
+    writer: &mut Writer,
+) -> Result<bool, GivenUp> {
+    let (mut parcel, mut indexes) = (None::<Box<dyn Parcel>>, BTreeSet::<IndexId>::new());
+    for mut share in shares {
+        share.follow(writer)?;
+        share.add_layer()?;
+        indexes.extend(share.parts.keys().map(|(index, _)| *index));
+        match &mut parcel {
+            Some(parcel) => parcel.append(share.parcel)?,
+            None => parcel = Some(share.parcel),
         }
-        let step = replica.host.blocking(move || packing.advance().map(|more| (more, packing)));
-        (has_more, packing) = rest.after(pace, step).await?;
     }
-    for _ in 0..MAX_CLOSING_LAYERS {
-        packing = replica.host.blocking(move || packing.prepare().map(|()| packing)).await?;
-        if !packing.follow(&*replica.writer.lock().await) {
-            return Ok(false);
-        } else if packing.late.len() <= FEW_LATE {
-            break;
-        }
+    let mut batch = Batch::default();
+    for dropped in indexes.into_iter().filter(|&index| !writer.has_index(index)) {
+        batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
     }
-    rest.write(pace, move |writer| packing.deliver(&purpose, writer)).await
+    Ok(writer.settle(purpose, cursors, batch, Some(parcel.expect("there were rows"))))
 }
 
 impl Packing {
-    fn follow(&mut self, writer: &Writer) -> bool {
-        let Self { gathered: Gathered { overtaken, rows, .. }, parts, late, .. } = self;
-        overtaken.follow(writer, |key| {
-            let is_ours = parts.contains(&keys::part_of(key));
+    /// Packs all its rows, and follows the stream until no other share is `busy`, nor the engine.
+    async fn run(
+        mut self,
+        pace: &Backfills,
+        mut rest: Rest,
+        busy: &AtomicUsize,
+    ) -> Result<Self, GivenUp> {
+        let (replica, mut has_more) = (pace.replica(), true);
+        while has_more {
+            self.follow(&*replica.writer.lock().await)?;
+            if replica.is_short_of_room().await {
+                return Err(None);
+            }
+            let step = replica.host.blocking(move || self.advance().map(|more| (more, self)));
+            (has_more, self) = rest.after(pace, step).await?;
+        }
+        busy.fetch_sub(1, Relaxed);
+        while busy.load(Relaxed) > 0 || replica.engine.is_backlogged() {
+            sleep(POLL).await;
+            self.follow(&*replica.writer.lock().await)?;
+            if self.late.len() >= MAX_LATE {
+                self = replica.host.blocking(move || self.add_layer().map(|()| self)).await?;
+            }
+        }
+        for _ in 0..MAX_CLOSING_LAYERS {
+            self = replica.host.blocking(move || self.prepare().map(|()| self)).await?;
+            self.follow(&*replica.writer.lock().await)?;
+            if self.late.len() <= FEW_LATE {
+                break;
+            }
+        }
+        Ok(self)
+    }
+
+    fn follow(&mut self, writer: &Writer) -> Result<(), GivenUp> {
+        let Self { overtaken, rows, parts, late, .. } = self;
+        let has_followed = overtaken.1.follow(writer, |key| {
+            let is_ours = parts.contains_key(&keys::part_of(key));
             let is_late = is_ours && key <= rows.last_key();
             late.extend(is_late.then(|| key.to_vec()));
             is_late || !is_ours
-        })
+        });
+        has_followed.then_some(()).ok_or(None)
     }
 
     /// Adds some rows to the parcel, and says whether there may be more.
@@ -128,11 +200,16 @@ impl Packing {
         if self.late.len() >= MAX_LATE {
             self.add_layer()?;
         }
-        let (Gathered { rows, overtaken, .. }, mut bytes) = (&mut self.gathered, 0);
+        let (rows, overtaken, mut bytes) = (&mut self.rows, &self.overtaken, 0);
+        let has_own_files = |key: &[u8]| self.parts.get(&keys::part_of(key)) == Some(&true);
         for _ in 0..STEP_ROWS.min(self.engine.bulk_limits().memory_bytes / 1024) {
             let Some((key, value)) = rows.next()? else { return Ok(false) };
             // A page that a convoy has kept may start within the one before, so an entry can come twice.
-            if !overtaken.has(key) && key != self.last_put {
+            if !overtaken.0.has(key) && !overtaken.1.has(key) && key != self.last_put {
+                let is_new_part = key[..keys::HEADER] != self.last_put[..keys::HEADER];
+                if is_new_part && (has_own_files(key) || has_own_files(&self.last_put)) {
+                    self.parcel.seal()?;
+                }
                 self.parcel.put(key, value)?;
                 key.clone_into(&mut self.last_put);
             }
@@ -162,18 +239,5 @@ impl Packing {
             self.add_layer()?;
         }
         self.parcel.prepare()
-    }
-
-    fn deliver(mut self, purpose: &Purpose, writer: &mut Writer) -> Result<bool, EngineError> {
-        if !self.follow(writer) {
-            return Ok(false);
-        }
-        self.add_layer()?;
-        let indexes = BTreeSet::<IndexId>::from_iter(self.parts.iter().map(|(index, _)| *index));
-        let mut batch = Batch::default();
-        for dropped in indexes.into_iter().filter(|&index| !writer.has_index(index)) {
-            batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
-        }
-        Ok(writer.settle(purpose, &self.gathered.cursors, batch, Some(self.parcel)))
     }
 }

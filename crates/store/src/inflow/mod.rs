@@ -127,6 +127,11 @@ impl Overtaken {
         self.hashes.len() <= 4 * self.most
     }
 
+    /// One for the keys that are written from now on.
+    fn sequel(&self) -> Overtaken {
+        Overtaken { after: self.by, hashes: HashSet::default(), ..*self }
+    }
+
     /// Takes in all that has been written since `at`, and says whether it could.
     fn cover(&mut self, writer: &Writer, at: Position) -> bool {
         if at < self.after {
@@ -190,7 +195,7 @@ impl Inflow {
                 after: position,
                 by: position,
                 hashes: HashSet::default(),
-                most: limits.memory_bytes.max(1 << 20) / HASH_BYTES / 2,
+                most: limits.memory_bytes.clamp(1 << 20, 64 << 20) / HASH_BYTES / 2,
             },
             most_bytes: limits.gathered_bytes.min(room / DISK_SHARE) >> self.losses,
             most_bytes_of_all: room / DISK_SHARE_OF_ALL,
@@ -226,10 +231,14 @@ impl Inflow {
         drop(writer);
 
         let mut gathered = self.gathered.take().expect("it has been begun");
+        let add = match self.purpose {
+            Purpose::Backfill(_) => Sorter::add,
+            Purpose::Copy => Sorter::add_in_order,
+        };
         let pile = replica.host.blocking(move || {
             let mut chunks = page.chunks.iter();
-            let piled =
-                chunks.try_for_each(|(shard, index, it)| gathered.rows.add((index, shard), it));
+            let piled = chunks
+                .try_for_each(|(shard, index, it)| add(&mut gathered.rows, (index, shard), it));
             piled.map(|()| gathered)
         });
         match self.rest.after(&backfills, pile).await {

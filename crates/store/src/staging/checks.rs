@@ -31,8 +31,8 @@ pub struct Checks {
     manifest: Arc<Manifest>,
     spill: Spill,
     lists: BTreeMap<(u16, ShardId), List>,
-    /// The slot and the shard that are being checked, with the keys that have been written there meanwhile.
-    current: Option<((u16, ShardId), Vec<Key>)>,
+    /// The slots of shards that are being checked, each with the keys that have been written there meanwhile.
+    current: BTreeMap<(u16, ShardId), Vec<Key>>,
     pub breaches: BTreeMap<ShardId, Breach>,
 }
 
@@ -43,21 +43,22 @@ impl Checks {
     }
 
     /// Its snapshot must be taken after this.
-    pub fn begin(&mut self, slot: &Slot, shard: ShardId) {
-        self.current = Some(((slot.number, shard), Vec::new()));
+    pub fn begin(&mut self, slot: &Slot, shard: ShardId) -> Check {
+        let (part, (previous, block, ahead)) = ((slot.number, shard), Default::default());
+        self.current.insert(part, Vec::new());
+        Check { part, is_edit: self.manifest.is_edit, previous, block, ahead }
     }
 
-    /// Adds a chunk of the next ruled keys to the current list.
-    fn list(&mut self, block: &[u8]) -> Result<(), EngineError> {
+    /// Adds a chunk of the next ruled keys to the list of `part`.
+    fn list(&mut self, part: (u16, ShardId), block: &[u8]) -> Result<(), EngineError> {
         let Some((first, _)) = chunks::entries(block).next() else { return Ok(()) };
-        let (part, _) = self.current.as_ref().expect("a check has begun");
-        self.lists.entry(*part).or_default().push((first.to_vec(), self.spill.write(block)?));
+        self.lists.entry(part).or_default().push((first.to_vec(), self.spill.write(block)?));
         Ok(())
     }
 
-    /// Ends the current check, and gives the keys that have waited for it.
-    pub fn end(&mut self) -> Vec<Key> {
-        self.current.take().expect("a check has begun").1
+    /// Ends a check, and gives the keys that have waited for it.
+    pub fn end(&mut self, check: Check) -> Vec<Key> {
+        self.current.remove(&check.part).expect("it has begun")
     }
 
     /// Checks a `key` that a write has added to a unique index, or taken from one that is referred to. `disk` has the write.
@@ -68,8 +69,7 @@ impl Checks {
         disk: &dyn Snapshot,
     ) -> Result<(), EngineError> {
         let shard = key.shard(self.manifest.shard_count);
-        if let Some((_, waiting)) = self.current.as_mut().filter(|it| it.0 == (slot.number, shard))
-        {
+        if let Some(waiting) = self.current.get_mut(&(slot.number, shard)) {
             waiting.push(key);
             let too_many = || EngineError::Failed("too many writes came during a check".into());
             return if waiting.len() <= MAX_WAITING { Ok(()) } else { Err(too_many()) };
@@ -117,8 +117,8 @@ fn is_stored(disk: &dyn Snapshot, slot: &Slot, ruled: &[u8]) -> Result<bool, Eng
 }
 
 /// The check of one slot of one shard, which is given its records in order.
-#[derive(Default)]
 pub struct Check {
+    part: (u16, ShardId),
     /// Whether it is of an edit, whose records are compared only with each other.
     is_edit: bool,
     /// The last ruled key, and the block of the list that it is in.
@@ -140,10 +140,6 @@ struct Ahead {
 }
 
 impl Check {
-    pub fn of(manifest: &Manifest) -> Check {
-        Check { is_edit: manifest.is_edit, ..Check::default() }
-    }
-
     /// Checks the next record. `checks` is locked only now and then.
     #[inline]
     pub fn record(
@@ -180,7 +176,7 @@ impl Check {
 
     /// Adds to the list the keys that it holds.
     pub fn flush(&mut self, checks: &parking_lot::Mutex<Checks>) -> Result<(), EngineError> {
-        checks.lock().list(&self.block).map(|()| self.block.clear())
+        checks.lock().list(self.part, &self.block).map(|()| self.block.clear())
     }
 }
 

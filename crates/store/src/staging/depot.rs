@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout_at};
@@ -149,7 +150,20 @@ impl Depot {
     }
 
     /// Takes an inspection to its end, unless it is voided on the way.
-    async fn pass(&self, mut inspection: Inspection) -> Result<Option<Inspection>, EngineError> {
+    async fn pass(&self, inspection: Inspection) -> Result<Option<Inspection>, EngineError> {
+        let effort = self.pace.effort(inspection.bytes(), false);
+        let shares =
+            join_all(inspection.split(effort).into_iter().map(|it| self.pass_over_share(it))).await;
+        let shares: Result<Option<Vec<_>>, _> = shares.into_iter().collect();
+        let Some(mut shares) = shares? else { return Ok(None) };
+        let first = shares.remove(0);
+        shares.into_iter().try_fold(first, Inspection::join).map(Some)
+    }
+
+    async fn pass_over_share(
+        &self,
+        mut inspection: Inspection,
+    ) -> Result<Option<Inspection>, EngineError> {
         let (mut rest, number) = (Rest::default(), inspection.number);
         loop {
             let step = self.replica.host.blocking(move || (inspection.advance(), inspection));

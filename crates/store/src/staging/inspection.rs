@@ -11,6 +11,8 @@ use super::Manifest;
 use super::checks::{Check, Checks};
 use super::compression::decompress;
 use super::manifest::{REMOVAL, Slot, chunk_prefix};
+use super::shipment::CHUNK_BYTES;
+use crate::backfill::Effort;
 use crate::engine::{Engine, EngineError, Parcel, Snapshot};
 use crate::sorter::{Sorter, Sorters};
 
@@ -32,6 +34,8 @@ pub struct Inspection {
     /// Slots of shards, in the order of the keys that they become, and how far the first has come.
     left: VecDeque<(usize, ShardId)>,
     current: Option<Part>,
+    /// A part of this size gets files of its own.
+    file_bytes: u64,
 }
 
 /// One slot of one shard.
@@ -71,9 +75,35 @@ impl Inspection {
             sorters: sorters.clone(),
             parcel: engine.parcel(),
             current: None,
+            file_bytes: u64::MAX,
             manifest,
             checked,
         }
+    }
+
+    /// At most about how much it has to read, before it has begun.
+    pub fn bytes(&self) -> u64 {
+        self.missing.values().sum::<u64>() * CHUNK_BYTES as u64
+    }
+
+    /// Deals its shards, before it has begun, to inspections that can advance side by side. Every check is of one shard alone.
+    pub fn split(self, Effort { threads, file_bytes }: Effort) -> Vec<Inspection> {
+        let expected = Vec::from_iter(self.missing.clone());
+        if threads.min(expected.len()) <= 1 {
+            return vec![Inspection { file_bytes, ..self }];
+        }
+        let share = |expected: &[(ShardId, u64)]| {
+            let (manifest, engine) = (self.manifest.clone(), (&self.engine, &self.sorters));
+            let share = Inspection::new(manifest, engine, expected.to_vec(), self.checked.clone());
+            Inspection { number: self.number, checks: self.checks.clone(), file_bytes, ..share }
+        };
+        expected.chunks(expected.len().div_ceil(threads)).map(share).collect()
+    }
+
+    /// Undoes a split, once neither has more to do.
+    pub fn join(mut self, mut other: Inspection) -> Result<Inspection, EngineError> {
+        self.missing.append(&mut other.missing);
+        self.parcel.append(other.parcel).map(|()| self)
     }
 
     /// Goes a little further, and says whether there is more to do.
@@ -88,9 +118,12 @@ impl Inspection {
                 self.current = Some(part);
                 return Ok(true);
             }
+            if part.records.bytes() >= self.file_bytes {
+                self.parcel.seal()?;
+            }
             if let Some(mut check) = part.check {
                 check.flush(&self.checks)?;
-                let waiting = self.checks.lock().end();
+                let waiting = self.checks.lock().end(check);
                 let disk = &*self.engine.snapshot();
                 waiting
                     .into_iter()
@@ -111,10 +144,8 @@ impl Inspection {
     }
 
     fn begin(&self, slot: &Slot, shard: ShardId) -> Part {
-        let check = (slot.rule.is_some() && self.checked.contains(&shard)).then(|| {
-            self.checks.lock().begin(slot, shard);
-            Check::of(&self.manifest)
-        });
+        let check = (slot.rule.is_some() && self.checked.contains(&shard))
+            .then(|| self.checks.lock().begin(slot, shard));
         Part {
             disk: self.engine.snapshot(),
             unread: Some(chunk_prefix(self.manifest.load, shard, slot.number)),
@@ -159,6 +190,7 @@ impl Inspection {
         slot: &Slot,
         room: &mut usize,
     ) -> Result<bool, EngineError> {
+        let has_own_files = part.records.bytes() >= self.file_bytes;
         while part.unread.is_none() && *room > 0 {
             let Some((key, value)) = part.records.next()? else { return Ok(true) };
             *room = room.saturating_sub(1 + value.len() / BYTES_PER_RECORD);
@@ -167,6 +199,9 @@ impl Inspection {
             }
             // Two rows with one primary key fail the load, at the replicas that check it.
             if !slot.is_reference() && part.packed != key {
+                if part.packed.is_empty() && has_own_files {
+                    self.parcel.seal()?;
+                }
                 key.clone_into(&mut part.packed);
                 if value == REMOVAL {
                     self.parcel.delete(key)?

@@ -27,7 +27,7 @@ use crate::store::Replica;
 use crate::{chunks, keys};
 
 /// A chunk ends once it has this much. The engine holds each whole, as it does any value.
-const CHUNK_BYTES: usize = 64 << 10;
+pub const CHUNK_BYTES: usize = 64 << 10;
 /// About what it takes to remember a key that has been referred to.
 const REFERRED_BYTES: usize = 32;
 /// How long a load goes on while some shard lacks a majority of its replicas.
