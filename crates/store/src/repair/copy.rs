@@ -29,22 +29,23 @@ use crate::store::Replica;
 use crate::writer::{Condition, Writer};
 use crate::{Backfills, keys};
 
-/// With full pages, this is enough to overlap one shard's round trips with another's writes.
-pub const CONCURRENT_COPIES: usize = 2;
+/// With full pages, this is enough for each thread to overlap one shard's round trips with another's writes.
+const CONCURRENT_COPIES: usize = 2;
 /// The room for pages that are on their way is counted in slots. A full page takes this many.
 const FULL_PAGE_SLOTS: usize = 8;
-const SLOTS: usize = CONCURRENT_COPIES * FULL_PAGE_SLOTS;
+
 /// That part of the bytes of a page.
 const SLOT_BYTES: usize = 32 << 10;
 
-/// The bytes a second that a worker's copies take their share of, and the least that they get:
+/// The bytes a second, for each core, that a worker's copies take their share of, and the least that they get:
 /// however much clients suffer, the shards are at risk until they are copied.
-const FULL_RATE: f32 = 400e6;
+const FULL_RATE: f32 = 200e6;
 const LEAST_RATE: f32 = 16e6;
 /// Tries once to copy each shard that is not whole. Those that are given to this worker meanwhile do not wait
 /// for the slowest of the others, unless the store is unsound: to replace it comes first.
 pub async fn copy_shards(replica: &Replica, server: &Server, sink: (&Backfills, &Mutex<Inflow>)) {
-    let slots = Semaphore::new(SLOTS);
+    let threads = server.cores.min(replica.engine.bulk_limits().threads);
+    let slots = Semaphore::new(threads * CONCURRENT_COPIES * FULL_PAGE_SLOTS);
     let (mut copies, mut begun) = (FuturesUnordered::new(), BTreeSet::new());
     let mut wanted = partial_shards(&*replica.writer.lock().await);
     loop {
@@ -127,7 +128,7 @@ async fn copy(
             failures = 0;
             replica.rows_copied.inc_by(rows);
             if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
-                yield_to_clients(backfills, began, bytes * SLOTS / room.num_permits()).await;
+                yield_to_clients(backfills, began, bytes).await;
             }
             // The margin spares pages of about a slot from being read twice.
             if bytes <= SLOT_BYTES / 2 {
@@ -167,9 +168,15 @@ pub async fn ask(replica: &Replica, peer: &Address, request: CopyPage) -> Option
     replica.endpoint.call(peer, request, CALL_TIMEOUT).await.ok()?.ok()
 }
 
+/// Waits until `bytes`, which were asked for when it `began`, have had their time after those of this worker's other copies.
 pub async fn yield_to_clients(backfills: &Backfills, began: Instant, bytes: usize) {
     if backfills.share() < 1.0 {
-        let rate = (FULL_RATE * backfills.share()).max(LEAST_RATE);
-        sleep_until(began + Duration::from_secs_f32(bytes as f32 / rate)).await;
+        let rate = (FULL_RATE * backfills.share()).max(LEAST_RATE) * backfills.cores() as f32;
+        let due = {
+            let mut paid_until = backfills.replica().copies_paid_until.lock();
+            *paid_until = began.max(*paid_until) + Duration::from_secs_f32(bytes as f32 / rate);
+            *paid_until
+        };
+        sleep_until(due).await;
     }
 }

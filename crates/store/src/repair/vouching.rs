@@ -9,7 +9,7 @@ use weir_cluster::Progress;
 use weir_net::Address;
 use weir_types::{Position, ShardId};
 
-use super::copy::{CONCURRENT_COPIES, ask, yield_to_clients};
+use super::copy::{ask, yield_to_clients};
 use super::{CALL_TIMEOUT, CHECK_INTERVAL, peers};
 use crate::Backfills;
 use crate::holdings::Holding;
@@ -163,7 +163,7 @@ pub async fn reads_through(
         let (began, at) = (Instant::now(), replica.history.applied());
         match ask(replica, peer, CopyPage { at, shard, from, since: None, max_bytes: None }).await {
             Some(page) => {
-                yield_to_clients(backfills, began, page.bytes() * CONCURRENT_COPIES).await;
+                yield_to_clients(backfills, began, page.bytes()).await;
                 (next, failures) = (page.resume, 0);
             }
             None if failures == READ_RETRIES => return false,
