@@ -12,6 +12,9 @@ use crate::Migrations;
 
 /// A survey returns at once when a shard has no live replica.
 const SURVEY_PAUSE: Duration = Duration::from_millis(50);
+/// Each survey asks every worker, and each record has every store write all the migrations. So hundreds of backfills
+/// at once take turns, as long as that delays their end by at most one part in this many.
+const MOST_DELAY: u32 = 20;
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
 /// A backfill fails once it has had no room for this long. A flush may yet make some, and each store flushes sooner.
 const ROOM_WAIT: Duration = Duration::from_secs(20);
@@ -24,6 +27,7 @@ impl Migrations {
         let Some(mut last) = self.0.stream.head().state.backfill(index) else { return Ok(()) };
         let (mut recorded, mut had_room) = (Instant::now(), Instant::now());
         let (mut was_full, mut furthest) = (None::<Instant>, last.rows);
+        let began = Instant::now();
         while !last.done {
             // It would wait for ever, and with it whatever would drop or truncate its table.
             let state = self.0.stream.head().state.clone();
@@ -40,6 +44,14 @@ impl Migrations {
                     let Some((&id, _)) = own else { return Ok(()) };
                     return self.submit(Command::Abort(id, full)).await;
                 }
+            }
+            let others = state
+                .migrations
+                .values()
+                .flat_map(|it| &it.backfills)
+                .filter(|(other, it)| **other != index && !it.done);
+            if let others @ 1.. = others.count() as u32 {
+                sleep((SURVEY_PAUSE * others).min(began.elapsed() / MOST_DELAY)).await;
             }
             let survey = self.0.shards.backfills().survey(index).await;
             if !survey.done && recorded.elapsed() < RECORD_INTERVAL {
