@@ -37,6 +37,10 @@ pub const FILTER_FUEL: u64 = 16;
 pub const PATCHED_ROWS: usize = 2048;
 /// The most older positions whose versions a cell keeps.
 pub const MAX_PINS: usize = 32;
+/// So many of the last positions are the trail.
+pub const TRAIL_POSITIONS: u64 = 16;
+/// The trail is kept through a batch of so many entries. The rest of a longer one is patched in as one change.
+pub const TRAILED_BATCH: u64 = 4;
 
 /// The filter has a counter for so many bytes of the cache, and so about four for each of the smallest cells.
 pub const CACHE_BYTES_PER_COUNTER: usize = 64;

@@ -2,31 +2,40 @@
 //!
 //! A cell keeps only the version before its last, and those that are true at a pinned position. So an operator
 //! that is behind, or a long computation, finds even the busiest cells as they were where it is.
+//! While reads are being filled at other workers' positions, all the last few are pinned. Those are the *trail*.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use weir_types::Position;
 
-use crate::limits::MAX_PINS;
+use crate::limits::{MAX_PINS, TRAIL_POSITIONS, TRAILED_BATCH};
 
 #[derive(Default)]
-pub struct Pins(Mutex<BTreeMap<Position, usize>>);
+pub struct Pins {
+    counts: Mutex<BTreeMap<Position, usize>>,
+    pub has_trail: AtomicBool,
+}
 
 /// Keeps the versions that cells have at a position, until it is dropped.
 pub struct Pin(Arc<Pins>, Position);
 
 impl Pins {
     pub fn pin(self: &Arc<Self>, position: Position) -> Pin {
-        *self.0.lock().entry(position).or_default() += 1;
+        *self.counts.lock().entry(position).or_default() += 1;
         Pin(self.clone(), position)
     }
 
-    /// The position that the cache has `reached`, and the oldest of those that are pinned.
+    /// The position that the cache has `reached`, with its trail, and the oldest of those that are pinned.
     pub fn with(&self, reached: Position) -> SmallVec<[Position; 8]> {
-        self.0.lock().keys().copied().take(MAX_PINS).chain([reached]).collect()
+        let recent = match self.has_trail.load(Relaxed) {
+            true => reached.0.saturating_sub(TRAIL_POSITIONS)..=reached.0 + TRAILED_BATCH,
+            false => reached.0..=reached.0,
+        };
+        self.counts.lock().keys().copied().take(MAX_PINS).chain(recent.map(Position)).collect()
     }
 }
 
@@ -39,7 +48,7 @@ impl Pin {
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        let mut pins = self.0.0.lock();
+        let mut pins = self.0.counts.lock();
         match pins.get_mut(&self.1).expect("it was counted") {
             1 => _ = pins.remove(&self.1),
             count => *count -= 1,

@@ -126,6 +126,23 @@ impl Program {
         self.fingerprint == other.fingerprint
     }
 
+    /// What the [names](Self::name) of its runs begin with.
+    pub fn fingerprint(&self) -> [u8; 16] {
+        self.fingerprint
+    }
+
+    /// The value that chooses the shard of its first lookup by a parameter or a literal, if it makes any.
+    pub fn first_key(&self) -> Option<Expr> {
+        let keyed = self.plans.as_ref().and_then(|plans| plans.keyed.first());
+        let Compiled { step, params, constants, .. } =
+            &**keyed.map_or(&self.compiled, |it| &it.compiled);
+        step.all().find_map(|step| match &step.access()?.key.first()?.0 {
+            &Expr::Param(number) if number < *params => Some(Expr::Param(number)),
+            Expr::Param(number) => Some(constants.get(number - params)?.expr.clone()),
+            value => value.as_literal().map(|_| value.clone()),
+        })
+    }
+
     /// Whether it reads a stored window of time. It must then be run with the window time as its `now()`.
     pub fn reads_windows(&self) -> bool {
         self.reads_windows

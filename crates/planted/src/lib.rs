@@ -53,6 +53,8 @@ pub enum Bug {
     TakeHeadAsItComes,
     /// A shared pass leaves out what half of the workers have found.
     LoseShareOfPass,
+    /// The answer of a home that is behind is taken to be of its gateway's position.
+    TakeAnyAnswerOfHome,
 }
 
 impl Bug {

@@ -3,6 +3,7 @@
 //!
 //! Nothing rests on these being the reads that are really asked for. An answer is used only for the
 //! same query and parameters, and only if it is true at or after the floor that holds when its turn comes.
+//! So that it seldom is not, each is started with the floor that those before it are expected to leave.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -20,6 +21,7 @@ use weir_types::{Error, Lease, Position, Value};
 use weir_views::{Answer, ReadError, ViewQuery, Views, Wait};
 
 use super::{Company, Session};
+use crate::settings::Consistency;
 
 /// How many reads one connection may have started ahead, and how large the parameters of each may be.
 const MAX_READS_AHEAD: usize = 256;
@@ -42,6 +44,8 @@ pub(super) struct ReadsAhead {
     served: usize,
     /// Those that are waiting, with their numbers. An answer wakes its own read, not the whole window.
     running: FuturesUnordered<BoxFuture<'static, (usize, State)>>,
+    /// The latest position at which any of them is expected to be read.
+    expected: Position,
     /// Whether the last to have its turn was shed.
     has_refused: bool,
     /// For the reads and their answers, from when the first is started.
@@ -51,6 +55,8 @@ pub(super) struct ReadsAhead {
 struct Started {
     query: Arc<ViewQuery>,
     params: SmallVec<[Value; 2]>,
+    /// Whether it is a transaction of its own.
+    is_alone: bool,
     state: State,
     /// What it has of the lease.
     bytes: usize,
@@ -88,15 +94,17 @@ impl Session {
     pub fn read_ahead(&mut self, statement: &Prepared, params: &[Value], is_alone: bool) -> bool {
         let binding = self.binding_at_hand(statement);
         let Some((query, floor)) = self.wanted(binding.form(is_alone)) else { return false };
-        let has_room = self.enqueue(query, params);
+        let has_room = self.enqueue(query, params, is_alone);
         if has_room {
+            let may_go_back = is_alone && self.settings.current.consistency == Consistency::Bounded;
+            let floor = if may_go_back { floor } else { floor.max(self.ahead.expected) };
             self.ahead.start(self.ahead.queue.len() - 1, self.worker.views(), floor);
         }
         has_room
     }
 
     /// Gives a read the last place, if there is room.
-    fn enqueue(&mut self, query: &Arc<ViewQuery>, params: &[Value]) -> bool {
+    fn enqueue(&mut self, query: &Arc<ViewQuery>, params: &[Value], is_alone: bool) -> bool {
         let ahead = &mut self.ahead;
         let params_bytes = params.iter().map(Value::heap_size).sum::<usize>();
         let lease = ahead.lease.get_or_insert_with(|| self.worker.shares().reads_ahead.lease());
@@ -106,9 +114,13 @@ impl Session {
         {
             return false;
         }
+        if ahead.queue.is_empty() {
+            ahead.expected = Position(0);
+        }
         ahead.queue.push_back(Started {
             query: query.clone(),
             params: params.into(),
+            is_alone,
             state: State::Dropped,
             bytes: READ_BYTES + params_bytes,
         });
@@ -122,6 +134,7 @@ impl Session {
         &mut self,
         (query, params): (&Arc<ViewQuery>, &[Value]),
         (floor, ceiling): (Position, Position),
+        is_alone: bool,
     ) -> Option<Answer> {
         if !self.ahead.is_empty() {
             return self.ahead.ready(self.worker.views(), (query, params), (floor, ceiling));
@@ -129,7 +142,7 @@ impl Session {
         match self.worker.views().begin_read(query, params, floor) {
             Ok(Ok(answer)) if answer.since <= ceiling && answer.rows.is_ok() => Some(answer),
             begun => {
-                if self.enqueue(query, params) {
+                if self.enqueue(query, params, is_alone) {
                     self.ahead.go_on(0, begun, self.worker.views(), floor);
                 }
                 None
@@ -282,10 +295,16 @@ impl ReadsAhead {
     /// Keeps the answer of the read at `index`, which has `begun`, or has it wait.
     fn go_on(&mut self, index: usize, begun: Begun, views: &Views, floor: Position) {
         let wait = match begun {
-            Ok(outcome) => return self.finish(index, State::Done(outcome)),
+            Ok(outcome) => {
+                self.expected = outcome.iter().fold(self.expected, |at, it| at.max(it.since));
+                return self.finish(index, State::Done(outcome));
+            }
             Err(wait) => wait,
         };
-        let Started { query, params, state, .. } = &mut self.queue[index];
+        self.expected = self.expected.max(wait.position());
+        let Started { query, params, state, is_alone, .. } = &mut self.queue[index];
+        // An answer from a home that is behind might share no position with the rest of its batch.
+        let floor = if *is_alone { floor } else { wait.position() };
         let (views, query, params, number) =
             (views.clone(), query.clone(), params.clone(), self.served + index);
         let (read, handle) =
@@ -368,6 +387,7 @@ fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
         ahead.queue.push_back(Started {
             query: query.clone(),
             params: SmallVec::new(),
+            is_alone: true,
             state,
             bytes: 0,
         });
@@ -386,7 +406,13 @@ fn answers_are_kept_only_while_there_is_room_which_each_gives_back_in_its_turn()
     let mut ahead = ReadsAhead { lease: Some(budget.lease()), ..ReadsAhead::default() };
     for index in 0..ANSWERS {
         let (query, params) = (any_query(), SmallVec::new());
-        ahead.queue.push_back(Started { query, params, state: State::Dropped, bytes: 0 });
+        ahead.queue.push_back(Started {
+            query,
+            params,
+            is_alone: true,
+            state: State::Dropped,
+            bytes: 0,
+        });
         let mut rows = weir_types::Packer::with_capacity(0);
         rows.push(&[0; MAX_ANSWER_BYTES / 2]);
         let answer = Answer { rows: Ok(rows.finish()), since: Position(1), upto: Position(1) };

@@ -71,7 +71,7 @@ impl Session {
             return None;
         }
         let ((read, floor), ceiling) = (self.wanted(binding)?, self.ceiling());
-        let answer = self.answer_now((read, params), (floor, ceiling))?;
+        let answer = self.answer_now((read, params), (floor, ceiling), self.is_alone(company))?;
         let (position, room) = (floor.max(answer.since), self.room_for(&answer, None).ok()?);
         if position > ceiling || !self.accept(binding, position) {
             return None;

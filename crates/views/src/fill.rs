@@ -63,6 +63,8 @@ impl Recorder {
         parts.cells.metrics.upqueries.inc_by(lookups.len() as u64);
         let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
         let used = &mut *self.used.lock();
+        (used.fetched, used.has_scanned) =
+            (used.fetched + pages.len(), used.has_scanned || priority == Priority::Scan);
         // The rows that the store has dropped or added up were read all the same.
         let read = pages.iter().map(|page| page.found.rows.len().max(page.scanned as usize));
         used.rows += read.sum::<usize>();
@@ -121,6 +123,9 @@ struct Used {
     /// The indexes that were read once the dependencies had become too many, or from end to end.
     whole: BTreeSet<IndexId>,
     rows: usize,
+    /// How many cells and pages were not at hand, and whether any drew on all shards.
+    fetched: usize,
+    has_scanned: bool,
     /// What has been spent on it, here and at the store.
     fuel: u64,
 }
@@ -188,6 +193,8 @@ impl Snapshot for Recorder {
         let shards =
             |range: &Range| if range.key.is_empty() { self.shard_count().into() } else { 1 };
         used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.iter().map(shards).sum::<u64>();
+        used.fetched += ranges.len();
+        used.has_scanned |= ranges.iter().any(|range| range.key.is_empty());
         let mut next = || fetched.next().map(|(range, version)| used.add(range.index, version));
         Ok(rented.into_iter().filter_map(|prefix| prefix.or_else(&mut next)).collect())
     }
@@ -216,10 +223,15 @@ impl Snapshot for Recorder {
 }
 
 impl Views {
-    /// Computes an answer at the latest position of the cells, and caches it.
-    pub(crate) async fn fill(self, query: Arc<ViewQuery>, params: Row, name: Name) -> Outcome {
-        let parts = &*self.0;
-        let step = parts.cells.reach(Position(0)).await;
+    /// Computes an answer at the latest position of the cells, or at `ceiling` if that is earlier, and caches it.
+    pub(crate) async fn fill(
+        self,
+        query: Arc<ViewQuery>,
+        params: Row,
+        name: Name,
+        ceiling: Position,
+    ) -> Outcome {
+        let step = self.step_within(Position(0), ceiling).await;
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
             return Err(ReadError::Outdated);
         }
@@ -229,12 +241,7 @@ impl Views {
         if query.program.calls_now() {
             return answer;
         }
-        let mut section = parts.answers.section(&*name);
-        if section.peek(&*name).is_none_or(|other| other.upto <= step.position) {
-            let expected = section.len() + usize::from(!section.contains_key(&*name));
-            section.insert(name, cached);
-            parts.metrics.evictions.inc_by((expected - section.len()) as u64);
-        }
+        self.keep(name, cached);
         answer
     }
 
@@ -262,6 +269,7 @@ impl Views {
             }
             rows => rows,
         };
+        query.homing.iter().for_each(|it| it.costs.note_fill(used.fetched, used.has_scanned));
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
         for index in std::mem::take(&mut used.whole) {
@@ -285,6 +293,25 @@ impl Views {
             grace_ends: computed_at.saturating_add(parts.config.keeping.grace_micros(fuel)),
             reader: query.reader,
         })
+    }
+
+    /// The step that the cells have reached, once that is at or after `floor`. If it is after `ceiling`, the step
+    /// there instead, unless the stream has let go of that.
+    pub(crate) async fn step_within(&self, floor: Position, ceiling: Position) -> Arc<Step> {
+        let latest = self.0.cells.reach(floor).await;
+        let earlier = (ceiling < latest.position).then(|| self.0.homes.stream.at(ceiling));
+        earlier.flatten().map_or(latest, |step| step.outline())
+    }
+
+    /// Caches an answer, unless there is a later one.
+    pub(crate) fn keep(&self, name: Name, cached: Cached) {
+        let parts = &*self.0;
+        let mut section = parts.answers.section(&*name);
+        if section.peek(&*name).is_none_or(|other| other.upto <= cached.upto) {
+            let expected = section.len() + usize::from(!section.contains_key(&*name));
+            section.insert(name, cached);
+            parts.metrics.evictions.inc_by((expected - section.len()) as u64);
+        }
     }
 
     async fn compute(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Computed {

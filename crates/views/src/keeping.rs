@@ -23,17 +23,20 @@ pub enum Keeping {
     Churned,
     /// Every miss is learned from, as if it were very long. That changes the catalog, so it is not among [`ALL`](Self::ALL).
     Learning,
+    /// Every miss is forwarded to its home, as if its key were cold and dear.
+    Forwarded,
 }
 
 impl Keeping {
     /// Each way, with its name.
-    pub const ALL: [(&str, Keeping); 6] = [
+    pub const ALL: [(&str, Keeping); 7] = [
         ("usual", Self::Usual),
         ("streamed", Self::Streamed),
         ("fetched", Self::Fetched),
         ("coarse", Self::Coarse),
         ("costly", Self::Costly),
         ("churned", Self::Churned),
+        ("forwarded", Self::Forwarded),
     ];
 
     pub(crate) fn max_answer_bytes(self) -> usize {

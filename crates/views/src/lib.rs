@@ -8,13 +8,14 @@
 //! A read names a *floor*, and its [`Answer`] is true at some position at or after that floor.
 //! Freshness and session guarantees are the caller's choice of floor: nothing here proves either. That
 //! goes for the time too, since an answer goes by [that of its position](ViewQuery::time_at).
-//! All that is here can be dropped at any moment, and no worker depends on another's.
+//! All that is here can be dropped at any moment. A key that is cold here may be read at its [home], but no worker depends on another's.
 
 mod admission;
 mod answers;
 mod aside;
 mod failures;
 mod fill;
+mod home;
 mod keeping;
 mod lessons;
 mod limits;
@@ -31,7 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use weir_dataflow::{Cache, Cells, ENTRY_BYTES, Weigh};
 use weir_log::{Step, Stream};
@@ -44,7 +45,7 @@ use weir_types::{
 
 use crate::answers::{Cached, Name};
 pub use crate::aside::{AsideThreads, Movable};
-use crate::fill::Outcome;
+use crate::home::Homes;
 pub use crate::keeping::Keeping;
 pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
@@ -54,6 +55,7 @@ use crate::limits::{
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
+use crate::read::Departure;
 pub use crate::read::Wait;
 use crate::scheduler::{Scheduler, Work};
 pub use crate::trace::Traced;
@@ -126,8 +128,9 @@ pub struct Views(Arc<Parts>);
 struct Parts {
     cells: Arc<Cells>,
     answers: Cache<Name, Cached>,
+    homes: Homes,
     /// The fills that have had to wait.
-    flights: Mutex<HashMap<Name, watch::Sender<Option<Outcome>>>>,
+    flights: Mutex<HashMap<Name, Departure>>,
     scheduler: Arc<Scheduler>,
     lessons: Mutex<Lessons>,
     has_lesson: Notify,
@@ -142,6 +145,7 @@ impl Views {
     pub fn start(host: &Host, stream: Stream, shards: Shards, config: Config) -> Views {
         let metrics = Arc::new(Metrics::register(host));
         let views = Views(Arc::new(Parts {
+            homes: Homes::new(host, stream.clone(), &config),
             cells: Arc::new(Cells::new(
                 host,
                 (stream, shards.clone()),
@@ -159,6 +163,7 @@ impl Views {
             config,
         }));
         tokio::spawn(views.0.cells.clone().follow());
+        tokio::spawn(views.clone().serve_as_home());
         tokio::spawn(views.clone().keep_within_room());
         views
     }
@@ -279,7 +284,7 @@ impl Views {
 
     /// Gives the caches the room that running statements leave, for ever.
     async fn keep_within_room(self) {
-        let Parts { cells, answers, metrics, config, .. } = &*self.0;
+        let Parts { cells, answers, homes, metrics, config, .. } = &*self.0;
         let crowded = Arc::new(Notify::new());
         let waker = crowded.clone();
         let mut share = config.pool.cache(CACHE_PARTS, move || waker.notify_one());
@@ -292,10 +297,11 @@ impl Views {
                 room = offered;
             }
             let for_answers = room / ANSWERS_SHARE;
-            let (keys, answer_bytes) = answers.resize(for_answers).await;
+            let plan_bytes = homes.bytes();
+            let (keys, answer_bytes) = answers.resize(for_answers.saturating_sub(plan_bytes)).await;
             let for_cells = config.cell_bytes + room - for_answers;
             let (cell_count, cell_bytes) = cells.cache.resize(for_cells).await;
-            share.report(answer_bytes + cell_bytes.saturating_sub(config.cell_bytes));
+            share.report(plan_bytes + answer_bytes + cell_bytes.saturating_sub(config.cell_bytes));
             metrics.keys.set(keys as i64);
             metrics.bytes.set(answer_bytes as i64);
             metrics.cells.set(cell_count as i64);

@@ -10,6 +10,7 @@ use weir_plan::{Catalog, Plan, Query, Reader};
 use weir_types::{Key, ReaderId, Value};
 
 use crate::admission::Admission;
+use crate::home::Homing;
 use crate::lessons::Teacher;
 use crate::limits::{FILL_FUEL, UNSERVED_READERS};
 
@@ -30,6 +31,8 @@ pub struct ViewQuery {
     pub(crate) fills: Fills,
     /// Which of its runs go through the caches, if it names no view.
     pub(crate) admission: Option<Admission>,
+    /// Present if its misses may be forwarded.
+    pub(crate) homing: Option<Arc<Homing>>,
 }
 
 #[derive(Default)]
@@ -41,8 +44,13 @@ pub(crate) struct Fills {
 impl Fills {
     /// Counts one that has read so many `rows`.
     pub fn add(&self, rows: usize) {
-        self.count.fetch_add(1, Relaxed);
-        self.rows.fetch_add(rows as u64, Relaxed);
+        self.add_all((1, rows as u64));
+    }
+
+    /// Counts so many, which have read so many rows in all.
+    pub fn add_all(&self, (count, rows): (u64, u64)) {
+        self.count.fetch_add(count, Relaxed);
+        self.rows.fetch_add(rows, Relaxed);
     }
 }
 
@@ -55,8 +63,9 @@ impl ViewQuery {
     /// That of `query`, if it reads a relation and its rows depend only on its parameters, the data and the time.
     pub fn of(query: &Query, catalog: &Arc<Catalog>) -> Option<ViewQuery> {
         let program = Program::of(query, catalog)?;
+        let homing = Homing::of(query, &program);
         if program.is_of_tables() {
-            return Some(ViewQuery::of_tables(program));
+            return Some(ViewQuery { homing, ..ViewQuery::of_tables(program) });
         }
         let scan = query.plan.operators().find(|plan| view_under_filters(plan).is_some())?;
         let (view, tests) = view_under_filters(scan)?;
@@ -93,6 +102,7 @@ impl ViewQuery {
             usual_fuel: AtomicU64::new(FILL_FUEL),
             fills: Fills::default(),
             admission: None,
+            homing,
         })
     }
 
@@ -107,6 +117,7 @@ impl ViewQuery {
             usual_fuel: AtomicU64::new(FILL_FUEL),
             fills: Fills::default(),
             admission: Some(Admission::of(&program)),
+            homing: None,
             program,
         }
     }
@@ -118,6 +129,7 @@ impl ViewQuery {
         if program.is_of_tables() {
             return Some(ViewQuery {
                 admission: self.admission.clone(),
+                homing: self.homing.clone(),
                 ..ViewQuery::of_tables(program)
             });
         }
@@ -129,6 +141,7 @@ impl ViewQuery {
             usual_fuel: self.usual_fuel.load(Relaxed).into(),
             fills: Fills::default(),
             admission: None,
+            homing: self.homing.clone(),
         })
     }
 

@@ -1,7 +1,11 @@
 //! The way of a read: one look among the answers, and if that misses, a fill there and then.
 //!
 //! Most fills find their cells at hand, and end before [`Views::begin_read`] returns. One that has to wait goes on in
-//! a task of its own, a *flight*, and other reads of the same answer wait for that.
+//! a task of its own, a *flight*, and other reads of the same answer wait for that. Or the read is [forwarded](crate::home).
+//!
+//! A session never goes back, so an answer from a late position overtakes the reads that were started behind it, and
+//! those must be made again. For a forwarded one that is a round trip. So while many are forwarded, a read that waits is
+//! still filled at the position at which it began, its *ceiling*.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -16,6 +20,7 @@ use weir_types::{Position, Value};
 
 use crate::answers::{Name, Verdict};
 use crate::fill::Outcome;
+use crate::home::Route;
 use crate::limits::{MAX_FLIGHTS, MAX_LAG, MAX_UNREAD_REFRESH};
 use crate::scheduler::{self, Turn, Work};
 use crate::{ReadError, ViewQuery, Views, refusal};
@@ -23,8 +28,30 @@ use crate::{ReadError, ViewQuery, Views, refusal};
 /// Where the outcome of a fill that is under way will be. The fill lasts for as long as anyone has this.
 type Flight = watch::Receiver<Option<Outcome>>;
 
+/// The other end of a [`Flight`], and about the position that it is filling at.
+pub(crate) struct Departure(watch::Sender<Option<Outcome>>, Position);
+
 /// What a read that has begun is waiting for. [`Views::finish_read`] goes on from it.
-pub struct Wait(Obstacle);
+pub struct Wait {
+    cause: Cause,
+    position: Position,
+}
+
+impl Wait {
+    /// The position that the read is expected to be answered at, at the latest. Its floor may be raised to that.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+}
+
+enum Cause {
+    Here(Obstacle),
+    Home(Route, Claim),
+}
+
+/// A read's floor, and its ceiling.
+type Bounds = (Position, Position);
+const NO_CEILING: Position = Position(u64::MAX);
 
 enum Obstacle {
     /// The cells are behind its floor.
@@ -52,7 +79,7 @@ impl Views {
         params: &[Value],
         floor: Position,
     ) -> Result<Outcome, Wait> {
-        self.attempt(query, params, floor, Claim::Wait).map_err(Wait)
+        self.begin(query, params, floor, Claim::Wait)
     }
 
     /// Likewise, for a read that is behind another of its connection. A client that waits for each answer cannot
@@ -63,7 +90,27 @@ impl Views {
         params: &[Value],
         floor: Position,
     ) -> Result<Outcome, Wait> {
-        self.attempt(query, params, floor, Claim::Weak).map_err(Wait)
+        self.begin(query, params, floor, Claim::Weak)
+    }
+
+    #[inline]
+    fn begin(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+        claim: Claim,
+    ) -> Result<Outcome, Wait> {
+        let bounds = (floor, NO_CEILING);
+        self.look_up(query, params, bounds).or_else(|name| {
+            if let Some(route) = self.route(query, params, floor) {
+                return Err(Wait { position: route.ceiling(), cause: Cause::Home(route, claim) });
+            }
+            self.miss(query, params, (name, bounds), claim).map_err(|obstacle| Wait {
+                cause: Cause::Here(obstacle),
+                position: self.0.cells.now().0.max(floor),
+            })
+        })
     }
 
     /// The answer, computed if need be.
@@ -80,23 +127,55 @@ impl Views {
         query: &Arc<ViewQuery>,
         params: &[Value],
         floor: Position,
-        Wait(obstacle): Wait,
+        Wait { cause, position }: Wait,
     ) -> Outcome {
         let mut waiting = self.0.failures.wait(query.reader);
-        let outcome = self.overcome(query, params, floor, obstacle).await;
+        let ceiling = position.max(floor);
+        let bounds =
+            || (floor, if self.0.cells.is_on_trail(ceiling) { ceiling } else { NO_CEILING });
+        let outcome = match cause {
+            Cause::Here(obstacle) => self.overcome(query, params, bounds, obstacle).await,
+            Cause::Home(route, claim) => {
+                let here = || self.read_here(query, params, bounds, claim);
+                self.forward(route, (query, params, floor), here).await
+            }
+        };
         waiting.has_failed =
             Some(matches!(outcome, Err(ReadError::Shed | ReadError::Unavailable(_))));
         outcome.map_err(|error| query.after_failure(error, params))
+    }
+
+    /// The answer from this worker's own caches. It is true by the ceiling, unless that has been forgotten.
+    pub(crate) async fn read_within(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        bounds: Bounds,
+    ) -> Outcome {
+        self.read_here(query, params, || bounds, Claim::Weak).await
+    }
+
+    async fn read_here(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        bounds: impl Fn() -> Bounds,
+        claim: Claim,
+    ) -> Outcome {
+        match self.attempt(query, params, bounds(), claim) {
+            Ok(outcome) => outcome,
+            Err(obstacle) => self.overcome(query, params, bounds, obstacle).await,
+        }
     }
 
     async fn overcome(
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
-        floor: Position,
+        bounds: impl Fn() -> Bounds,
         mut obstacle: Obstacle,
     ) -> Outcome {
-        let mut claim = Claim::Wait;
+        let (mut claim, (floor, _)) = (Claim::Wait, bounds());
         loop {
             match obstacle {
                 Obstacle::Lag => {
@@ -120,7 +199,7 @@ impl Views {
                     }
                 }
             }
-            obstacle = match self.attempt(query, params, floor, claim) {
+            obstacle = match self.attempt(query, params, bounds(), claim) {
                 Ok(outcome) => return outcome,
                 Err(obstacle) => obstacle,
             };
@@ -132,16 +211,31 @@ impl Views {
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
-        floor: Position,
+        bounds: Bounds,
         claim: Claim,
     ) -> Result<Outcome, Obstacle> {
+        let missed = self.look_up(query, params, bounds);
+        missed.or_else(|name| self.miss(query, params, (name, bounds), claim))
+    }
+
+    /// The cached answer, or else its name.
+    #[inline]
+    fn look_up(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        (floor, ceiling): Bounds,
+    ) -> Result<Outcome, Name> {
         thread_local!(static NAME: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
-        let missed = NAME.with_borrow_mut(|name| {
+        NAME.with_borrow_mut(|name| {
             name.clear();
             name.shrink_to(ENTRY_BYTES);
             query.name(params, name);
             let answer = match self.judge(name, floor) {
                 Verdict::Miss => return Err(Name::from(&name[..])),
+                Verdict::Hit(answer) | Verdict::Aging(answer) if answer.since > ceiling => {
+                    return Err(Name::from(&name[..]));
+                }
                 Verdict::TooLarge => return Ok(Err(ReadError::TooLarge)),
                 Verdict::Hit(answer) => answer,
                 Verdict::Aging(answer) => {
@@ -151,12 +245,21 @@ impl Views {
             };
             self.0.metrics.hits.inc();
             Ok(Ok(answer))
-        });
-        missed.or_else(|name| match self.0.cells.now().0 < floor {
+        })
+    }
+
+    fn miss(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        (name, (floor, ceiling)): (Name, Bounds),
+        claim: Claim,
+    ) -> Result<Outcome, Obstacle> {
+        match self.0.cells.now().0 < floor {
             _ if !query.is_admitted(params) => Ok(Err(ReadError::TooLarge)),
             true => Err(Obstacle::Lag),
-            false => self.start_fill(query, params, name, claim),
-        })
+            false => self.start_fill(query, params, (name, ceiling), claim),
+        }
     }
 
     #[inline]
@@ -174,15 +277,17 @@ impl Views {
         Err(ReadError::Shed)
     }
 
-    /// Computes an answer at the latest position of the cells, unless that is being done or must wait its turn.
+    /// Computes an answer at the latest position of the cells up to `ceiling`, unless that is being done or must wait its turn.
     fn start_fill(
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
-        name: Name,
+        (name, ceiling): (Name, Position),
         claim: Claim,
     ) -> Result<Outcome, Obstacle> {
-        if let Some(flight) = self.0.flights.lock().get(&name) {
+        if let Some(Departure(flight, _)) =
+            self.0.flights.lock().get(&name).filter(|it| it.1 <= ceiling)
+        {
             return Err(Obstacle::Flight(flight.subscribe()));
         }
         let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
@@ -196,7 +301,7 @@ impl Views {
         {
             return Err(Obstacle::Turn(turn));
         }
-        let fill = self.clone().fill(query.clone(), params.into(), name).boxed();
+        let fill = self.clone().fill(query.clone(), params.into(), name, ceiling).boxed();
         let mut fill = self.0.config.aside.movable(Some(query.reader), fill);
         // If it must wait, its task polls it again.
         if let Poll::Ready(outcome) = fill.poll_unpin(&mut Context::from_waker(Waker::noop())) {
@@ -205,7 +310,8 @@ impl Views {
         let mut name = Vec::new();
         query.name(params, &mut name);
         let ((sender, flight), views) = (watch::channel(None), self.clone());
-        self.0.flights.lock().insert(name[..].into(), sender.clone());
+        let departure = Departure(sender.clone(), self.0.cells.now().0.min(ceiling));
+        self.0.flights.lock().insert(name[..].into(), departure);
         let in_flight = self.0.scheduler.begin_flight(query.reader);
         tokio::spawn(async move {
             let _in_flight = in_flight;
@@ -215,7 +321,7 @@ impl Views {
                 () = sender.closed() => None,
             };
             let mut flights = views.0.flights.lock();
-            if flights.get(&name[..]).is_some_and(|listed| listed.same_channel(&sender)) {
+            if flights.get(&name[..]).is_some_and(|listed| listed.0.same_channel(&sender)) {
                 flights.remove(&name[..]);
             }
             if flights.is_empty() {
@@ -235,10 +341,11 @@ impl Views {
     fn refresh(&self, query: &Arc<ViewQuery>, params: &[Value], name: Name) {
         let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
         tokio::spawn(async move {
-            let mut begun = views.start_fill(&query, &params, name.clone(), Claim::Wait);
+            let mut begun =
+                views.start_fill(&query, &params, (name.clone(), NO_CEILING), Claim::Wait);
             if let Err(Obstacle::Turn(turn)) = begun {
                 let Ok(()) = views.await_turn(turn).await else { return };
-                begun = views.start_fill(&query, &params, name, Claim::Turn);
+                begun = views.start_fill(&query, &params, (name, NO_CEILING), Claim::Turn);
             }
             if let Err(Obstacle::Flight(mut flight)) = begun {
                 let _ = timeout(MAX_UNREAD_REFRESH, flight.changed()).await;

@@ -76,6 +76,11 @@ fn ignoring_the_sessions_floor() {
 }
 
 #[test]
+fn taking_any_answer_of_a_home() {
+    is_caught(Bug::TakeAnyAnswerOfHome, "congest --keeping forwarded", &[Consistency, Stale]);
+}
+
+#[test]
 fn skipping_the_check_of_relations() {
     is_caught(Bug::SkipCheckOfRelations, "outlast-a-lease --only-contests", &[FailedWrite]);
 }

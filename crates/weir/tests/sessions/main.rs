@@ -7,6 +7,7 @@ mod commits;
 mod crowding;
 mod guarantees;
 mod harm;
+mod homes;
 mod locks;
 mod malformed;
 mod names;

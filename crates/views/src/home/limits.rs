@@ -1,0 +1,51 @@
+//! The sizes and bounds of forwarding reads.
+
+use std::time::Duration;
+
+/// Fetching a cell from another worker, and holding it, costs about as much as so many forwarded reads.
+pub const FORWARDS_PER_CELL: u32 = 2;
+/// A statement is not forwarded before so many of its keys have shown what they cost. Older ones count for half,
+/// each time that there have been the most.
+pub const LEAST_PRICED_KEYS: u32 = 32;
+pub const MAX_PRICED_KEYS: u32 = 512;
+/// No fill counts for more cells than this, so that one large key does not set the price of all.
+pub const MAX_PRICED_CELLS: u32 = 64;
+/// A statement is always left to its home once so many more of its fills have read all shards than have not.
+pub const LEAST_SCANS: u8 = 2;
+pub const MAX_SCANS: u8 = 8;
+/// One that its home would not take is not forwarded for so many misses.
+pub const RESTED_MISSES: u32 = 256;
+
+/// The tally remembers one key for so many bytes of the caches, and so about as many keys as those could hold.
+pub const CACHE_BYTES_PER_KEY: usize = 2 << 10;
+pub const LEAST_TALLIED_KEYS: usize = 64;
+
+/// A larger query, larger parameters or a larger answer stay at the gateway.
+pub const MAX_QUERY_BYTES: usize = 16 << 10;
+pub const MAX_PARAMS_BYTES: usize = 1 << 10;
+pub const MAX_REPLY_BYTES: usize = 64 << 10;
+/// How many reads may be away at once, and how many guests may be waiting. In between it goes by the memory for fills.
+pub const LEAST_PLACES: usize = 16;
+pub const MAX_PLACES: usize = 4096;
+
+/// About what a guest's plan takes. Those may have one part in so many of the caches' room, and always be so many.
+pub const PLAN_BYTES: usize = 24 << 10;
+pub const PLANS_SHARE: usize = 6;
+pub const LEAST_PLANS: usize = 32;
+pub const MAX_PLANS: usize = 16 << 10;
+/// One that is not used in so many reviews is dropped, and lets go of its catalog.
+pub const MAX_UNUSED_REVIEWS: u32 = 60;
+pub const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Cells keep their recent versions while more than one read is forwarded or hosted for so many misses.
+pub const MISSES_PER_FORWARD: u64 = 8;
+
+pub const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(15);
+pub const LEAST_SCAN_HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// How long a home works for a read. It is not told if that has been cancelled.
+pub const HOME_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a gateway serves its copy of an answer from all shards, to the reads whose floor that meets.
+pub const COPY_GRACE_MICROS: i64 = 100_000;
+
+const _: () = assert!(COPY_GRACE_MICROS < crate::limits::REFRESH_MICROS, "a copy is not refreshed");
+const _: () = assert!(PLANS_SHARE > crate::limits::ANSWERS_SHARE, "plans take the answers' room");

@@ -1,0 +1,151 @@
+//! Reads that are forwarded to their keys' homes share those caches, and keep every promise.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use anyhow::ensure;
+use weir_harness::{Cluster, Options, wait_for};
+
+use crate::client::*;
+
+const OWNERS: usize = 4000;
+const FORWARDED: &str = "weir_view_reads_forwarded_total";
+const HITS: &str = "weir_view_hits_total";
+const MISSES: &str = "weir_view_misses_total";
+const TICK: &str = "UPDATE clock SET tick = tick + 1 WHERE id = 0 RETURNING tick";
+
+/// Each owner's page looks up eight items of its own, and shows the clock.
+fn site(workers: usize, keeping: &str) -> Cluster {
+    let (options, keeping) = (Options::new(env!("CARGO_BIN_EXE_weir")), Some(keeping.to_owned()));
+    let cluster =
+        Cluster::start(Options { voters: 1, workers, zones: 1, keeping, ..options }).unwrap();
+    let mut client = Client::connect(cluster.workers[0].sql());
+    for statement in [
+        "CREATE TABLE clock (id int PRIMARY KEY, tick int)",
+        "CREATE TABLE items (id int PRIMARY KEY, worth int, clock int)",
+        "CREATE TABLE picks (owner int, item int, PRIMARY KEY (owner, item))",
+        "INSERT INTO clock VALUES (0, 0)",
+        &format!(
+            "INSERT INTO items SELECT n, 2 * n, 0 FROM generate_series(0, 8 * {OWNERS} - 1) n"
+        ),
+        "INSERT INTO picks SELECT id / 8, id FROM items",
+        "CREATE MATERIALIZED VIEW pages WITH (key = 'owner') AS SELECT owner, item, worth, tick
+         FROM picks p JOIN items i ON i.id = p.item JOIN clock c ON c.id = i.clock",
+        "CREATE MATERIALIZED VIEW clocks AS SELECT id, tick FROM clock ORDER BY id LIMIT 5",
+    ] {
+        client.must(statement);
+    }
+    cluster
+}
+
+fn connect(cluster: &Cluster, worker: usize) -> Client {
+    let mut client = Client::connect(cluster.workers[worker].sql());
+    client.must("SET weir.max_staleness = '1min'");
+    let read = parse("read", "SELECT worth, tick FROM pages WHERE owner = $1 ORDER BY item");
+    assert_eq!(client.exchange(&[read, sync()], 1), "1; ready I");
+    client
+}
+
+/// The numbers in each row of a reply.
+fn rows(reply: &str) -> Vec<Vec<usize>> {
+    assert!(!reply.contains("ERROR"), "{reply}");
+    let numbers = |row: &str| row.split(|c: char| !c.is_numeric()).flat_map(str::parse).collect();
+    reply.split("; ").filter(|part| part.starts_with('(')).map(numbers).collect()
+}
+
+/// Reads so many pages in one pipeline, with a Sync after each `batch` of them. Gives the tick of each row.
+fn read(client: &mut Client, (first, count): (usize, usize), batch: usize) -> Vec<usize> {
+    let owners = Vec::from_iter((first..first + count).map(|owner| owner % OWNERS));
+    let page = |owner: &usize| call("read", &[&owner.to_string()]);
+    let frames = owners.chunks(batch).flat_map(|owners| owners.iter().map(page).chain([sync()]));
+    let rows = rows(&client.exchange(&Vec::from_iter(frames), count / batch));
+    let worths = owners.iter().flat_map(|owner| (0..8).map(move |nth| 2 * (8 * owner + nth)));
+    assert!(rows.iter().map(|row| row[0]).eq(worths), "{rows:?}");
+    rows.iter().map(|row| row[1]).collect()
+}
+
+fn total(cluster: &Cluster, metric: &str) -> f64 {
+    cluster.metrics().unwrap().get(metric).unwrap()
+}
+
+#[test]
+fn gateways_share_the_answers_of_cold_keys_and_keep_those_of_hot_ones() {
+    let cluster = site(7, "usual");
+    let (mut clients, mut owners) = ([0, 1].map(|worker| connect(&cluster, worker)), 0..OWNERS);
+    // Neither gateway reads a key twice, so each hit is thanks to the other.
+    while total(&cluster, HITS) < 50.0 {
+        assert!(owners.len() > 100, "no answers are shared");
+        for owner in owners.by_ref().take(50) {
+            clients.iter_mut().for_each(|client| _ = read(client, (owner, 1), 1));
+        }
+    }
+    for owner in owners.take(5) {
+        let before = total(&cluster, FORWARDED);
+        (0..100).for_each(|_| _ = read(&mut clients[0], (owner, 1), 1));
+        assert!(total(&cluster, FORWARDED) - before < 15.0);
+    }
+}
+
+/// Ends a thread's loop when it is dropped, as by a panic.
+struct Stop<'a>(&'a AtomicBool);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[test]
+fn forwarded_reads_keep_their_order_while_homes_pause_and_die() {
+    let (mut cluster, is_over) = (site(6, "forwarded"), AtomicBool::new(false));
+    let (mut client, mut writer, mut first) = (connect(&cluster, 0), connect(&cluster, 1), 0);
+    let mut check = |cluster: &Cluster| {
+        let forwarded = || cluster.workers[0].metrics().unwrap().get(FORWARDED).unwrap();
+        let before = forwarded();
+        let round = || {
+            let written = rows(&client.ask(TICK))[0][0];
+            let alone = read(&mut client, (first, 60), 1);
+            let together = read(&mut client, (first + 60, 60), 20);
+            assert!([&[written][..], &alone, &together].concat().is_sorted(), "it went back");
+            assert!(together.chunks(8 * 20).all(|batch| batch.first() == batch.last()));
+            first += 120;
+            ensure!(forwarded() > before + 500.0);
+            Ok(())
+        };
+        wait_for("reads to be forwarded", round).unwrap();
+    };
+    thread::scope(|scope| {
+        let _stop = Stop(&is_over);
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                writer.ask(TICK);
+            }
+        });
+        check(&cluster);
+        cluster.workers[2].pause().unwrap();
+        check(&cluster);
+        cluster.workers[2].resume().unwrap();
+        cluster.wait_healthy().unwrap();
+        cluster.workers[3].kill().unwrap();
+        check(&cluster);
+    });
+}
+
+#[test]
+fn a_read_of_all_shards_is_computed_by_one_worker() {
+    let cluster = site(5, "fetched");
+    let mut clients = Vec::from_iter((0..5).map(|worker| connect(&cluster, worker)));
+    let misses =
+        || cluster.workers.iter().map(|worker| worker.metrics().unwrap().get(MISSES).unwrap());
+    let round = || {
+        let before = Vec::from_iter(misses());
+        for client in &mut clients {
+            let written = rows(&client.ask(TICK));
+            assert_eq!(rows(&client.ask("SELECT tick FROM clocks")), written);
+        }
+        let computing = misses().zip(before).filter(|(now, before)| now > before).count();
+        ensure!(computing == 1, "{computing} workers have computed it");
+        Ok(())
+    };
+    wait_for("one worker to compute it", round).unwrap();
+}
