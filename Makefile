@@ -7,7 +7,7 @@ SEEDS ?= 0..200
 
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin
 
-.PHONY: build demo test test-drivers known-bugs simulate bench faults
+.PHONY: build demo test test-drivers test-applications known-bugs simulate bench faults
 
 build:
 	@scripts/prerequisites build
@@ -57,6 +57,12 @@ test-drivers: build
 	@scripts/prerequisites postgres psql drivers
 	@tools/drivers/install target/drivers
 	@target/release/drivers $(ARGS)
+
+# Two whole applications and seven more ORMs, likewise. They take long to install, so `make test` leaves them out.
+test-applications: build
+	@scripts/prerequisites postgres psql drivers rails
+	@tools/drivers/install target/drivers --applications
+	@target/release/drivers --applications $(ARGS)
 
 simulate: build
 	target/release/simulate $(SEEDS) $(ARGS)

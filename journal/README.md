@@ -76,6 +76,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [the-order-of-rows](the-order-of-rows.md): aggregates, limits and results keep the order of arrays and subqueries, and views stay exact. **Partly superseded:** a limit now takes rows by key even where no order was asked for, and a subquery that is not reached fails in fewer cases.
 - [the-order-of-foreign-keys](the-order-of-foreign-keys.md): keys act row by row as in PostgreSQL, and still read in bulk.
 - [what-a-definition-means](what-a-definition-means.md): names are resolved once, whose time zone counts, and why errors show no hidden row.
+- [inlining-functions](inlining-functions.md): a function written in SQL is gone before there is a plan.
 - [functions-as-tables](functions-as-tables.md): a function is one line of a table, tested against PostgreSQL.
 - [system-tables](system-tables.md): `pg_catalog`, time zones, and what real clients taught us.
 - [bounding-a-statement](bounding-a-statement.md): no statement can exhaust the stack or the memory.

@@ -84,7 +84,7 @@ Each of these builds refused the folders of those before it.
 | The log | `weirlog9` | `weirlogA` | a record of a voter's farewell ([5.18](bugs/5.18-restart-with-one-away.md)); new fields of rivals, submissions and waiting migrations ([4.6](bugs/4.6-migration-fails-a-valid-write.md), [4.5](bugs/4.5-failed-migration-fails-writers.md), [new](bugs/new-waiting-migration-ends-with-its-worker.md)); a new premise ([new](bugs/new-default-lost-with-its-column.md)) |
 | The store | 14 | 15 | the same state; a key has the whole part of a long number in binary ([new](bugs/new-long-numbers-in-later-indexes.md)) |
 | The node protocol | `weir/013` | `weir/014` | the same state; new messages or fields for farewells ([5.18](bugs/5.18-restart-with-one-away.md)), room on disks ([new](bugs/new-write-larger-than-the-disks.md)), open writers ([new](bugs/new-default-lost-with-its-column.md), [new](bugs/new-copies-that-did-not-wait.md)), large rows ([new](bugs/new-large-row-passes-small-worker.md), [new](bugs/new-large-row-on-a-slow-link.md)) and calls that reach the wrong node ([new](bugs/new-name-leads-to-another-node.md)) |
-| A backup's schema | 6 | 6 | nothing, and format 5 is still restored. But a row that is over [the new limit](../docs/sql.md#limits) is restored only into larger workers |
+| A backup's schema | 6 | 6 | nothing, and format 5 is still restored. But a row that is over [the new limit](../docs/limits.md) is restored only into larger workers |
 
 | | `1d40c2a` | `1892965` | What changed |
 |---|---|---|---|

@@ -266,7 +266,7 @@ Sweeps of about 3,800 seeds just before had failed 14 times, for [three causes](
 | The simulator | `d60dde2` | `SEEDS=100000..101000` | 998 passed. 100398 is [since fixed](bugs/new-drained-workers-hold-up-an-epoch.md), and 100903 is [open](bugs/new-last-reading-outlasts-the-simulator.md) |
 | The simulator | `7e533e2` | `SEEDS=120000..121000` | none failed |
 | The simulator | `01dc8b2` | `SEEDS=130000..131000` | 999 passed. 130997 is [open](bugs/new-outage-fails-an-uncontended-writer.md) |
-| With each of the [six ways of keeping a key](../docs/sql.md#how-this-is-checked) forced in turn: the simulator; random views; `faults run`, with no partitions | `935376b` | for each way: 24 seeds; 3,000 views; 100 s | none failed |
+| With each of the [six ways of keeping a key](../docs/testing-sql.md) forced in turn: the simulator; random views; `faults run`, with no partitions | `935376b` | for each way: 24 seeds; 3,000 views; 100 s | none failed |
 | Random histories against PostgreSQL | | [see below](#what-long-runs-of-histories-found) | |
 
 A first run of that seed on the VM ended when a worker could not bind its port: the machine gave outgoing connections ports from the same range. It was repeated with the
@@ -331,7 +331,7 @@ The runs above missed a good deal. A close reading of the code at `f1d689d` foun
 - Errors showed rows that a view hides, and a slow `LIKE` could stall a worker for good.
 
 Over half involved a change of the schema. Two later, independent reviews found **9 and 6 more**.
-Those 38 were fixed in the commits from `f1d689d` to `3a4b18c`. The [test of histories](../docs/sql.md#how-this-is-checked) was written to look for their like. Each review found
+Those 38 were fixed in the commits from `f1d689d` to `3a4b18c`. The [test of histories](../docs/testing-sql.md) was written to look for their like. Each review found
 something, and a later one, of `22a265a`, found [over a hundred more](bugs).
 
 **The rebuilt layer** has had eight more such reviews. They found about 35 defects, which are fixed, and none came back empty. The worst:

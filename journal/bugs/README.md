@@ -330,6 +330,6 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [writes-that-a-rename-missed](new-writes-that-a-rename-missed.md): A value that a default or a foreign key wrote was lost across a rename
 - [collation-of-a-column](new-collation-of-a-column.md): `COLLATE "C"` on a column was forgotten
 - [unread-lock-calls](new-unread-lock-calls.md): A lock whose result nothing read was not taken
-- [dropped-role-loses-public](new-dropped-role-loses-public.md) (**open**): A session whose role was dropped is told that tables do not exist
+- [dropped-role-loses-public](new-dropped-role-loses-public.md): A session whose role was dropped is told that tables do not exist
 - [changes-of-one-table-deadlock](new-changes-of-one-table-deadlock.md) (**open**): Changes of one table deadlock beside a staged load
 - [held-room-is-given-away](new-held-room-is-given-away.md): Each flush on a tight disk let another program take the room that the store held

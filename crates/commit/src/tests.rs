@@ -391,6 +391,8 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
         on_delete,
         timing: weir_plan::Timing::NotDeferrable,
         on_update,
+        skips_checks: false,
+        skips_actions: false,
         ordinal: 0,
         not_valid: false,
     });

@@ -107,6 +107,12 @@ impl Signature {
         Self { id, name, params, arity: required..=most, result: Slot::parse(result) }
     }
 
+    /// That of a user's function, as far as choosing an overload goes.
+    pub fn taking(types: &[Type]) -> Self {
+        let params = types.iter().cloned().map(Slot::Exactly).collect();
+        Self { id: "", name: "", params, arity: types.len()..=types.len(), result: Slot::Foreign }
+    }
+
     pub fn takes(&self, count: usize) -> bool {
         self.arity.contains(&count)
     }

@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{AggregateFunction, Comparison, Expr};
-use weir_types::{Enum, EnumId, IndexId, ReaderId, SequenceId, TableId, Type, ViewId};
+use weir_types::{Enum, EnumId, IndexId, ReaderId, RoutineId, SequenceId, TableId, Type, ViewId};
 
 use crate::{
     Belonging, Derivation, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Reader, Role,
-    RoleId, Roles, Sequence, SharedMap, Table, View, Window,
+    RoleId, Roles, Routine, Sequence, SharedMap, Table, View, Window,
 };
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
@@ -45,7 +45,7 @@ impl SystemRead {
     }
 }
 
-/// Anything with a name. All kinds share the names of a schema, as in PostgreSQL.
+/// Anything with a name. All kinds but routines share the names of a schema, as in PostgreSQL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Object {
     /// A table.
@@ -58,6 +58,8 @@ pub enum Object {
     Sequence(Arc<Sequence>),
     /// An enum type.
     Enum(Arc<Enum>),
+    /// A function that is written in SQL.
+    Routine(Arc<Routine>),
 }
 
 /// The identity of an [`Object`].
@@ -73,9 +75,16 @@ pub enum ObjectId {
     Sequence(SequenceId),
     /// An enum's.
     Enum(EnumId),
+    /// A routine's.
+    Routine(RoutineId),
 }
 
 impl ObjectId {
+    /// Whether it is of something that `pg_class` would list.
+    pub fn is_relation(self) -> bool {
+        !matches!(self, ObjectId::Enum(_) | ObjectId::Routine(_))
+    }
+
     /// The id as PostgreSQL's catalogs would show it.
     pub fn oid(self) -> u32 {
         match self {
@@ -83,6 +92,7 @@ impl ObjectId {
             | ObjectId::Index(IndexId(id))
             | ObjectId::View(ViewId(id))
             | ObjectId::Enum(EnumId(id))
+            | ObjectId::Routine(RoutineId(id))
             | ObjectId::Sequence(SequenceId(id)) => id,
         }
     }
@@ -96,6 +106,7 @@ impl Object {
             Object::Index(index) => ObjectId::Index(index.id),
             Object::View(view) => ObjectId::View(view.id),
             Object::Enum(of) => ObjectId::Enum(of.id),
+            Object::Routine(routine) => ObjectId::Routine(routine.id),
             Object::Sequence(sequence) => ObjectId::Sequence(sequence.id),
         }
     }
@@ -107,6 +118,7 @@ impl Object {
             Object::Index(index) => &index.name,
             Object::View(view) => &view.name,
             Object::Enum(of) => &of.name,
+            Object::Routine(routine) => &routine.name,
             Object::Sequence(sequence) => &sequence.name,
         }
     }
@@ -117,6 +129,7 @@ impl Object {
             Object::Table(table) => Some(table.belongs),
             Object::Index(_) => None,
             Object::View(view) => Some(view.belongs),
+            Object::Routine(routine) => Some(routine.belongs),
             Object::Enum(of) => {
                 Some(Belonging { schema: NamespaceId(of.schema), owner: RoleId(of.owner) })
             }
@@ -131,16 +144,18 @@ impl Object {
             (Object::Index(a), Object::Index(b)) => Arc::ptr_eq(a, b),
             (Object::View(a), Object::View(b)) => Arc::ptr_eq(a, b),
             (Object::Enum(a), Object::Enum(b)) => Arc::ptr_eq(a, b),
+            (Object::Routine(a), Object::Routine(b)) => Arc::ptr_eq(a, b),
             (Object::Sequence(a), Object::Sequence(b)) => Arc::ptr_eq(a, b),
             _ => false,
         }
     }
 
-    /// Whether SQL knows it by its name.
+    /// Whether SQL knows it by its name alone.
     fn is_visible(&self) -> bool {
         match self {
             Object::Table(table) => table.is_visible(),
             Object::Index(index) => index.ready,
+            Object::Routine(_) => false,
             Object::View(_) | Object::Sequence(_) | Object::Enum(_) => true,
         }
     }
@@ -184,7 +199,7 @@ macro_rules! put_edit_from {
         }
     )*};
 }
-put_edit_from!(Table, Index, View, Sequence, Enum);
+put_edit_from!(Table, Index, View, Sequence, Enum, Routine);
 
 /// Hands out ids that a catalog has never used. Applying an edit that uses one is what takes it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -256,7 +271,7 @@ impl Directory {
                     let window = table.derivation.as_ref().and_then(|d| d.window());
                     self.windows.extend(window.map(|_| table.id));
                 }
-                Object::Sequence(_) | Object::Enum(_) => {}
+                Object::Sequence(_) | Object::Enum(_) | Object::Routine(_) => {}
             }
         }
         self.names.assign(names);
@@ -470,6 +485,15 @@ impl Catalog {
         self.objects.len()
     }
 
+    /// The routines of `schema` that have this name.
+    pub fn routines_named(
+        &self,
+        schema: NamespaceId,
+        name: &str,
+    ) -> impl Iterator<Item = &Arc<Routine>> {
+        self.routines().filter(move |it| it.belongs.schema == schema && it.name == name)
+    }
+
     /// The reader with this id, and the view that it reads.
     pub fn reader(&self, id: ReaderId) -> Option<(&Arc<View>, &Reader)> {
         let view = self.view(*self.directory.readers.get(&id)?)?;
@@ -478,7 +502,7 @@ impl Catalog {
 }
 
 macro_rules! accessors {
-    ($kind:ident, $id:ident, $by_id:ident, $by_name:ident, $all:ident) => {
+    ($kind:ident, $id:ident, $by_id:ident, $all:ident $(, $by_name:ident)?) => {
         impl Catalog {
             #[doc = concat!("The [`", stringify!($kind), "`] with this id.")]
             pub fn $by_id(&self, id: $id) -> Option<&Arc<$kind>> {
@@ -488,13 +512,13 @@ macro_rules! accessors {
                 }
             }
 
-            #[doc = concat!("The [`", stringify!($kind), "`] that SQL knows by this name.")]
+            $(#[doc = concat!("The [`", stringify!($kind), "`] that SQL knows by this name.")]
             pub fn $by_name(&self, schema: NamespaceId, name: &str) -> Option<&Arc<$kind>> {
                 match self.named(schema, name)? {
                     Object::$kind(found) => Some(found),
                     _ => None,
                 }
-            }
+            })?
 
             #[doc = concat!("Every [`", stringify!($kind), "`], oldest first.")]
             pub fn $all(&self) -> impl Iterator<Item = &Arc<$kind>> {
@@ -507,11 +531,12 @@ macro_rules! accessors {
         }
     };
 }
-accessors!(Table, TableId, table, table_named, all_tables);
-accessors!(Index, IndexId, index, index_named, indexes);
-accessors!(View, ViewId, view, view_named, views);
-accessors!(Sequence, SequenceId, sequence, sequence_named, sequences);
-accessors!(Enum, EnumId, enum_type, enum_named, enums);
+accessors!(Table, TableId, table, all_tables, table_named);
+accessors!(Index, IndexId, index, indexes, index_named);
+accessors!(View, ViewId, view, views, view_named);
+accessors!(Sequence, SequenceId, sequence, sequences, sequence_named);
+accessors!(Enum, EnumId, enum_type, enums, enum_named);
+accessors!(Routine, RoutineId, routine, routines);
 
 /// Whether `value` may be that of one of `columns` which is a `bigint`.
 fn may_be_bigint(value: &weir_expr::Expr, columns: &[crate::Column]) -> bool {

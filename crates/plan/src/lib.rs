@@ -12,12 +12,12 @@ mod column;
 mod computed;
 mod constraint;
 mod display;
-mod enums;
 mod fill;
 mod followed;
 mod groups;
 mod learned;
 mod lookup;
+mod mentions;
 mod namespace;
 mod object;
 mod over;
@@ -28,6 +28,7 @@ mod recursion;
 mod relations;
 mod role;
 mod route;
+mod routine;
 mod row_lock;
 mod sequence;
 mod shared_map;
@@ -66,6 +67,7 @@ pub use route::{
     Access, Anchor, Carried, Driver, Given, Joining, Need, Origin, Pairing, Referring, Route, Walk,
     Way,
 };
+pub use routine::{Inlined, Parameter, ParameterMode, Returns, Routine, RoutineBody};
 pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;

@@ -8,7 +8,7 @@ use weir_expr::{Context, Expr, SortKey};
 use weir_types::datetime::Zone;
 use weir_types::{IndexId, PackedRow, ReaderId, Result, Row, TableId, Value, ViewId};
 
-use crate::{Belonging, Column, Derivation, Followed, LearnedRead, ObjectId, Query};
+use crate::{Belonging, Column, Derivation, Followed, Inlined, LearnedRead, ObjectId, Query};
 
 /// A table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +166,12 @@ pub struct ForeignKey {
     pub on_update: ReferentialAction,
     /// When it is checked.
     pub timing: Timing,
+    /// Whether `DISABLE TRIGGER ALL` on its table has stopped its checks of new rows.
+    #[serde(default)]
+    pub skips_checks: bool,
+    /// Whether the same on the table referred to has stopped its actions.
+    #[serde(default)]
+    pub skips_actions: bool,
     /// Greater than that of every foreign key that was made before it. Keys act in this order.
     pub ordinal: u64,
     /// Whether rows that are older than it may break it.
@@ -261,6 +267,9 @@ pub struct IndexClauses {
     /// `USING brin`.
     #[serde(default)]
     pub is_brin: bool,
+    /// `UNIQUE`, on a view, whose query must see to it.
+    #[serde(default)]
+    pub is_unique: bool,
     /// The columns that have `DESC` or `NULLS FIRST`.
     pub orders: Vec<SortKey>,
     /// The columns that have an operator class, each with its name.
@@ -428,12 +437,23 @@ pub struct Definition {
     /// Whether it takes the row of a relation as one value. Release 0.1 did not record this.
     #[serde(default)]
     pub takes_whole_rows: bool,
+    /// Whether it asks about the session, and so must be bound for each statement that uses it.
+    #[serde(default)]
+    pub uses_session: bool,
+    /// The routines that it calls, itself or through others.
+    #[serde(default)]
+    pub inlined: Vec<Inlined>,
 }
 
 impl Definition {
     /// The text of an expression, without the query around it.
     pub fn expression(&self) -> &str {
         self.sql.strip_prefix("SELECT ").unwrap_or(&self.sql)
+    }
+
+    /// Whether its bound form no longer shows some functions that it calls.
+    pub fn hides_calls(&self) -> bool {
+        self.uses_session || !self.inlined.is_empty()
     }
 
     /// Whether it may take a row whole, as `to_jsonb(t)` does. In 0.1, only functions with this word in their names could.
@@ -458,6 +478,17 @@ pub struct Names {
     /// The columns that it had, and `None` for a dropped one. A table's are identified by their
     /// place here. A view's are identified by name, since replacing it can move them.
     pub columns: Vec<Option<String>>,
+}
+
+impl Names {
+    /// Whether it is what the definition means by a name with these `parts`.
+    pub fn is_written(&self, parts: &[&str]) -> bool {
+        match *parts {
+            [.., schema, name] => self.schema == schema && self.relation == name,
+            [name] => !self.is_off_path && self.relation == name,
+            [] => false,
+        }
+    }
 }
 
 fn public() -> String {

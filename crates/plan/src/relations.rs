@@ -298,7 +298,7 @@ struct Reference<'a> {
     child: TableId,
     parent: TableId,
     columns: (&'a [usize], &'a [usize]),
-    behavior: (ReferentialAction, ReferentialAction, Timing),
+    behavior: (ReferentialAction, ReferentialAction, Timing, [bool; 2]),
 }
 
 fn references(catalog: &Catalog) -> HashSet<Reference<'_>> {
@@ -309,7 +309,12 @@ fn references(catalog: &Catalog) -> HashSet<Reference<'_>> {
             child: child.id,
             parent: index.table,
             columns: (&key.columns, &index.columns),
-            behavior: (key.on_delete, key.on_update, key.timing),
+            behavior: (
+                key.on_delete,
+                key.on_update,
+                key.timing,
+                [key.skips_checks, key.skips_actions],
+            ),
         })
     });
     references.collect()

@@ -214,11 +214,13 @@ impl Catalog {
         })
     }
 
-    /// Whether `role` has `privilege` on `object`.
+    /// Whether `role` has `privilege` on `object`. All may call a routine, whose body then has the caller's rights.
     pub fn allows(&self, role: &Role, object: ObjectId, privilege: Privilege) -> bool {
         let owner = || self.object(object).map(|object| self.belonging(object).owner);
         let holds = |it: &Role| it.grants.contains(&(object, privilege)) || owner() == Some(it.id);
-        role.superuser || self.roles().memberships(role).into_iter().any(holds)
+        role.superuser
+            || matches!(object, ObjectId::Routine(_))
+            || self.roles().memberships(role).into_iter().any(holds)
     }
 
     /// Whether `role` has `privilege` on a database or a schema.

@@ -20,7 +20,7 @@ pub struct Insert {
     pub source: Plan,
     /// What to do instead of failing on a duplicate key.
     pub on_conflict: Option<OnConflict>,
-    /// What to return, computed from each row as written and what followed it.
+    /// What to return, computed from each row as written and what followed it. After those comes 1 if it was updated, or else 0.
     pub returning: Option<Returning>,
 }
 

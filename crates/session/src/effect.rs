@@ -25,7 +25,7 @@ const MAX_SLEEP_S: f64 = 365.0 * 86_400.0;
 impl Session {
     pub(super) async fn perform(
         &mut self,
-        effect: Effect,
+        (effect, count): (Effect, usize),
         arguments: &Parsed,
         statement: &Prepared,
         params: &[Value],
@@ -51,13 +51,16 @@ impl Session {
             self.confirm_freshness().await?;
         }
         // Each call's result takes the place of its arguments.
-        let others = statement.columns().map_or(0, |columns| columns.len() - 1);
+        let others = statement.columns().map_or(0, |columns| columns.len() - count);
         for (nth, call) in calls.iter_mut().enumerate() {
-            let result = self.call(effect, &call[others..]).await;
-            super::pace(CALL_FUEL).await;
-            let has_written = is_write && nth > 0;
-            let result = result.map_err(|it| if has_written { after_effect(it) } else { it })?;
-            *call = call[..others].iter().cloned().chain([result]).collect();
+            let mut row = call[..others].to_vec();
+            for arguments in call[others..].chunks((width - others) / count) {
+                let result = self.call(effect, arguments).await;
+                super::pace(CALL_FUEL).await;
+                let has_written = is_write && (nth > 0 || row.len() > others);
+                row.push(result.map_err(|it| if has_written { after_effect(it) } else { it })?);
+            }
+            *call = row.into();
         }
         Ok(Outcome::Rows(Rows::selected(calls)))
     }

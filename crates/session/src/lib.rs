@@ -326,8 +326,9 @@ impl Session {
             Statement::Fetch { name, count, .. } => {
                 Box::pin(self.advance(name, *count, statement)).await?
             }
-            Statement::Perform { effect, arguments, .. } => {
-                Box::pin(self.perform(*effect, arguments, statement, input.params())).await?
+            Statement::Perform { effect, calls, arguments, .. } => {
+                Box::pin(self.perform((*effect, *calls), arguments, statement, input.params()))
+                    .await?
             }
             Statement::Explain(..) => {
                 Outcome::Rows(Box::pin(self.explain(statement, input.params())).await?)
@@ -443,12 +444,13 @@ impl Session {
             let query = (&binding.relations, input.params());
             let rows =
                 Box::pin(self.stage(request, query, is_alone)).await?.filter(|_| ddl.has_query());
-            return Ok(rows
-                .map_or(Outcome::done(ddl.tag()), |it| Outcome::Done(Tag::counted("SELECT", it))));
+            return Ok(rows.map_or(Outcome::done(ddl.reported_tag()), |it| {
+                Outcome::Done(Tag::counted("SELECT", it))
+            }));
         }
         let request = request.alone(statement.source.parsed.text(), self.zone());
         Box::pin(self.migrate(request)).await?;
-        Ok(Outcome::done(ddl.tag()))
+        Ok(Outcome::done(ddl.reported_tag()))
     }
 
     async fn migrate(&mut self, request: Request) -> Result<()> {

@@ -19,8 +19,13 @@ const MAX_LEVELS_PER_BYTE: usize = 3;
 
 /// Whether any of the trees that `text` was parsed to is too deep.
 pub(crate) fn is_excessive(text: &str, trees: &[RawStmt]) -> bool {
-    text.len() > MAX_LEVELS / MAX_LEVELS_PER_BYTE
-        && trees.serialize(&mut Serializer::with_formatter(io::sink(), Gauge(0))).is_err()
+    text.len() > MAX_LEVELS / MAX_LEVELS_PER_BYTE && !fits(1, &trees)
+}
+
+/// Whether `count` trees like this one could be within each other.
+pub(crate) fn fits(count: usize, tree: &impl Serialize) -> bool {
+    let gauge = Gauge(MAX_LEVELS - MAX_LEVELS / count);
+    tree.serialize(&mut Serializer::with_formatter(io::sink(), gauge)).is_ok()
 }
 
 /// Counts the objects that are open, and fails if there are too many.

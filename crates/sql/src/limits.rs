@@ -12,6 +12,7 @@ use weir_plan::Plan;
 use weir_types::{Error, Result, SqlState, ViewId};
 
 const MAX_PLAN_DEPTH: usize = 256;
+const MAX_INLINED_DEPTH: usize = 500;
 const MAX_OPERATORS: usize = 5000;
 const MAX_COPIED_NODES: usize = 1_000_000;
 /// About what each of those costs, from its copying to its optimizing.
@@ -133,6 +134,18 @@ pub(crate) fn check(plan: &Plan) -> Result<()> {
         stack.extend(plan.children().into_iter().map(|input| (input, depth + 1)));
     }
     if plan.width() > MAX_WIDTH { Err(too_complex()) } else { Ok(()) }
+}
+
+/// Refuses an expression that inlining has made too deep.
+pub(crate) fn check_expr(expr: &Expr) -> Result<()> {
+    let mut level = vec![expr];
+    for _ in 0..MAX_INLINED_DEPTH {
+        level = level.into_iter().flat_map(Expr::children).collect();
+        if level.is_empty() {
+            return Ok(());
+        }
+    }
+    Err(too_complex())
 }
 
 /// The number of nodes in `expr`.

@@ -62,6 +62,8 @@ pub enum Statement {
         steps: Vec<Statement>,
         /// Which of them is the main statement, whose outcome the client is told.
         main: usize,
+        /// Whether that only computes the `RETURNING` of the one write, after which the outcome is then named.
+        is_returning: bool,
     },
     /// `CALL weir_cancel_migration(id)`.
     CancelMigration(u64),
@@ -183,6 +185,8 @@ pub enum Statement {
     Perform {
         /// The function.
         effect: Effect,
+        /// How many of the last items call it, each with as many arguments.
+        calls: usize,
         /// A query with the other items and the arguments of each call, and the statement's parameters.
         arguments: Parsed,
         /// The columns of those items, and of the calls' results.
@@ -330,7 +334,7 @@ impl Statement {
             Statement::Query { query, .. } | Statement::LockRows(LockingQuery { query, .. }) => {
                 Some(&query.columns)
             }
-            Statement::Chain { steps, main } => steps[*main].columns(),
+            Statement::Chain { steps, main, .. } => steps[*main].columns(),
             Statement::Perform { columns, .. } => Some(columns),
             Statement::Insert(Insert { returning, .. })
             | Statement::Update(Update { returning, .. })

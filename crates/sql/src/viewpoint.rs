@@ -5,8 +5,8 @@ use std::sync::Arc;
 use pg_query::protobuf::RangeVar;
 use weir_expr::quote_ident;
 use weir_plan::{
-    Catalog, Namespace, NamespaceId, Object, Privilege, Reader, Role, RoleId, SearchPath, View,
-    split_identifiers,
+    Catalog, Namespace, NamespaceId, Object, Privilege, Reader, Role, RoleId, Routine, SearchPath,
+    View, split_identifiers,
 };
 use weir_types::{Enum, Error, Result, SqlState, Type};
 
@@ -121,7 +121,13 @@ impl<'a> Viewpoint<'a> {
     /// Whether the session has `privilege` on a database or a schema. The system's can only be used.
     pub fn may(&self, privilege: Privilege, id: NamespaceId) -> bool {
         match self.catalog.namespaces().get(id) {
-            Some(it) => self.role().is_some_and(|role| self.catalog.allows_in(role, it, privilege)),
+            Some(it) => {
+                // A role that has been dropped is still one of everybody.
+                let role = self
+                    .role()
+                    .or_else(|| self.catalog.roles().get(RoleId::PUBLIC).map(|it| &**it));
+                role.is_some_and(|role| self.catalog.allows_in(role, it, privilege))
+            }
             None => privilege == Privilege::Usage,
         }
     }
@@ -202,6 +208,38 @@ impl<'a> Viewpoint<'a> {
     /// Whether `name` alone means the relation of that name in `schema`.
     pub fn is_visible(&self, schema: NamespaceId, name: &str) -> bool {
         self.search(name).is_some_and(|(found, _)| found == schema)
+    }
+
+    /// The routines of the database.
+    pub fn routines(&self) -> impl Iterator<Item = &'a Arc<Routine>> {
+        self.catalog.routines().filter(|it| self.has(it.belongs.schema))
+    }
+
+    /// The routines that a name may mean. One hides those with the same inputs that are later on the path.
+    pub fn routines_named(&self, parts: &[&str]) -> Result<Vec<&'a Arc<Routine>>> {
+        let (mut found, catalog) = (Vec::<&Arc<Routine>>::new(), self.catalog);
+        if !catalog.routines().any(|it| parts.last() == Some(&&*it.name)) {
+            return Ok(found);
+        }
+        let name = qualified_name(parts)?;
+        let schemas = match self.qualifier(&name)? {
+            Some(schema) => vec![self.require(Privilege::Usage, schema)?],
+            None => self.listed.clone(),
+        };
+        for routine in schemas.into_iter().flat_map(|it| catalog.routines_named(it, &name.relname))
+        {
+            let types = Vec::from_iter(routine.input_types().cloned());
+            if !found.iter().any(|earlier| earlier.takes(&types)) {
+                found.push(routine);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether the name of a routine alone may mean it.
+    pub fn is_routine_visible(&self, routine: &Routine) -> bool {
+        self.routines_named(&[&routine.name])
+            .is_ok_and(|all| all.iter().any(|it| it.id == routine.id))
     }
 
     /// The enums of the database.

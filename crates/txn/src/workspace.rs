@@ -195,7 +195,7 @@ impl Workspace {
         let transaction = &mut self.transaction;
         transaction.keep_plans_in(binding.plans.clone());
         let written = match (statement, input) {
-            (Statement::Chain { steps, main }, _) => {
+            (Statement::Chain { steps, main, .. }, _) => {
                 Box::pin(run_chain(transaction, steps, *main, context)).await?
             }
             (Statement::CopyIn(copy), Input::Rows(_, lines)) => {

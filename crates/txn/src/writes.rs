@@ -577,7 +577,10 @@ pub fn verb(statement: &Statement) -> &'static str {
         Statement::Insert(_) => "INSERT 0",
         Statement::Update(_) => "UPDATE",
         Statement::Delete(_) => "DELETE",
-        Statement::Chain { steps, main } => verb(&steps[*main]),
+        Statement::Chain { steps, is_returning: true, .. } => {
+            verb(steps.iter().find(|step| step.writes()).expect("it has a write"))
+        }
+        Statement::Chain { steps, main, .. } => verb(&steps[*main]),
         Statement::Query { .. } => "SELECT",
         Statement::Truncate(_) => "TRUNCATE TABLE",
         Statement::CopyIn(_) => "COPY",

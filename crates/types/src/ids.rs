@@ -35,6 +35,8 @@ numbers! {
     SequenceId(u32);
     /// An enum type.
     EnumId(u32);
+    /// A function that is written in SQL.
+    RoutineId(u32);
     /// A slice of every index, chosen by the hash of the index's first column.
     ShardId(u16);
 }

@@ -34,7 +34,9 @@ pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
 pub use format::{
     MAX_MISSING_BYTES, check_stored_row, compact_row, is_space, printed_row_size, utf8,
 };
-pub use ids::{EnumId, IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
+pub use ids::{
+    EnumId, IndexId, Position, ReaderId, RoutineId, SequenceId, ShardId, TableId, ViewId,
+};
 pub use inet::Inet;
 pub use json::{Json, JsonText};
 pub use key::{Digest, Key};

@@ -252,8 +252,20 @@ impl Type {
         }
     }
 
-    /// The type that the text of a `regtype` names. Of all that SQL allows there, only plain names are read.
+    /// The type that the text of a `regtype` names. Only plain names are read, and their modifiers are left out.
     pub fn spelled(text: &str) -> crate::Result<Self> {
+        const TAKE_MODIFIERS: &[&str] = &[
+            "numeric",
+            "decimal",
+            "varchar",
+            "character varying",
+            "character",
+            "char",
+            "time",
+            "timestamp",
+            "timestamptz",
+            "interval",
+        ];
         let text = text.trim_ascii();
         let mut schemas = ["\"pg_catalog\".", "pg_catalog."].into_iter();
         let last = schemas.find_map(|schema| text.strip_prefix(schema)).unwrap_or(text);
@@ -264,7 +276,14 @@ impl Type {
         {
             return Ok(ty);
         }
-        let name = text.to_ascii_lowercase();
+        let mut name = text.to_ascii_lowercase();
+        if let Some((before, rest)) = name.split_once('(')
+            && let Some((modifiers, after)) = rest.split_once(')')
+            && modifiers.split(',').all(|it| it.trim_ascii().parse::<u32>().is_ok())
+            && TAKE_MODIFIERS.contains(&before.trim_ascii())
+        {
+            name = format!("{}{after}", before.trim_ascii());
+        }
         let (element, brackets) = name.split_at(name.strip_suffix("[]").unwrap_or(&name).len());
         let element = match element {
             "int" => "int4",

@@ -379,6 +379,7 @@ async fn a_revoke_reaches_prepared_statements_and_open_transactions() {
     root.batch_execute("ALTER ROLE web SUPERUSER").await.unwrap();
     let drop = web.prepare("DROP TABLE users CASCADE").await.unwrap();
     root.batch_execute("DROP ROLE web; CREATE ROLE web SUPERUSER").await.unwrap();
+    assert_eq!(code(web.batch_execute("TABLE users").await), DENIED);
     assert_eq!(code(web.execute(&drop, &[]).await), DENIED);
     assert_eq!(code(connect(cluster.workers[1].sql(), "web", "").await), "28000");
 }

@@ -18,7 +18,7 @@ use weir_harness::{Cluster, Options, Postgres, connect, wait_for};
 const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/clients");
 
 /// Each client's name, and the shell command that runs it in `clients/`.
-const COMMANDS: [(&str, &str); 15] = [
+const COMMANDS: [(&str, &str); 18] = [
     ("psql", "psql -X -a -f psql/session.sql 2>&1"),
     ("psql-describe", "psql -X -a -v ON_ERROR_STOP=1 -f psql/describe.sql"),
     ("psql-zones", "psql -X -a -f psql/zones.sql 2>&1"),
@@ -34,6 +34,22 @@ const COMMANDS: [(&str, &str); 15] = [
     ("jdbc", r#"java -cp "$INSTALLED/java/*" java/Main.java"#),
     ("alembic", "bash alembic/run"),
     ("gorm", r#""$INSTALLED/gorm""#),
+    ("django", "bash django/run"),
+    ("flyway", r#"java -cp "$INSTALLED/java/*:$INSTALLED/flyway/*" flyway/Main.java"#),
+    ("dumps", "bash dumps/run"),
+];
+
+/// Those that take long to install, or whose version is the system's. Each gets a new database called `site`.
+const APPLICATIONS: [(&str, &str); 9] = [
+    ("rails", "bash rails/run"),
+    ("trac", r#""$INSTALLED/applications/bin/python" applications/with_trac.py"#),
+    ("machina", r#""$INSTALLED/applications/bin/python" applications/with_machina.py"#),
+    ("knex", r#"NODE_PATH="$INSTALLED/orms/node_modules" node orms/knex.js"#),
+    ("sequelize", r#"NODE_PATH="$INSTALLED/orms/node_modules" node orms/sequelize.js"#),
+    ("typeorm", r#"NODE_PATH="$INSTALLED/orms/node_modules" node orms/typeorm.js"#),
+    ("drizzle", r#"NODE_PATH="$INSTALLED/orms/node_modules" node orms/drizzle.js"#),
+    ("hibernate", r#"java -cp "$INSTALLED/java/*:$INSTALLED/hibernate/*" hibernate/Main.java"#),
+    ("liquibase", r#"java -cp "$INSTALLED/java/*:$INSTALLED/liquibase/*" liquibase/Main.java"#),
 ];
 
 /// The name by which [`migrations`] is chosen, as if it were a client.
@@ -43,8 +59,11 @@ const MIGRATIONS: &str = "migrations";
 #[derive(Parser)]
 struct Arguments {
     /// The clients to run [default: all]
-    #[arg(value_parser = [&COMMANDS.map(|(name, _)| name)[..], &[MIGRATIONS]].concat())]
+    #[arg(value_parser = [&COMMANDS.map(|(name, _)| name)[..], &APPLICATIONS.map(|(name, _)| name), &[MIGRATIONS]].concat())]
     only: Vec<String>,
+    /// Choose among the whole applications and the further ORMs instead
+    #[arg(long)]
+    applications: bool,
     /// Where `tools/drivers/install` put the drivers
     #[arg(long, default_value = "target/drivers")]
     installed: PathBuf,
@@ -79,10 +98,11 @@ impl Server {
     /// What `command` prints when it runs against this server.
     fn transcript(&self, command: &str, installed: &Path) -> Result<String> {
         self.clear()?;
-        let folder = tempfile::tempdir()?;
+        let (folder, scratch) = (tempfile::tempdir()?, tempfile::tempdir()?);
         let [out, errors] = ["out", "errors"].map(|name| folder.path().join(name));
         let mut client = client_command(command, self.address, installed)
             .env("SCHEMA", &self.schema)
+            .env("SCRATCH", scratch.path())
             .env("POSTGRES_HOST", self.control.ip().to_string())
             .env("POSTGRES_PORT", self.control.port().to_string())
             .stdout(File::create(&out)?)
@@ -129,7 +149,7 @@ fn compare(ours: &str, theirs: &str) -> Result<()> {
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { only, installed } = Arguments::parse();
+    let Arguments { only, applications, installed } = Arguments::parse();
     let installed = installed.canonicalize().context("run `make test-drivers`")?;
     let mut cluster =
         Cluster::start(Options::new(std::env::current_exe()?.with_file_name("weir")))?;
@@ -142,12 +162,23 @@ fn main() -> Result<ExitCode> {
     let oracle = Server { name: "PostgreSQL", address: control, schema: plain, control };
 
     let (mut passed, mut failed) = (0, 0);
-    let clients = COMMANDS.map(|(name, command)| (name, Some(command)));
-    for (name, command) in clients.into_iter().chain([(MIGRATIONS, None)]) {
+    let clients: Vec<_> = match applications {
+        true => APPLICATIONS
+            .map(|(name, it)| {
+                (name, Some(format!("dropdb --if-exists --force site && createdb site && {it}")))
+            })
+            .into(),
+        false => COMMANDS
+            .iter()
+            .map(|&(name, it)| (name, Some(it.to_owned())))
+            .chain([(MIGRATIONS, None)])
+            .collect(),
+    };
+    for (name, command) in clients {
         if !only.is_empty() && !only.iter().any(|wanted| wanted == name) {
             continue;
         }
-        let outcome = match command {
+        let outcome = match &command {
             Some(command) => oracle
                 .transcript(command, &installed)
                 .and_then(|theirs| compare(&weir.transcript(command, &installed)?, &theirs)),

@@ -6,17 +6,21 @@ use std::ops::RangeInclusive;
 use rand::prelude::*;
 
 /// Thrown through a shared reference, so that one throw can be an argument to another.
-pub struct Dice(RefCell<StdRng>);
+pub struct Dice {
+    source: RefCell<StdRng>,
+    /// Whether the schema has functions, and expressions call them.
+    pub(crate) calls_functions: bool,
+}
 
 impl Dice {
     /// The throws of `seed`.
     pub fn new(seed: u64) -> Dice {
-        Dice(RefCell::new(StdRng::seed_from_u64(seed)))
+        Dice { source: RefCell::new(StdRng::seed_from_u64(seed)), calls_functions: false }
     }
 
     /// A number in `range`.
     pub fn within(&self, range: RangeInclusive<usize>) -> usize {
-        self.0.borrow_mut().random_range(range)
+        self.source.borrow_mut().random_range(range)
     }
 
     /// A number under `bound`.
@@ -36,13 +40,13 @@ impl Dice {
 
     /// One of `options`, if there is any.
     pub fn any<T>(&self, options: impl IntoIterator<Item = T>) -> Option<T> {
-        options.into_iter().choose(&mut *self.0.borrow_mut())
+        options.into_iter().choose(&mut *self.source.borrow_mut())
     }
 
     /// `items` in any order.
     pub fn shuffled<T>(&self, items: impl IntoIterator<Item = T>) -> Vec<T> {
         let mut items = Vec::from_iter(items);
-        items.shuffle(&mut *self.0.borrow_mut());
+        items.shuffle(&mut *self.source.borrow_mut());
         items
     }
 

@@ -8,6 +8,7 @@ use crate::query::Generator;
 use crate::types::{self, BOOL, Column, Type};
 
 /// Each entry gives the types that its templates can have, or `*` for all.
+/// Those marked `+` are only for schemas with functions.
 type Templates = &'static [(&'static str, &'static [&'static str])];
 
 /// Without a cast, PostgreSQL's parser merges `(a AND b) AND c`, and no longer sees a group's key in it.
@@ -29,6 +30,7 @@ const SCALARS: Templates = &[
         "({int8} % 3)::int", "length({text})", "length({bytea})", "cardinality({int[]})", "({int[]})[{int}]",
         "extract(month FROM {date})::int", "({date} - {date}) % 3",
     ]),
+    ("int +", &["twice({int})", "or_else({int})", "or_else(other => {int}, own => {int})", "or_zero({int})"]),
     ("int2", &["{int2} - {int2}", "({int} % 3)::int2"]),
     ("int8", &["{int8} + {int}", "{int}::int8"]),
     ("float4", &["{float4} + {float4}", "({int} % 9)::float4"]),
@@ -57,6 +59,8 @@ const SCALARS: Templates = &[
 #[rustfmt::skip]
 const SUBQUERIES: Templates = &[
     ("*", &["{#T}"]),
+    ("int +", &["children({int})", "first_child({int})", "(SELECT sum(child * n)::int FROM family({int}) WITH ORDINALITY f(child, n))"]),
+    ("text +", &["(SELECT min(to_jsonb(s)::text) FROM (SELECT) o LEFT JOIN {?int} s ON true)"]),
     ("bool", &[
         "EXISTS {?}", "NOT EXISTS {?}", "EXISTS {?}", "NOT EXISTS {?}", "{U} IN {?U}", "{U} NOT IN {?U}",
         "{U} < ANY {?U}", "{U} >= ALL {?U}", "{U} <= {#U}",
@@ -136,6 +140,7 @@ impl Generator<'_> {
         let fitting = templates
             .iter()
             .filter(|(types, _)| *types == "*" || types.split(' ').any(|name| name == ty))
+            .filter(|(types, _)| self.dice.calls_functions || !types.ends_with('+'))
             .flat_map(|(_, templates)| templates.iter().copied());
         // A template whose first argument no column can be makes a constant, and so comes last.
         let is_constant = |template: &&str| {

@@ -12,6 +12,16 @@ use crate::types::{self, Column, INT, Type};
 
 pub const TABLES: [&str; 3] = ["t0", "t1", "t2"];
 
+/// The functions that expressions call.
+const FUNCTIONS: [&str; 6] = [
+    "twice(n int) RETURNS int IMMUTABLE RETURN n + n",
+    "or_else(own int, other int DEFAULT 2) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT coalesce($1, twice(other))'",
+    "or_zero(int) RETURNS int STRICT IMMUTABLE LANGUAGE sql AS 'SELECT coalesce($1, 0)'",
+    "children(of int) RETURNS int STRICT STABLE LANGUAGE sql AS 'SELECT count(*) FROM t1 WHERE a = of'",
+    "first_child(a int) RETURNS int STABLE LANGUAGE sql AS 'SELECT id FROM t2 WHERE a = first_child.a ORDER BY id'",
+    "family(int) RETURNS TABLE (child int) STABLE LANGUAGE sql AS 'SELECT id FROM t0 WHERE a = $1 ORDER BY id LIMIT 2'",
+];
+
 pub struct Schema {
     /// The types that its columns have.
     pub palette: Vec<Type>,
@@ -59,6 +69,9 @@ impl Schema {
                 let columns = dice.pick(&["a", "x, a", "a, y", "z"]);
                 statements.push(format!("CREATE INDEX ON {name} ({columns})"));
             }
+        }
+        if dice.calls_functions {
+            statements.extend(FUNCTIONS.map(|it| format!("CREATE OR REPLACE FUNCTION {it}")));
         }
         statements
     }

@@ -346,6 +346,9 @@ impl Writer<'_> {
     /// A row that is written again has all its references checked, changed or not, because the checks
     /// of its earlier version are passed over. Those of a deferred key are not.
     fn checked_key(&self, edit: &Edit, key: &ForeignKey) -> Option<Key> {
+        if key.skips_checks {
+            return None;
+        }
         if edit.rewrites.is_some() && !self.transaction.defers(key) {
             return Some(edit.new.as_ref()?.key(&key.columns)).filter(|key| !key.has_null());
         }
@@ -423,7 +426,10 @@ fn takes_early(edits: &[Edit], index: &Index) -> bool {
 /// The foreign keys that refer to `parent`, oldest first.
 pub(super) fn references_to<'a>(catalog: &'a Catalog, parent: &'a Table) -> Vec<Reference<'a>> {
     let reference = |(child, key)| Reference { child, key, parent, index: referent(catalog, key) };
-    let references = catalog.foreign_keys().map(reference).filter(|it| it.index.table == parent.id);
+    let references = catalog
+        .foreign_keys()
+        .map(reference)
+        .filter(|it| it.index.table == parent.id && !it.key.skips_actions);
     references.sorted_by_key(|it| it.key.ordinal).collect()
 }
 

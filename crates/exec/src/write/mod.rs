@@ -76,7 +76,16 @@ impl Transaction {
         if let Some(candidate) = candidate.filter(|_| edits.iter().all(|edit| edit.old.is_some())) {
             candidate.conclude(&writer.transaction.scope, &table, !edits.is_empty());
         }
-        let mut rows = Vec::from_iter(edits.into_iter().filter_map(|edit| edit.new));
+        let is_last = |expr: &Expr| {
+            expr.as_column().is_some_and(|it| it >= width && it == insert.source.width())
+        };
+        let tells_updates =
+            insert.returning.iter().flat_map(|it| &it.exprs).any(|it| it.contains(&is_last));
+        let written = |Edit { old, new, .. }| match tells_updates {
+            true => Some(new?.iter().cloned().chain([i64::from(old.is_some()).into()]).collect()),
+            false => new,
+        };
+        let mut rows: Vec<Row> = edits.into_iter().filter_map(written).collect();
         for (row, source) in rows.iter_mut().zip(extras) {
             *row = row.iter().chain(&source[width..]).cloned().collect();
         }

@@ -19,8 +19,12 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("@>(jsonb, jsonb) -> bool", |a| ok(contains_at_top(a.json(0), a.json(1)))),
     strict("<@(jsonb, jsonb) -> bool", |a| ok(contains_at_top(a.json(1), a.json(0)))),
     strict("?(jsonb, text) -> bool", |a| ok(has(a.json(0), a.text(1)))),
-    strict("?|(jsonb, text[]) -> bool", |a| ok(a.array(1).iter().filter_map(Value::as_str).any(has_each(a.json(0))))),
-    strict("?&(jsonb, text[]) -> bool", |a| ok(a.array(1).iter().filter_map(Value::as_str).all(has_each(a.json(0))))),
+    strict("?|(jsonb, text[]) -> bool", has_any),
+    strict("?&(jsonb, text[]) -> bool", has_all),
+    // To JDBC and PDO a question mark is a parameter, so their users call these.
+    strict("jsonb_exists(jsonb, text) -> bool", |a| ok(has(a.json(0), a.text(1)))),
+    strict("jsonb_exists_any(jsonb, text[]) -> bool", has_any),
+    strict("jsonb_exists_all(jsonb, text[]) -> bool", has_all),
     strict("||(jsonb, jsonb) -> jsonb", concatenate),
     strict("-(jsonb, text) -> jsonb", |a| without(a.json(0), &a.values[1..])),
     strict("-(jsonb, text[]) -> jsonb", |a| without(a.json(0), a.array(1))),
@@ -121,6 +125,14 @@ fn has_each(json: &Json) -> impl Fn(&str) -> bool {
     let elements = if let Json::Array(elements) = json { Some(elements) } else { None };
     let strings: Option<HashSet<_>> = elements.map(|all| all.iter().filter_map(as_str).collect());
     move |name| strings.as_ref().map_or_else(|| has(json, name), |strings| strings.contains(name))
+}
+
+fn has_any(a: Args) -> Result<Value> {
+    ok(a.array(1).iter().filter_map(Value::as_str).any(has_each(a.json(0))))
+}
+
+fn has_all(a: Args) -> Result<Value> {
+    ok(a.array(1).iter().filter_map(Value::as_str).all(has_each(a.json(0))))
 }
 
 fn as_str(json: &Json) -> Option<&str> {

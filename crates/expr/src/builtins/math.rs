@@ -108,6 +108,10 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("asin(float8) -> float8", |a| trigonometric(a, f64::asin)),
     strict("acos(float8) -> float8", |a| trigonometric(a, f64::acos)),
     strict("atan(float8) -> float8", |a| trigonometric(a, f64::atan)),
+    strict("cot(float8) -> float8", |a| trigonometric(a, |x| 1.0 / x.tan())),
+    strict("sinh(float8) -> float8", |a| ok(a.float(0).sinh())),
+    strict("cosh(float8) -> float8", |a| ok(a.float(0).cosh())),
+    strict("tanh(float8) -> float8", |a| ok(a.float(0).tanh())),
     strict("atan2(float8, float8) -> float8", |a| ok(a.float(0).atan2(a.float(1)))),
 
     strict("+(numeric, numeric) -> numeric", |a| ok(a.numeric(0).plus(a.numeric(1)).bounded()?)),

@@ -6,6 +6,7 @@
 //! can do more than that must spend the rest as it goes.
 
 mod array;
+mod assign;
 mod calendar;
 mod catalog;
 mod crypto;
@@ -51,6 +52,9 @@ static GENERAL: &[Builtin] = &[
     lenient("least(T...) -> T", |a| ok(a.present().min_by(|a, b| a.sql_cmp(b)).cloned())),
     lenient("num_nonnulls(printed...) -> int4", |a| count(a.present().count())),
     lenient("num_nulls(printed...) -> int4", |a| count(a.values.len() - a.present().count())),
+    lenient("overlaps(timestamptz, timestamptz, timestamptz, timestamptz) -> bool", overlaps),
+    lenient("overlaps(timestamp, timestamp, timestamp, timestamp) -> bool", overlaps),
+    lenient("overlaps(time, time, time, time) -> bool", overlaps),
     volatile("random() -> float8", |a| ok((a.context.effects()?.random() >> 11) as f64 / (1_u64 << 53) as f64)),
     volatile("current value(regclass) -> int8", |a| a.maybe_int(0).map_or(Ok(Value::Null), |oid| ok(a.context.effects()?.last_value(Some(SequenceId(oid as u32)))?))),
     volatile("lastval() -> int8", |a| ok(a.context.effects()?.last_value(None)?)),
@@ -61,6 +65,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
     let tables = [
         GENERAL,
         array::TABLE,
+        assign::TABLE,
         catalog::TABLE,
         crypto::TABLE,
         datetime::TABLE,
@@ -143,6 +148,24 @@ fn ok(value: impl Into<Value>) -> Result<Value> {
 
 fn count(count: usize) -> Result<Value> {
     ok(count as i64)
+}
+
+/// `(a, b) OVERLAPS (c, d)`. A period's ends may come in either order, and one that is NULL is taken for the later.
+fn overlaps(a: Args) -> Result<Value> {
+    let [first, second] = [0, 2].map(|at| match (&a.values[at], &a.values[at + 1]) {
+        (start, end) if start.is_null() || !end.is_null() && start.sql_cmp(end).is_gt() => {
+            (end, start)
+        }
+        period => period,
+    });
+    if first.0.is_null() || second.0.is_null() {
+        return Ok(Value::Null);
+    }
+    let order = first.0.sql_cmp(second.0);
+    let ((_, end), (start, later_end)) =
+        if order.is_le() { (first, second) } else { (second, first) };
+    let is_within = order.is_ne() && !end.is_null() && start.sql_cmp(end).is_lt();
+    ok((is_within || !end.is_null() && !later_end.is_null()).then_some(is_within || order.is_eq()))
 }
 
 fn invalid(message: impl Into<String>) -> Error {

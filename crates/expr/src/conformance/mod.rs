@@ -25,7 +25,9 @@ use values::Generator;
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 22] = [
+const INTERNAL: [&str; 24] = [
+    "with element",
+    "with member",
     "bucket of",
     "is minus zero",
     "sum of copies",

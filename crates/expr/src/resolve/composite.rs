@@ -1,6 +1,6 @@
 //! Making arrays and records, and taking their parts.
 
-use weir_types::{Error, Result, SqlState, Type};
+use weir_types::{Error, Json, Result, SqlState, Type};
 
 use super::overload::{self, Category};
 use super::{Resolver, Typed, folded};
@@ -107,18 +107,42 @@ impl Resolver {
         self.function(name, args)
     }
 
+    /// What `SET whole[i][j] = part` makes of an array or a `jsonb`. The part has the type of an element already.
+    pub fn with_element(&mut self, whole: Typed, indexes: Vec<Typed>, part: Expr) -> Result<Typed> {
+        let (whole, ty) = (whole.0, whole.1.base());
+        if let Some(element) = ty.element() {
+            let mut args = vec![(whole, ty.clone()), (part, element.clone())];
+            for index in indexes {
+                args.push((self.cast(index, &Type::Int4, CastContext::Assignment)?, Type::Int4));
+            }
+            return self.function("with element", args);
+        }
+        let empty = match indexes[0].1.is_integer() {
+            true => Json::Array(Vec::new()),
+            false => Json::Object(Vec::new()),
+        };
+        let whole = Expr::Coalesce(vec![whole, Expr::literal(empty)]);
+        let mut args = vec![(whole, ty.clone()), (part, ty)];
+        for index in indexes {
+            args.push((self.step(index)?, Type::Text));
+        }
+        self.function("with member", args)
+    }
+
+    /// A subscript of a `jsonb` is a step of a path, whichever type it has.
+    fn step(&mut self, index: Typed) -> Result<Expr> {
+        if !matches!(index.1, Type::Unknown | Type::Int2 | Type::Int4) && !index.1.is_string() {
+            let message = format!("subscript type {} is not supported", index.1.base());
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        self.cast(index, &Type::Text, CastContext::Explicit)
+    }
+
     /// `value[index]`, on an array or a `jsonb`.
     pub fn subscript(&mut self, value: Typed, index: Typed) -> Result<Typed> {
         match &value.1 {
             Type::Jsonb => {
-                // A subscript is a step of a path, whichever type it has.
-                if !matches!(index.1, Type::Unknown | Type::Int2 | Type::Int4)
-                    && !index.1.is_string()
-                {
-                    let message = format!("subscript type {} is not supported", index.1.base());
-                    return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
-                }
-                let step = self.cast(index, &Type::Text, CastContext::Explicit)?;
+                let step = self.step(index)?;
                 self.operator(
                     "#>",
                     vec![value, (folded(Expr::Array(vec![step])), Type::array(Type::Text))],

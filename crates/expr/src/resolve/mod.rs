@@ -292,6 +292,13 @@ impl Resolver {
             ("row_to_json", [(_, Type::Record(_))]) | ("array_to_json", [(_, Type::Array(_))]) => {
                 return self.function("to_json", args);
             }
+            ("overlaps", [_, _, _, _]) => {
+                for start in [0, 2] {
+                    if args[start + 1].1.base() == Type::Interval && !args[start].0.is_volatile() {
+                        args[start + 1] = self.operator("+", args[start..start + 2].to_vec())?;
+                    }
+                }
+            }
             ("age", [_]) => {
                 args.insert(0, (self.today(), Type::Date));
             }
@@ -305,6 +312,34 @@ impl Resolver {
         let (_, function) =
             overload::choose(candidates, &types).map_err(|miss| miss.of_function(name, &types))?;
         self.apply(function, args)
+    }
+
+    /// Whether a call of `name` is a cast, or is resolved among overloads, which a user's function may then outdo.
+    pub fn has_overloads(name: &str) -> bool {
+        Function::named(name).next().is_some() || Type::from_name(name).is_some()
+    }
+
+    /// Which of a user's `own` overloads of `name` suits arguments of these `types` best. None does if a built-in one
+    /// is as good, and those are to be considered.
+    pub fn choose_own<'a>(
+        name: &str,
+        own: impl Iterator<Item = &'a [Type]>,
+        with_built_in: bool,
+        types: &[Type],
+    ) -> Result<Option<usize>> {
+        let built_in = || Function::named(name).filter(|_| with_built_in).map(Function::signature);
+        let own = Vec::from_iter(own.map(Signature::taking));
+        let is_hidden = |own: &Signature| {
+            built_in().any(|it| {
+                it.takes(types.len()) && (0..types.len()).all(|nth| it.param(nth) == own.param(nth))
+            })
+        };
+        let own = own.iter().zip((0..).map(Some)).filter(|(own, _)| !is_hidden(own));
+        match overload::choose(own.chain(built_in().map(|it| (it, None))), types) {
+            Ok((_, chosen)) => Ok(chosen),
+            Err(Miss::None) => Ok(None),
+            Err(miss) => Err(miss.of_function(name, types)),
+        }
     }
 
     /// A call of the overload that was chosen.

@@ -53,6 +53,7 @@ const ENGLISH: Domain = Domain::Among(&["C", "POSIX", "C.UTF-8", "en_US.UTF-8", 
 static DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Domain::Text),
     quiet("bytea_output", "hex", Domain::Only(&[])),
+    quiet("check_function_bodies", "on", Domain::Bool),
     // Under SQL_ASCII, as under UTF8, PostgreSQL converts nothing.
     reported("client_encoding", "UTF8", Domain::Only(&["utf-8", "'utf-8'", "unicode", "sql_ascii"])),
     quiet("client_min_messages", "notice", Domain::Choice(&["debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error"])),
@@ -113,7 +114,6 @@ static DEFINITIONS: &[Definition] = &[
     quiet("transform_null_equals", "off", Domain::Only(&["false"])),
 
     // These are about things that Weir has none of, so that every value is obeyed.
-    quiet("check_function_bodies", "on", Domain::Bool),
     quiet("default_text_search_config", "pg_catalog.simple", Domain::Text),
     quiet("default_toast_compression", "pglz", Domain::Choice(&["pglz", "lz4"])),
     quiet("default_transaction_deferrable", "off", Domain::Bool),

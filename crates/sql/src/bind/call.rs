@@ -10,6 +10,7 @@ use weir_plan::ObjectId;
 use weir_plan::TableFunctionKind;
 use weir_types::{Error, Result, SequenceId, Type, Value};
 
+use super::arguments::{by_position, no_such_function};
 use super::deferred::{Deferred, Kind};
 use super::introspect::{internal, search};
 use super::ordered_set::is_ordered_set;
@@ -17,9 +18,10 @@ use super::select::require_groupable;
 use super::session::unknown_setting;
 use super::spread::Spread;
 use super::window::is_window_function;
-use super::{Binder, Environment};
+use super::{AnySession, Binder, Environment};
 use crate::ast::{self, bail, cast, refuse};
 use crate::symbol::{Symbol, innermost_level};
+use crate::viewpoint::qualified_name;
 
 /// Set-returning functions whose rows the resolver can compute as an array.
 const ARRAY_BACKED: [&str; 14] = [
@@ -50,14 +52,49 @@ const IGNORE_SUBSCRIPTS: [&str; 7] = [
     "to_jsonb",
 ];
 
+/// The functions that a session performs, and that no expression can call.
+const EFFECTS: [&str; 8] = [
+    "setval",
+    "set_config",
+    "pg_sleep",
+    "pg_cancel_backend",
+    "pg_terminate_backend",
+    "pg_notify",
+    "weir_watch",
+    "weir_unwatch",
+];
+
+/// The functions that write any value as text, besides those of JSON.
+const PRINTING: [&str; 5] = ["concat", "concat_ws", "format", "quote_literal", "quote_nullable"];
+
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
-        let name = ast::builtin_name(&call.funcname)?;
-        // Built-ins with such names trust the binder for their arguments.
-        if name.contains(' ') {
-            bail!(UNDEFINED_FUNCTION, "function \"{name}\" does not exist");
+        let (routines, built_in) = (self.routines_called(call)?, ast::builtin_name(&call.funcname));
+        let is_over_rows =
+            |name: &&str| Resolver::is_aggregate(name) || Spread::named(name).is_some();
+        let is_plain = call.over.is_none()
+            && !call.agg_within_group
+            && !built_in.as_ref().is_ok_and(is_over_rows);
+        if built_in.is_err() || is_plain && !routines.is_empty() {
+            let (name, args) = (ast::names(&call.funcname)?, self.arguments(call)?);
+            reject_aggregate_syntax(&name.join("."), call)?;
+            return match (self.choose_routine(&routines, call, &args)?, built_in) {
+                (Some(_), _) if !is_plain => bail!(
+                    WRONG_OBJECT_TYPE,
+                    "{} is not a window function nor an aggregate function",
+                    name.join(".")
+                ),
+                (Some(chosen), _) => self.routine_value(chosen),
+                (None, Ok(name)) => self.built_in(name, by_position(name, call, args)?),
+                (None, Err(refusal)) if name[0] == "information_schema" => Err(refusal),
+                (None, Err(_)) => {
+                    self.viewpoint.qualifier(&qualified_name(&name)?)?;
+                    Err(no_such_function(&name.join("."), &args))
+                }
+            };
         }
-        refuse(call.func_variadic, "VARIADIC")?;
+        let name = built_in?;
+        refuse(call.func_variadic && !is_plain, "VARIADIC in an aggregate or a window function")?;
         if call.agg_within_group || is_ordered_set(name) {
             return self.ordered_set(name, call);
         }
@@ -81,9 +118,21 @@ impl Binder<'_> {
                 "a column definition list is required for functions returning \"record\""
             );
         }
+        if let ("pg_sequence_last_value", [sequence]) = (name, &call.args[..]) {
+            return self.expr(&super::system::last_value_of(sequence)?);
+        }
         Resolver::refuse_if_absent(name)?;
         reject_aggregate_syntax(name, call)?;
-        let mut args = self.exprs(&call.args)?;
+        let args = by_position(name, call, self.arguments(call)?)?;
+        self.built_in(name, args)
+    }
+
+    /// A call of a built-in function of one row.
+    pub(super) fn built_in(&mut self, name: &str, mut args: Vec<Typed>) -> Result<Typed> {
+        // Built-ins with such names trust the binder for their arguments.
+        if name.contains(' ') {
+            bail!(UNDEFINED_FUNCTION, "function \"{name}\" does not exist");
+        }
         if IGNORE_SUBSCRIPTS.contains(&name) {
             args = args.into_iter().map(Resolver::only_elements).collect();
         }
@@ -93,10 +142,13 @@ impl Binder<'_> {
         if let Some((kind, args, ty)) = self.table_function(name, &args)? {
             return Ok((self.defer(Kind::SetFunction(kind), args)?, ty));
         }
-        match self.session_function(name, &args)? {
-            Some(value) => Ok(value),
-            None => self.resolver.function(name, args),
+        if name.contains("json") || PRINTING.contains(&name) {
+            args = self.as_printed(args)?;
         }
+        self.of_session(|binder| match binder.session_function(name, &args)? {
+            Some(value) => Ok(value),
+            None => binder.resolver.function(name, args),
+        })
     }
 
     /// The aggregate `name` of `operands`, with the clauses that `call` has.
@@ -243,6 +295,10 @@ impl Binder<'_> {
                 let pairs = internal("numbered elements(T[])", [args[0].0.clone()]);
                 return Ok(Some((Unnest, vec![pairs], Type::Numbered(element.clone()))));
             }
+            ("pg_get_keywords", []) => {
+                let (rows, ty) = super::system::keywords();
+                return Ok(Some((Unnest, vec![rows], ty)));
+            }
             // No table is partitioned.
             ("pg_partition_ancestors", [_]) => {
                 return Ok(Some((Unnest, vec![Expr::NULL], Type::RegClass)));
@@ -319,6 +375,11 @@ impl Binder<'_> {
                 let time = self.session()?.statement_time().map(Value::Timestamp);
                 (time.map_or(Expr::Now, Expr::Literal), Type::TimestampTz)
             }
+            ("pg_client_encoding" | "getdatabaseencoding", []) => {
+                (Expr::literal("UTF8"), Type::Name)
+            }
+            ("pg_my_temp_schema", []) => (Expr::literal(0), Type::Oid),
+            ("pg_is_other_temp_schema", [_]) => (Expr::FALSE, Type::Bool),
             // Every worker takes writes.
             ("pg_is_in_recovery", []) => (Expr::FALSE, Type::Bool),
             ("pg_backend_pid", []) => (Expr::literal(self.session()?.process_id()), Type::Int4),
@@ -369,17 +430,7 @@ impl Binder<'_> {
                     "current_setting of two arguments that are not constants",
                 ));
             }
-            (
-                "setval"
-                | "set_config"
-                | "pg_sleep"
-                | "pg_cancel_backend"
-                | "pg_terminate_backend"
-                | "pg_notify"
-                | "weir_watch"
-                | "weir_unwatch",
-                _,
-            ) => {
+            _ if EFFECTS.contains(&name) => {
                 return Err(Error::unsupported(format!("{name} in this place"))
                     .with_hint("It must be the last item of a plain SELECT."));
             }
@@ -393,11 +444,32 @@ impl Binder<'_> {
 
     /// The session, for a statement that is then bound anew for each execution.
     pub(super) fn session(&mut self) -> Result<&dyn Environment> {
-        let Some(environment) = self.environment else {
-            return Err(Error::unsupported("a function of the session in a definition"));
-        };
+        refuse(
+            self.session.is_none() && !self.may_lack_session,
+            "a function of the session in a materialized view, an index or a constraint",
+        )?;
         self.reads_settings = true;
-        Ok(environment)
+        Ok(self.session.unwrap_or(&AnySession))
+    }
+
+    /// What `bind` gives, but with no made-up value in place of one that only a session has.
+    pub(super) fn of_session(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<Typed>,
+    ) -> Result<Typed> {
+        let earlier = std::mem::take(&mut self.reads_settings);
+        let bound = bind(self);
+        let is_made_up = self.reads_settings && self.session.is_none();
+        self.reads_settings |= earlier;
+        match bound? {
+            (value, ty) if is_made_up && value != Expr::Now => Ok((
+                Expr::Fail(Error::unsupported(
+                    "giving existing rows a default that asks about the session",
+                )),
+                ty,
+            )),
+            value => Ok(value),
+        }
     }
 }
 

@@ -33,7 +33,20 @@ impl Step {
 impl Binder<'_> {
     pub(super) fn chain(&mut self, node: &NodeEnum, later_rows: &[Arc<str>]) -> Result<Statement> {
         self.is_outermost = true;
-        let mut main = self.step(node, later_rows)?;
+        let mut main = match self.step(node, later_rows) {
+            Err(error)
+                if error.message.starts_with("a subquery in RETURNING")
+                    && later_rows.is_empty()
+                    && let Some(query) = super::returning::as_query(node) =>
+            {
+                let mut chain = self.chain(&query, &[])?;
+                if let Statement::Chain { is_returning, .. } = &mut chain {
+                    *is_returning = true;
+                }
+                return Ok(chain);
+            }
+            main => main?,
+        };
         if let Statement::Insert(weir_plan::Insert { returning: Some(list), .. })
         | Statement::Update(weir_plan::Update { returning: Some(list), .. })
         | Statement::Delete(weir_plan::Delete { returning: Some(list), .. }) = &mut main
@@ -55,7 +68,7 @@ impl Binder<'_> {
         let (mut steps, main) =
             schedule(std::mem::take(&mut self.steps), self.resolver.params.len());
         if steps.iter().any(|step| step.writes() || matches!(step, Statement::LockRows(_))) {
-            return Statement::Chain { steps, main };
+            return Statement::Chain { steps, main, is_returning: false };
         }
         let mut main = steps.remove(main);
         if let Statement::Query { shared, .. } | Statement::CopyOut { shared, .. } = &mut main {

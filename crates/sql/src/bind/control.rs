@@ -1,8 +1,8 @@
 //! Statements that touch no rows: transaction control, settings, prepared statements and `EXPLAIN`.
 
 use pg_query::protobuf::{
-    DiscardMode, ExplainStmt, TransactionStmt, TransactionStmtKind, VacuumStmt, VariableSetKind,
-    VariableSetStmt,
+    DiscardMode, ExplainStmt, RangeVar, TransactionStmt, TransactionStmtKind, VacuumStmt,
+    VariableSetKind, VariableSetStmt,
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, quote_ident};
@@ -193,6 +193,15 @@ pub(crate) fn set(set: &VariableSetStmt) -> Result<Statement> {
 }
 
 impl Binder<'_> {
+    /// A command with this `tag` that has nothing to do to its `relation`.
+    pub(super) fn upkeep(
+        &self,
+        tag: &'static str,
+        relation: Option<&RangeVar>,
+    ) -> Result<Statement> {
+        relation.map(|it| self.object(it)).transpose().map(|_| Statement::Nothing(tag))
+    }
+
     /// Weir keeps no dead rows and no statistics, so there are only the names to check.
     pub(super) fn vacuum(&self, vacuum: &VacuumStmt) -> Result<Statement> {
         let verb = if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" };
@@ -215,7 +224,7 @@ impl Binder<'_> {
                 let exists = match object {
                     Object::Table(table) => table.column_named(name).is_some(),
                     Object::View(view) => view.query.columns.iter().any(|it| it.name == name),
-                    Object::Index(_) | Object::Sequence(_) | Object::Enum(_) => true,
+                    _ => true,
                 };
                 if !exists {
                     let of = object.name();

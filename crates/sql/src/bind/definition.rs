@@ -152,6 +152,7 @@ impl<'a> Binder<'a> {
             }
             Text::Kept(definition) => {
                 binder.vocabulary = Some(&definition.vocabulary);
+                binder.inlined_before = &definition.inlined;
                 binder.resolver.enums.as_written =
                     super::enums::as_written(&definition.vocabulary, catalog);
                 &definition.zone
@@ -162,13 +163,14 @@ impl<'a> Binder<'a> {
         binder
     }
 
-    /// A binder for `definition`, which computes in the same zone as this one.
+    /// A binder for `definition`, which has the same zone and session as this one.
     fn in_own_zone<'b>(&self, definition: &'b Definition) -> Binder<'b>
     where
         'a: 'b,
     {
         let mut binder = Binder::for_text(Text::Kept(definition), self.catalog);
         binder.resolver.zone = self.resolver.zone.clone();
+        binder.session = self.session;
         binder
     }
 
@@ -182,16 +184,14 @@ impl<'a> Binder<'a> {
         match text {
             Text::New(node, zone, _) => {
                 let bound = bind(self, node)?;
-                self.mentions.extend(self.resolver.enums.used.iter().map(|&id| ObjectId::Enum(id)));
-                let named = self.uses.union(&self.mentions);
+
                 let definition = Definition {
                     sql: write(node)?,
-                    vocabulary: named
-                        .filter_map(|&id| self.catalog.object(id))
-                        .map(|object| names(object, &self.viewpoint))
-                        .collect(),
+                    vocabulary: self.names_used(),
+                    inlined: self.inlined.values().cloned().collect(),
                     zone: zone.clone(),
                     takes_whole_rows: self.takes_whole_rows.get(),
+                    uses_session: self.reads_settings,
                     uses_zone: self.resolver.used_zone,
                 };
                 Ok((bound, definition))
@@ -199,12 +199,28 @@ impl<'a> Binder<'a> {
             Text::Kept(kept) => {
                 let select = NodeEnum::SelectStmt(Box::new(crate::parse::query(&kept.sql)?));
                 let bound = bind(self, &Node { node: Some(select) })?;
-                Ok((bound, Definition { uses_zone: self.resolver.used_zone, ..kept.clone() }))
+                let definition = Definition {
+                    uses_zone: self.resolver.used_zone,
+                    inlined: self.inlined.values().cloned().collect(),
+                    uses_session: self.reads_settings,
+                    takes_whole_rows: kept.takes_whole_rows
+                        || !kept.inlined.is_empty() && self.takes_whole_rows.get(),
+                    ..kept.clone()
+                };
+                Ok((bound, definition))
             }
         }
     }
 
+    /// What the text that has just been bound names, as those things are called now.
+    pub(super) fn names_used(&mut self) -> Vec<Names> {
+        self.mentions.extend(self.resolver.enums.used.iter().map(|&id| ObjectId::Enum(id)));
+        let named = self.uses.union(&self.mentions).filter_map(|&id| self.catalog.object(id));
+        named.map(|object| names(object, &self.viewpoint)).collect()
+    }
+
     pub(super) fn view_query(&mut self, node: &Node, materialized: bool) -> Result<ViewQuery> {
+        self.may_lack_session = !materialized;
         let rows = self.query(cast!(node, SelectStmt))?;
         ast::refuse(self.locking, "FOR UPDATE or FOR SHARE in a view")?;
         // Like a table, a materialized view spends nothing on an order that nobody wrote.
@@ -224,11 +240,12 @@ impl<'a> Binder<'a> {
         if let Some(error) = lost {
             return Err(error.clone());
         }
-        Ok(ViewQuery { query, key_origins, uses: self.uses.iter().copied().collect() })
+        Ok(ViewQuery { query, key_origins, uses: self.all_uses().into_iter().collect() })
     }
 
     fn default(&mut self, node: &Node, column: &Column) -> Result<Expr> {
         let node = expression(node)?;
+        self.may_lack_session = true;
         let value = self.within(Scope::default(), |binder| binder.expr(node)).map_err(|error| {
             if error.code != SqlState::UNDEFINED_COLUMN {
                 return error;
@@ -279,15 +296,20 @@ impl<'a> Binder<'a> {
         Ok(local)
     }
 
-    /// Whether what was bound for `definition` depends on a zone other than this binder's.
+    /// Whether what was bound for `definition` depends on a zone or a session other than this binder's.
     fn is_foreign(&mut self, definition: &Definition) -> bool {
         self.resolver.used_zone |= definition.uses_zone;
+        self.reads_settings |= definition.uses_session;
         definition.uses_zone && definition.zone != self.resolver.zone
+            || definition.uses_session && self.session.is_some()
     }
 
     /// Puts the query of the plain view `wanted`, computed in this binder's zone, in `plain_views`.
     fn load_plain_view(&mut self, wanted: &'a View) -> Result<()> {
         self.resolver.used_zone |= wanted.definition.uses_zone;
+        if wanted.definition.uses_session {
+            self.session()?;
+        }
         // Lowest first, and without recursion, since views can be stacked to any height.
         let mut waiting = vec![wanted];
         while let Some(view) = waiting.pop() {
@@ -347,8 +369,7 @@ impl<'a> Binder<'a> {
                     let found = columns.iter().position(|column| column.name == *name);
                     let ty = found.map_or(Type::Text, |column| columns[column].ty.clone());
                     let column = found.unwrap_or_else(|| {
-                        let message = format!("column {}.{name} does not exist", view.name);
-                        lost.push(Expr::Fail(Error::new(SqlState::UNDEFINED_COLUMN, message)));
+                        lost.push(Expr::Fail(lost_column(&view.name, name)));
                         width + lost.len() - 1
                     });
                     let is_ascii = found.is_some_and(|column| columns[column].is_ascii);
@@ -403,8 +424,10 @@ impl<'a> Binder<'a> {
         };
         // A column that has been dropped since still holds its place, in an alias list too.
         let fields = known.columns.iter().enumerate().filter_map(|(column, name)| {
+            // A hidden column has no name, and may be gone.
+            let name = name.clone()?;
             let weir_plan::Column { ty, is_ascii, .. } = &table.columns[column];
-            Some(Field { name: name.clone()?, ty: ty.clone(), column, is_ascii: *is_ascii })
+            Some(Field { name, ty: ty.clone(), column, is_ascii: *is_ascii })
         });
         let present = table.visible_columns().map(|(_, column)| &column.name);
         let is_outdated = !known.columns.iter().flatten().eq(present);
@@ -427,7 +450,7 @@ impl<'a> Binder<'a> {
         Ok(
             match all
                 .iter()
-                .filter(|it| !matches!(it.of, ObjectId::Enum(_)))
+                .filter(|it| it.of.is_relation())
                 .filter(is_meant)
                 .find(|known| known.relation == name.relname)
             {
@@ -437,9 +460,13 @@ impl<'a> Binder<'a> {
         )
     }
 
-    fn known_names(&self, id: ObjectId) -> Option<&'a Names> {
+    pub(super) fn known_names(&self, id: ObjectId) -> Option<&'a Names> {
         self.vocabulary?.iter().find(|known| known.of == id)
     }
+}
+
+pub(super) fn lost_column(relation: &str, name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_COLUMN, format!("column {relation}.{name} does not exist"))
 }
 
 /// What `object` and its columns are called now.
@@ -450,7 +477,7 @@ pub(super) fn names(object: &Object, viewpoint: &Viewpoint) -> Names {
         }
         Object::View(view) => view.query.columns.iter().map(|c| Some(c.name.clone())).collect(),
         Object::Enum(of) => of.labels.iter().map(|label| Some(label.text.to_string())).collect(),
-        Object::Index(_) | Object::Sequence(_) => Vec::new(),
+        Object::Index(_) | Object::Sequence(_) | Object::Routine(_) => Vec::new(),
     };
     let (schema, name) = (viewpoint.catalog.belonging(object).schema, object.name());
     Names {
@@ -459,6 +486,7 @@ pub(super) fn names(object: &Object, viewpoint: &Viewpoint) -> Names {
         schema: viewpoint.name_of(schema).to_owned(),
         is_off_path: match object {
             Object::Enum(of) => !viewpoint.is_enum_visible(of),
+            Object::Routine(routine) => !viewpoint.is_routine_visible(routine),
             _ => !viewpoint.is_visible(schema, name),
         },
         columns,

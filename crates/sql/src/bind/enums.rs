@@ -35,14 +35,9 @@ impl<'a> Binder<'a> {
         {
             return None;
         }
-        let is_meant = |known: &&Names| match *name {
-            [.., schema, _] => known.schema == schema,
-            _ => !known.is_off_path,
-        };
-        vocabulary.iter().filter(is_meant).find_map(|known| match known.of {
-            ObjectId::Enum(id) if name.last() == Some(&&*known.relation) => {
-                self.catalog.enum_type(id)
-            }
+
+        vocabulary.iter().filter(|known| known.is_written(name)).find_map(|known| match known.of {
+            ObjectId::Enum(id) => self.catalog.enum_type(id),
             _ => None,
         })
     }

@@ -17,7 +17,7 @@ use crate::{limits, position};
 pub(super) const MAX_PARAMS: usize = 65535;
 
 /// Subscripts are a list in the syntax, but nest in an expression.
-const MAX_SUBSCRIPTS: usize = 16;
+pub(super) const MAX_SUBSCRIPTS: usize = 16;
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
@@ -48,7 +48,9 @@ impl Binder<'_> {
             NodeEnum::CollateClause(collate) => self.collate(collate),
             NodeEnum::CaseExpr(case) => self.case(case),
             NodeEnum::FuncCall(call) => self.call(call),
-            NodeEnum::SqlvalueFunction(function) => self.keyword_function(function),
+            NodeEnum::SqlvalueFunction(function) => {
+                self.of_session(|it| it.keyword_function(function))
+            }
             NodeEnum::SubLink(link) => self.sublink(link),
             NodeEnum::AIndirection(path) => {
                 self.subscripts(ast::required(&path.arg)?, &path.indirection)
@@ -66,7 +68,7 @@ impl Binder<'_> {
                 bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")
             }
             NodeEnum::RowExpr(row) => self.row(&row.args),
-            NodeEnum::NamedArgExpr(_) => Err(Error::unsupported("a named argument")),
+            NodeEnum::NamedArgExpr(_) => Err(Error::unsupported("a named argument in this place")),
             NodeEnum::GroupingFunc(call) => self.grouping(&call.args),
             NodeEnum::CurrentOfExpr(_) => Err(Error::unsupported("WHERE CURRENT OF")),
             NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) => Err(Error::unsupported("XML")),
@@ -125,8 +127,9 @@ impl Binder<'_> {
     }
 
     fn param(&mut self, number: i32) -> Result<Typed> {
-        match usize::try_from(number) {
-            Ok(number @ 1..=MAX_PARAMS) if self.environment.is_some() => {
+        match (self.numbered_parameter(number), usize::try_from(number)) {
+            (Some(Some(parameter)), _) => Ok(parameter),
+            (None, Ok(number @ 1..=MAX_PARAMS)) if self.environment.is_some() => {
                 Ok(self.resolver.param(number - 1))
             }
             _ => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),

@@ -171,6 +171,9 @@ impl<'a> Binder<'a> {
         refuse(item.is_rowsfrom, "ROWS FROM")?;
         let [function] = &item.functions[..] else { return Err(ast::malformed()) };
         let node = cast!(function, List).items.first().ok_or_else(ast::malformed)?;
+        if let Some(source) = self.routine_item(node, item)? {
+            return Ok(source);
+        }
         let name = &self.headings.of(node).to_owned();
         if name == "pg_options_to_table" {
             let rows = self.query(&super::system::options_query(node)?)?;

@@ -11,9 +11,9 @@ use weir_expr::Expr;
 use weir_plan::{
     Column, ConflictAction, Identity, Insert, OnConflict, Plan, Privilege, Returning, Table,
 };
-use weir_types::{Error, IndexId, Result, SqlState};
+use weir_types::{Error, IndexId, Result, SqlState, Type};
 
-use super::scope::{Relation, Scope};
+use super::scope::{Field, Relation, Scope};
 use super::update::{check_draws, read_draws_with};
 use super::{Binder, Text};
 use crate::algebra::columns;
@@ -98,15 +98,26 @@ impl Binder<'_> {
             },
         };
         let alias = insert.relation.as_ref().and_then(|relation| relation.alias.as_ref());
-        let scope = Scope::of(Relation::of_table(table).aliased(alias)?);
+        let scope = Scope::of(self.table_relation(table).aliased(alias)?);
         let on_conflict = insert.on_conflict_clause.as_deref();
         let on_conflict = on_conflict.map(|clause| self.on_conflict(table, &scope, clause));
         let on_conflict = on_conflict.transpose()?;
+        // Applications tell by this whether an upsert has updated. It is zero if it has inserted.
+        let (mut scope, width) = (scope, table.columns.len());
+        scope.relations[0].system_fields.push(Field {
+            name: "xmax".to_owned(),
+            ty: Type::Int8,
+            column: width,
+            is_ascii: false,
+        });
         let mut returning =
             self.within(scope, |binder| binder.returning(&insert.returning_clause))?;
+        let reads_xmax =
+            returning.iter().flat_map(|it| &it.exprs).any(|it| it.columns().contains(&width));
         if !matches!(&source, Plan::Constant { rows, .. } if rows.len() == 1) {
             source = keep_draws_with_rows(source, on_conflict.as_ref(), returning.as_mut())?;
         }
+        refuse(reads_xmax && source.width() > width, "xmax beside currval or lastval")?;
         Ok(Insert { table: table.id, source, on_conflict, returning })
     }
 

@@ -4,23 +4,19 @@
 //! search of a constant that holds all its answers, and stays a pure expression that may be folded,
 //! repeated or sent to a shard like any other.
 
+use itertools::Itertools;
 use weir_expr::{CastContext, Expr, Function, Typed};
-use weir_plan::{Privilege, Role, RoleId};
+use weir_plan::{Privilege, Role, RoleId, Routine};
 use weir_types::{Error, Result, SqlState, Type, Value};
 
 use super::Binder;
 use crate::ast::bail;
 use crate::system::objects::{Kind, constraints, relations, schema_ids, sequences, views};
-use crate::system::{access, comments, definitions};
+use crate::system::{access, comments, definitions, routines};
 
 /// Functions of things that Weir has none of, which queries of the empty catalogs still name.
-const OF_NOTHING: [&str; 11] = [
-    "pg_get_function_arguments",
-    "pg_get_function_identity_arguments",
-    "pg_get_function_sqlbody",
-    "pg_get_functiondef",
+const OF_NOTHING: [&str; 6] = [
     "pg_get_statisticsobjdef",
-    "pg_get_function_result",
     "pg_get_partkeydef",
     "pg_get_ruledef",
     "pg_get_statisticsobjdef_columns",
@@ -112,6 +108,15 @@ impl Binder<'_> {
             | ("has_schema_privilege" | "has_database_privilege" | "pg_has_role", 2 | 3) => {
                 return self.privilege_function(name, args).map(Some);
             }
+            (
+                "pg_get_function_arguments"
+                | "pg_get_function_identity_arguments"
+                | "pg_get_function_result"
+                | "pg_get_function_sqlbody"
+                | "pg_get_functiondef",
+                1,
+            ) => (&[Oid], Text),
+            ("oidvectortypes", 1) => (&[Type::Int2Vector], Text),
             ("pg_database_size", 1) => (&[Text], Int8),
             (_, 1 | 2) if OF_NOTHING.contains(&name) => (&[Oid, Text], Text),
             _ => return Ok(None),
@@ -207,6 +212,31 @@ impl Binder<'_> {
                     .is_null()
             }
             "pg_relation_is_publishable" => Expr::FALSE,
+            _ => self.answer_about_routines(name, first, &is_asked),
+        }
+    }
+
+    fn answer_about_routines(
+        &self,
+        name: &str,
+        first: Expr,
+        is_asked: &dyn Fn(u32) -> bool,
+    ) -> Expr {
+        let viewpoint = &self.viewpoint;
+        match name {
+            _ if name.starts_with("pg_get_function") => {
+                let all = viewpoint.routines().filter(|it| is_asked(it.id.0));
+                search(first, all.map(|it| (it.id.0, routines::describe(name, it, viewpoint))))
+            }
+            "oidvectortypes" => {
+                let types =
+                    |it: &Routine| it.input_types().map(|ty| viewpoint.type_name(ty)).join(", ");
+                search(first, viewpoint.routines().map(|it| (routines::input_oids(it), types(it))))
+            }
+            "pg_function_is_visible" => search(
+                first,
+                viewpoint.routines().map(|it| (it.id.0, viewpoint.is_routine_visible(it))),
+            ),
             _ if name.ends_with("_is_visible") => Expr::TRUE,
             // No one node knows a table's size.
             _ => Expr::NULL,

@@ -92,6 +92,7 @@ impl Binder<'_> {
         if join.jointype() != JoinType::JoinInner {
             self.find_witnesses(&mut left, 0);
             self.find_witnesses(&mut right, left.plan.width());
+            right = self.with_marker(right, left.plan.width());
         }
         let on_left = left.scope.relations.len();
         let mut scope = left.scope.merged(right.scope)?;
@@ -169,6 +170,22 @@ impl Binder<'_> {
             relation.witness =
                 of_key.or_else(|| relation.fields.iter().take(MAX_TRIED).position(is_sure));
         }
+    }
+
+    /// Gives a [marker](Relation::marker) to those relations of the `right` side that have no witness, if that is asked for.
+    fn with_marker(&self, mut right: Source, first: usize) -> Source {
+        let mut unsure = right
+            .scope
+            .relations
+            .iter_mut()
+            .filter(|it| !it.may_be_absent && it.witness.is_none())
+            .peekable();
+        if self.marks_rows && unsure.peek().is_some() {
+            let places;
+            (right.plan, places) = extend(right.plan, [Expr::TRUE]);
+            unsure.for_each(|relation| relation.marker = Some(first + places[0]));
+        }
+        right
     }
 
     fn order_of_join(&self, kind: JoinType, left: &Source, right: &Source) -> Order {
@@ -249,7 +266,7 @@ impl Binder<'_> {
         Ok(plan)
     }
 
-    fn lateral(
+    pub(super) fn lateral(
         &mut self,
         kind: JoinKind,
         level: Level,

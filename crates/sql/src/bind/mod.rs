@@ -1,6 +1,7 @@
 //! Syntax trees to plans: resolves names, checks types, and lowers SQL's many constructs to the few
 //! operators of [`Plan`](weir_plan::Plan).
 
+mod arguments;
 mod call;
 mod chain;
 pub(crate) mod collation;
@@ -32,6 +33,8 @@ mod record;
 mod recursion;
 mod regclass;
 mod restate;
+mod returning;
+pub(crate) mod routine;
 mod scope;
 mod select;
 mod session;
@@ -51,10 +54,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use pg_query::NodeEnum;
 use pg_query::protobuf::WindowDef;
 use weir_expr::{Expr, Resolver};
-use weir_plan::{Catalog, Column, Names, ObjectId, Privilege, Query, SearchPath};
+use weir_plan::{Catalog, Column, Inlined, Names, ObjectId, Privilege, Query, SearchPath};
 use weir_types::datetime::Zone;
-use weir_types::{Result, Type, ViewId};
+use weir_types::{Result, RoutineId, Type, ViewId};
 
+pub(crate) use self::arguments::MAX_PARAMETERS;
 use self::chain::Step;
 pub use self::control::Arguments;
 pub(crate) use self::control::set;
@@ -64,7 +68,7 @@ pub(crate) use self::definition::{
 };
 use self::name::Headings;
 use self::order::Order;
-pub(crate) use self::restate::{relies_on_keys, restate_expression, restate_view};
+pub(crate) use self::restate::{relies_on_keys, restate_body, restate_expression, restate_view};
 use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;
@@ -112,6 +116,15 @@ pub trait Environment {
     }
 }
 
+/// Stands for whichever session will use a definition that asks about it.
+struct AnySession;
+
+impl Environment for AnySession {
+    fn setting(&self, _: &str) -> Option<String> {
+        Some(String::new())
+    }
+}
+
 /// Binds a statement. `params` are the types that the client declared for the first parameters;
 /// `Type::Unknown` leaves one to be inferred.
 pub fn bind(
@@ -156,9 +169,10 @@ pub fn bind(
     if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
         bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
     }
+    let uses = binder.all_uses();
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
-    let needs = Needs::of(&statement, &binder.uses);
-    let relations = statement.relations(&binder.uses, catalog);
+    let needs = Needs::of(&statement, &uses);
+    let relations = statement.relations(&uses, catalog);
     crate::subscription::check_use(&relations, catalog)?;
     let reads_settings = binder.reads_settings;
     Ok(Bound { statement, without_ties, params, zone, reads_settings, needs, relations })
@@ -170,6 +184,10 @@ struct Binder<'a> {
     viewpoint: Viewpoint<'a>,
     /// Absent for a definition, which outlives any session and has no parameters.
     environment: Option<&'a dyn Environment>,
+    /// The session that is asked about. A default or a plain view has that of the statement which uses it.
+    session: Option<&'a dyn Environment>,
+    /// Whether it is such a definition, and so can do without one until then.
+    may_lack_session: bool,
     resolver: Resolver,
     budget: Budget,
     /// The names in reach, outermost first. A scope's position here is its level.
@@ -195,10 +213,18 @@ struct Binder<'a> {
     collation: std::cell::Cell<collation::Collation>,
     /// The relations that it takes rows or values from.
     uses: BTreeSet<ObjectId>,
+    /// Those that the bodies of its routines do.
+    uses_of_bodies: BTreeSet<ObjectId>,
     /// Those that it only names, as a `regclass` does.
     mentions: BTreeSet<ObjectId>,
     /// For a definition that is being typed again, the only names that it can see.
     vocabulary: Option<&'a [Names]>,
+    /// For such a one, what the names in the bodies of its routines meant.
+    inlined_before: &'a [Inlined],
+    /// What they mean now.
+    inlined: BTreeMap<RoutineId, Inlined>,
+    /// The calls whose bodies are being bound, outermost first.
+    frames: Vec<routine::Frame>,
     /// For one that is being printed, the parts that may have to be written otherwise.
     sites: Option<restate::Sites>,
     /// Whether to do without primary keys, in order to find out if a `GROUP BY` relies on one.
@@ -210,6 +236,8 @@ struct Binder<'a> {
     /// The privileges that PostgreSQL would have checked by now. If binding fails from here on, a role
     /// that lacks one is told that instead. Most statements have theirs checked only once they are bound.
     needed_first: RefCell<Vec<(ObjectId, Privilege)>>,
+    /// Whether the rows that a left join may lack get a column that tells if they are there.
+    marks_rows: bool,
     locking: bool,
     /// Whether a query is bound to share a transaction with other statements.
     breaks_ties: bool,
@@ -224,6 +252,9 @@ impl<'a> Binder<'a> {
             catalog,
             viewpoint: Viewpoint::new(catalog, environment.map(|it| it.path()).unwrap_or_default()),
             environment,
+            session: environment,
+            may_lack_session: false,
+            marks_rows: false,
             resolver: Resolver { enums: enums::of(catalog), ..Resolver::default() },
             budget: Budget::default(),
             scopes: Vec::new(),
@@ -241,6 +272,10 @@ impl<'a> Binder<'a> {
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),
             vocabulary: None,
+            uses_of_bodies: BTreeSet::new(),
+            inlined_before: &[],
+            inlined: BTreeMap::new(),
+            frames: Vec::new(),
             sites: None,
             ignores_keys: false,
             plain_views: BTreeMap::new(),
@@ -251,6 +286,10 @@ impl<'a> Binder<'a> {
             has_left_ties: false,
             reads_settings: false,
         }
+    }
+
+    fn all_uses(&self) -> BTreeSet<ObjectId> {
+        &self.uses | &self.uses_of_bodies
     }
 
     fn need_first(&self, object: ObjectId, privilege: Privilege) {
@@ -275,6 +314,14 @@ impl<'a> Binder<'a> {
             NodeEnum::TruncateStmt(truncate) if !truncate.restart_seqs => {
                 Statement::Truncate(self.truncate(truncate)?)
             }
+            NodeEnum::DoStmt(block) => {
+                self.resolver.used_zone = true;
+                Statement::Ddl(Ddl::of_block(block, &self.resolver.zone, &self.viewpoint)?)
+            }
+            // An index is never bloated or out of order, and every commit is on disk.
+            NodeEnum::ReindexStmt(it) => self.upkeep("REINDEX", it.relation.as_ref())?,
+            NodeEnum::ClusterStmt(it) => self.upkeep("CLUSTER", it.relation.as_ref())?,
+            NodeEnum::CheckPointStmt(_) => Statement::Nothing("CHECKPOINT"),
             NodeEnum::LockStmt(lock) => self.lock_relations(lock)?,
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
             NodeEnum::ExplainStmt(explain) => self.explain(explain, parsed)?,
@@ -283,7 +330,12 @@ impl<'a> Binder<'a> {
                     Ddl::new(other, parsed.text(), &self.resolver.zone, &self.viewpoint) =>
             {
                 self.resolver.used_zone = true;
-                Statement::Ddl(ddl.written_at(&parsed.origin))
+                let checks_bodies = matches!(other, NodeEnum::CreateFunctionStmt(_))
+                    && self
+                        .session()?
+                        .setting("check_function_bodies")
+                        .is_some_and(|it| it == "on");
+                Statement::Ddl(ddl.written_at(&parsed.origin).checking_bodies(checks_bodies))
             }
             other => control::bind(other, parsed.text(), &self.viewpoint)?,
         })

@@ -28,7 +28,10 @@ impl Binder<'_> {
                 self.compare_rows(symbol, left, right)?
             }
             AexprOp | AexprLike | AexprIlike | AexprSimilar => {
-                let operands = vec![self.expr(left)?, self.expr(right)?];
+                let mut operands = vec![self.expr(left)?, self.expr(right)?];
+                if symbol == "||" && operands.iter().all(|(_, ty)| ty.element().is_none()) {
+                    operands = self.as_printed(operands)?;
+                }
                 return self.resolver.operator(symbol, operands);
             }
             AexprNullif => {

@@ -116,6 +116,10 @@ impl Binder<'_> {
                 (rows, locked) = binder.select(select)?;
                 rows
             };
+            refuse(
+                !select.locking_clause.is_empty() && !binder.frames.is_empty(),
+                "FOR UPDATE or FOR SHARE in a function",
+            )?;
             binder.locking |= !select.locking_clause.is_empty();
             let rows = match locked.is_empty() {
                 true => binder.limit(rows, select, ties)?,

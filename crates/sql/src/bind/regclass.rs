@@ -1,9 +1,9 @@
 //! Names as values: casts between oids and names, and the session's database and schemas.
 
-use pg_query::Node;
+use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Typed, quote_ident};
 use weir_plan::{NamespaceId, Privilege, split_identifiers};
-use weir_types::{Error, Result, SqlState, Type, Value};
+use weir_types::{Error, Result, RoutineId, SqlState, Type, Value};
 
 use super::Binder;
 use super::introspect::{internal, search};
@@ -74,6 +74,14 @@ impl Binder<'_> {
         Ok(Expr::Coalesce(vec![name, digits]))
     }
 
+    /// `values`, with each `regclass` or `regnamespace` as its name.
+    pub(super) fn as_printed(&mut self, mut values: Vec<Typed>) -> Result<Vec<Typed>> {
+        for value in values.iter_mut().filter(|(_, ty)| ty.names_object()) {
+            *value = (self.name_of(value.clone())?, Type::Text);
+        }
+        Ok(values)
+    }
+
     /// Like [`Resolver::cast`](weir_expr::Resolver::cast), which cannot tell names from oids.
     pub(super) fn cast(&mut self, value: Typed, to: &Type, context: CastContext) -> Result<Expr> {
         let is_name = value.1.is_string() || value.1 == Type::Unknown;
@@ -110,9 +118,13 @@ impl Binder<'_> {
         Ok(Expr::Coalesce(vec![oid, missing]))
     }
 
-    /// A cast to `regproc` or `regprocedure`. The system tables hold functions by their names.
+    /// A cast to `regproc` or `regprocedure`. The system tables hold built-in functions by their names, and routines by their oids.
     pub(super) fn function_name(&mut self, operand: &Node) -> Result<Typed> {
         if let Some(function) = ast::constant_text(operand) {
+            if let Some(id) = self.routine_spelled(&function) {
+                self.may_introspect("a cast to regproc")?;
+                return Ok((Expr::literal(id.0), Type::Oid));
+            }
             let name = function.trim_start_matches("pg_catalog.").split('(').next();
             return Ok((Expr::literal(name), Type::Name));
         }
@@ -121,6 +133,16 @@ impl Binder<'_> {
         let name =
             if ty == Type::Name { value } else { Expr::when(value.is_null(), Expr::NULL, refusal) };
         Ok((name, Type::Name))
+    }
+
+    /// The routine that a text such as `f` or `f(int)` names.
+    fn routine_spelled(&self, text: &str) -> Option<RoutineId> {
+        let parsed = crate::parse(&format!("DROP FUNCTION {text}")).ok()?;
+        let NodeEnum::DropStmt(drop) = parsed.first()?.node.as_deref()? else { return None };
+        let NodeEnum::ObjectWithArgs(name) = drop.objects.first()?.node.as_ref()? else {
+            return None;
+        };
+        Some(super::routine::routine_of(name, &self.viewpoint).ok()?.id)
     }
 
     /// `name[index]`, which counts from zero.

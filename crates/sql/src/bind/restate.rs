@@ -10,13 +10,13 @@ use std::ops::Range;
 use pg_query::protobuf::{RangeVar, ScanToken, Token};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, quote_ident};
-use weir_plan::{Definition, Names, Object, ObjectId, View};
+use weir_plan::{Definition, Names, Object, ObjectId, Query, Routine, View};
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type, Value, fuel};
 
-use super::definition::{Text, names};
+use super::definition::{Text, expression, names};
 use super::scope::{Field, Relation};
-use super::{Binder, view};
+use super::{Binder, ViewQuery};
 use crate::viewpoint::Viewpoint;
 
 /// How many literals are tried one at a time, to find which of them are instants.
@@ -28,6 +28,9 @@ const BYTE_FUEL: u64 = 1024;
 
 /// Binds a text, and gives what tells one meaning from another.
 type Meaning<'a, T> = &'a dyn Fn(Text) -> Result<T>;
+
+/// Binds the tree of a query.
+type Bind<'a> = &'a dyn Fn(&mut Binder, &Node) -> Result<ViewQuery>;
 
 /// What the binder made of the parts of a query, by their offsets in its text.
 pub(super) type Sites = BTreeMap<i32, Site>;
@@ -88,15 +91,36 @@ pub(crate) fn restate_view(kept: &View, viewpoint: &Viewpoint) -> Option<String>
     on_own_fuel(&kept.definition, || query_of(kept, viewpoint))
 }
 
-fn query_of(kept: &View, viewpoint: &Viewpoint) -> Option<String> {
-    let (text, catalog) = (Text::Kept(&kept.definition), viewpoint.catalog);
+/// The query of a standard body.
+pub(crate) fn restate_body(routine: &Routine, viewpoint: &Viewpoint) -> Option<String> {
+    let (definition, bind): (_, Bind) =
+        (routine.definition()?, &|binder, node| binder.for_any_call(routine, node));
+    on_own_fuel(definition, || Some(restate_query(definition, viewpoint, bind)?.0))
+}
+
+/// A text for the query that `bind` makes of `definition`, and that query.
+fn restate_query(
+    definition: &Definition,
+    viewpoint: &Viewpoint,
+    bind: Bind,
+) -> Option<(String, Query)> {
+    let (text, catalog) = (Text::Kept(definition), viewpoint.catalog);
     let mut binder = Binder { sites: Some(Sites::new()), ..Binder::for_text(text, catalog) };
-    let bound = binder.define(text, |binder, node| binder.view_query(node, kept.materialized));
-    let (wanted, sites) = (bound.ok()?.0.query, binder.sites?);
-    let meaning = |text: Text| Ok(view(text, kept.materialized, catalog)?.0.query);
+    let (ViewQuery { query: wanted, uses, .. }, sites) =
+        (binder.define(text, bind).ok()?.0, binder.sites?);
+    // The new text calls the same routines, whose names are not its to resolve.
+    let whole = |text: Text| {
+        let mut binder =
+            Binder { inlined_before: &definition.inlined, ..Binder::for_text(text, catalog) };
+        Ok(binder.define(text, bind)?.0)
+    };
+    let meaning = |text: Text| whole(text).map(|bound: ViewQuery| bound.query);
     let styles = [Style::AsItIs, Style::Expanded, Style::Aliased, Style::Selected];
     let sql = styles.into_iter().find_map(|style| {
-        let mut edits = Edits::of(&kept.definition, viewpoint)?;
+        let mut edits = Edits::of(definition, viewpoint)?;
+        if !definition.inlined.is_empty() {
+            edits.keep_headings()?;
+        }
         for (&location, site) in &sites {
             let at = edits.token_at(location)?;
             match site {
@@ -111,11 +135,17 @@ fn query_of(kept: &View, viewpoint: &Viewpoint) -> Option<String> {
             return edits.verified(&wanted, &meaning);
         }
         // Every name sees just what it saw then, though the subqueries may leave another plan.
-        let whole = |text: Text| Ok(view(text, kept.materialized, catalog)?.0);
-        let own = meaning_of(&edits.text(), (&kept.definition.zone, viewpoint), &whole)?;
-        (own.query.columns == wanted.columns && own.uses == kept.uses).then_some(())?;
+
+        let own = meaning_of(&edits.text(), (&definition.zone, viewpoint), &whole)?;
+        (own.query.columns == wanted.columns && own.uses == uses).then_some(())?;
         edits.verified(&own.query, &meaning)
     })?;
+    Some((sql, wanted))
+}
+
+fn query_of(kept: &View, viewpoint: &Viewpoint) -> Option<String> {
+    let bind: Bind = &|binder, node| binder.view_query(node, kept.materialized);
+    let (sql, wanted) = restate_query(&kept.definition, viewpoint, bind)?;
     // The statement that made it may have listed other names for its columns.
     let columns = kept.query.columns.iter().map(|column| &column.name);
     if columns.clone().eq(wanted.columns.iter().map(|column| &column.name)) {
@@ -145,14 +175,23 @@ pub(crate) fn restate_expression(
 ) -> Option<String> {
     on_own_fuel(definition, || {
         let wanted = meaning(Text::Kept(definition)).ok()?;
-        if meaning_of(&format!("SELECT {preferred}"), (&definition.zone, viewpoint), meaning)
-            .as_ref()
-            == Some(&wanted)
+        if !definition.hides_calls()
+            && meaning_of(&format!("SELECT {preferred}"), (&definition.zone, viewpoint), meaning)
+                .as_ref()
+                == Some(&wanted)
         {
             return Some(preferred);
         }
         let sql = with_present_columns(definition, viewpoint, table)?.verified(&wanted, meaning)?;
-        Some(format!("({})", sql.strip_prefix("SELECT ")?))
+        let select =
+            Node { node: Some(NodeEnum::SelectStmt(Box::new(crate::parse::query(&sql).ok()?))) };
+        let is_call = definition.hides_calls()
+            && matches!(
+                expression(&select).ok()?.node,
+                Some(NodeEnum::FuncCall(_) | NodeEnum::SqlvalueFunction(_))
+            );
+        let text = sql.strip_prefix("SELECT ")?;
+        Some(if is_call { text.to_owned() } else { format!("({text})") })
     })
 }
 
@@ -185,11 +224,17 @@ fn with_present_columns<'a>(
 
 /// The offset of each name of one `kind` in the syntax tree of `sql`, and how many `parts` it has.
 fn dotted_names(sql: &str, kind: &str, parts: &str) -> Option<Vec<(i32, usize)>> {
+    find_in_tree(sql, |node| {
+        Some((node[kind]["location"].as_i64()? as i32, node[kind][parts].as_array()?.len()))
+    })
+}
+
+/// All that `pick` finds at the nodes of the syntax tree of `sql`.
+fn find_in_tree<T>(sql: &str, pick: impl Fn(&serde_json::Value) -> Option<T>) -> Option<Vec<T>> {
     let tree = serde_json::to_value(crate::parse::query(sql).ok()?).ok()?;
     let (mut found, mut unvisited) = (Vec::new(), vec![&tree]);
     while let Some(node) = unvisited.pop() {
-        let parts = node[kind]["location"].as_i64().zip(node[kind][parts].as_array());
-        found.extend(parts.map(|(location, parts)| (location as i32, parts.len())));
+        found.extend(pick(node));
         unvisited.extend(node.as_array().into_iter().flatten());
         unvisited.extend(node.as_object().into_iter().flat_map(|fields| fields.values()));
     }
@@ -242,7 +287,59 @@ impl<'a> Edits<'a> {
         if definition.enums().next().is_some() {
             edits.rename_types()?;
         }
+        if definition.vocabulary.iter().any(|it| matches!(it.of, ObjectId::Routine(_))) {
+            edits.rename_routines()?;
+        }
         Some(edits)
+    }
+
+    fn rename_routines(&mut self) -> Option<()> {
+        let binder = Binder::for_text(Text::Kept(self.definition), self.viewpoint.catalog);
+        for (location, parts) in dotted_names(&self.definition.sql, "FuncCall", "funcname")? {
+            let Some(first) = self.token_at(location) else { continue };
+            let name = Vec::from_iter((0..parts).map(|nth| self.identifier(first + 2 * nth)));
+            if let Some(routine) = binder
+                .routines_named(&Vec::from_iter(name.iter().map(String::as_str)))
+                .ok()?
+                .first()
+            {
+                let name = match parts == 1 && self.viewpoint.is_routine_visible(routine) {
+                    true => quote_ident(&routine.name),
+                    false => self.viewpoint.full_name(routine.belongs.schema, &routine.name),
+                };
+                self.replace(first..first + 2 * parts - 1, name);
+            }
+        }
+        Some(())
+    }
+
+    /// Gives an alias to each column or item of `FROM` that took its name from a routine which has been renamed.
+    fn keep_headings(&mut self) -> Option<()> {
+        let unnamed = find_in_tree(&self.definition.sql, |node| {
+            let (target, item) = (&node["ResTarget"], &node["RangeFunction"]);
+            let call = match item["alias"].is_null() {
+                _ if target["name"] == "" => &target["val"],
+                true => &item["functions"][0]["node"]["List"]["items"][0],
+                false => return None,
+            };
+            call["node"]["FuncCall"]["location"].as_i64()
+        })?;
+        for location in unnamed {
+            let Some((open, new)) =
+                self.token_at(location as i32).and_then(|at| self.replacements.get(&at))
+            else {
+                continue;
+            };
+            let (old, mut depth) = (quote_ident(&self.identifier(open - 1)), 0);
+            if *new != old && !new.ends_with(&format!(".{old}")) {
+                let close = (*open..self.tokens.len()).find(|&at| {
+                    depth += i32::from(self.word(at) == "(") - i32::from(self.word(at) == ")");
+                    depth == 0
+                })?;
+                self.replace(close..close + 1, format!(") AS {old}"));
+            }
+        }
+        Some(())
     }
 
     fn rename_types(&mut self) -> Option<()> {

@@ -45,6 +45,8 @@ pub(super) struct Relation {
     pub may_be_absent: bool,
     /// The place of a field that is NULL only then, if one is known.
     pub witness: Option<usize>,
+    /// Or else a column of the row that is.
+    pub marker: Option<usize>,
     /// Whether it has gained or renamed columns since the definition that is being bound was written.
     pub is_outdated: bool,
     /// What a table or a view calls its columns, if an alias has renamed them. Its whole row keeps these names.
@@ -130,7 +132,7 @@ impl Scope {
         for relation in &mut self.relations {
             relation.fields.iter_mut().for_each(|field| field.column += by);
             relation.system_fields.iter_mut().for_each(|field| field.column += by);
-            relation.key.iter_mut().for_each(|column| *column += by);
+            relation.key.iter_mut().chain(&mut relation.marker).for_each(|column| *column += by);
         }
         self
     }
@@ -176,6 +178,21 @@ pub(super) fn find<'a>(fields: &'a [Field], name: &str) -> Result<Option<&'a Fie
     Ok(first)
 }
 
+pub(super) fn unmarked_row() -> Error {
+    Error::unsupported(
+        "a whole row that a right or full join may lack, and that has no primary key,",
+    )
+    .with_hint("Name the columns, as in jsonb_build_object('id', t.id).")
+}
+
+/// These tell where and by whom PostgreSQL has stored a row.
+fn refuse_system_column(name: &str) -> Result<()> {
+    ast::refuse(
+        matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid"),
+        &format!("the system column {name}"),
+    )
+}
+
 impl Binder<'_> {
     /// Runs `bind` with `scope` as the innermost.
     pub(super) fn within<T>(
@@ -207,6 +224,7 @@ impl Binder<'_> {
             let Some(field) =
                 find(&relation.fields, name)?.or(find(&relation.system_fields, name)?)
             else {
+                refuse_system_column(name)?;
                 bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", relation.name);
             };
             return Ok(self.reference(level, field));
@@ -220,6 +238,7 @@ impl Binder<'_> {
             }
         }
         if self.qualifier(parts).is_err() {
+            refuse_system_column(name)?;
             bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
         }
         self.relation_as_value(parts)
@@ -243,15 +262,12 @@ impl Binder<'_> {
             _ if !relation.may_be_absent => Expr::TRUE,
             Some(place) => !self.reference(level, &relation.fields[place]).0.is_null(),
             // A row id is no field.
-            None if let Some(&column) = relation.key.first() => {
+            None if let Some(&column) = relation.key.first().or(relation.marker.as_ref()) => {
                 let row_id = Field { name: String::new(), ty: Type::Uuid, column, is_ascii: false };
                 !self.reference(level, &row_id).0.is_null()
             }
             None => {
-                return Err(Error::unsupported(
-                    "a whole row that an outer join may lack, and that has no primary key,",
-                )
-                .with_hint("Name the columns, as in jsonb_build_object('id', t.id)."));
+                return Err(unmarked_row());
             }
         };
         self.budget.charge(relation.fields.len() * ROW_FIELD_NODES)?;
@@ -313,10 +329,10 @@ impl Binder<'_> {
         scopes.filter(|(_, scope)| !scope.hidden).map(|(level, scope)| (Level(level), scope))
     }
 
-    fn reference(&self, level: Level, field: &Field) -> Typed {
+    pub(super) fn reference(&self, level: Level, field: &Field) -> Typed {
         self.collation.set(self.collation.get().max(Collation::implicit(field.is_ascii)));
         let own = level == self.level();
         let expr = if own { Expr::Column(field.column) } else { level.value(field.column) };
-        (expr, field.ty.clone())
+        (self.constant_argument(level, field.column).unwrap_or(expr), field.ty.clone())
     }
 }

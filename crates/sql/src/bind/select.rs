@@ -89,6 +89,23 @@ enum Distinct {
 impl Binder<'_> {
     /// Also gives what it locks, by the hidden columns of its rows.
     pub(super) fn select(&mut self, select: &SelectStmt) -> Result<(Rows, Vec<LockTarget>)> {
+        let ctes = self.ctes.len();
+        match self.select_once(select) {
+            // Few queries need the marks, and the others' plans are better without.
+            Err(error)
+                if !self.marks_rows
+                    && error.message == scope::unmarked_row().message
+                    && self.self_references().next().is_none() =>
+            {
+                self.marks_rows = true;
+                self.ctes.truncate(ctes);
+                self.select_once(select)
+            }
+            bound => bound,
+        }
+    }
+
+    fn select_once(&mut self, select: &SelectStmt) -> Result<(Rows, Vec<LockTarget>)> {
         let source = self.product_of(None, &select.from_clause)?;
         let mut locked = self.lock_targets(select, &source)?;
         let windows = named_windows(&select.window_clause, &self.budget)?;

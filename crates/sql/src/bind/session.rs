@@ -2,7 +2,8 @@
 //! functions that change a setting or a sequence, or wait.
 
 use pg_query::protobuf::{
-    self, DeclareCursorStmt, FetchDirection, FetchStmt, ResTarget, SelectStmt, TypeCast, TypeName,
+    self, DeclareCursorStmt, FetchDirection, FetchStmt, FuncCall, ResTarget, SelectStmt, TypeCast,
+    TypeName,
 };
 use pg_query::{Node, NodeEnum};
 use weir_plan::OutputColumn;
@@ -41,12 +42,15 @@ impl Binder<'_> {
 
     /// The statement, if the last item of `select` is a call of a function with an [`Effect`].
     pub(super) fn effect(&mut self, select: &SelectStmt, text: &str) -> Result<Option<Statement>> {
-        let [before @ .., target] = &select.target_list[..] else { return Ok(None) };
-        let target = cast!(target, ResTarget);
-        let NodeEnum::FuncCall(call) = ast::node(ast::required(&target.val)?)? else {
-            return Ok(None);
+        let mut calls = Vec::from_iter(select.target_list.iter().rev().map_while(as_call));
+        let Some(&(_, call)) = calls.first() else { return Ok(None) };
+        let is_alike = |other: &FuncCall| {
+            other.funcname == call.funcname && other.args.len() == call.args.len()
         };
-        let name = ast::builtin_name(&call.funcname)?;
+        calls.truncate(calls.iter().take_while(|(_, other)| is_alike(other)).count());
+        calls.reverse();
+        let before = &select.target_list[..select.target_list.len() - calls.len()];
+        let Ok(name) = ast::builtin_name(&call.funcname) else { return Ok(None) };
         let (effect, takes, ty): (_, [&[&str]; 3], _) = match (name, call.args.len()) {
             ("pg_cancel_backend", 1) => (Effect::CancelBackend, [&["int4"], &[], &[]], Type::Bool),
             ("pg_terminate_backend", 1 | 2) => {
@@ -69,13 +73,17 @@ impl Binder<'_> {
         {
             return Ok(None);
         }
-        let target_list = call.args.iter().zip(takes).map(|(arg, casts)| {
-            let val = Some(Box::new(casts.iter().fold(arg.clone(), |arg, ty| cast_to(arg, ty))));
-            node(NodeEnum::ResTarget(Box::new(ResTarget { val, ..ResTarget::default() })))
-        });
+        let target_list =
+            calls.iter().flat_map(|(_, call)| call.args.iter().zip(takes)).map(|(arg, casts)| {
+                let val =
+                    Some(Box::new(casts.iter().fold(arg.clone(), |arg, ty| cast_to(arg, ty))));
+                node(NodeEnum::ResTarget(Box::new(ResTarget { val, ..ResTarget::default() })))
+            });
         let target_list = before.iter().cloned().chain(target_list).collect();
         let arguments = SelectStmt { target_list, ..select.clone() };
-        let name = if target.name.is_empty() { name } else { &target.name }.to_owned();
+        let results = calls.iter().map(|&(alias, _)| {
+            OutputColumn::new(if alias.is_empty() { name } else { alias }.to_owned(), ty.clone())
+        });
         let (arguments, mut columns) = if effect.is_deferred() {
             // It shares a transaction with its arguments, so those may write.
             let arguments = NodeEnum::SelectStmt(Box::new(arguments));
@@ -84,8 +92,8 @@ impl Binder<'_> {
         } else {
             self.part(&arguments, text)?
         };
-        columns.splice(columns.len() - call.args.len().., [OutputColumn::new(name, ty)]);
-        Ok(Some(Statement::Perform { effect, arguments, columns }))
+        columns.splice(columns.len() - calls.len() * call.args.len().., results);
+        Ok(Some(Statement::Perform { effect, calls: calls.len(), arguments, columns }))
     }
 }
 
@@ -98,6 +106,13 @@ pub fn unknown_setting(name: &str) -> Error {
     }
     let message = format!("unrecognized configuration parameter \"{name}\"");
     Error::new(SqlState::UNDEFINED_OBJECT, message)
+}
+
+/// The alias of an item of a select list, and the call that it is.
+fn as_call(item: &Node) -> Option<(&str, &FuncCall)> {
+    let NodeEnum::ResTarget(target) = item.node.as_ref()? else { return None };
+    let NodeEnum::FuncCall(call) = target.val.as_ref()?.node.as_ref()? else { return None };
+    Some((&target.name, call))
 }
 
 fn node(contents: NodeEnum) -> Node {

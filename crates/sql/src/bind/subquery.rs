@@ -54,8 +54,7 @@ impl Binder<'_> {
             SubLinkType::ExprSublink => {
                 let rows = self.single_column(select)?;
                 self.headings.record(link, &rows.columns[0].name);
-                let value =
-                    self.defer_subquery(rows.plan.select([0]), Question::Value, Vec::new())?;
+                let value = self.only_value(rows.plan.select([0]))?;
                 Ok((value, rows.columns[0].ty.clone()))
             }
             SubLinkType::ExistsSublink => {
@@ -68,7 +67,10 @@ impl Binder<'_> {
             }
             SubLinkType::AnySublink => Ok((self.quantified(link, false)?, Type::Bool)),
             SubLinkType::AllSublink => Ok((!self.quantified(link, true)?, Type::Bool)),
-            SubLinkType::ArraySublink => self.array_subquery(select),
+            SubLinkType::ArraySublink => {
+                let rows = self.single_column(select)?;
+                self.array_of_rows(rows)
+            }
             _ => Err(ast::malformed()),
         }
     }
@@ -104,12 +106,17 @@ impl Binder<'_> {
         Ok(rows)
     }
 
-    fn array_subquery(&mut self, select: &Node) -> Result<Typed> {
-        let Rows { plan, order, columns } = self.single_column(select)?;
+    /// The only value of the only row of `plan`.
+    pub(super) fn only_value(&mut self, plan: Plan) -> Result<Expr> {
+        self.defer_subquery(plan, Question::Value, Vec::new())
+    }
+
+    /// An array of the one column of some rows.
+    pub(super) fn array_of_rows(&mut self, Rows { plan, order, columns }: Rows) -> Result<Typed> {
         let element = (Expr::Column(0), columns[0].ty.clone());
         let (aggregate, ty) = self.resolver.aggregate("array_agg", vec![element])?;
         let plan = plan.aggregate(Vec::new(), vec![order.feed(aggregate)]);
-        let array = self.defer_subquery(plan, Question::Value, Vec::new())?;
+        let array = self.only_value(plan)?;
         Ok((Expr::Coalesce(vec![array, Expr::literal(Vec::<Value>::new())]), ty))
     }
 

@@ -1,10 +1,10 @@
 //! Items of `FROM` that are not stored: system tables, and sequences.
 
-use pg_query::protobuf::{Alias, SelectStmt};
+use pg_query::protobuf::{Alias, SelectStmt, Token};
 use pg_query::{Node, NodeEnum};
-use weir_expr::Expr;
+use weir_expr::{Expr, Typed};
 use weir_plan::{ObjectId, Plan, Privilege, Sequence};
-use weir_types::{Error, Result, Type};
+use weir_types::{Error, Result, Type, Value};
 
 use super::Binder;
 use super::from::Source;
@@ -101,4 +101,42 @@ pub(super) fn options_query(call: &Node) -> Result<SelectStmt> {
         return Ok(query);
     }
     Err(ast::malformed())
+}
+
+/// The subquery that `pg_sequence_last_value(sequence)` stands for. Its names hide none that the argument may use.
+pub(super) fn last_value_of(sequence: &Node) -> Result<Node> {
+    let mut query = crate::parse::query(&format!(
+        r#"SELECT (SELECT ".value" FROM (SELECT s.last_value, c.oid FROM pg_catalog.pg_sequences s
+            JOIN pg_catalog.pg_namespace n ON n.nspname = s.schemaname
+            JOIN pg_catalog.pg_class c ON c.relnamespace = n.oid AND c.relname = s.sequencename
+        ) ".sequences" (".value", ".id") WHERE ".id" = ({})::regclass::oid)"#,
+        super::write(sequence)?
+    ))?;
+    match query.target_list.pop().and_then(|it| it.node) {
+        Some(NodeEnum::ResTarget(item)) => Ok(ast::required(&item.val)?.clone()),
+        _ => Err(ast::malformed()),
+    }
+}
+
+/// The rows of `pg_get_keywords` as an array, and the type of each. The scanner's tokens are named after their words.
+pub(super) fn keywords() -> Typed {
+    const CATEGORIES: [[&str; 2]; 4] = [
+        ["U", "unreserved"],
+        ["C", "unreserved (cannot be function or type name)"],
+        ["T", "reserved (can be function or type name)"],
+        ["R", "reserved"],
+    ];
+    let row = |token: Token| {
+        let word = token.as_str_name().trim_end_matches("_P").to_ascii_lowercase();
+        let kind =
+            usize::try_from(pg_query::scan_tokens(&word).ok()?.first()?.keyword_kind - 1).ok()?;
+        let [code, description] = *CATEGORIES.get(kind)?;
+        Some(Value::Record([&*word, code, description].map(Value::text).into()))
+    };
+    let rows = (0..=Token::Zone as i32).filter_map(|number| row(Token::try_from(number).ok()?));
+    let fields = [("word", Type::Text), ("catcode", Type::Char), ("catdesc", Type::Text)];
+    (
+        Expr::literal(Vec::from_iter(rows)),
+        Type::Record(fields.map(|(name, ty)| (name.to_owned(), ty)).into()),
+    )
 }

@@ -6,17 +6,22 @@ use pg_query::protobuf::{DeleteStmt, RangeVar, ReturningClause, TruncateStmt, Up
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Context, Expr, Typed};
 use weir_plan::{
-    Catalog, Delete, Identity, ObjectId, OutputColumn, Plan, Privilege, Returning, Table, Update,
+    Catalog, Column, Delete, Identity, ObjectId, OutputColumn, Plan, Privilege, Returning, Table,
+    Update,
 };
-use weir_types::{Result, TableId};
+use weir_types::{Result, TableId, Type};
 
 use super::Binder;
 use super::deferred::Stage;
+use super::expr::MAX_SUBSCRIPTS;
 use super::from::Source;
 use super::insert::is_default;
 use crate::algebra::columns;
 use crate::ast::{self, bail, cast, refuse};
 use crate::ddl::with_referrers;
+
+/// How deep the expression may grow that sets several parts of one column.
+const MAX_PARTS: usize = 128;
 
 impl Binder<'_> {
     pub(super) fn update(&mut self, update: &UpdateStmt) -> Result<Update> {
@@ -63,13 +68,41 @@ impl Binder<'_> {
         self.product_of(Some(target), others)
     }
 
+    /// `whole`, with `value` where the `subscripts` lead.
+    fn assign_part(
+        &mut self,
+        (whole, column): (Expr, &Column),
+        subscripts: &[Node],
+        value: Typed,
+    ) -> Result<Expr> {
+        let earlier = std::iter::successors(Some(&whole), |it| it.children().next());
+        if subscripts.len() > MAX_SUBSCRIPTS || earlier.count() > MAX_PARTS {
+            return Err(crate::limits::too_complex());
+        }
+        let mut indexes = Vec::new();
+        for subscript in subscripts {
+            match ast::node(subscript)? {
+                NodeEnum::AIndices(it) if !it.is_slice => {
+                    indexes.push(self.expr(ast::required(&it.uidx)?)?)
+                }
+                _ => refuse(true, "assigning to a slice or a field")?,
+            }
+        }
+        let (_, ty) = self
+            .resolver
+            .subscript((Expr::Column(0), column.ty.clone()), (Expr::literal(1), Type::Int4))?;
+        let part = Column { ty: column.ty.element().cloned().unwrap_or(ty), ..column.clone() };
+        let value = self.assign(value, &part)?;
+        Ok(self.resolver.with_element((whole, column.ty.clone()), indexes, value)?.0)
+    }
+
     /// The whole row that a `SET` list makes. The scope's first columns are the old row.
     pub(super) fn assignments(&mut self, table: &Table, list: &[Node]) -> Result<Vec<Expr>> {
         let mut row: Vec<Option<Expr>> = vec![None; table.columns.len()];
-        let mut several = Vec::new();
+        let (mut several, mut in_parts) = (Vec::new(), BTreeSet::new());
         for assignment in list {
             let assignment = cast!(assignment, ResTarget);
-            refuse(!assignment.indirection.is_empty(), "assigning to part of a column")?;
+
             let (name, node) = (&assignment.name, ast::required(&assignment.val)?);
             let number = self
                 .column_of(table, name)
@@ -87,12 +120,23 @@ impl Binder<'_> {
                 }
                 _ => self.unless_default(node)?,
             };
+            let is_part = !assignment.indirection.is_empty();
             let value = match value {
+                None if is_part => {
+                    bail!(FEATURE_NOT_SUPPORTED, "cannot set an array element to DEFAULT")
+                }
                 None => self.default_of(column)?,
                 Some(_)
                     if column.identity == Some(Identity::Always) || column.generated.is_some() =>
                 {
                     bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
+                }
+                Some(value) if is_part => {
+                    // Several parts of one column are set in turn.
+                    let earlier = row[number].take_if(|_| in_parts.contains(&number));
+                    in_parts.insert(number);
+                    let whole = earlier.unwrap_or(Expr::Column(number));
+                    self.assign_part((whole, column), &assignment.indirection, value)?
                 }
                 Some(value) => self.assign(value, column)?,
             };

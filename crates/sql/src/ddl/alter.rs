@@ -355,7 +355,7 @@ fn renamed(object: Object, name: String) -> Edit {
         Object::Table(old) => Table { name, ..Arc::unwrap_or_clone(old) }.into(),
         Object::Index(old) => Index { name, ..Arc::unwrap_or_clone(old) }.into(),
         Object::View(old) => View { name, ..Arc::unwrap_or_clone(old) }.into(),
-        Object::Enum(_) => unreachable!("a type is not a relation"),
+        Object::Enum(_) | Object::Routine(_) => unreachable!("it is a relation"),
         Object::Sequence(old) => Sequence { name, ..Arc::unwrap_or_clone(old) }.into(),
     }
 }

@@ -151,6 +151,7 @@ impl Editor {
                 Object::Table(table) => Arc::make_mut(table).belongs = belongs,
                 Object::View(view) => Arc::make_mut(view).belongs = belongs,
                 Object::Sequence(sequence) => Arc::make_mut(sequence).belongs = belongs,
+                Object::Routine(routine) => Arc::make_mut(routine).belongs = belongs,
                 Object::Enum(of) => {
                     let of = Arc::make_mut(of);
                     (of.schema, of.owner) = (belongs.schema.0, belongs.owner.0);

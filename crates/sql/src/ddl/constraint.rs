@@ -310,6 +310,8 @@ impl Editor {
             on_delete,
             on_update,
             timing: declared.timing,
+            skips_checks: false,
+            skips_actions: false,
             ordinal: self.catalog.next_key_ordinal(),
             not_valid: declared.not_valid,
         };

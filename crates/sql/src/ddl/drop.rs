@@ -158,7 +158,7 @@ impl Editor {
             dependents.extend(match part {
                 Object::Index(index) => self.foreign_keys_to(&index),
                 Object::Sequence(sequence) => self.defaults_from(sequence.id),
-                Object::Table(_) | Object::View(_) | Object::Enum(_) => Vec::new(),
+                _ => Vec::new(),
             });
         }
         Ok(dependents)
@@ -203,7 +203,7 @@ impl Editor {
                 }
                 defaults
             }
-            Object::View(_) | Object::Enum(_) => Vec::new(),
+            Object::View(_) | Object::Enum(_) | Object::Routine(_) => Vec::new(),
         });
         Ok(dependents)
     }

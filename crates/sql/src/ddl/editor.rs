@@ -243,12 +243,16 @@ pub(super) fn kind_of(object: &Object) -> &'static str {
         Object::View(view) if view.materialized => "materialized view",
         Object::View(_) => "view",
         Object::Enum(_) => "type",
+        Object::Routine(_) => "function",
         Object::Sequence(_) => "sequence",
     }
 }
 
 pub(crate) fn describe(object: &Object) -> String {
-    format!("{} {}", kind_of(object), object.name())
+    match object {
+        Object::Routine(routine) => format!("function {}", routine.signature()),
+        _ => format!("{} {}", kind_of(object), object.name()),
+    }
 }
 
 pub(super) fn wrong_kind(name: &str, wanted: &str) -> Error {

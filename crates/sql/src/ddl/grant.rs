@@ -14,6 +14,7 @@ use weir_types::{Error, Result, fuel};
 
 use super::editor::{Editor, wrong_kind};
 use crate::ast::{self, bail, cast, refuse};
+use crate::bind::routine::routine_of;
 
 impl Editor {
     pub(super) fn grant(&mut self, grant: &GrantStmt) -> Result<()> {
@@ -33,12 +34,26 @@ impl Editor {
                 ObjectType::ObjectDatabase => {
                     self.grant_on_namespaces(grant, Privilege::ON_DATABASES, &role?)
                 }
+                // Every role may call every function.
+                ObjectType::ObjectFunction | ObjectType::ObjectRoutine if grant.is_grant => {
+                    role.and_then(|_| self.check_granted_routines(grant))
+                }
+                ObjectType::ObjectFunction | ObjectType::ObjectRoutine => {
+                    Err(Error::unsupported("REVOKE on a function"))
+                }
                 _ => Err(Error::unsupported(
                     "a privilege on other than a relation, a schema or a database",
                 )),
             }?;
         }
         Ok(())
+    }
+
+    fn check_granted_routines(&self, grant: &GrantStmt) -> Result<()> {
+        grant.objects.iter().try_for_each(|object| match ast::constant_text(object) {
+            Some(schema) => self.namespace(ObjectType::ObjectSchema, &schema).map(drop),
+            None => routine_of(cast!(object, ObjectWithArgs), &self.viewpoint()).map(drop),
+        })
     }
 
     fn grantee(&self, grantee: &Node) -> Result<Role> {

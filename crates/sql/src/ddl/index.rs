@@ -61,7 +61,6 @@ impl Editor {
                 self.index_table(&table, name, (columns, clauses), create.unique, predicate)
             }
             Object::View(view) if view.materialized => {
-                refuse(create.unique, "a unique index on a materialized view")?;
                 refuse(create.where_clause.is_some(), "a partial index on a materialized view")?;
                 let has_expression = elements.iter().any(|it| it.expr.is_some());
                 refuse(has_expression, "an index on an expression of a materialized view")?;

@@ -9,6 +9,7 @@
 
 mod alter;
 mod belonging;
+mod block;
 mod comment;
 mod constraint;
 mod dependents;
@@ -26,11 +27,13 @@ mod renew;
 mod restore;
 mod rewrite;
 mod role;
+mod routine;
 mod sequence;
 mod size;
 mod storage;
 mod table;
 mod truncate;
+mod users;
 mod view;
 mod widen;
 
@@ -38,11 +41,11 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pg_query::NodeEnum;
-use pg_query::protobuf::{AlterRoleSetStmt, DropStmt, ObjectType, Token};
+use pg_query::protobuf::{AlterRoleSetStmt, DropBehavior, DropStmt, ObjectType, Token};
+use pg_query::{Node, NodeEnum};
 use weir_plan::{Advice, Catalog, Fill, Query, Reader, SearchPath, View};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Notice, Result};
+use weir_types::{Error, Notice, Result, SqlState};
 
 use self::editor::Editor;
 pub(crate) use self::editor::describe;
@@ -77,6 +80,10 @@ pub struct Ddl {
     is_superusers: bool,
     /// Whether a subscription runs it, and so may change the tables that it writes.
     is_subscriptions: bool,
+    /// What that session's `check_function_bodies` said, if it makes a function.
+    checks_bodies: bool,
+    /// If it is in a `DO` block, the errors that this passes over.
+    tolerated: Option<Vec<SqlState>>,
     /// The query of `CREATE TABLE AS`. Like any other query, it was bound to one catalog.
     query: Option<Arc<Query>>,
 }
@@ -100,7 +107,7 @@ impl Ddl {
         viewpoint: &Viewpoint,
     ) -> Option<Ddl> {
         let tag = match node {
-            _ if let Some(tag) = enums::tag(node) => tag,
+            _ if let Some(tag) = enums::tag(node).or_else(|| routine::tag(node)) => tag,
             NodeEnum::AlterDefaultPrivilegesStmt(_) => "ALTER DEFAULT PRIVILEGES",
             NodeEnum::CreatedbStmt(_) => "CREATE DATABASE",
             NodeEnum::DropdbStmt(_) => "DROP DATABASE",
@@ -166,6 +173,8 @@ impl Ddl {
             is_superusers: viewpoint.is_superuser(),
             is_subscriptions: false,
             query: None,
+            checks_bodies: false,
+            tolerated: None,
             origin: Origin::default(),
         })
     }
@@ -179,6 +188,10 @@ impl Ddl {
         Ddl { is_subscriptions: true, ..self }
     }
 
+    pub(crate) fn checking_bodies(self, checks_bodies: bool) -> Ddl {
+        Ddl { checks_bodies, ..self }
+    }
+
     /// `CREATE TABLE AS`, with its `query` bound.
     pub(crate) fn with_query(self, query: Query) -> Ddl {
         Ddl { query: Some(Arc::new(query)), ..self }
@@ -190,6 +203,11 @@ impl Ddl {
     }
 
     /// The command tag that reports its success.
+    pub fn reported_tag(&self) -> &'static str {
+        if self.tolerated.is_some() { "DO" } else { self.tag }
+    }
+
+    /// The name of its command.
     pub fn tag(&self) -> &'static str {
         self.tag
     }
@@ -251,8 +269,31 @@ impl Ddl {
         Some(Ddl { node: Arc::new(node), ..self.clone() })
     }
 
+    /// Whether it says `CASCADE`.
+    fn behavior(&self) -> DropBehavior {
+        let cascades = |node: &Node| matches!(&node.node, Some(NodeEnum::AlterTableCmd(it)) if it.behavior() == DropBehavior::DropCascade);
+        match &*self.node {
+            NodeEnum::DropStmt(drop) => drop.behavior(),
+            NodeEnum::AlterTableStmt(alter) if alter.cmds.iter().any(cascades) => {
+                DropBehavior::DropCascade
+            }
+            _ => DropBehavior::DropRestrict,
+        }
+    }
+
     /// What the statement makes of `catalog`, at the time `now` in microseconds.
     pub fn apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
+        match self.try_apply(catalog, now, advise) {
+            Err(error)
+                if self.tolerated.as_ref().is_some_and(|codes| codes.contains(&error.code)) =>
+            {
+                Ok(Applied { catalog: catalog.clone(), notices: Vec::new(), fill: None })
+            }
+            applied => applied,
+        }
+    }
+
+    fn try_apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
         let mut editor = Editor::new(catalog, now, advise);
         editor.zone = self.zone.clone();
         // Nothing may come to depend on another database.
@@ -261,6 +302,7 @@ impl Ddl {
         let mut fill = None;
         match &*self.node {
             node if enums::tag(node).is_some() => editor.change_type(node),
+            node if routine::tag(node).is_some() => editor.change_routine(node, self.checks_bodies),
             NodeEnum::CreatedbStmt(create) => editor.create_database(create),
             NodeEnum::DropdbStmt(drop) => editor.drop_database(drop),
             NodeEnum::CreateSchemaStmt(create) => editor.create_schema(create),
@@ -311,6 +353,7 @@ impl Ddl {
         .map_err(|error| self.origin.locate(error))?;
         if !self.is_restore() {
             editor.grant_by_default(catalog);
+            editor.drop_broken_routines(catalog, self.behavior())?;
         }
         if !self.is_superusers {
             editor.check_new_defaults(catalog)?;

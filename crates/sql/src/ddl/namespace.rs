@@ -197,11 +197,10 @@ impl Editor {
         let mut doomed = self.relations_in(schemas);
         // A column's sequence goes with its table.
         doomed.retain(|object| !matches!(object, Object::Sequence(it) if it.owner.is_some()));
-        let enums = Vec::from_iter(doomed.extract_if(.., |it| matches!(it, Object::Enum(_))));
+        let used = Vec::from_iter(doomed.extract_if(.., |it| !it.id().is_relation()));
         self.drop_objects(&doomed, DropBehavior::DropCascade)?;
-        for object in enums {
-            let Object::Enum(of) = object else { continue };
-            self.drop_enum(&of, DropBehavior::DropCascade)?;
+        for object in &used {
+            self.drop_used(object, DropBehavior::DropCascade)?;
         }
         self.catalog.apply(&Vec::from_iter(schemas.iter().copied().map(Edit::RemoveNamespace)));
         Ok(())

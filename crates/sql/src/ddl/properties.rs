@@ -3,7 +3,7 @@
 use pg_query::Node;
 use pg_query::protobuf::{AlterTableCmd, AlterTableType, AtAlterConstraint};
 use weir_plan::{Index, Table};
-use weir_types::{Error, Result, SqlState};
+use weir_types::{Error, Result, SqlState, fuel};
 
 use super::alter::column_error;
 use super::constraint::timing;
@@ -96,6 +96,9 @@ impl Editor {
             AtEnableTrigUser | AtDisableTrigUser | AtDisableRowSecurity | AtNoForceRowSecurity => {
                 Ok(())
             }
+            AtEnableTrigAll | AtDisableTrigAll => {
+                self.skip_foreign_keys(table, command.subtype() == AtDisableTrigAll)
+            }
             AtSetAccessMethod => storage::check_place("", &command.name),
             _ => {
                 let options = altered_options(&table.options, command, storage::OF_TABLE)?;
@@ -103,6 +106,33 @@ impl Editor {
                 Ok(())
             }
         }
+    }
+
+    /// Stops or resumes what writes to `table` do for foreign keys, whose triggers are the only ones that it has.
+    /// As in PostgreSQL, the rows that are written meanwhile are never checked.
+    fn skip_foreign_keys(&mut self, table: &Table, skips: bool) -> Result<()> {
+        let catalog = self.catalog.clone();
+        for (child, key) in catalog.foreign_keys() {
+            let is_referrer = catalog.index(key.references).is_some_and(|it| it.table == table.id);
+            if child.id != table.id && !is_referrer {
+                continue;
+            }
+            if !self.viewpoint().is_superuser() {
+                bail!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "permission denied: the triggers of \"{}\" are system triggers",
+                    key.name
+                );
+            }
+            fuel::check_stop()?;
+            self.edit_table(child.id, |child| {
+                for own in child.foreign_keys.iter_mut().filter(|own| own.name == key.name) {
+                    own.skips_checks = if child.id == table.id { skips } else { own.skips_checks };
+                    own.skips_actions = if is_referrer { skips } else { own.skips_actions };
+                }
+            });
+        }
+        Ok(())
     }
 
     pub(super) fn alter_index(&mut self, index: &Index, commands: &[Node]) -> Result<()> {
@@ -130,10 +160,8 @@ fn altered_options(
         AtSetTableSpace => return storage::check_place(&command.name, "").map(|()| kept.to_vec()),
         AtSetExpression => "SET EXPRESSION",
         AtGenericOptions | AtAlterColumnGenericOptions => "OPTIONS (...)",
-        AtEnableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig | AtEnableTrigAll => {
-            "ENABLE TRIGGER"
-        }
-        AtDisableTrig | AtDisableTrigAll => "DISABLE TRIGGER",
+        AtEnableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig => "ENABLE TRIGGER",
+        AtDisableTrig => "DISABLE TRIGGER",
         AtEnableRule | AtEnableAlwaysRule | AtEnableReplicaRule => "ENABLE RULE",
         AtDisableRule => "DISABLE RULE",
         AtEnableRowSecurity | AtForceRowSecurity => "ROW LEVEL SECURITY",

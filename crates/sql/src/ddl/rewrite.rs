@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Constraint, Definition, Edit, Fill, FillSource, ForeignKey, Index, ObjectId, Role,
-    Sequence, Table, View,
+    Catalog, Constraint, Definition, Edit, Fill, FillSource, ForeignKey, Index, ObjectId, Returns,
+    Role, Routine, RoutineBody, Sequence, Table, View,
 };
 use weir_types::{IndexId, Result, TableId, Value};
 
@@ -101,6 +101,7 @@ impl Succession {
         edits.extend(changed(catalog.tables(), |it| self.redirect_table(it)).map(Edit::from));
         edits.extend(changed(catalog.views(), |it| self.redirect_view(it)).map(Edit::from));
         edits.extend(changed(catalog.sequences(), |it| self.redirect_owner(it)).map(Edit::from));
+        edits.extend(changed(catalog.routines(), |it| self.redirect_routine(it)).map(Edit::from));
         let roles = changed(catalog.roles().iter(), |it| self.redirect_grants(it));
         edits.extend(roles.map(Arc::new).map(Edit::PutRole));
         edits
@@ -111,7 +112,7 @@ impl Succession {
     }
 
     fn redirect_names(&self, definition: &mut Definition) {
-        definition.vocabulary.iter_mut().for_each(|names| names.of = self.successor(names.of));
+        definition.all_names_mut().for_each(|names| names.of = self.successor(names.of));
     }
 
     fn redirect_table(&self, table: &mut Table) {
@@ -132,6 +133,15 @@ impl Succession {
     fn redirect_view(&self, view: &mut View) {
         self.redirect_names(&mut view.definition);
         view.uses.iter_mut().for_each(|used| *used = self.successor(*used));
+    }
+
+    fn redirect_routine(&self, routine: &mut Routine) {
+        if let RoutineBody::Standard(definition) = &mut routine.body {
+            self.redirect_names(definition);
+        }
+        if let Returns::RowOf(relation) = &mut routine.returns {
+            *relation = self.successor(*relation);
+        }
     }
 
     fn redirect_owner(&self, sequence: &mut Sequence) {

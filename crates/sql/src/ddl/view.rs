@@ -196,8 +196,10 @@ impl Editor {
         let mut new = View { readers: Vec::new(), ..old.clone() };
         if rebind {
             let text = Text::Kept(&old.definition);
-            (ViewQuery { query: new.query, key_origins: new.key_origins, .. }, new.definition) =
-                bind::view(text, old.materialized, &self.catalog)?;
+            (
+                ViewQuery { query: new.query, key_origins: new.key_origins, uses: new.uses },
+                new.definition,
+            ) = bind::view(text, old.materialized, &self.catalog)?;
             let names: Vec<&str> = old.query.columns.iter().map(|c| c.name.as_str()).collect();
             assert_eq!(new.query.columns.len(), names.len(), "`*` is expanded only once");
             name_columns(&mut new.query, &names)?;
@@ -245,6 +247,7 @@ impl Editor {
         let all = || view.query.columns.iter().enumerate();
         let keys = columns.iter().filter_map(|name| all().find(|(_, it)| it.name == *name));
         let clauses = clauses(create, included, keys.map(|(number, it)| (number, &it.ty)))?;
+        let clauses = IndexClauses { is_unique: create.unique, ..clauses };
         let learned = Vec::from_iter(LearnedRead::declared(view, &key, &clauses.orders));
         let mut view = view.clone();
         view.readers.push(Reader { clauses, learned, ..self.reader(&view, Some(name), key, None) });
@@ -286,6 +289,7 @@ impl Editor {
             // This bounds its size.
             inline_views(&view.query.plan, &self.catalog)?;
         }
+        view.readers.iter().try_for_each(|reader| check_unique(&view, reader, &self.catalog))?;
         for at in 0..view.readers.len() {
             let (reader, notices) = match self.provide_for(&view, &view.readers[at]) {
                 // What Weir has learned by itself must not fail a statement.
@@ -328,6 +332,19 @@ pub fn learn(
         }
     }
     Ok(None)
+}
+
+/// No write may fail because of a view. So an index on one is unique only if the view's query makes it so.
+fn check_unique(view: &View, reader: &Reader, catalog: &Catalog) -> Result<()> {
+    if !reader.clauses.is_unique || weir_plan::is_unique(&view.query.plan, &reader.key, catalog) {
+        return Ok(());
+    }
+    Err(Error::unsupported(
+        "a unique index on a materialized view whose query could repeat its key",
+    )
+    .with_hint(
+        "Index the columns of the view's GROUP BY or of a primary key, or leave out UNIQUE.",
+    ))
 }
 
 fn breaks(what: &str, cause: Error) -> Error {

@@ -19,11 +19,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(3118, "pg_foreign_table", "ftrelid:oid ftserver:oid ftoptions:text[]", Empty),
     Declaration(2611, "pg_inherits", "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool", Empty),
     Declaration(3394, "pg_init_privs", "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:text[]", Empty),
-    Declaration(2612, "pg_language", "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid
-        laninline:oid lanvalidator:oid lanacl:text[]", Empty),
     Declaration(2995, "pg_largeobject_metadata", "oid:oid lomowner:oid lomacl:text[]", Empty),
-    Declaration(2616, "pg_opclass", "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid
-        opcintype:oid opcdefault:bool", Empty),
     Declaration(2617, "pg_operator", "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprleft:oid
         oprright:oid oprresult:oid oprcode:oid", Empty),
     Declaration(2753, "pg_opfamily", "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid", Empty),
@@ -35,10 +31,6 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(12010, "pg_policies", "schemaname:name tablename:name policyname:name permissive:text roles:name[] cmd:text
         qual:text with_check:text", Empty),
     Declaration(12011, "pg_prepared_xacts", "gid:text prepared:timestamptz owner:name database:name", Empty),
-    Declaration(1255, "pg_proc", "oid:oid proname:name pronamespace:oid proowner:oid prolang:oid prokind:char
-        prosecdef:bool proisstrict:bool proretset:bool provolatile:char proparallel:char
-        pronargs:int2 prorettype:oid proargtypes:oid[] proallargtypes:oid[]
-        proargmodes:char[] proargnames:text[] prosrc:text proacl:text[]", Empty),
     Declaration(6104, "pg_publication", "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool
         pubdelete:bool pubtruncate:bool pubviaroot:bool", Empty),
     Declaration(6237, "pg_publication_namespace", "oid:oid pnpubid:oid pnnspid:oid", Empty),

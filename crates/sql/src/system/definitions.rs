@@ -39,7 +39,9 @@ pub(crate) fn default(column: &Column, at: &Viewpoint) -> Option<String> {
     }
     let text = Writer { at, columns: &[], pretty: false }.operand(expr, Some(ty));
     let is_plain = matches!(expr, Expr::Literal(_) | Expr::NextValue(_) | Expr::Now);
-    let Some(definition) = column.default_definition.as_ref().filter(|_| !is_plain) else {
+    let Some(definition) =
+        column.default_definition.as_ref().filter(|it| !is_plain || it.hides_calls())
+    else {
         return Some(text);
     };
     let meaning = |text: Text| Ok(bind::default(text, column, at.catalog)?.0);
@@ -218,7 +220,7 @@ pub(super) fn options(view: &View) -> Vec<(&'static str, String)> {
 }
 
 /// `sql`, with each function of an extension named as PostgreSQL would have to have it.
-fn qualify_calls(mut sql: String, at: &Viewpoint) -> String {
+pub(super) fn qualify_calls(mut sql: String, at: &Viewpoint) -> String {
     if !sql.split(|it: char| !it.is_alphanumeric() && it != '_').any(extension::has_function) {
         return sql;
     }

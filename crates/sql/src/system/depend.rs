@@ -1,7 +1,7 @@
 //! `pg_depend`, by which a dump puts its statements in order. As in PostgreSQL, a view depends on others through its rule.
 
 use weir_expr::Expr;
-use weir_plan::ObjectId;
+use weir_plan::{Object, ObjectId};
 
 use super::objects::{Kind, Rule, constraints, defaults, relations, views};
 use super::{Declaration, Rows, Source, access, class, row};
@@ -22,6 +22,14 @@ const NORMAL: &str = "n";
 const AUTOMATIC: &str = "a";
 const INTERNAL: &str = "i";
 
+fn class_of(id: ObjectId) -> u32 {
+    class(match id {
+        ObjectId::Enum(_) => "pg_type",
+        ObjectId::Routine(_) => "pg_proc",
+        _ => "pg_class",
+    })
+}
+
 fn dependencies(at: &Viewpoint) -> Rows {
     let [relation, schema, constraint, default, rule, extension] =
         ["pg_class", "pg_namespace", "pg_constraint", "pg_attrdef", "pg_rewrite", "pg_extension"]
@@ -31,9 +39,9 @@ fn dependencies(at: &Viewpoint) -> Rows {
         rows.extend(
             it.id().map(|_| row![relation, it.oid, schema, it.belongs.schema.0, 0, NORMAL]),
         );
-        let enums =
-            it.id().and_then(|id| at.catalog.object(id)).into_iter().flat_map(|it| it.enums());
-        rows.extend(enums.map(|of| row![relation, it.oid, class("pg_type"), of.0, 0, NORMAL]));
+        let used =
+            it.id().and_then(|id| at.catalog.object(id)).into_iter().flat_map(Object::mentions);
+        rows.extend(used.map(|id| row![relation, it.oid, class_of(id), id.oid(), 0, NORMAL]));
         match it.kind {
             Kind::Sequence(sequence) if let Some((table, column)) = sequence.owner => {
                 let table = at.catalog.table(table).expect("a sequence goes with its table");
@@ -43,11 +51,7 @@ fn dependencies(at: &Viewpoint) -> Rows {
             }
             Kind::View(view) => {
                 rows.push(row![rule, it.oid, relation, it.oid, 0, INTERNAL]);
-                let named = view
-                    .definition
-                    .vocabulary
-                    .iter()
-                    .filter(|it| !matches!(it.of, ObjectId::Enum(_)));
+                let named = view.definition.vocabulary.iter().filter(|it| it.of.is_relation());
                 rows.extend(
                     named.map(|used| row![rule, it.oid, relation, used.of.oid(), 0, NORMAL]),
                 );
@@ -63,6 +67,12 @@ fn dependencies(at: &Viewpoint) -> Rows {
         }
     }
     rows.extend(at.enums().map(|of| row![class("pg_type"), of.id.0, schema, of.schema, 0, NORMAL]));
+    for it in at.routines() {
+        let (object, routine) = (Object::Routine(it.clone()), class("pg_proc"));
+        rows.push(row![routine, it.id.0, schema, it.belongs.schema.0, 0, NORMAL]);
+        let used = object.mentions().into_iter().filter(|&id| id != object.id());
+        rows.extend(used.map(|id| row![routine, it.id.0, class_of(id), id.oid(), 0, NORMAL]));
+    }
     for it in &constraints {
         let on = |column: usize| {
             row![constraint, it.oid, relation, it.table.id.0, it.table.attnum(column), AUTOMATIC]

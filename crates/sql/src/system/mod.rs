@@ -7,11 +7,13 @@
 mod absent;
 pub(crate) mod access;
 mod activity;
+mod classes;
 pub(crate) mod comments;
 pub(crate) mod definitions;
 mod depend;
 pub(crate) mod objects;
 mod postgres;
+pub(crate) mod routines;
 mod standard;
 mod statistics;
 
@@ -161,6 +163,8 @@ static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
         (PG_CATALOG, access::TABLES),
         (PG_CATALOG, comments::TABLES),
         (PG_CATALOG, depend::TABLES),
+        (PG_CATALOG, classes::TABLES),
+        (PG_CATALOG, routines::TABLES),
         (PG_CATALOG, absent::TABLES),
         (PG_CATALOG, statistics::TABLES),
         (PG_CATALOG, WEIR),

@@ -79,7 +79,7 @@ fn columns_of(object: &Object) -> Vec<Column> {
     match object {
         Object::Table(table) => table.columns.clone(),
         Object::View(view) => view_columns(view),
-        Object::Index(_) | Object::Sequence(_) | Object::Enum(_) => Vec::new(),
+        _ => Vec::new(),
     }
 }
 
@@ -186,7 +186,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
         match object {
             Object::Table(table) if !table.is_visible() => {}
             Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),
-            Object::Enum(_) => {}
+            Object::Enum(_) | Object::Routine(_) => {}
             Object::Sequence(sequence) => {
                 add(oid, name, Kind::Sequence(sequence), sequence.comment.as_deref())
             }
@@ -214,7 +214,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
                         on: object,
                         columns: &reader.key,
                         clauses: reader.clauses.clone(),
-                        unique: false,
+                        unique: reader.clauses.is_unique,
                         primary: false,
                         partial: None,
                     };

@@ -11,15 +11,13 @@ use super::{Declaration, Rows, SequenceValues, Source, access, definitions, row}
 use crate::viewpoint::Viewpoint;
 
 const HEAP: u32 = 2;
-const BTREE: u32 = 403;
-const HASH: u32 = 405;
-const BRIN: u32 = 3580;
+pub(super) const METHODS: [(u32, &str); 3] = [(403, "btree"), (405, "hash"), (3580, "brin")];
 const DEFAULT_COLLATION: u32 = 100;
 const C_COLLATION: u32 = 950;
 
 #[rustfmt::skip]
 pub(super) static TABLES: &[Declaration] = &[
-    Declaration(1259, "pg_class", "oid:oid relname:name relnamespace:oid reltype:oid=0 reloftype:oid=0
+    Declaration(1259, "pg_class", "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid=0
         relowner:oid relam:oid relfilenode:oid=0 reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1
         reltoastrelid:oid=0 relhasindex:bool relisshared:bool=f relpersistence:char=p relkind:char relnatts:int2
         relchecks:int2 relhasrules:bool relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f
@@ -35,7 +33,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(2610, "pg_index", "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool
         indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t
         indisclustered:bool=f indisvalid:bool=t indisready:bool=t indislive:bool=t indisreplident:bool=f
-        indkey:int2vector indcollation:oid[] indclass:oid[] indoption:int2vector indexprs:text indcheckxmin:bool=f
+        indkey:int2vector indcollation:oid[] indclass:int2vector indoption:int2vector indexprs:text indcheckxmin:bool=f
         indpred:text", Source::Catalog(indexes)),
     Declaration(2606, "pg_constraint", "oid:oid conname:name connamespace:oid contype:char
         condeferrable:bool condeferred:bool conenforced:bool=t convalidated:bool conrelid:oid
@@ -51,8 +49,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(2224, "pg_sequence", "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8
         seqmin:int8 seqcache:int8 seqcycle:bool", Source::Catalog(sequences)),
     Declaration(2601, "pg_am", "oid:oid amname:name amhandler:name=- amtype:char",
-        Source::Catalog(|_| vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"], row![HASH, "hash", "i"],
-            row![BRIN, "brin", "i"]])),
+        Source::Catalog(|_| [row![HEAP, "heap", "t"]].into_iter().chain(METHODS.map(|(oid, name)| row![oid, name, "i"])).collect())),
     Declaration(3456, "pg_collation", "oid:oid collname:name collnamespace:oid=11 collowner:oid=10
         collprovider:char=c collisdeterministic:bool=t collencoding:int4=-1 collcollate:text=C collctype:text=C
         colliculocale:text=NULL collversion:text=NULL",
@@ -81,6 +78,10 @@ const ONE_ROW: Source = Source::Catalog(|_| vec![Vec::new()]);
 /// The `attnum` of each column.
 fn numbers(table: &Table, columns: &[usize]) -> Vec<Value> {
     columns.iter().map(|&column| Value::Int(table.attnum(column))).collect()
+}
+
+pub(super) fn method_oid(name: &str) -> u32 {
+    METHODS.iter().find(|(_, own)| *own == name).expect("it is a method").0
 }
 
 /// `reloptions`.
@@ -122,11 +123,7 @@ fn classes(at: &Viewpoint) -> Rows {
             }
             Kind::Index(ref key) => {
                 options = listed(&key.clauses.options);
-                match key.clauses.method() {
-                    "hash" => HASH,
-                    "brin" => BRIN,
-                    _ => BTREE,
-                }
+                method_oid(key.clauses.method())
             }
             _ => 0,
         };
@@ -134,7 +131,9 @@ fn classes(at: &Viewpoint) -> Rows {
         let (oid, name, belongs) = (relation.oid, relation.name, relation.belongs);
         let view = if let Kind::View(view) = relation.kind { Some(view) } else { None };
         let list = relation.id().and_then(|id| access::relation_list(at, id, belongs.owner));
-        let mut row = row![oid, name, belongs.schema.0, at.shown_role(belongs.owner).0, method];
+        // Tools tell what has rows by its having a type. `pg_type` does not list those.
+        let ty = if matches!(relation.kind, Kind::Index(_) | Kind::Sequence(_)) { 0 } else { oid };
+        let mut row = row![oid, name, belongs.schema.0, ty, at.shown_role(belongs.owner).0, method];
         row.extend(row![indexed, relation.letter(), width, checks, view.is_some(), triggers]);
         row.extend(row![view.is_none_or(|view| !view.is_unpopulated), list, options]);
         rows.push(row);
@@ -209,7 +208,12 @@ fn defaults(at: &Viewpoint) -> Rows {
 fn indexes(at: &Viewpoint) -> Rows {
     let rows = relations(at).into_iter().filter_map(|relation| {
         let Kind::Index(key) = relation.kind else { return None };
-        let (width, zeros) = (key.columns.len() as i64, vec![Value::Int(0); key.columns.len()]);
+        let width = key.columns.len() as i64;
+        let classes = key
+            .columns
+            .iter()
+            .zip(key.described())
+            .map(|(&number, it)| super::classes::oid_of(&key.clauses, number, &it.ty).into());
         let own = key.described().into_iter().take(key.columns.len());
         let collations = own.map(|column| collation_of(&column).into());
         let options = key.columns.iter().map(|&column| key.order(column)).map(|order| {
@@ -234,7 +238,7 @@ fn indexes(at: &Viewpoint) -> Rows {
             key.primary,
             Vec::from_iter(all.iter().map(|&column| Value::Int(key.attnum(column)))),
             collations.collect::<Vec<Value>>(),
-            zeros,
+            classes.collect::<Vec<Value>>(),
             options.collect::<Vec<Value>>(),
             (!expressions.is_empty()).then(|| expressions.join(", ")),
             definitions::predicate(&key, at, false),

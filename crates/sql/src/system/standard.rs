@@ -6,7 +6,7 @@ use weir_plan::{Column, Identity, ObjectId, Privilege, RoleId, Table};
 use weir_types::{Type, Value};
 
 use super::objects::{self, Kind, Rule, constraints, relations};
-use super::{Declaration, Rows, Source, access, definitions, row};
+use super::{Declaration, Rows, Source, access, definitions, routines, row};
 use crate::viewpoint::Viewpoint;
 
 const GRANTS: &str =
@@ -26,7 +26,8 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(13004, "columns", "table_catalog:name=@ table_schema:name table_name:name column_name:name
         ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar
         character_maximum_length:int4 numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4
-        datetime_precision:int4 interval_type:varchar=NULL interval_precision:int4=NULL character_set_catalog:name=NULL
+        datetime_precision:int4 character_octet_length:int4=NULL maximum_cardinality:int4=NULL
+        dtd_identifier:name=NULL is_self_referencing:varchar=NO interval_type:varchar=NULL interval_precision:int4=NULL character_set_catalog:name=NULL
         character_set_schema:name=NULL collation_catalog:name=NULL character_set_name:name=NULL collation_schema:name=NULL
         domain_catalog:name=NULL domain_schema:name=NULL domain_name:name=NULL udt_catalog:name=@
         udt_schema:name udt_name:name is_identity:varchar identity_generation:varchar
@@ -56,9 +57,13 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(13012, "role_table_grants", GRANTS, Source::Catalog(grants)),
     Declaration(13016, "view_table_usage", "view_catalog:name=@ view_schema:name view_name:name table_catalog:name=@
         table_schema:name table_name:name", Source::Catalog(used_tables)),
-    Declaration(13013, "routines", "specific_catalog:name specific_schema:name specific_name:name routine_catalog:name
-        routine_schema:name routine_name:name routine_type:varchar data_type:varchar routine_definition:varchar",
-        Source::Empty),
+    Declaration(13013, "routines", "specific_catalog:name=@ specific_schema:name specific_name:name routine_catalog:name=@
+        routine_schema:name routine_name:name routine_type:varchar=FUNCTION data_type:varchar type_udt_name:name
+        routine_body:varchar=SQL routine_definition:varchar external_language:varchar=SQL security_type:varchar=INVOKER",
+        Source::Catalog(routines::standard_routines)),
+    Declaration(13017, "parameters", "specific_catalog:name=@ specific_schema:name specific_name:name ordinal_position:int4
+        parameter_mode:varchar parameter_name:name data_type:varchar udt_name:name parameter_default:varchar",
+        Source::Catalog(routines::standard_parameters)),
     Declaration(13014, "triggers", "trigger_catalog:name trigger_schema:name trigger_name:name
         event_manipulation:varchar event_object_catalog:name event_object_schema:name event_object_table:name
         action_statement:varchar action_timing:varchar", Source::Empty),
@@ -150,14 +155,19 @@ fn columns(at: &Viewpoint) -> Rows {
     rows
 }
 
-/// The columns from `data_type` to `udt_name`.
-fn type_description(column: &Column, at: &Viewpoint) -> Vec<Value> {
-    let ty = &column.ty;
-    let (name, catalog_name) = match ty.element() {
+/// A type's `data_type` and `udt_name`.
+pub(super) fn type_names(ty: &Type) -> (String, String) {
+    match ty.element() {
         Some(element) => ("ARRAY".to_owned(), format!("_{}", element.name())),
         None if ty.has_enum() => ("USER-DEFINED".to_owned(), ty.name().to_owned()),
         None => (ty.base().to_string(), ty.name().to_owned()),
-    };
+    }
+}
+
+/// The columns from `data_type` to `udt_name`.
+fn type_description(column: &Column, at: &Viewpoint) -> Vec<Value> {
+    let ty = &column.ty;
+    let (name, catalog_name) = type_names(ty);
     let length = if let Type::Varchar(length) | Type::Bpchar(length) = ty { *length } else { None };
     let (digits, radix, scale) = match ty {
         _ if ty.is_integer() => (Some(i32::from(ty.len()) * 8), Some(2), Some(0)),

@@ -92,7 +92,7 @@ fn what_would_differ_is_refused() {
         "SELECT to_date('2020 10', 'IYYY IW')",
         "SELECT to_char(interval '1 day', 'DD')",
         "SELECT regexp_match('abab', 'a.*?b.*')",
-        "SELECT to_regtype('varchar(3)')",
+        "SELECT to_regtype('float(3)')",
         "SELECT pg_encoding_to_char(8)",
         "SELECT cbrt(97.7)",
     ] {

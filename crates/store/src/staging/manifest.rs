@@ -156,7 +156,9 @@ impl Manifest {
             reference: None,
         });
         let mut slots: Vec<Slot> = rows.collect();
-        for (nth, key) in table.foreign_keys.iter().enumerate().filter(|_| !is_edit) {
+        for (nth, key) in
+            table.foreign_keys.iter().enumerate().filter(|(_, key)| !is_edit && !key.skips_checks)
+        {
             slots.push(Slot {
                 number: slots.len() as u16,
                 layout: layout(key.references),

@@ -234,7 +234,7 @@ impl Footprint {
     }
 
     fn put(&mut self, object: &Object, base: &Catalog) {
-        self.needs.extend(object.enums().into_iter().map(ObjectId::Enum));
+        self.needs.extend(object.mentions());
         match base.object(object.id()) {
             Some(old) => {
                 self.claims.insert(Claim::Object(object.id()));
@@ -264,6 +264,9 @@ impl Footprint {
                         .then(|| Claim::ConstraintName(index.table, index.name.clone())),
                 );
             }
+            Object::Routine(routine) => {
+                routine.definition().into_iter().for_each(|it| self.name_all_in(it))
+            }
             Object::Sequence(_) | Object::Enum(_) => {}
         }
     }
@@ -283,7 +286,13 @@ impl Footprint {
     }
 
     /// Notes the names that a definition may have been resolved by. Any word of it may be a column's.
-    fn name_all_in(&mut self, Definition { sql, vocabulary, .. }: &Definition) {
+    fn name_all_in(&mut self, Definition { sql, vocabulary, inlined, .. }: &Definition) {
+        for names in inlined.iter().flat_map(|body| &body.vocabulary) {
+            self.names.insert(Name::Relation(names.of));
+            if let ObjectId::Table(table) = names.of {
+                self.names.insert(Name::AllColumns(table));
+            }
+        }
         let has_star = sql.replace("(*)", "").contains('*') || sql.contains("NATURAL");
         for names in vocabulary {
             self.names.insert(Name::Relation(names.of));
@@ -368,7 +377,7 @@ pub fn reshapes(edits: &[Edit], base: &Catalog, table: TableId) -> bool {
         Object::Index(index) => {
             index.table == table || base.table(index.table).is_some_and(|it| it.projects(table))
         }
-        Object::View(_) | Object::Sequence(_) | Object::Enum(_) => false,
+        Object::View(_) | Object::Sequence(_) | Object::Enum(_) | Object::Routine(_) => false,
     };
     edits.iter().any(|edit| match edit {
         Edit::Put(object) => is_its(object),
@@ -390,6 +399,7 @@ fn extends(new: &Object, old: &Object) -> bool {
                 && old.readers.iter().all(|old| new.readers.iter().any(|new| new.id == old.id))
         }
         (Object::Enum(new), Object::Enum(old)) => new == old,
+        (Object::Routine(new), Object::Routine(old)) => new == old,
         (Object::Index(new), Object::Index(old)) => new.is_exclusive() == old.is_exclusive(),
         _ => true,
     }

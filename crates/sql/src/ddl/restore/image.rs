@@ -22,7 +22,7 @@ const FIRST_TAGGED: u32 = 7;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Image {
     pub ids: Ids,
-    /// Tables, indexes, sequences and enums.
+    /// Tables, indexes, sequences, enums and routines.
     pub stored: Vec<Object>,
     pub views: Vec<(View, Vec<Key>)>,
     pub roles: Vec<Arc<Role>>,
@@ -55,7 +55,9 @@ pub fn image(catalog: &Catalog) -> Result<String> {
         Object::Table(table) if table.followed.is_some() => {
             Some(Object::Table(Arc::new(Table { followed: None, ..Table::clone(table) })))
         }
-        Object::Table(_) | Object::Sequence(_) | Object::Enum(_) => Some(object.clone()),
+        Object::Table(_) | Object::Sequence(_) | Object::Enum(_) | Object::Routine(_) => {
+            Some(object.clone())
+        }
         Object::Index(index) if !index.implicit || is_on_row_id(index) => {
             Some(Object::Index(Arc::new(Index { heir_of: None, ..Index::clone(index) })))
         }

@@ -1,0 +1,71 @@
+//! Which enums and routines an object depends on.
+
+use std::collections::BTreeSet;
+
+use weir_types::{EnumId, Type};
+
+use crate::{Definition, Names, Object, ObjectId, Returns};
+
+impl Definition {
+    /// The names in its own text, and in the bodies that it has inlined.
+    pub fn all_names(&self) -> impl Iterator<Item = &Names> {
+        self.vocabulary.iter().chain(self.inlined.iter().flat_map(|body| &body.vocabulary))
+    }
+
+    /// The same, to change.
+    pub fn all_names_mut(&mut self) -> impl Iterator<Item = &mut Names> {
+        let inlined = self.inlined.iter_mut().flat_map(|body| &mut body.vocabulary);
+        self.vocabulary.iter_mut().chain(inlined)
+    }
+
+    /// Whether it names `id`, itself or through a routine.
+    pub fn mentions(&self, id: ObjectId) -> bool {
+        self.all_names().any(|names| names.of == id)
+    }
+
+    /// The enums that its own text names, or whose labels that reads.
+    pub fn enums(&self) -> impl Iterator<Item = EnumId> {
+        self.vocabulary.iter().filter_map(|names| match names.of {
+            ObjectId::Enum(id) => Some(id),
+            _ => None,
+        })
+    }
+}
+
+impl Object {
+    /// The enums and the routines of its columns and of its definitions. A routine's relations count too.
+    pub fn mentions(&self) -> BTreeSet<ObjectId> {
+        let mut found = BTreeSet::new();
+        let (types, definitions): (Vec<&Type>, Vec<&Definition>) = match self {
+            Object::Table(table) => {
+                let columns = || table.columns.iter().filter(|column| !column.is_vacant());
+                let defaults = columns().filter_map(|column| column.default_definition.as_ref());
+                let generated = columns().flat_map(|it| &it.generated).map(|it| &it.definition);
+                let checks = table.checks.iter().map(|check| &check.definition).chain(generated);
+                (columns().map(|column| &column.ty).collect(), defaults.chain(checks).collect())
+            }
+            Object::Index(index) => {
+                (Vec::new(), index.partial.iter().map(|it| &it.definition).collect())
+            }
+            Object::View(view) => (
+                view.query.columns.iter().map(|column| &column.ty).collect(),
+                vec![&view.definition],
+            ),
+            Object::Routine(routine) => {
+                let mut types = Vec::from_iter(routine.parameters.iter().map(|it| &it.ty));
+                match &routine.returns {
+                    Returns::Value(ty) => types.push(ty),
+                    Returns::RowOf(relation) => _ = found.insert(*relation),
+                    Returns::Outputs => {}
+                }
+                (types, routine.definition().into_iter().collect())
+            }
+            Object::Sequence(_) | Object::Enum(_) => return found,
+        };
+        let counts = |id: &ObjectId| !id.is_relation() || matches!(self, Object::Routine(_));
+        let named = definitions.into_iter().flat_map(Definition::all_names).map(|names| names.of);
+        found.extend(named.filter(counts));
+        found.extend(types.into_iter().flat_map(Type::enums).map(ObjectId::Enum));
+        found
+    }
+}

@@ -1,0 +1,4 @@
+ALTER TABLE orders ALTER cents TYPE bigint, ADD token uuid NOT NULL DEFAULT gen_random_uuid();
+CREATE FUNCTION euros(cents numeric) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT round(cents / 100, 2)';
+CREATE MATERIALIZED VIEW totals AS SELECT state, euros(sum(cents)) FROM orders GROUP BY state;
+CREATE VIEW unpaid AS SELECT * FROM orders WHERE state = 'open';
