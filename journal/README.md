@@ -147,3 +147,4 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [generating-arguments](generating-arguments.md): every function against PostgreSQL on generated arguments, and the parsers that it replaced.
 - [garbling-the-inputs](garbling-the-inputs.md): fuzzing the protocols, SQL and the disks, and what that cannot find.
 - [suspicions-in-sql](suspicions-in-sql.md): what was suspected of SQL, views and transactions, and how each came out.
+- [watches](watches.md): how a watch learns that its answer has changed, and how notifications travel.

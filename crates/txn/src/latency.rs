@@ -87,7 +87,7 @@ impl EncodeMetric for Histogram {
         };
         let tops = EXPORTED_STEPS.step_by(STEPS_PER_DOUBLING.into());
         let mut buckets = Vec::from_iter(tops.map(|top| (top_of(top).as_secs_f64(), up_to(top))));
-        buckets.push((f64::MAX, up_to(LAST_STEP)));
+        buckets.push((f64::INFINITY, up_to(LAST_STEP)));
         encoder.encode_histogram::<NoLabelSet>(all.time.as_secs_f64(), all.calls, &buckets, None)
     }
 

@@ -79,7 +79,10 @@ impl Queries {
     pub(crate) fn new(host: &weir_net::Host) -> Queries {
         let histograms = [
             host.metric("read_seconds", "How long queries took at this worker, by samples"),
-            host.metric("write_seconds", "How long write statements took, likewise"),
+            host.metric(
+                "write_seconds",
+                "How long write statements took at this worker, by samples",
+            ),
         ];
         Queries { histograms, pace: Pace::default(), known: Mutex::default() }
     }

@@ -80,11 +80,11 @@ impl Drop for Terminal {
     }
 }
 
-#[test]
-fn the_tutorial_shows_what_happens() {
+/// Plays a page of the manual, and then whatever `more` types into its shell, given the port and the URL.
+fn play(page: &str, more: impl FnOnce(&mut Terminal, u16, &str)) {
     let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim(18).unwrap());
     let [sql, http] = [0, 2].map(|offset| ports.address(offset).port());
-    let tutorial = TUTORIAL
+    let tutorial = page
         .replace("-p 5455", &format!("-p {sql}"))
         .replace(":5457/", &format!(":{http}/"))
         .replace("$ weir up", &format!("$ weir up --port {sql}"));
@@ -97,7 +97,7 @@ fn the_tutorial_shows_what_happens() {
     let connect = || Terminal::open(Command::new("psql").args(["--no-psqlrc", &target]), "\\echo");
     let mut psql = None;
     let steps = steps(&tutorial);
-    assert!(steps.len() > 20, "the tutorial was not understood");
+    assert!(steps.len() >= 20, "the tutorial was not understood");
     for step in &steps {
         match step.prompt {
             "$" => shell.play(step),
@@ -105,6 +105,20 @@ fn the_tutorial_shows_what_happens() {
         }
     }
 
+    more(&mut shell, sql, &target);
+}
+
+#[test]
+fn the_recipes_show_what_happens() {
+    play(include_str!("../../../docs/recipes.md"), |_, _, _| {});
+}
+
+#[test]
+fn the_tutorial_shows_what_happens() {
+    play(TUTORIAL, add_the_example_site);
+}
+
+fn add_the_example_site(shell: &mut Terminal, sql: u16, target: &str) {
     for (typed, shown) in [
         (format!("weir up --port {sql} &"), vec!["ready: ..."]),
         (format!("weir migrate '{SITE}' --url {target} >/dev/null 2>&1; echo $?"), vec!["0"]),

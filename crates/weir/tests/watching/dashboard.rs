@@ -167,4 +167,6 @@ fn a_view_whose_reads_keep_timing_out_makes_the_cluster_unhealthy_until_they_sto
     let [count, sum] = ["count", "sum"].map(|it| metrics.get(&format!("weir_read_seconds_{it}")));
     assert_eq!(count.unwrap(), f64::from(keys.start - 1));
     assert!(sum.unwrap() > 0.0);
+    let page = weir_harness::http_get(cluster.workers[0].http(), "/metrics").unwrap();
+    assert!(page.contains("+Inf"));
 }
