@@ -68,7 +68,8 @@ impl<'a> Driver<'a> {
             let pool = pool(&cache.servers, Protocol::Redis, clients.readers, clients.depth);
             CacheClient::new(pool, cache.expires)
         });
-        let protocol = if load.mix.bounded { Protocol::Bounded } else { Protocol::Postgres };
+        let options = load.mix.bounded.then_some("-c weir.consistency=bounded");
+        let protocol = Protocol::Postgres(&load.target.login, options);
         let surgers = if stage.has_scene { clients.readers } else { 0 };
         let sizes = [
             (clients.readers, clients.depth),

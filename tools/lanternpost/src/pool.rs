@@ -13,7 +13,7 @@ use mio::{Registry, Token};
 use crate::wire::{Connection, Protocol};
 
 /// A server that owes an answer and says nothing for this long is given up.
-const SILENCE: Duration = Duration::from_secs(5);
+pub(crate) const SILENCE: Duration = Duration::from_secs(5);
 /// After this long, it is passed over even for its own keys.
 const HICCUP: Duration = Duration::from_millis(200);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
@@ -26,7 +26,7 @@ struct Slot<T> {
 
 pub(crate) struct Pool<'a, T> {
     servers: &'a [SocketAddr],
-    protocol: Protocol,
+    protocol: Protocol<'a>,
     slots: Vec<Slot<T>>,
     first_token: usize,
     max_depth: usize,
@@ -43,7 +43,7 @@ impl<'a, T> Pool<'a, T> {
     /// A pool with a connection for each of `homes`, which count round and round `servers`.
     pub(crate) fn new(
         servers: &'a [SocketAddr],
-        protocol: Protocol,
+        protocol: Protocol<'a>,
         homes: impl Iterator<Item = usize>,
         first_token: usize,
         max_depth: usize,

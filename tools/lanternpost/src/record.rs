@@ -180,6 +180,8 @@ pub struct Record {
     /// For each view, the ms that its slow reads took in all. Only those that had no other ahead of them count.
     #[serde(default)]
     pub slow_ms: BTreeMap<String, u64>,
+    /// For each view, how many connections were given up while they waited for a read of it, with none ahead of that.
+    pub stalls: BTreeMap<String, u64>,
     /// How many keys were found equal or unequal to their recomputation, under load.
     pub audits: u64,
     /// Over the whole trial.
@@ -232,11 +234,10 @@ impl AddAssign<&Record> for Record {
         for (ms, acknowledged) in other.acknowledgements.iter().enumerate() {
             *grown(&mut self.acknowledgements, ms) |= acknowledged;
         }
-        for (why, count) in &other.refusals {
-            *self.refusals.entry(why.clone()).or_default() += count;
-        }
-        for (view, ms) in &other.slow_ms {
-            *self.slow_ms.entry(view.clone()).or_default() += ms;
+        let sums = [&mut self.refusals, &mut self.slow_ms, &mut self.stalls];
+        for (sums, counts) in sums.into_iter().zip([&other.refusals, &other.slow_ms, &other.stalls])
+        {
+            counts.iter().for_each(|(name, count)| *sums.entry(name.clone()).or_default() += count);
         }
         self.audits += other.audits;
         self.warm_up += &other.warm_up;

@@ -3,6 +3,7 @@
 //! A rate is held if the whole trial, and every 10 s window of it but the one in which the crash fell,
 //! is within the latency bounds; nothing was wrong or stale; and the migration ended under load.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Result, ensure};
@@ -13,6 +14,7 @@ use crate::record::{Record, Span};
 
 pub(crate) const WINDOW_S: usize = 10;
 const MOST_WINDOWS_SHOWN: usize = 18;
+const WORST_VIEWS_SHOWN: usize = 10;
 pub(crate) const READ_P99_MS: f64 = 10.0;
 const READ_P999_MS: f64 = 100.0;
 const WRITE_P99_MS: f64 = 50.0;
@@ -127,11 +129,9 @@ impl Report {
         for second in 0..self.seconds.min(MOST_WINDOWS_SHOWN * WINDOW_S) {
             write!(f, " {:.0}", self.record.span(second..second + 1).reads.p99_ms())?;
         }
-        let mut views = Vec::from_iter(&self.record.slow_ms);
-        views.sort_by_key(|&(_, ms)| std::cmp::Reverse(ms));
-        write!(f, "\n  slow reads took {} ms:", self.record.slow_ms.values().sum::<u64>())?;
-        views.iter().take(6).try_for_each(|(view, ms)| write!(f, " {view} {ms}"))?;
-        writeln!(f)
+        writeln!(f)?;
+        worst_views(f, "ms of slow reads", &self.record.slow_ms)?;
+        worst_views(f, "reads stalled a connection", &self.record.stalls)
     }
 
     /// Misses per answer. Hits are left out of it, since a worker may look at a held key twice.
@@ -160,6 +160,21 @@ impl Report {
         json["timeline"] = self.record.timeline();
         json
     }
+}
+
+/// A line with the sum of `counts`, which are of `what`, and the views that have most.
+fn worst_views(f: &mut fmt::Formatter, what: &str, counts: &BTreeMap<String, u64>) -> fmt::Result {
+    if counts.is_empty() {
+        return Ok(());
+    }
+    let mut views = Vec::from_iter(counts);
+    views.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    write!(f, "  {} {what}:", counts.values().sum::<u64>())?;
+    views
+        .iter()
+        .take(WORST_VIEWS_SHOWN)
+        .try_for_each(|(view, count)| write!(f, " {view} {count}"))?;
+    writeln!(f)
 }
 
 fn within_bounds(span: &Span) -> bool {

@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use crate::check::{Cell, Checker, Flaw};
 use crate::event::Event;
 use crate::keys::Domain;
+use crate::pool::SILENCE;
 use crate::record::{Record, Span};
 use crate::report::READ_P99_MS;
 use crate::site::SHUFFLE;
@@ -208,6 +209,12 @@ impl Stage<'_> {
         if !afflicted && time.is_some() {
             let kind = if is_read { "read" } else { "write" };
             *record.refusals.entry(format!("{kind} {why}")).or_default() += 1;
+        }
+        if let Operation::Read { view, .. } = request.operation
+            && request.depth == 1
+            && request.sent.elapsed() >= SILENCE
+        {
+            *record.stalls.entry(self.views[view].name.to_owned()).or_default() += 1;
         }
         Request { subject: afflicted || request.subject, ..request }
     }

@@ -14,7 +14,7 @@ use postgres::Client;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
-use weir_harness::{connect, wait_for};
+use weir_harness::wait_for;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::request::Operation;
@@ -93,7 +93,12 @@ pub(crate) struct Atlas {
 impl Atlas {
     pub(crate) fn survey(target: &Target) -> Result<Atlas> {
         let identify = |(server, &address)| {
-            Ok((wait_for("a worker's id", || Homes::worker_of(&mut connect(address)?))?, server))
+            Ok((
+                wait_for("a worker's id", || {
+                    Homes::worker_of(&mut target.login.connect(address)?)
+                })?,
+                server,
+            ))
         };
         let servers = target.sql.iter().enumerate().map(identify).collect::<Result<_>>()?;
         Ok(Atlas { homes: Arc::new(Homes::read(&mut target.connect()?)?).into(), servers })

@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use anyhow::{Context, Result};
 use postgres::Client;
 use postgres::error::SqlState;
-use weir_harness::{Cluster, Node, Postgres, connect, wait_for};
+use weir_harness::{Cluster, Node, Postgres, wait_for};
 
 use crate::loading::Loading;
+use crate::login::Login;
 use crate::views::{System, View};
 
 /// Where the load goes.
@@ -20,6 +21,8 @@ pub struct Target {
     pub label: String,
     /// The servers. Any one can take any statement.
     pub sql: Vec<SocketAddr>,
+    /// Who connects to them.
+    pub login: Login,
     /// The workers' HTTP ports, for the miss ratio. May be empty.
     pub http: Vec<SocketAddr>,
     /// Where reads look first, if anywhere.
@@ -44,6 +47,7 @@ impl Target {
             system: System::Weir,
             label: format!("Weir, {} workers", cluster.workers.len()),
             sql: cluster.workers.iter().map(Node::sql).collect(),
+            login: Login::default(),
             http: cluster.workers.iter().map(Node::http).collect(),
             cache: None,
             loading: Loading::default(),
@@ -57,6 +61,7 @@ impl Target {
             system: System::Postgres,
             label,
             sql: vec![postgres.sql()],
+            login: Login::default(),
             http: Vec::new(),
             cache: None,
             loading: Loading::default(),
@@ -72,7 +77,7 @@ impl Target {
     /// A connection to the first server that is up, going round from the one with this number.
     pub(crate) fn connect_from(&self, server: usize) -> Result<Client> {
         let mut servers = self.sql.iter().cycle().skip(server % self.sql.len());
-        wait_for("a server", || connect(*servers.next().expect("there is a server")))
+        wait_for("a server", || self.login.connect(*servers.next().expect("there is a server")))
     }
 
     /// Runs statements that are harmless to repeat, trying each until it is acknowledged.

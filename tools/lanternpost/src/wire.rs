@@ -17,6 +17,7 @@ use postgres_protocol::message::frontend;
 use smallvec::SmallVec;
 
 use crate::check::Cell;
+use crate::login::{Handshake, Login};
 use crate::redis;
 
 /// A tag and a length.
@@ -33,10 +34,9 @@ pub(crate) struct Statement<'a> {
 
 /// What a server speaks.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Protocol {
-    Postgres,
-    /// The same, to a Weir that is asked for no more than its staleness bound.
-    Bounded,
+pub(crate) enum Protocol<'a> {
+    /// With command-line options for the server, if any.
+    Postgres(&'a Login, Option<&'a str>),
     Redis,
 }
 
@@ -52,7 +52,8 @@ pub(crate) struct Connection<T> {
     /// Which of the servers it leads to.
     pub server: usize,
     socket: TcpStream,
-    protocol: Protocol,
+    /// There is none with Redis.
+    handshake: Option<Box<Handshake>>,
     ready: bool,
     prepared: Vec<bool>,
     output: BytesMut,
@@ -79,23 +80,19 @@ impl<T> Connection<T> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let mut output = BytesMut::new();
-        match protocol {
-            Protocol::Postgres => {
-                frontend::startup_message([("user", "weir"), ("database", "weir")], &mut output)?
+        let handshake = match protocol {
+            Protocol::Postgres(login, options) => {
+                Some(Box::new(Handshake::start(login, options, &mut output)?))
             }
-            Protocol::Bounded => {
-                let options = ("options", "-c weir.consistency=bounded");
-                frontend::startup_message(
-                    [("user", "weir"), ("database", "weir"), options],
-                    &mut output,
-                )?
+            Protocol::Redis => {
+                redis::write_command(&[b"PING"], &mut output);
+                None
             }
-            Protocol::Redis => redis::write_command(&[b"PING"], &mut output),
-        }
+        };
         Ok(Connection {
             server,
             socket,
-            protocol,
+            handshake,
             prepares: false,
             ready: false,
             prepared: Vec::new(),
@@ -147,7 +144,7 @@ impl<T> Connection<T> {
 
     /// Ends a request, which goes out with the next [`Connection::flush`].
     pub(crate) fn finish(&mut self, request: T, now: Instant) {
-        if self.protocol != Protocol::Redis {
+        if self.handshake.is_some() {
             frontend::sync(&mut self.output);
         }
         if self.pending.is_empty() {
@@ -202,15 +199,18 @@ impl<T> Connection<T> {
 
     /// Scans to the end of the first reply, if all of it is there, and says where its content is.
     fn next_reply(&mut self) -> Option<Range<usize>> {
-        if self.protocol == Protocol::Redis {
+        let Some(handshake) = &mut self.handshake else {
             let (length, value) = redis::first_reply(&self.input)?;
             self.scanned = length;
             return Some(length - 2 - value.len()..length - 2);
-        }
+        };
         loop {
             let (tag, body) = message(&self.input[self.scanned..])?;
             self.scanned += HEADER + body.len();
-            if tag == b'Z' {
+            // A connection whose login fails never becomes ready, and is given up as silent.
+            if tag == b'R' {
+                handshake.answer(body, &mut self.output).ok()?;
+            } else if tag == b'Z' {
                 return Some(0..self.scanned);
             }
         }

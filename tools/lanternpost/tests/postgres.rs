@@ -2,8 +2,9 @@
 
 use std::path::Path;
 
-use lanternpost::{Cache, Clients, Flaws, Hooks, Load, Part, Site, Target, Trial};
-use weir_harness::{Postgres, Redis};
+use anyhow::Context;
+use lanternpost::{Cache, Clients, Flaws, Hooks, Load, Login, Part, Site, Target, Trial};
+use weir_harness::{Postgres, Redis, wait_for};
 
 const TRIAL: Trial = Trial {
     rate: Some(2000.0),
@@ -64,6 +65,26 @@ fn each_part_goes_on_from_the_state_of_its_last_run_and_of_no_other() {
         }
         resume(part, &file(part, 2)).unwrap().verify(100).unwrap();
     }
+}
+
+#[test]
+fn a_server_that_demands_a_password_can_be_driven() {
+    let (postgres, site, target) = loaded();
+    let mut client = postgres.connect().unwrap();
+    client.batch_execute("CREATE ROLE visitor SUPERUSER LOGIN PASSWORD 'lantern'").unwrap();
+    let rules: String = client.query_one("SHOW hba_file", &[]).unwrap().get(0);
+    std::fs::write(rules, "host all visitor all scram-sha-256\nhost all all all trust\n").unwrap();
+    client.batch_execute("SELECT pg_reload_conf()").unwrap();
+    let (host, port) = (postgres.sql().ip(), postgres.sql().port());
+    let stranger = format!("host={host} port={port} user=visitor dbname=weir");
+    let is_refused = || postgres::Client::connect(&stranger, postgres::NoTls).is_err();
+    wait_for("the new rules", || is_refused().then_some(()).context("it is let in")).unwrap();
+
+    let login = Login { user: "visitor".into(), password: "lantern".into(), ..Login::default() };
+    let mut load = Load::new(site, Part::WHOLE, Target { login, ..target }).unwrap();
+    let trial = Trial { rate: Some(200.0), migrate: false, seconds: 1, ..TRIAL };
+    let report = load.run(&trial, Hooks::default()).unwrap();
+    assert!(report.total().answers > 0 && report.record.flaws.is_empty(), "{report}");
 }
 
 #[test]

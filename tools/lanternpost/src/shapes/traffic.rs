@@ -236,8 +236,13 @@ impl<'a> Driver<'a> {
         let is_bystander = thread == round.threads;
         let share = |all| all * thread / round.threads..all * (thread + 1) / round.threads;
         let pool = |homes: Range<usize>, first_token, depth| {
-            let mut pool =
-                Pool::new(&session.target.sql, Protocol::Postgres, homes, first_token, depth);
+            let mut pool = Pool::new(
+                &session.target.sql,
+                Protocol::Postgres(&session.target.login, None),
+                homes,
+                first_token,
+                depth,
+            );
             // A slow answer is what is being measured, so no connection is given up for one.
             pool.silence_limit = round.warm_up + round.measured + round.drain;
             pool

@@ -54,7 +54,7 @@ enum Command {
     /// Reads each view of a loaded site at some keys, and lists the slowest.
     Warm(run::Warm),
     /// Drives a site that has been loaded.
-    Run(run::Run),
+    Run(Box<run::Run>),
     /// Combines what the parts of a split run wrote with --json.
     Merge(run::Merge),
     /// Measures the bare round trip between machines, at a given rate of messages.

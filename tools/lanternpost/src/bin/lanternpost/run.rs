@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use lanternpost::shapes::cpu_time;
 use lanternpost::{
-    Chart, Clients, Crash, Hooks, InitialTallies, Load, Loading, Mix, Part, Phases, Programme,
-    Progress, Report, Scripted, Site, System, Target, Trial, Warming,
+    Chart, Clients, Crash, Hooks, InitialTallies, Load, Loading, Login, Mix, Part, Phases,
+    Programme, Progress, Report, Scripted, Site, System, Target, Trial, Warming,
 };
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -26,7 +26,9 @@ pub struct Where {
     /// The workers' HTTP addresses, for the miss ratio.
     #[arg(long, value_delimiter = ',')]
     http: Vec<String>,
-    /// What the servers are.
+    #[command(flatten)]
+    login: Login,
+    /// What the servers are. `postgres` is for any that speaks its protocol and has plain views. A password is taken from $PGPASSWORD.
     #[arg(long, value_enum, default_value = "weir")]
     system: System,
     /// How the report describes the servers. State their cores.
@@ -91,6 +93,7 @@ impl Where {
         };
         Ok(Target {
             loading: Loading::default(),
+            login: self.login.clone(),
             system: self.system,
             label: self.label.clone().unwrap_or_else(|| format!("{:?}", self.system)),
             sql: self.sql.iter().map(resolve).collect::<Result<_>>()?,
