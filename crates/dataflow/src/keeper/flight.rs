@@ -3,6 +3,7 @@
 //! A flight is a task of its own, so it goes on when its askers have given up. It first looks for a copy: at the other
 //! keepers, at those who took the key from here, and at the leader of a pass. So a worker that is new or has restarted
 //! computes nothing that another still has. A flight waits only for those that are computing, and those wait for none.
+//! One that is long in computing goes on looking, and takes whichever comes first.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -12,19 +13,21 @@ use std::sync::{Arc, Weak};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use weir_cluster::WorkerId;
 use weir_log::Step;
 use weir_plan::Range;
 use weir_types::{HashMap, IndexId, Position, Result};
 
 use super::limits::{
-    BACKUP_FACTOR, COMPUTED_AT_ONCE, FULL_HEAD_BYTES, MAX_FLIGHTS, OPERATOR_PATIENCE, POLL,
+    BACKUP_FACTOR, COLD_SPELL, COMPUTED_AT_ONCE, FULL_HEAD_BYTES, LONG_FLIGHT, MAX_FLIGHTS,
+    OPERATOR_PATIENCE, POLL,
 };
 use super::messages::{Head, Purpose, Reply, Seek};
 use super::{keepers_of, keepers_of_all};
 use crate::cell::CellId;
 use crate::cells::Cells;
+use crate::limits::COST_FUEL;
 use crate::miss::Source;
 
 #[derive(Default)]
@@ -99,11 +102,11 @@ impl Cells {
                 Purpose::BackUp => {
                     return self.flight(&id, seek).map_or(Reply::Absent, |_| Reply::Working);
                 }
-                Purpose::Copy | Purpose::CopyFromPass(_) => {
-                    if let Purpose::CopyFromPass(cost) =
-                        std::mem::replace(&mut purpose, Purpose::Copy)
-                    {
-                        self.note_cold(&seek.range, cost);
+                Purpose::Copy | Purpose::CopyFromPass(_) | Purpose::StillCold(_) => {
+                    match std::mem::replace(&mut purpose, Purpose::Copy) {
+                        Purpose::CopyFromPass(cost) => self.note_cold(&seek.range, 1, cost),
+                        Purpose::StillCold(cost) => self.note_cold(&seek.range, 0, cost),
+                        _ => {}
                     }
                     if self.keeper.passes.wait_for(&id).await {
                         continue;
@@ -163,10 +166,14 @@ impl Cells {
         flights.insert(id.clone(), flight.clone());
         let (cells, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
         tokio::spawn(async move {
-            let mut outcome = cells.copy(&seek).await.map(Reply::Head);
+            let mut outcome = cells.copy(&seek, None).await.map(Reply::Head);
             if outcome.is_none() && seek.purpose == Purpose::Read {
                 flown.is_computing.store(true, Relaxed);
-                outcome = cells.compute_and_keep(&seek).await;
+                outcome = tokio::select! {
+                    biased;
+                    computed = cells.compute_and_keep(&seek) => computed,
+                    head = Box::pin(cells.copy_from_later_pass(&seek)) => Some(Reply::Head(head)),
+                };
             }
             cells.keeper.flights.by_key.lock().remove(&id);
             flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
@@ -174,8 +181,23 @@ impl Cells {
         Some(flight)
     }
 
-    /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
-    async fn copy(self: &Arc<Self>, seek: &Seek) -> Option<Head> {
+    /// Tells the leader of passes, again and again, how long a key has been waited for. Ends only if a pass has computed it.
+    async fn copy_from_later_pass(self: &Arc<Self>, seek: &Seek) -> Head {
+        let (mut wait, mut due) = (LONG_FLIGHT, Instant::now() + LONG_FLIGHT);
+        loop {
+            sleep_until(due).await;
+            let cost = wait.as_nanos() as u64 / COST_FUEL;
+            wait = (2 * wait).min(COLD_SPELL / 2);
+            due = Instant::now() + wait;
+            if let Ok(Some(head)) = timeout_at(due, self.copy(seek, Some(cost))).await {
+                return head;
+            }
+        }
+    }
+
+    /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it. Once the key has been
+    /// `waited` for, which is given as a cost, only a pass is likely to.
+    async fn copy(self: &Arc<Self>, seek: &Seek, waited: Option<u64>) -> Option<Head> {
         let (range, hole) = (&seek.range, self.open_ahead(&seek.range)?);
         let step = self.reach(hole.start()).await;
         let (placement, at) = (&step.state.placement, hole.start());
@@ -185,12 +207,17 @@ impl Cells {
             peers.extend(seek.asker.map(|asker| (asker, Purpose::Copy)));
         } else {
             let others = keepers_of(range, placement).into_iter().chain(self.keeper.takers(range));
-            peers.extend(others.filter(|&it| Some(it) != me).map(|it| (it, Purpose::Copy)));
+            peers.extend(
+                others
+                    .filter(|&it| Some(it) != me && waited.is_none())
+                    .map(|it| (it, Purpose::Copy)),
+            );
             let leader = keepers_of_all(range.index, placement).into_iter().next();
             let may_share = Source::heavy(self, &step).upquerier().may_share(range);
             let cost =
                 self.keeper.flights.last_costs.lock().get(&range.index).copied().unwrap_or(0);
-            peers.extend(leader.filter(|_| may_share).map(|it| (it, Purpose::CopyFromPass(cost))));
+            let purpose = waited.map_or(Purpose::CopyFromPass(cost), Purpose::StillCold);
+            peers.extend(leader.filter(|_| may_share).map(|it| (it, purpose)));
         }
         peers.retain(|&peer, _| placement.is_up(peer));
         let (peer, head) = loop {

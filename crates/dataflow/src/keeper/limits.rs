@@ -25,9 +25,11 @@ pub const POSITION_PATIENCE: Duration = Duration::from_secs(2);
 pub const MAX_FLIGHTS: usize = 16 << 10;
 pub const COMPUTED_AT_ONCE: usize = 4;
 
-/// A pass is considered once so many keys of a ranking have been cold within this time, and again at each doubling.
+/// A pass is considered once so many keys of a ranking have been cold within this time, and again whenever its sample may cost twice as much.
 pub const LEAST_COLD_KEYS: u64 = 4;
 pub const COLD_SPELL: Duration = Duration::from_secs(10);
+/// A key that has taken this long asks for a pass again, and so on at each doubling.
+pub const LONG_FLIGHT: Duration = Duration::from_secs(1);
 /// After a pass there is no other for so long.
 pub const PASS_REST: Duration = Duration::from_secs(60);
 /// The sample of one shard may cost this many times what each cold key must have. Or else the whole pass may cost so
@@ -39,6 +41,9 @@ pub const LEAST_LONG_SHARE: u64 = 4;
 pub const MAX_PASS_KEYS: usize = 16 << 10;
 /// Each worker sends twice its part of a head, and so many rows more.
 pub const SPARE_SHARE_ROWS: usize = 8;
+/// The most rows that the leader of a pass is sent. The more workers there are, the fewer keys that is, and each of
+/// the others is computed at its own keeper.
+pub const MAX_PASS_ROWS: usize = 2 << 20;
 /// How long a worker has for its share, after which the leader of the pass scans that itself.
 pub const SHARE_PATIENCE: Duration = Duration::from_secs(600);
 

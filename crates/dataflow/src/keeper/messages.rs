@@ -29,6 +29,8 @@ pub enum Purpose {
     Copy,
     /// Likewise, and count it among the cold keys that may call for a pass. The asker's last key of that index had this cost.
     CopyFromPass(u64),
+    /// Likewise for a key that has been counted, and whose readers have since waited for about this cost.
+    StillCold(u64),
     /// Copy it from the asker, who does not wait.
     BackUp,
 }

@@ -21,8 +21,8 @@ use weir_planted::Bug;
 use weir_types::{HashMap, Key, Position, ShardId};
 
 use super::limits::{
-    COLD_SPELL, LEAST_COLD_KEYS, LEAST_LONG_SHARE, MAX_PASS_KEYS, PASS_FACTOR, PASS_REST,
-    POSITION_PATIENCE, SAMPLE_FACTOR, SHARE_PATIENCE, SPARE_SHARE_ROWS,
+    COLD_SPELL, LEAST_COLD_KEYS, LEAST_LONG_SHARE, MAX_PASS_KEYS, MAX_PASS_ROWS, PASS_FACTOR,
+    PASS_REST, POSITION_PATIENCE, SAMPLE_FACTOR, SHARE_PATIENCE, SPARE_SHARE_ROWS,
 };
 use super::messages::{Head, ScanShare};
 use crate::cell::CellId;
@@ -40,6 +40,8 @@ struct Demand {
     cold_keys: u64,
     cost: u64,
     until: Instant,
+    /// The budget of the last sample, which was not enough.
+    tried: u64,
     stage: watch::Sender<Stage>,
 }
 
@@ -72,31 +74,44 @@ impl Passes {
 }
 
 impl Cells {
-    /// Counts a heavy key that nobody had, which may have about this `cost`. Considers a pass for all like it if there
-    /// have been enough.
-    pub(super) fn note_cold(self: &Arc<Self>, range: &Range, cost: u64) {
+    /// Counts so many more heavy `keys` like that of `range` which nobody had, and about what they `cost`. Considers a
+    /// pass for all like them if there have been enough.
+    pub(super) fn note_cold(self: &Arc<Self>, range: &Range, keys: u64, cost: u64) {
         let (shape, now) = (shape_of(&CellId::of(range).expect("it can be kept")), Instant::now());
         let mut passes = self.keeper.passes.0.lock();
         let is_busy =
             |it: &Demand| matches!(*it.stage.borrow(), Stage::Sampling | Stage::Scanning(_));
         passes.retain(|_, demand| now < demand.until || is_busy(demand));
-        let new =
-            || Demand { cold_keys: 0, cost: 0, until: now + COLD_SPELL, stage: Default::default() };
+        let until = now + COLD_SPELL;
+        let new = || Demand { cold_keys: 0, cost: 0, until, tried: 0, stage: Default::default() };
         let demand = passes.entry(shape).or_insert_with(new);
-        (demand.cold_keys, demand.cost) = (demand.cold_keys + 1, demand.cost.saturating_add(cost));
-        let is_due = demand.cold_keys >= LEAST_COLD_KEYS && demand.cold_keys.is_power_of_two();
-        if !is_due || *demand.stage.borrow() != Stage::Counting {
+        (demand.cold_keys, demand.cost) =
+            (demand.cold_keys + keys, demand.cost.saturating_add(cost));
+        if *demand.stage.borrow() != Stage::Counting {
             return;
+        } else if keys == 0 {
+            // Readers that wait for the keys so far bring no new ones.
+            demand.until = until;
         }
-        demand.stage.send_replace(Stage::Sampling);
-        let (cells, range, stage) = (self.clone(), range.clone(), demand.stage.clone());
         let shards = self.stream.head().state.placement.shard_count();
         let earned = (demand.cost / u64::from(shards)).saturating_mul(PASS_FACTOR);
         let max_cost = earned.max(demand.cold_keys * SAMPLE_FACTOR * self.max_light_cost());
+        if demand.cold_keys < LEAST_COLD_KEYS || max_cost / 2 < demand.tried {
+            return;
+        }
+        demand.tried = max_cost;
+        demand.stage.send_replace(Stage::Sampling);
+        let (cells, range, stage) = (self.clone(), range.clone(), demand.stage.clone());
         tokio::spawn(async move {
+            let enter = |next, lasts| {
+                let mut passes = cells.keeper.passes.0.lock();
+                passes.entry(shape).and_modify(|demand| demand.until = Instant::now() + lasts);
+                stage.send_replace(next);
+            };
             let Some(long) = cells.sample(&range, max_cost).await else {
-                stage.send_replace(Stage::Counting);
-                return;
+                enter(Stage::Counting, COLD_SPELL);
+                // The keys that have come meanwhile may pay for a larger sample.
+                return cells.note_cold(&range, 0, 0);
             };
             if !long.is_empty() {
                 stage.send_replace(Stage::Scanning(
@@ -104,9 +119,7 @@ impl Cells {
                 ));
                 cells.compute_long_keys(long).await;
             }
-            let mut passes = cells.keeper.passes.0.lock();
-            passes.entry(shape).and_modify(|demand| demand.until = Instant::now() + PASS_REST);
-            stage.send_replace(Stage::Resting);
+            enter(Stage::Resting, PASS_REST);
         });
     }
 
@@ -132,7 +145,8 @@ impl Cells {
             long.map(|(key, rows)| (Range { key, ..range.clone() }, rows * u64::from(shards)));
         let mut long = Vec::from_iter(long.filter(|(it, _)| self.head_of(it, it.rows).is_none()));
         long.sort_by(|a, b| (b.1, &a.0.key).cmp(&(a.1, &b.0.key)));
-        long.truncate(MAX_PASS_KEYS);
+        let rows_per_key = self.parts(placement).len() * SPARE_SHARE_ROWS;
+        long.truncate(MAX_PASS_KEYS.min(MAX_PASS_ROWS / rows_per_key));
         let long_rows = long.iter().map(|(_, rows)| rows).sum::<u64>();
         Some(if long_rows * LEAST_LONG_SHARE >= all_rows * u64::from(shards) {
             long
