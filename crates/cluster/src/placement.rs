@@ -285,6 +285,11 @@ impl Placement {
         self.tree.parent(worker)
     }
 
+    /// Its parent, that one's parent, and so on to the top.
+    pub fn ancestors(&self, worker: WorkerId) -> impl Iterator<Item = WorkerId> {
+        std::iter::successors(self.parent(worker), |&above| self.parent(above))
+    }
+
     /// The workers that `worker` feeds.
     pub fn children(&self, worker: WorkerId) -> &[WorkerId] {
         self.tree.children(worker)

@@ -13,6 +13,7 @@ mod clock;
 mod disk;
 mod draws;
 mod encoded;
+mod fan_out;
 mod freshness;
 mod pace;
 mod protocol;

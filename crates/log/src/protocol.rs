@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp};
+use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp, WorkerId};
 use weir_commit::Encoded;
 use weir_commit::locks::{LockCall, LockReply};
 pub use weir_commit::{Envelope, Refusal, Verdict};
@@ -82,6 +82,10 @@ impl Fetch {
 pub struct Confirm {
     /// Whether someone is waiting, so that the next periodic proof would come too late.
     pub urgent: bool,
+    /// The sender, once it is a member.
+    pub from: Option<WorkerId>,
+    /// Whether the tree has the sender ask this node, which then [refers](crate::fan_out) it to no other.
+    pub is_to_parent: bool,
     /// News of the sender and the workers below it.
     pub beats: Vec<Beat>,
     /// Nodes that the sender has just failed to reach. If the leader is one, a follower relays.
@@ -111,6 +115,8 @@ pub enum Confirmed {
     Redirect(Address),
     /// The node is alive, but no proof came.
     Pending,
+    /// The node feeds enough workers, and this is one of them.
+    Refer(Address),
 }
 
 impl Request for Confirm {

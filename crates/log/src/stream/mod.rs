@@ -35,10 +35,11 @@ pub use window::{Follower, Gap, Step};
 
 use crate::clock::MAX_LEAD_MICROS;
 use crate::encoded::process;
+use crate::fan_out::FanOut;
 use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
 use crate::protocol::{
-    Beat, Confirm, Envelope, Fetch, Fetched, Parting, Refusal, Submit, Ticket, Verdict,
+    Beat, Confirm, Confirmed, Envelope, Fetch, Fetched, Parting, Refusal, Submit, Ticket, Verdict,
 };
 use crate::size::{SubmissionSize, capacity_of};
 use crate::voter::intake::Intake;
@@ -540,12 +541,20 @@ impl Shared {
                 request.answer(parts, next).await
             }
         });
-        let shared = self.clone();
-        self.endpoint.serve(move |Confirm { urgent, beats, .. }| {
+        let (shared, fan_out) = (self.clone(), FanOut::new(&self.host));
+        self.endpoint.serve(move |request: Confirm| {
+            let relay =
+                fan_out.refer(&request, &shared.window.head().state.placement, &shared.proofs);
+            let Confirm { urgent, beats, .. } = request;
             let by_address = beats.into_iter().map(|beat| (beat.report.address.clone(), beat));
             shared.news.lock().from_below.extend(by_address);
             let shared = shared.clone();
-            async move { shared.proofs.answer(urgent, || shared.epoch()).await }
+            async move {
+                match relay {
+                    Some(relay) => Confirmed::Refer(relay),
+                    None => shared.proofs.answer(urgent, || shared.epoch()).await,
+                }
+            }
         });
         let (queue, intake) =
             (self.submissions.clone(), Arc::new(Intake::new(room_bytes as usize)));

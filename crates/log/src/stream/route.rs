@@ -1,5 +1,5 @@
 //! Whom a worker should ask next: its nearest ancestor that has not just failed it, or else the
-//! voter most likely to lead. A wrong choice costs time, never a wrong answer.
+//! voter most likely to lead, unless one of those has referred it to another worker. A wrong choice costs time, never a wrong answer.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,12 +15,14 @@ pub struct Route {
     /// The first is the best guess at the leader.
     voters: Vec<Address>,
     shunned_until: BTreeMap<Address, Instant>,
+    /// The worker that it was last referred to, and until when that comes first.
+    referral: Option<(Address, Instant)>,
 }
 
 impl Route {
     pub fn new(me: Address, voters: Vec<Address>) -> Self {
         assert!(!voters.is_empty(), "a cluster has a voter");
-        Self { me, voters, shunned_until: BTreeMap::new() }
+        Self { me, voters, shunned_until: BTreeMap::new(), referral: None }
     }
 
     pub fn is_voter(&self, peer: &Address) -> bool {
@@ -35,16 +37,23 @@ impl Route {
         let (placement, now) = (&state.placement, Instant::now());
         state.voters.amend(&mut self.voters);
         self.shunned_until.retain(|_, until| *until > now);
-        let lineage =
-            std::iter::successors(placement.worker_at(&self.me), |&w| placement.parent(w));
-        let ancestors = lineage.skip(1).map(|worker| placement.address(worker));
-        let mut candidates = ancestors.chain(&self.voters);
+        self.referral.take_if(|(_, until)| *until <= now);
+        let ancestors =
+            placement.worker_at(&self.me).into_iter().flat_map(|me| placement.ancestors(me));
+        let ancestors = ancestors.map(|worker| placement.address(worker));
+        let referred = self.referral.iter().map(|(relay, _)| relay);
+        let mut candidates = referred.chain(ancestors).chain(&self.voters);
         let welcome = candidates.find(|peer| !self.shunned_until.contains_key(peer));
         welcome.unwrap_or(&self.voters[0]).clone()
     }
 
     pub fn shunned(&self) -> Vec<Address> {
         self.shunned_until.keys().cloned().collect()
+    }
+
+    /// Asks `relay` first for a while, unless that fails it.
+    pub fn refer(&mut self, relay: Address) {
+        self.referral = Some((relay, Instant::now() + SHUN));
     }
 
     /// Avoids `peer` for a while.

@@ -58,6 +58,10 @@ impl Shared {
                     self.route.lock().prefer(&leader);
                     continue;
                 }
+                Ok(Confirmed::Refer(relay)) => {
+                    self.route.lock().refer(relay);
+                    continue;
+                }
                 Ok(Confirmed::Pending) => {
                     let mut route = self.route.lock();
                     if route.is_voter(&peer) {
@@ -103,7 +107,13 @@ impl Shared {
         timeout: Duration,
     ) -> Result<Confirmed, CallError> {
         let unreachable = self.route.lock().shunned();
-        let request = Confirm { urgent, beats: self.take_beats(), unreachable };
+        let placement = self.window.head().state.placement.clone();
+        let from = placement.worker_at(self.endpoint.address());
+        let is_to_parent = from.is_some_and(|me| match placement.parent(me) {
+            Some(parent) => placement.address(parent) == peer,
+            None => placement.is_up(me),
+        });
+        let request = Confirm { from, is_to_parent, urgent, beats: self.take_beats(), unreachable };
         let sent = Moment::now(&self.host);
         let reply = self.endpoint.call(peer, request, timeout).await?;
         let _same_epoch_throughout = self.moving_head.lock();

@@ -24,6 +24,7 @@ use super::peers::TellTime;
 use super::sequencer::{Queues, Sequencer};
 use super::types::{LeaderId, term};
 use crate::clock::{ClusterClock, Reading};
+use crate::fan_out::FanOut;
 use crate::freshness::{Moment, Proof, Proofs, SPREAD};
 use crate::pace;
 use crate::protocol::{
@@ -246,9 +247,11 @@ impl Leadership {
         up.map(|member| member.address.clone()).filter(may_hold).collect()
     }
 
-    pub async fn confirm(&self, request: Confirm) -> Confirmed {
+    pub async fn confirm(&self, request: Confirm, fan_out: &FanOut) -> Confirmed {
+        let state = self.member.ledger.applied().state;
+        let (relay, lineage) =
+            (fan_out.refer(&request, &state.placement, &self.proofs), &state.lineage);
         // What a worker holds of another history must not count toward dropping entries, or replicas.
-        let lineage = self.member.ledger.applied().state.lineage.clone();
         let is_current = lineage.term() == term(self.id);
         for beat in request.beats.into_iter().filter(|b| is_current && lineage.has(b.received)) {
             let (received, applied) = (beat.received.position, beat.applied);
@@ -257,7 +260,10 @@ impl Leadership {
             self.heard.lock().insert(beat.report.address.clone(), heard);
             self.controller.lock().observe(beat.report, self.elected.elapsed());
         }
-        self.proofs.answer(request.urgent, || term(self.id).epoch()).await
+        match relay {
+            Some(relay) => Confirmed::Refer(relay),
+            None => self.proofs.answer(request.urgent, || term(self.id).epoch()).await,
+        }
     }
 
     /// Whether a worker has entries that the log has lost, or can no longer tell from such.

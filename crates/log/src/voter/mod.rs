@@ -51,6 +51,7 @@ use weir_types::Position;
 
 use crate::LogDisk;
 use crate::draws::Draw;
+use crate::fan_out::FanOut;
 use crate::protocol::{
     CallLocks, Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict,
 };
@@ -100,6 +101,7 @@ struct Shared {
     leader_heard: Mutex<Option<(u64, Instant)>>,
     /// When it last tried to pass a worker's request on to the leader, if that failed.
     relay_failed: Mutex<Option<Instant>>,
+    fan_out: FanOut,
 }
 
 /// How far a voter has come with its [farewell].
@@ -170,6 +172,7 @@ impl Voter {
         storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
         let heads = Heads::new(Instant::now(), storage.contents().base.is_none()).into();
         let shared = Arc::new(Shared {
+            fan_out: FanOut::new(&host),
             host,
             endpoint,
             listed: Arc::new(Roster::founding(&voters)),
@@ -349,7 +352,7 @@ impl Shared {
         });
         self.serve(|voter, request: Confirm| async move {
             match timeout(HOLD, voter.find_leader()).await {
-                Ok(Ok(leadership)) => leadership.confirm(request).await,
+                Ok(Ok(leadership)) => leadership.confirm(request, &voter.fan_out).await,
                 // The extra hop goes uncounted, which only makes the proof look older.
                 Ok(Err(leader)) if request.unreachable.contains(&leader) => {
                     let reply = voter.endpoint.call(&leader, request, HOLD).await;

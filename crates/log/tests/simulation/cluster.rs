@@ -206,6 +206,17 @@ impl Cluster {
             .into()
     }
 
+    /// The most workers that any voter feeds.
+    pub fn most_fed_by_a_voter(&self) -> usize {
+        let fed = |(_, host): &(Voter, weir_net::Host)| {
+            let metrics = host.metrics_text();
+            metrics
+                .lines()
+                .find_map(|line| line.strip_prefix("weir_stream_workers_fed ")?.parse().ok())
+        };
+        self.voters.borrow().running.values().filter_map(fed).max().unwrap_or(0)
+    }
+
     pub fn crash(&mut self, node: &str) {
         self.sim.crash(node);
         self.voters.borrow_mut().running.remove(node);

@@ -116,6 +116,23 @@ fn losing_a_relay_refuses_no_read() {
 }
 
 #[test]
+fn a_leader_feeds_few_workers_though_all_turn_to_it() {
+    let mut cluster = Cluster::running(1, 3, 44);
+    // With no leader for so long, every worker gives up on all its ancestors.
+    let frozen = cluster.voters();
+    frozen.iter().for_each(|a| frozen.iter().for_each(|b| cluster.cut(a, b, true)));
+    cluster.run_for(2 * SECOND);
+    cluster.heal();
+    let mut most = 0;
+    for _ in 0..60 {
+        cluster.run_for(SECOND / 20);
+        most = most.max(cluster.most_fed_by_a_voter());
+    }
+    assert!((9..=32).contains(&most), "the leader fed {most} workers");
+    cluster.wait_for_writes();
+}
+
+#[test]
 fn workers_cut_off_from_the_leader_alone_go_through_a_follower() {
     let mut cluster = Cluster::running(13, 3, 3);
     let leader = cluster.leader();
