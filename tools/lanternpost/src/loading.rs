@@ -2,7 +2,8 @@
 //!
 //! The rows are cut into `COPY`s, about as many as there are connections, since Weir pays for each one
 //! on every worker. Several machines may each send a [`Part`] of them. The first part also makes the
-//! tables and, once every part has said that it is done, the views.
+//! tables and, once every part has said that it is done, the views. A part that has failed while it
+//! loaded rows can be started again with the same flags, and skips the `COPY`s that have taken effect.
 
 use std::io::Write;
 use std::ops::Range;
@@ -80,12 +81,13 @@ impl Target {
         part: Part,
         progress: impl Fn(Created) + Sync,
     ) -> Result<()> {
-        if part.is_first() {
+        let look = || anyhow::Ok(self.connect()?.batch_execute("TABLE loaded_parts")?);
+        if part.is_first() && look().is_err() {
             let further = if site.is_large() { DEFINITIONS } else { "" };
             let tables = [include_str!("../sql/tables.sql"), further].concat();
             self.connect()?.batch_execute(&tables).context("cannot create the tables")?;
         }
-        wait_for("the tables", || Ok(self.connect()?.batch_execute("TABLE loaded_parts")?))?;
+        wait_for("the tables", look)?;
         self.load_rows(site, part, &progress)?;
         let done =
             format!("INSERT INTO loaded_parts VALUES ({}) ON CONFLICT DO NOTHING", part.index);
@@ -149,6 +151,9 @@ impl Target {
             let mut batches = std::iter::from_fn(|| queue.lock().next());
             let outcome = batches.try_for_each(|batch| {
                 let name = site.tables().nth(batch.table).expect("a batch has a table");
+                if batch.is_loaded(&mut self.connect_from(server)?, site, name)? {
+                    return Ok(());
+                }
                 self.insist(server, name, batch.rows, |client| {
                     batch.copy(client, site, name, &note)
                 })
@@ -227,7 +232,31 @@ fn batches(site: &Site, connections: u64) -> Vec<Batch> {
     batches
 }
 
+fn push_line(fields: &[Option<String>], text: &mut String) {
+    for field in fields {
+        text.extend([field.as_deref().unwrap_or("\\N"), "\t"]);
+    }
+    text.pop();
+    text.push('\n');
+}
+
 impl Batch {
+    /// Whether its first row would be a duplicate.
+    fn is_loaded(&self, client: &mut Client, site: &Site, name: &str) -> Result<bool> {
+        let (mut line, mut ids) = (String::new(), self.ids.clone());
+        while let Some(id) = ids.next().filter(|_| line.is_empty()) {
+            self.rows_of(site, id, |fields| {
+                if line.is_empty() {
+                    push_line(fields, &mut line);
+                }
+            });
+        }
+        let mut undone = client.transaction()?;
+        let mut writer = undone.copy_in(&format!("COPY {name} FROM STDIN"))?;
+        writer.write_all(line.as_bytes())?;
+        Ok(writer.finish().is_err_and(|error| error.code() == Some(&SqlState::UNIQUE_VIOLATION)))
+    }
+
     fn copy(
         &self,
         client: &mut Client,
@@ -239,15 +268,12 @@ impl Batch {
         let (mut text, mut rows) = (String::new(), 0);
         for id in self.ids.clone() {
             self.rows_of(site, id, |fields| {
-                for field in fields {
-                    text.extend([field.as_deref().unwrap_or("\\N"), "\t"]);
-                }
-                text.pop();
-                text.push('\n');
+                push_line(fields, &mut text);
                 rows += 1;
             });
             if text.len() >= WRITE_BYTES || id + 1 == self.ids.end {
-                writer.write_all(text.as_bytes())?;
+                // Each write is one message, and the hot story alone may have millions of rows.
+                text.as_bytes().chunks(2 * WRITE_BYTES).try_for_each(|it| writer.write_all(it))?;
                 text.clear();
                 note(std::mem::take(&mut rows));
             }
