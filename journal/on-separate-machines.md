@@ -10,3 +10,38 @@ This file has every run on separate machines, each with the question that it was
 1. Do 800,000 accounts fit on a worker of 4 cores, 16 GiB and a disk of 32 GiB? Do they load and get their views in 30 minutes?
 2. Does the rate for each core hold over a real network, and with more data than memory?
 3. Which views have misses that grow with the site?
+
+All runs here are on virtual machines whose traffic passes through a tunnel that uses their own cores, and whose processors differ by up to a factor of two. Each is a single run, of a build without link-time optimization.
+This one had one voter, one machine for the load, and the server of `869c87a6`. It took 12 core-hours.
+
+**The data fits, and loads.** 4.8M accounts are 360M rows, which took 157 s. The 315 views took 434 s more, and a worker then had 14 to 16 GB.
+
+- We created the views in one transaction. On one machine that had backfilled 85 rows for each account where eight views at a time took 240, since each table is read once and no index is widened later.
+- That filled the disk. About 35 scans ran at once, and each allowed itself an eighth of the free room for its sorted runs. Two workers lost what they had gathered, and did it again alone. All scans now share one allowance.
+- Compaction took half a core to a core of each worker for the rest of the run.
+
+**The rate for each core did not hold, and the network was not the cause.** A core serves 8,000 reads a second at 20,000 accounts, and here it served 350. No answer was wrong or stale.
+
+| Views read | Reads/s offered; answered | Writes/s | Read p50; p99, ms | Where the time went |
+|---|--:|--:|--:|---|
+| all | 10,000; 8,545 | 250 | over 10,000 | upqueries, 50 to 68%: 80 lookups a read |
+| without the 36 slowest | 40,000; 20,844 | 1,000 | over 10,000 | upqueries 35%, following 20%, compaction 20% |
+| the same | 12,000; 11,981 | 300 | 10; 173 | upqueries and compaction |
+| the same | 3,000; 1,517 | 6,000 | over 10,000 | following 49%, half of it to bridge holes |
+
+The bare round trip was 2 ms, with a p99 of 18, at 5,000 packets a second from each machine.
+
+1. *Following* cost every worker 300 to 400 µs for each write of the whole cluster. That alone limits any cluster to about 2,500 writes a second.
+2. *Rankings have tens of thousands of keys* with hundreds of rows or more, where the small site has dozens. `lanternpost warm` found 42 views with a first read of over 10 s, and 8 on its second round.
+3. *A large ranking never got its shared pass.* A sample was considered only when the count of cold keys was a power of two, and not while another sample ran. Readers that wait bring no new keys, so the count stood still.
+   Now a key that is long in computing renews its claim, and takes the result of a pass that begins after it.
+
+A wrong guess: we first blamed the lock in `Keeper::pause` for slow heavy keys. It orders only their pauses, and not their work.
+
+## Run 2: the full size
+
+**The questions,** which six workers cannot answer, since each of those has half of all shards and only five peers:
+
+1. Do 40M accounts load and get their views in 30 minutes, when every backfill goes from 50 workers to 50?
+2. What grows with the cluster: the passes, the stream, the leader, the packets for a read?
+3. Can the log take 50,000 writes a second?
