@@ -147,7 +147,7 @@ fn what_cannot_be_done_is_refused() {
     for (sql, code) in [
         ("CREATE TEMP TABLE t (a int PRIMARY KEY)", "0A000"),
         ("CREATE TABLE t (a int PRIMARY KEY, b int UNIQUE DEFERRABLE)", "0A000"),
-        ("CREATE UNIQUE INDEX ON tally (story)", "0A000"),
+        ("CREATE UNIQUE INDEX ON tally (n)", "0A000"),
         ("CREATE MATERIALIZED VIEW v WITH (key = 'nothing') AS SELECT 1", "42703"),
         ("CREATE MATERIALIZED VIEW v WITH (fillfactor = 10) AS SELECT 1", "22023"),
         ("CREATE OR REPLACE MATERIALIZED VIEW tally AS SELECT * FROM best", "42P17"),

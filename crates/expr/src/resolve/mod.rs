@@ -293,6 +293,12 @@ impl Resolver {
                 return self.function("to_json", args);
             }
             ("overlaps", [_, _, _, _]) => {
+                let known = || args.iter().map(|(_, ty)| ty).filter(|ty| **ty != Type::Unknown);
+                let dated = [Type::Date, Type::Timestamp, Type::TimestampTz];
+                let fitting = dated.iter().filter(|&ty| known().all(|it| it == ty));
+                if known().count() < 4 && fitting.count() != 1 {
+                    return Err(Error::unsupported("OVERLAPS of a time that has no type"));
+                }
                 for start in [0, 2] {
                     if args[start + 1].1.base() == Type::Interval && !args[start].0.is_volatile() {
                         args[start + 1] = self.operator("+", args[start..start + 2].to_vec())?;

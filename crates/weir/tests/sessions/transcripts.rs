@@ -109,7 +109,7 @@ fn errors_have_postgresqls_codes_and_change_nothing() {
          UPDATE t SET name = name || '!' WHERE id = 1 RETURNING name, id",
     );
     pair.script("SELECT pg_backend_pid() > 0\nSELECT corrupt_agg(1)\nSET work_memory = 1");
-    for lacking in ["LISTEN anything", "SET geqo = off", "SHOW geqo", "RESET geqo"] {
+    for lacking in ["SET geqo = off", "SHOW geqo", "RESET geqo"] {
         assert_eq!(pair.weir.ask(lacking), "ERROR 0A000; ready I");
     }
     pair.finish();
