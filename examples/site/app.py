@@ -16,6 +16,8 @@ from psycopg_pool import ConnectionPool
 
 # Name several workers, as in "host=w1,w2,w3 ...", and connections spread over those that are up.
 DATABASE = os.environ.get("DATABASE", "host=127.0.0.1 port=5455 user=weir dbname=weir")
+# While Weir only follows a PostgreSQL, writes still go there.
+WRITES = os.environ.get("WRITES")
 ATTEMPTS = 5
 STORY = "SELECT * FROM story WHERE id = %s"
 THREAD = "SELECT * FROM thread WHERE story_id = %s ORDER BY id LIMIT 200"
@@ -37,6 +39,7 @@ def pool(consistency):
 # Most pages may be a moment behind, and never more than a second. The page after a visitor's own
 # write must show it, whichever connection it comes by, and pays a round trip to the log for that.
 relaxed, strict = pool("bounded"), pool("strict")
+writers = ConnectionPool(WRITES, kwargs={"autocommit": True, "row_factory": dict_row}, open=True) if WRITES else relaxed
 
 
 def run(connections, statement, values, *, harmless_twice):
@@ -61,7 +64,7 @@ def read(query, *values):
 
 def write(statement, *values, harmless_twice=False):
     session["wrote"] = True
-    return run(relaxed, statement, values, harmless_twice=harmless_twice)
+    return run(writers, statement, values, harmless_twice=harmless_twice)
 
 
 def page(template, **contents):

@@ -134,6 +134,8 @@ pub struct Subscription {
 pub enum SubscriptionCommand {
     /// Makes it.
     Create(Arc<SubscriptionDefinition>),
+    /// Gives it another way to the upstream, and ends the term.
+    Reconnect(ConnectionString),
     /// Begins this term, which must be the next.
     Claim(u64),
     /// Is refused unless this is the latest term.
@@ -203,7 +205,7 @@ impl Subscriptions {
         command: &SubscriptionCommand,
         catalog: &Catalog,
     ) -> Result<()> {
-        use SubscriptionCommand::{Claim, Create, End, Fail, InTerm};
+        use SubscriptionCommand::{Claim, Create, End, Fail, InTerm, Reconnect};
         let is_in_turn = match (command, self.get(id)) {
             (Create(definition), None) => return self.check_name_free(&definition.name),
             (Create(_), Some(_)) | (_, None) => false,
@@ -212,7 +214,7 @@ impl Subscriptions {
                 *term == it.term && *from == it.position && from <= to && !it.is_ending
             }
             (InTerm(term, _), Some(it)) => *term == it.term,
-            (Fail(_), Some(_)) => true,
+            (Fail(_) | Reconnect(_), Some(_)) => true,
             (End { drops_unreadable }, Some(it)) => {
                 let mut names = catalog.followed_by(id).map(|(_, mark)| &mark.name);
                 !it.is_ending
@@ -229,6 +231,10 @@ impl Subscriptions {
         let it = self.0.get_mut(&id).expect("the command was checked");
         match command {
             SubscriptionCommand::Create(_) => {}
+            SubscriptionCommand::Reconnect(connection) => {
+                Arc::make_mut(&mut it.definition).connection = connection.clone();
+                (it.term, it.is_failing) = (it.term + 1, false);
+            }
             SubscriptionCommand::Claim(term) => it.term = *term,
             SubscriptionCommand::Fail(error) => {
                 (it.last_error, it.is_failing) = (Some(Arc::new(abridged(error))), true);

@@ -40,7 +40,7 @@ impl Barriers {
 }
 
 impl Session {
-    /// Runs `CREATE SUBSCRIPTION` or `DROP SUBSCRIPTION`.
+    /// Runs `CREATE`, `ALTER` or `DROP SUBSCRIPTION`.
     pub(crate) async fn change_subscription(
         &mut self,
         statement: &SubscriptionStatement,
@@ -69,13 +69,19 @@ impl Session {
                 };
                 upstreams.subscribe(definition, &guard).await?
             }
+            SubscriptionStatement::Alter { name, connection } => {
+                let connection = connection.as_deref().map(ConnectionString::new);
+                (
+                    upstreams.alter(upstreams.find(name).await?, connection, &guard).await?,
+                    Vec::new(),
+                )
+            }
             SubscriptionStatement::Drop { name, if_exists, cascade } => {
-                let subscriptions = self.worker.latest().await?.state.subscriptions.clone();
-                let missing = format!("subscription \"{name}\" does not exist");
-                match subscriptions.named(name) {
-                    Some(id) => upstreams.unsubscribe(id, *cascade, &guard).await?,
-                    None if *if_exists => (self.floor, vec![Notice::new(missing + ", skipping")]),
-                    None => return Err(Error::new(SqlState::UNDEFINED_OBJECT, missing)),
+                match upstreams.find(name).await {
+                    Err(missing) if *if_exists && missing.code == SqlState::UNDEFINED_OBJECT => {
+                        (self.floor, vec![Notice::new(format!("{}, skipping", missing.message))])
+                    }
+                    id => upstreams.unsubscribe(id?, *cascade, &guard).await?,
                 }
             }
         };

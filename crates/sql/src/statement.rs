@@ -91,7 +91,7 @@ pub enum Statement {
     },
     /// A change to the schema.
     Ddl(Ddl),
-    /// `CREATE SUBSCRIPTION` or `DROP SUBSCRIPTION`.
+    /// `CREATE`, `ALTER` or `DROP SUBSCRIPTION`.
     Subscription(crate::SubscriptionStatement),
     /// `BEGIN`.
     Begin(TransactionModes),

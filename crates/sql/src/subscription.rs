@@ -1,9 +1,11 @@
-//! `CREATE SUBSCRIPTION` and `DROP SUBSCRIPTION`, and what other statements may not do to the tables that one writes.
+//! The statements about subscriptions, and what other statements may not do to the tables that one writes.
 
 use std::fmt;
 
 use pg_query::NodeEnum;
-use pg_query::protobuf::{CreateSubscriptionStmt, DropBehavior};
+use pg_query::protobuf::{
+    AlterSubscriptionStmt, AlterSubscriptionType, CreateSubscriptionStmt, DropBehavior,
+};
 use weir_expr::Expr;
 use weir_plan::{Catalog, Column, Fill, LockMode, NamespaceId, Object, Relations, Table};
 use weir_types::{Error, HashMap, Result, SqlState, Value};
@@ -24,6 +26,13 @@ pub enum SubscriptionStatement {
         /// `WITH (manage_publication)`.
         manages_publication: bool,
     },
+    /// `ALTER SUBSCRIPTION`, with `CONNECTION` or else with `REFRESH PUBLICATION`.
+    Alter {
+        /// The subscription's name.
+        name: String,
+        /// How to reach the upstream from now on.
+        connection: Option<String>,
+    },
     /// `DROP SUBSCRIPTION`.
     Drop {
         /// The subscription's name.
@@ -40,6 +49,7 @@ impl SubscriptionStatement {
     pub(crate) fn of(node: &NodeEnum) -> Option<Result<SubscriptionStatement>> {
         match node {
             NodeEnum::CreateSubscriptionStmt(create) => Some(Self::create(create)),
+            NodeEnum::AlterSubscriptionStmt(alter) => Some(Self::alter(alter)),
             NodeEnum::DropSubscriptionStmt(drop) => Some(Ok(Self::Drop {
                 name: drop.subname.clone(),
                 if_exists: drop.missing_ok,
@@ -77,10 +87,20 @@ impl SubscriptionStatement {
         Ok(Self::Create { name, connection, publications, manages_publication })
     }
 
+    fn alter(alter: &AlterSubscriptionStmt) -> Result<SubscriptionStatement> {
+        let connection = match alter.kind() {
+            AlterSubscriptionType::AlterSubscriptionConnection => Some(alter.conninfo.clone()),
+            AlterSubscriptionType::AlterSubscriptionRefresh if alter.options.is_empty() => None,
+            _ => return Err(Error::unsupported("this form of ALTER SUBSCRIPTION")),
+        };
+        Ok(Self::Alter { name: alter.subname.clone(), connection })
+    }
+
     /// The command tag that reports its success.
     pub fn tag(&self) -> &'static str {
         match self {
             Self::Create { .. } => "CREATE SUBSCRIPTION",
+            Self::Alter { .. } => "ALTER SUBSCRIPTION",
             Self::Drop { .. } => "DROP SUBSCRIPTION",
         }
     }

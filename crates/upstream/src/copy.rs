@@ -119,7 +119,27 @@ pub async fn copy(term: &Term, slot: &NewSlot, shapes: &[Shape]) -> Result<Unrea
         term.record(ApplierCommand::Copied(rows, if is_done { rows } else { expected.max(rows) }))
             .await?;
     }
-    Ok(outcomes)
+    excuse_altered(term, shapes, &mut outcomes).await.map(|()| outcomes)
+}
+
+/// A query finds a table as it is defined now, whatever its snapshot. So one that the upstream has altered meanwhile
+/// has not stopped, and is only to be copied again.
+async fn excuse_altered(
+    term: &Term,
+    shapes: &[Shape],
+    outcomes: &mut UnreadableTables,
+) -> Result<()> {
+    let is_stopped =
+        |shape: &&Shape| matches!(outcomes.get(&shape.name()), Some(Unreadable::Stopped(_)));
+    let stopped = Vec::from_iter(shapes.iter().filter(is_stopped));
+    if !stopped.is_empty() {
+        let latest =
+            Shape::fetch_all(&mut term.connect().await?, &term.definition.publications).await?;
+        let latest = Vec::from_iter(latest.iter().map(Shape::encode));
+        let altered = stopped.into_iter().filter(|shape| !latest.contains(&shape.encode()));
+        outcomes.extend(altered.map(|shape| (shape.name(), Unreadable::Copying)));
+    }
+    Ok(())
 }
 
 /// A connection that sees the upstream as a slot's `snapshot` does.

@@ -14,6 +14,7 @@ use weir_plan::SubscriptionId;
 use weir_types::{Error, Result, SqlState};
 
 use crate::limits::{DRIVER_INTERVAL, MAX_WAITERS, RESTART_PAUSE};
+use crate::status::Metrics;
 use crate::term::{self, Term, superseded};
 use crate::wire::Server;
 use crate::{Upstreams, Waiter, cutover, follow};
@@ -32,9 +33,11 @@ impl Upstreams {
     /// It goes by a timer, and not by entries, so that a cluster with no subscription pays nothing for each commit.
     pub(crate) async fn drive(self) {
         let mut running = BTreeMap::<(SubscriptionId, bool), JoinHandle<()>>::new();
+        let metrics = Metrics::new(self.0.gateway.host());
         loop {
             sleep(DRIVER_INTERVAL).await;
             let head = self.0.gateway.stream().head();
+            metrics.observe(&head);
             let own = head.state.subscriptions.iter().filter(|_| self.applies_at(&head));
             let jobs = Vec::from_iter(own.map(|(id, it)| (id, it.is_ending)));
             for ((id, _), task) in running.extract_if(.., |job, _| !jobs.contains(job)) {

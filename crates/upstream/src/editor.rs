@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_cluster::{SubscriptionDefinition, WaitingStatement};
+use weir_cluster::{Migration, SubscriptionDefinition, WaitingStatement};
 use weir_expr::quote_ident;
 use weir_log::Step;
 use weir_plan::{Catalog, Edit, Followed, Object, RoleId, SearchPath, Table};
@@ -20,8 +20,8 @@ use crate::unfit;
 pub struct Editor {
     draft: Draft,
     path: SearchPath,
-    /// Whether the tables that it alters have no rows, so that a rewrite has nothing to copy.
-    pub may_rewrite: bool,
+    /// A table that is known to have no rows, so that no change of it has anything to copy, index or check.
+    pub empty_table: Option<TableId>,
     has_truncated: bool,
 }
 
@@ -47,7 +47,7 @@ pub fn request(sql: &str, path: &SearchPath, catalog: &Catalog) -> Result<Reques
 impl Editor {
     pub fn new(step: &Arc<Step>, definition: &SubscriptionDefinition) -> Editor {
         let path = path_of(definition, &step.state.catalog);
-        Editor { draft: Draft::new(step), path, may_rewrite: false, has_truncated: false }
+        Editor { draft: Draft::new(step), path, empty_table: None, has_truncated: false }
     }
 
     pub fn draft(&self) -> &Draft {
@@ -69,7 +69,7 @@ impl Editor {
             // Nobody who gets this has seen the statement.
             error.position = None;
             return Err(error);
-        } else if next.fill().is_some() && !self.may_rewrite {
+        } else if next.fill().is_some() && self.empty_table.is_none() {
             return Err(unfit("it would have to be rewritten"));
         }
         self.draft = next;
@@ -120,6 +120,21 @@ impl Editor {
         }
         let pending = running.flat_map(|running| &running.migration.publish);
         check_size(base, self.catalog(), pending, gateway.shares().trees.capacity())?;
-        Phases::of(&self.draft)
+        let phases = Phases::of(&self.draft)?;
+        // A migration would wait for the locks of the table's readers, which are waiting for its rows.
+        let has_no_work = |migration: &Migration| {
+            let Some(empty) = self.empty_table else { return false };
+            migration
+                .backfill
+                .iter()
+                .all(|&id| self.catalog().indexes_fed_by(empty).any(|it| it.id == id))
+                && migration.constraints.iter().all(|it| it.table() == empty)
+        };
+        Ok(match phases.migration {
+            Some(migration) if has_no_work(&migration) => {
+                Phases { edits: migration.publish, migration: None }
+            }
+            _ => phases,
+        })
     }
 }

@@ -22,7 +22,7 @@ pub const ROUNDS_PER_PROBE: u32 = 8;
 /// How long a round waits for the changes that its probe has shown to exist.
 pub const ARRIVAL_WAIT: Duration = Duration::from_millis(1);
 /// The upstream sends only what it has flushed. It is made to flush if it has not done so in this time.
-pub const FLUSH_WAIT: Duration = Duration::from_millis(20);
+pub const FLUSH_WAIT: Duration = Duration::from_millis(10);
 /// The most probes that an applier which is behind remembers, besides those that reads wait for.
 pub const MAX_GOALS: usize = 64;
 /// The most calls that wait for an applier. Each worker makes one at a time.

@@ -4,7 +4,7 @@
 
 use itertools::Itertools;
 use weir_expr::quote_ident;
-use weir_plan::{Followed, Object, SubscriptionId, Table};
+use weir_plan::{Followed, NamespaceId, Object, SubscriptionId, Table};
 use weir_types::{Error, Result, SqlState};
 
 use crate::catalog::{ColumnShape, Dependents, EnumShape, Identity, Shape, literal, qualified};
@@ -13,6 +13,8 @@ use crate::unfit;
 
 /// So many columns are nearly always enough to find a row that has no key.
 const MAX_IDENTITY_COLUMNS: usize = 16;
+/// Begins the name of an enum that has [stepped aside](ensure_enum).
+const REPLACED_ENUM: &str = "weir_replaced_";
 
 /// The name of the index by which a table's changed rows are found, if that is not its primary key.
 pub fn identity_index(shape: &Shape) -> String {
@@ -43,10 +45,10 @@ pub fn rebuild(
     dependents: &Dependents,
     id: SubscriptionId,
 ) -> Result<()> {
-    editor.may_rewrite = true;
     check_name(editor, shape, id)?;
+    editor.empty_table = editor.table(shape).ok().map(|table| table.id);
     editor.ensure_schema(&shape.schema)?;
-    ensure_enums(editor, shape)?;
+    ensure_enums(editor, shape, true)?;
     let name = shape.name();
     match editor.table(shape).ok().and_then(|table| table.followed.clone()) {
         Some(mark) => {
@@ -76,6 +78,12 @@ pub fn rebuild(
     let mark =
         Followed { subscription: id, name, shape: shape.encode(), dependents: dependents.encode() };
     editor.mark(&*editor.table(shape)?, Some(mark));
+    let catalog = editor.catalog().clone();
+    for old in catalog.enums().filter(|it| it.name.starts_with(REPLACED_ENUM)) {
+        let schema = catalog.namespaces().get(NamespaceId(old.schema)).map_or("", |it| &it.name);
+        // It stays for as long as anything uses it.
+        let _ = editor.run(&format!("DROP TYPE {}", qualified(schema, &old.name)));
+    }
     Ok(())
 }
 
@@ -89,7 +97,7 @@ pub fn evolve(editor: &mut Editor, old: &Shape, new: &Shape) -> Result<()> {
         let renamed = qualified(&old.schema, &new.table);
         editor.run(&format!("ALTER TABLE {renamed} SET SCHEMA {}", quote_ident(&new.schema)))?;
     }
-    ensure_enums(editor, new)?;
+    ensure_enums(editor, new, false)?;
     let name = new.name();
     let mut alter = |action: String| editor.run(&format!("ALTER TABLE {name} {action}"));
     for was in old.columns.iter().filter(|it| new.column(it.number).is_none()).rev() {
@@ -248,13 +256,17 @@ fn identity_columns(shape: &Shape, table: &Table) -> Option<String> {
     }
 }
 
-fn ensure_enums(editor: &mut Editor, shape: &Shape) -> Result<()> {
-    shape.columns.iter().flat_map(|it| &it.enumeration).try_for_each(|it| ensure_enum(editor, it))
+fn ensure_enums(editor: &mut Editor, shape: &Shape, may_replace: bool) -> Result<()> {
+    shape
+        .columns
+        .iter()
+        .flat_map(|it| &it.enumeration)
+        .try_for_each(|it| ensure_enum(editor, it, may_replace))
 }
 
 /// Makes the enum, or adds the labels that it lacks. One that has other labels steps aside under another name, since
 /// tables that are yet to be copied again still hold its values.
-fn ensure_enum(editor: &mut Editor, wanted: &EnumShape) -> Result<()> {
+fn ensure_enum(editor: &mut Editor, wanted: &EnumShape, may_replace: bool) -> Result<()> {
     let name = qualified(&wanted.schema, &wanted.name);
     let labels = Vec::from_iter(wanted.labels.iter().map(|(_, label)| label.as_str()));
     if let Some(Object::Enum(found)) = editor.named(&wanted.schema, &wanted.name) {
@@ -269,10 +281,15 @@ fn ensure_enum(editor: &mut Editor, wanted: &EnumShape) -> Result<()> {
                 editor.run(&format!("ALTER TYPE {name} ADD VALUE {} {before}", literal(label)))?;
             }
             return Ok(());
-        } else if !editor.may_rewrite {
-            return Err(unfit(format!("type {name} has other labels")));
         }
-        editor.run(&format!("ALTER TYPE {name} RENAME TO weir_replaced_{}", found.id.0))?;
+        let own_tables = editor.catalog().tables().filter(|table| table.followed.is_none());
+        let is_weirs = own_tables
+            .flat_map(|it| it.visible_columns())
+            .any(|(_, it)| it.ty.enums().contains(&found.id));
+        if is_weirs || !may_replace {
+            return Err(unfit(format!("type {name} exists already, with other labels")));
+        }
+        editor.run(&format!("ALTER TYPE {name} RENAME TO {REPLACED_ENUM}{}", found.id.0))?;
     }
     editor.ensure_schema(&wanted.schema)?;
     editor.run(&format!(

@@ -1,11 +1,13 @@
-//! `CREATE SUBSCRIPTION` and `DROP SUBSCRIPTION`. Each puts one command in the log and waits for the applier, so it
+//! `CREATE`, `ALTER` and `DROP SUBSCRIPTION`. Each puts one command in the log and waits for the applier, so it
 //! goes on if its client or its worker goes away.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use weir_cluster::{SubscriptionCommand, SubscriptionDefinition, Unreadable};
+use weir_cluster::{
+    ConnectionString, Subscription, SubscriptionCommand, SubscriptionDefinition, Unreadable,
+};
 use weir_log::Step;
 use weir_net::Request;
 use weir_plan::SubscriptionId;
@@ -18,7 +20,7 @@ use crate::catalog::{self, Shape};
 use crate::driver::applier_at;
 use crate::editor::Editor;
 use crate::limits::{LOGIN_TIMEOUT, READ_WAITS};
-use crate::term::submit;
+use crate::term::{IMPATIENCE, submit, superseded};
 use crate::wire::{Connection, Server};
 use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication, unfit};
 
@@ -52,7 +54,7 @@ impl Upstreams {
     ) -> Result<(Position, Vec<Notice>)> {
         let (gateway, definition) = (&self.0.gateway, Arc::new(definition));
         let id = SubscriptionId(gateway.host().random());
-        let mut notices = self.examine(id, &definition).await?;
+        let mut notices = self.examine(id, &definition, guard).await?;
         let created = submit(gateway, id, SubscriptionCommand::Create(definition.clone())).await?;
         let step = match guard.run(self.until_copied(id, created)).await {
             Ok(step) => step,
@@ -82,13 +84,11 @@ impl Upstreams {
         &self,
         id: SubscriptionId,
         definition: &SubscriptionDefinition,
+        guard: &Guard,
     ) -> Result<Vec<Notice>> {
-        let (gateway, server) = (&self.0.gateway, Server::parse(&definition.connection)?);
-        let step = gateway.latest().await?.outline();
+        let step = self.0.gateway.latest().await?.outline();
         step.state.subscriptions.check_name_free(&definition.name)?;
-        let mut connection = server.connect(gateway).await?;
-        catalog::check_server(&mut connection).await?;
-        server.connect_for_replication(gateway).await?;
+        let mut connection = guard.run(self.try_out(&definition.connection)).await?;
         if definition.manages_publication
             && publication::exists(&mut connection, definition).await?
         {
@@ -104,6 +104,61 @@ impl Upstreams {
             connection.query(&publication::removal(definition)).await?;
         }
         examined
+    }
+
+    /// A connection to a server that can be followed by that role.
+    async fn try_out(&self, connection: &ConnectionString) -> Result<Connection> {
+        let (gateway, server) = (&self.0.gateway, Server::parse(connection)?);
+        let mut connection = server.connect(gateway).await?;
+        catalog::check_server(&mut connection).await?;
+        server.connect_for_replication(gateway).await.map(|_| connection)
+    }
+
+    /// The subscription with this name.
+    pub async fn find(&self, name: &str) -> Result<SubscriptionId> {
+        let missing = || {
+            Error::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("subscription \"{name}\" does not exist"),
+            )
+        };
+        self.0.gateway.latest().await?.state.subscriptions.named(name).ok_or_else(missing)
+    }
+
+    /// Gives a subscription a new `connection`. With none, waits for the tables that have just been published, which come by themselves.
+    pub async fn alter(
+        &self,
+        id: SubscriptionId,
+        connection: Option<ConnectionString>,
+        guard: &Guard,
+    ) -> Result<Position> {
+        let Some(connection) = connection else {
+            let refresh = async {
+                let barrier = self
+                    .await_readable(
+                        (&FollowedTables::default(), id),
+                        Position(0),
+                        Freshness::Latest,
+                    )
+                    .await?;
+                Ok(self.until_copied(id, barrier).await.map_err(follow::harmless)?.position)
+            };
+            return guard.run(refresh).await;
+        };
+        let mut trial = guard.run(self.try_out(&connection)).await?;
+        let definition = self
+            .0
+            .gateway
+            .stream()
+            .head()
+            .state
+            .subscriptions
+            .get(id)
+            .map(|it| it.definition.clone());
+        // A string that names the wrong database would cost the subscription all its tables.
+        catalog::check_publications(&mut trial, &definition.ok_or_else(superseded)?.publications)
+            .await?;
+        submit(&self.0.gateway, id, SubscriptionCommand::Reconnect(connection)).await
     }
 
     async fn until_copied(&self, id: SubscriptionId, created: Position) -> Result<Arc<Step>> {
@@ -220,9 +275,8 @@ impl Upstreams {
     /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in.
     async fn is_reachable(&self, id: SubscriptionId) -> bool {
         let state = self.0.gateway.stream().head().state.clone();
-        let may_pass = |it: &&weir_cluster::Subscription| {
-            !it.is_failing || it.last_error.as_deref().is_some_and(is_passing)
-        };
+        let may_pass =
+            |it: &&Subscription| !it.is_failing || it.last_error.as_deref().is_some_and(is_passing);
         let Some(Ok(server)) = state
             .subscriptions
             .get(id)
@@ -243,7 +297,7 @@ async fn examine_tables(
 ) -> Result<Vec<Notice>> {
     let mut left_out = Vec::new();
     if definition.manages_publication {
-        connection.query(crate::term::IMPATIENCE).await?;
+        connection.query(IMPATIENCE).await?;
         left_out = publication::extend(connection, definition).await?;
     }
     for shape in Shape::fetch_all(connection, &definition.publications).await? {
@@ -252,7 +306,13 @@ async fn examine_tables(
     let notice = |(table, error): (String, Error)| {
         warning(format!("table {table} is not published yet: {}", error.message))
     };
-    Ok(left_out.into_iter().map(notice).collect())
+    let mut notices = Vec::from_iter(left_out.into_iter().map(notice));
+    if connection.values("SHOW max_slot_wal_keep_size").await? == ["-1"] {
+        notices.push(Notice::new(
+            "until DROP SUBSCRIPTION, the upstream keeps all of its log that Weir has not read. Set max_slot_wal_keep_size there to bound that",
+        ));
+    }
+    Ok(notices)
 }
 
 /// What its maker should know of a new subscription.

@@ -1,13 +1,44 @@
-//! The rows of `weir_subscriptions` and `weir_subscription_tables`. They come from the log alone.
+//! The rows of `weir_subscriptions` and `weir_subscription_tables`, and the metrics. They come from the log alone.
 
 use std::collections::BTreeSet;
 
+use prometheus_client::metrics::gauge::Gauge;
 use weir_cluster::{Subscription, Unreadable};
 use weir_log::Step;
+use weir_net::Host;
 use weir_plan::SubscriptionId;
 use weir_types::{Error, Row, Value};
 
 use crate::wire::Server;
+
+/// What is worth an alert, over all subscriptions.
+pub(crate) struct Metrics {
+    lag_ms: Gauge,
+    stopped_tables: Gauge,
+}
+
+impl Metrics {
+    pub fn new(host: &Host) -> Metrics {
+        Metrics {
+            lag_ms: host.metric(
+                "subscription_lag_ms",
+                "How far the slowest subscription may be behind its upstream",
+            ),
+            stopped_tables: host
+                .metric("subscription_stopped_tables", "Tables that cannot be followed"),
+        }
+    }
+
+    pub fn observe(&self, step: &Step) {
+        let all = || step.state.subscriptions.iter().map(|(_, it)| it);
+        let oldest = all().filter_map(|it| it.as_of).min().unwrap_or(step.entry.time);
+        let stopped = all()
+            .flat_map(|it| it.unreadable.values())
+            .filter(|it| matches!(it, Unreadable::Stopped(_)));
+        self.lag_ms.set((step.entry.time - oldest).max(0) / 1000);
+        self.stopped_tables.set(stopped.count() as i64);
+    }
+}
 
 /// A row for each subscription at `step`, when the time is `now`.
 pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {

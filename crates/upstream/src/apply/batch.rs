@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use weir_cluster::{Lsn, UpstreamPosition};
-use weir_log::Step;
+use weir_log::{Step, SubmissionSize};
 use weir_store::Priority;
 use weir_txn::size::check_changed_rows;
 use weir_txn::{Gateway, pace};
@@ -75,7 +75,8 @@ impl<'a> Batch<'a> {
     ) -> Result<(Vec<Change>, Progress)> {
         let mut progress = Progress { events: 0, position, time: None, meets_truncate: false };
         while progress.events < events.len() && self.take_some(events, &mut progress).await? {}
-        let (state, mut all) = (&self.step.state, Vec::new());
+        let (state, mut all, mut bytes) = (&self.step.state, Vec::new(), 0);
+        self.overlays.sort_by_key(|(overlay, _)| overlay.bytes);
         for (overlay, changed_at) in self.overlays {
             let name = overlay.mirrored.name.clone();
             if !self.tables.is_followed(&name) {
@@ -85,8 +86,14 @@ impl<'a> Batch<'a> {
             {
                 self.tables.hide_until(&name, Lsn(commit + 1), None);
             }
-            let mut changes = overlay.into_changes();
+            bytes += overlay.bytes;
+            let (mut changes, size) =
+                (overlay.into_changes(), SubmissionSize { bytes, rows: 0, reads: 0 });
             match check_changed_rows(&changes, &state.catalog, &state.placement) {
+                // An update has its row twice.
+                Ok(()) if size.check(&state.placement).is_err() => {
+                    self.tables.copy_again(&name, "a change is too large for the log")
+                }
                 Ok(()) => all.append(&mut changes),
                 Err(error) => self.tables.stop(&name, &error),
             }

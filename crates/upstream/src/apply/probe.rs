@@ -33,7 +33,7 @@ pub struct Prober {
     /// The upstream's snapshot at the last probe, and the [`DIGEST`] of its schema there.
     snapshot: String,
     pub digest: String,
-    /// How long the last probe took.
+    /// About the least that a probe has lately taken. The rest is mostly a wait for a processor, and costs the upstream nothing.
     pub cost: Duration,
 }
 
@@ -66,7 +66,7 @@ impl Prober {
             connection,
             snapshot: String::new(),
             digest: String::new(),
-            cost: Duration::ZERO,
+            cost: PROBE_TIMEOUT,
         })
     }
 
@@ -80,7 +80,7 @@ impl Prober {
         let xids: Vec<u32> =
             xids.map(|xid| Ok(number::<u64>(xid)? as u32)).collect::<Result<_>>()?;
         let (&next_xid, running) = xids.split_first().ok_or_else(malformed)?;
-        (self.snapshot, self.cost) = (snapshot, began.elapsed());
+        (self.snapshot, self.cost) = (snapshot, began.elapsed().min(self.cost + self.cost / 16));
         if !digest.is_empty() {
             self.digest = digest;
         }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use postgres::error::SqlState;
 use weir_harness::{Options, connect, text_rows, wait_for};
 
 use crate::{Pair, WEIR, answer, small};
@@ -203,4 +204,56 @@ fn everything_is_copied_again_when_the_slot_cannot_be_trusted() {
                 .any(|line| line.contains("copied again") && line.contains(word))
         );
     }
+}
+
+impl Pair {
+    /// Kills the only worker, and starts it again.
+    fn crash_worker(&mut self) {
+        let worker = &mut self.cluster.workers[0];
+        worker.kill().and_then(|()| worker.start()).unwrap();
+        self.weir = wait_for("the worker", || worker.connect()).unwrap();
+    }
+
+    /// Sends `sql` on a connection of its own, whose reply is of no interest.
+    fn launch(&self, sql: String) {
+        let mut client = self.cluster.workers[0].connect().unwrap();
+        std::thread::spawn(move || {
+            let is_refused =
+                |error: postgres::Error| error.code() == Some(&SqlState::CANNOT_CONNECT_NOW);
+            while client.batch_execute(&sql).is_err_and(is_refused) {}
+        });
+    }
+}
+
+#[test]
+fn a_copy_a_large_transaction_and_a_cutover_each_go_on_after_a_crash() {
+    const TOTALS: &str = "SELECT count(*), count(DISTINCT id), sum(id) FROM events";
+    const MANY: &str =
+        "INSERT INTO events (body) SELECT repeat('x', 500) FROM generate_series(1, 30000)";
+    let sql = format!(
+        "CREATE TABLE events (id serial UNIQUE, body text); {MANY}; CREATE PUBLICATION site FOR ALL TABLES"
+    );
+    let mut pair = Pair::apart(Options { memory: "256MiB".to_owned(), ..small() }, &sql);
+    pair.launch(pair.subscription());
+    pair.await_answer("SELECT count(*) FROM pg_tables WHERE tablename = 'events'", "1");
+    pair.crash_worker();
+    assert_eq!(pair.here(TOTALS), pair.there(TOTALS));
+
+    // The table has no key, so nothing would hide a row that came twice.
+    let middle = pair.there(&format!("{MANY}; SELECT pg_current_wal_insert_lsn()"));
+    wait_for("the start of the transaction", || {
+        let lsn = pair.here("SELECT lsn FROM weir_subscriptions");
+        ensure!(pair.there(&format!("SELECT '{lsn}'::pg_lsn >= '{middle}'")) == "t");
+        Ok(())
+    })
+    .unwrap();
+    pair.crash_worker();
+    assert_eq!(pair.here(TOTALS), pair.there(TOTALS));
+
+    pair.launch("DROP SUBSCRIPTION site".to_owned());
+    pair.await_answer("SELECT count(*) FROM weir_subscriptions WHERE state <> 'ending'", "0");
+    pair.crash_worker();
+    pair.await_answer("TABLE weir_subscriptions", "");
+    assert_eq!(pair.here("INSERT INTO events DEFAULT VALUES RETURNING id"), "60001");
+    pair.refused("INSERT INTO events VALUES (1)", "23505");
 }

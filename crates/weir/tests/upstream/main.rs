@@ -126,9 +126,8 @@ impl Pair {
 
     #[track_caller]
     fn await_state(&mut self, table: &str, state: &str) {
-        let table = if table.contains('.') { table.to_owned() } else { format!("public.{table}") };
         self.await_answer(
-            &format!("SELECT state FROM weir_subscription_tables WHERE name = '{table}'"),
+            &format!("SELECT state FROM weir_subscription_tables WHERE name = 'public.{table}'"),
             state,
         );
     }

@@ -1,6 +1,7 @@
 //! What clients of Weir may do to followed tables, and how fresh their reads are.
 
-use weir_harness::wait_for;
+use postgres::fallible_iterator::FallibleIterator;
+use weir_harness::{PATIENCE, wait_for};
 
 use crate::{Pair, answer, small};
 
@@ -82,4 +83,20 @@ fn the_staleness_bound_counts_from_the_upstream() {
     pair.postgres.connect().unwrap().batch_execute("UPDATE counter SET n = 1").unwrap();
     pair.await_answer(READ, "1");
     assert_eq!(pair.recopies(), 0);
+}
+
+#[test]
+fn a_watch_is_told_only_of_whole_transactions_and_whole_copies() {
+    let wide = "CREATE TABLE wide (id int PRIMARY KEY, n int, filler text);
+        INSERT INTO wide SELECT id, 0, repeat('x', 1000) FROM generate_series(1, 5000) id";
+    let mut pair = Pair::following(small(), wide);
+    pair.here("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM wide");
+    pair.here("LISTEN page; SELECT weir_watch('page', 'TABLE total')");
+    let changes = ["", "UPDATE wide SET n = 1", "ALTER TABLE wide ALTER n TYPE int USING 2"];
+    for (change, sum) in changes.into_iter().zip([0, 5000, 10_000]) {
+        pair.there(change);
+        let told = pair.weir.notifications().timeout_iter(PATIENCE).next().unwrap().expect(change);
+        let told: serde_json::Value = serde_json::from_str(told.payload()).unwrap();
+        assert_eq!(told["add"][0]["sum"], sum, "{told}");
+    }
 }

@@ -1,5 +1,7 @@
 //! Columns and tables that come, go or change, and what cannot be followed.
 
+use weir_harness::wait_for;
+
 use crate::{Pair, small};
 
 const NOTES: &str = "CREATE TYPE mood AS ENUM ('sad', 'glad');
@@ -41,8 +43,11 @@ fn everyday_migrations_need_no_copy() {
 fn a_migration_that_changes_rows_without_a_word_is_noticed() {
     let mut pair = Pair::following(small(), NOTES);
     pair.here("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM notes; CREATE ROLE app; GRANT SELECT ON notes TO app");
+    // A reader's locks must not be in the way.
+    let mut idle = pair.cluster.workers[0].connect().unwrap();
+    wait_for("a read", || Ok(idle.batch_execute("ROLLBACK; BEGIN; TABLE notes")?)).unwrap();
     for change in [
-        "ALTER TABLE notes ALTER n TYPE int USING n * 2",
+        "CREATE INDEX ON notes (n); ALTER TABLE notes ALTER n TYPE int USING n * 2",
         "ALTER TABLE notes ALTER n TYPE numeric USING n / 4.0, ALTER id TYPE bigint",
         "ALTER TABLE notes ADD token uuid DEFAULT gen_random_uuid()",
         "ALTER TABLE notes DROP token; ALTER TABLE notes ADD token uuid",
@@ -60,7 +65,7 @@ fn a_migration_that_changes_rows_without_a_word_is_noticed() {
 fn tables_come_and_go() {
     let mut pair = Pair::following(small(), NOTES);
     pair.there("CREATE SCHEMA app; CREATE TABLE app.fresh AS SELECT generate_series(1, 50) AS id; ALTER TABLE app.fresh ADD PRIMARY KEY (id)");
-    pair.await_state("app.fresh", "following");
+    pair.here("ALTER SUBSCRIPTION site REFRESH PUBLICATION");
     pair.there("DELETE FROM app.fresh WHERE id > 40; DROP TABLE other; CREATE TABLE other (name text); INSERT INTO other VALUES ('again')");
     pair.assert_same(&["app.fresh", "other"]);
 

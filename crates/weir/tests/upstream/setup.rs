@@ -1,10 +1,12 @@
 //! Making a subscription: who may, how it logs in, and what becomes of its password.
 
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use weir_harness::{Cluster, Ports, connect, http_get, wait_for};
+use weir_net::Tls;
 
 use crate::{Pair, WEIR, answer, small, start_postgres};
 
@@ -36,23 +38,27 @@ fn a_subscription_that_cannot_work_leaves_nothing_behind() {
     assert!(pair.refused(create, "55000").contains("slots"));
     assert_eq!(pair.here("SELECT name FROM weir_subscriptions UNION SELECT tablename FROM pg_tables WHERE schemaname = 'public'"), "");
 
-    pair.there("SELECT pg_drop_replication_slot('taken1')");
+    // A slot waits for open transactions, so this one is sure to be there to cancel.
+    pair.there("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+    pair.there("BEGIN; INSERT INTO notes VALUES (1)");
+    let mut maker = pair.cluster.workers[0].connect().unwrap();
+    let (token, sql) = (maker.cancel_token(), create.clone());
+    let making = std::thread::spawn(move || answer(&mut maker, &sql));
+    pair.await_answer("SELECT state FROM weir_subscriptions", "copying");
+    token.cancel_query(postgres::NoTls).unwrap();
+    assert_eq!(making.join().unwrap().unwrap_err().code().code(), "57014");
+    assert_eq!(
+        pair.there("COMMIT; TABLE pg_replication_slots") + &pair.here("TABLE weir_subscriptions"),
+        ""
+    );
+
     pair.subscribe();
     pair.refused(create, "42710");
 }
 
-#[test]
-fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
-    let mut pair = Pair::apart(
-        small(),
-        &format!(
-            "CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1); CREATE PUBLICATION site FOR ALL TABLES;
-             CREATE ROLE follower LOGIN REPLICATION PASSWORD '{PASSWORD}'; GRANT SELECT ON notes TO follower"
-        ),
-    );
-    let dir = tempfile::tempdir().unwrap();
-    let [ours, others] = ["ours", "others"].map(|name| dir.path().join(name));
-    for certs in [&ours, &others] {
+/// Makes two authorities, and has the upstream take the role `follower` only under a certificate of the first.
+fn demand_tls(pair: &mut Pair, ours: &Path, others: &Path) {
+    for certs in [ours, others] {
         assert!(
             Command::new(WEIR)
                 .args(["certs", "127.0.0.1", "--dir"])
@@ -63,9 +69,7 @@ fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
                 .success()
         );
     }
-    for (from, to) in
-        [(weir_net::Tls::CERTIFICATE, "server.crt"), (weir_net::Tls::KEY, "server.key")]
-    {
+    for (from, to) in [(Tls::CERTIFICATE, "server.crt"), (Tls::KEY, "server.key")] {
         pair.postgres
             .write_file(to, std::fs::read(ours.join("127.0.0.1").join(from)).unwrap())
             .unwrap();
@@ -80,11 +84,23 @@ fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
     pair.postgres.crash();
     pair.postgres.restart().unwrap();
     pair.upstream = pair.postgres.connect().unwrap();
+}
 
-    let options = format!(
-        "/weir?sslmode=verify-full&sslrootcert={}'",
-        ours.join(weir_net::Tls::AUTHORITY).display()
+#[test]
+fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
+    let mut pair = Pair::apart(
+        small(),
+        &format!(
+            "CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1); CREATE PUBLICATION site FOR ALL TABLES;
+             CREATE ROLE follower LOGIN REPLICATION PASSWORD '{PASSWORD}'; GRANT SELECT ON notes TO follower"
+        ),
     );
+    let dir = tempfile::tempdir().unwrap();
+    let [ours, others] = ["ours", "others"].map(|name| dir.path().join(name));
+    demand_tls(&mut pair, &ours, &others);
+
+    let options =
+        format!("/weir?sslmode=verify-full&sslrootcert={}'", ours.join(Tls::AUTHORITY).display());
     let create = pair
         .subscription()
         .replace("weir@", &format!("follower:{PASSWORD}@"))
@@ -102,7 +118,16 @@ fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
     shown += &pair.refused(&create.replace("CONNECTION", ""), "42601");
     let mut maker = pair.cluster.workers[0].connect().unwrap();
     answer(&mut maker, &create).unwrap();
-    pair.there("INSERT INTO notes VALUES (2)");
+    let role = "usename = 'follower'";
+    pair.there(&format!("ALTER ROLE follower PASSWORD '{PASSWORD}b'"));
+    pair.there(&format!("INSERT INTO notes VALUES (2); SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE {role}"));
+    pair.await_answer(
+        "SELECT last_error LIKE '%password authentication failed%' FROM weir_subscriptions",
+        "t",
+    );
+    pair.here(
+        &create.replace("CREATE", "ALTER").replace("2@", "2b@").replace("PUBLICATION site", ""),
+    );
     pair.assert_same(&["notes"]);
 
     shown += &pair.here("TABLE weir_subscriptions; TABLE pg_stat_activity; TABLE weir_queries; TABLE pg_subscription");
@@ -126,7 +151,7 @@ fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
 #[test]
 fn up_follows_a_database_with_no_superuser_and_breaks_none_of_its_writes() {
     /// Stops `weir up`, even after a panic.
-    struct Up(std::process::Child);
+    struct Up(Child);
     impl Drop for Up {
         fn drop(&mut self) {
             let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
