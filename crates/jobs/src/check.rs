@@ -22,7 +22,7 @@ use weir_net::Request;
 use weir_plan::{Catalog, Constraint, Index, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_txn::follow::cut_off;
-use weir_types::{Error, IndexId, Position, Result, ShardId, SqlState};
+use weir_types::{Error, IndexId, Position, Result, ShardId, SqlState, TableId};
 
 use crate::Migrations;
 
@@ -110,7 +110,9 @@ impl Migrations {
         let step = self.reach(since).await.map_err(|_| cut_off())?;
         let running = step.state.migrations.get(&id).ok_or_else(cut_off)?;
         let catalog = &step.state.catalog;
-        for constraint in &running.migration.constraints {
+        let constraints = &running.migration.constraints;
+        let plain = with_primary_keys_only(constraints.iter().map(Constraint::table), catalog);
+        for constraint in constraints {
             let table = constraint.table();
             let is_reflexive = matches!(constraint, Constraint::ForeignKey(_, key)
                 if catalog.index(key.references).is_some_and(|index| index.table == table));
@@ -121,8 +123,9 @@ impl Migrations {
             let (part, catalog) = match is_reflexive {
                 true => (None, catalog.clone()),
                 false => {
-                    let (index, catalog) = divide(constraint, catalog).ok_or_else(cut_off)?;
-                    (Some((index, shard)), Arc::new(catalog))
+                    let (index, catalog) =
+                        divide(constraint, catalog, &plain).ok_or_else(cut_off)?;
+                    (Some((index, shard)), catalog)
                 }
             };
             let snapshot = Background { migrations: self.clone(), step: step.clone(), id, part };
@@ -141,16 +144,37 @@ impl Migrations {
 ///
 /// A row is in another shard of each index, and the parts are planned at different positions, while other
 /// indexes come and go. So the choice cannot be the planner's, and the others are kept from it.
-fn divide(constraint: &Constraint, catalog: &Catalog) -> Option<(IndexId, Catalog)> {
+/// Each edit goes through the whole catalog, so most constraints share `plain`, which hides those of all their tables.
+fn divide(
+    constraint: &Constraint,
+    catalog: &Arc<Catalog>,
+    plain: &Arc<Catalog>,
+) -> Option<(IndexId, Arc<Catalog>)> {
     let table = catalog.table(constraint.table())?;
-    if let Constraint::Unique(index) = constraint {
-        return Some((index.id, catalog.clone()));
-    }
-    let others = catalog.indexes_of(table.id).iter().filter(|index| index.id != table.primary);
+    Some(match constraint {
+        Constraint::Unique(index) => (index.id, catalog.clone()),
+        Constraint::ForeignKey(_, key)
+            if plain.index(key.references) != catalog.index(key.references) =>
+        {
+            (table.primary, with_primary_keys_only([table.id], catalog))
+        }
+        _ => (table.primary, plain.clone()),
+    })
+}
+
+/// `catalog`, in which no plan can use any other index of `tables`.
+fn with_primary_keys_only(
+    tables: impl IntoIterator<Item = TableId>,
+    catalog: &Catalog,
+) -> Arc<Catalog> {
+    let tables = BTreeSet::from_iter(tables).into_iter().filter_map(|id| catalog.table(id));
+    let others = tables.flat_map(|table| {
+        catalog.indexes_of(table.id).iter().filter(|index| index.id != table.primary)
+    });
     let unready = others.map(|index| Index { ready: false, ..Index::clone(index) }.into());
     let mut plain = catalog.clone();
     plain.apply(&Vec::from_iter(unready));
-    Some((table.primary, plain))
+    Arc::new(plain)
 }
 
 /// Whether the error is about the moment, and not about the data.
