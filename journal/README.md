@@ -109,6 +109,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 
 ## Running it
 
+- [following-postgresql](following-postgresql.md): keeping the promises over logical replication, which has no DDL and no clock.
 - [one-allocator](one-allocator.md): keeping the resident size within `--memory`.
 - [one-pool-of-memory](one-pool-of-memory.md): how statements, views and caches share a worker's memory.
 - [taking-turns-at-memory](taking-turns-at-memory.md): a statement that is crowded out waits, and only one that is too large fails.
