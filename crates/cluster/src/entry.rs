@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
 use weir_net::Address;
@@ -24,6 +25,9 @@ pub struct Entry {
     pub commands: Vec<Command>,
     /// The changes of the accepted transactions.
     pub changes: Changes,
+    /// Their hints, one after another.
+    #[serde(with = "weir_types::shared")]
+    pub hints: Bytes,
     /// The submissions that took effect here.
     pub ids: Vec<SubmissionId>,
     /// What those have sent by `NOTIFY`, in order.
@@ -122,6 +126,9 @@ pub struct Submission {
     pub changes: Vec<Change>,
     /// What listeners are sent if it is accepted.
     pub notifications: Vec<Notification>,
+    /// Rows that the workers would otherwise each look up, in order to follow those. The leader only passes them on.
+    #[serde(with = "weir_types::shared")]
+    pub hints: Bytes,
     /// The rows whose changes the leader may redo, if they are all that has changed.
     pub amendments: Vec<Amendment>,
     /// What it read at earlier snapshots, each with its position. That must not have changed either.
@@ -148,6 +155,7 @@ impl Submission {
             commands: vec![],
             changes: vec![],
             notifications: vec![],
+            hints: Bytes::new(),
             amendments: vec![],
             earlier_reads: vec![],
             indexes: vec![],
@@ -198,6 +206,7 @@ impl Submission {
             commands,
             changes,
             notifications,
+            hints: _,
             amendments,
             earlier_reads: _,
             indexes: _,

@@ -69,6 +69,7 @@ struct Batch<'a> {
     history: &'a History,
     entry: Entry,
     changes: Vec<Change>,
+    hints: Vec<u8>,
     span: Span,
     /// The indexes that were dropped within the memory of the history.
     dropped: Vec<Arc<Index>>,
@@ -118,8 +119,8 @@ impl Checker {
         let verdicts =
             envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
         batch.with_locks(|locks, log| locks.settle(log));
-        let Batch { mut entry, changes, span, refused, .. } = batch;
-        entry.changes = changes.into_iter().collect();
+        let Batch { mut entry, changes, hints, span, refused, .. } = batch;
+        (entry.changes, entry.hints) = (changes.into_iter().collect(), hints.into());
         self.writes.close(position, &entry.changes, history.max_row_bytes());
         self.proposed.push_back(span);
         self.last_work = entry.work(&self.state.catalog);
@@ -135,6 +136,7 @@ impl Checker {
             dropped: spans.flat_map(|span| &span.dropped).cloned().collect(),
             entry: Entry { time: wall_clock_micros, ..Entry::default() },
             changes: Vec::new(),
+            hints: Vec::new(),
             span: Span::new(self.position),
             refused: Vec::new(),
             checker: self,
@@ -227,6 +229,7 @@ impl Batch<'_> {
         self.entry.commands.append(&mut submission.commands);
         self.entry.notifications.append(&mut submission.notifications);
         self.changes.append(&mut submission.changes);
+        self.hints.extend_from_slice(&submission.hints);
         Ok(())
     }
 

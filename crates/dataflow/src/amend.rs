@@ -25,14 +25,8 @@ impl Cells {
         let catalog = &step.state.catalog;
         let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
         let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, catalog));
-        let mut next = Step {
-            position: step.position.next(),
-            entry: Default::default(),
-            state: step.state.clone(),
-        };
-        (next.entry.time, next.entry.changes) = (step.entry.time, changes);
-        let (graph, steps) =
-            (Arc::new(Graph::new(catalog, [shape.clone()])), vec![step.clone(), Arc::new(next)]);
+        let graph = Arc::new(Graph::new(catalog, [shape.clone()]));
+        let steps = vec![step.clone(), step_after(step, changes)];
         let flow = Flow::new(graph, steps, [(shape.table, u64::MAX)], self.flow_bytes);
         let mut run = Run::new(self.clone(), flow, Some(range.key.digest())).up_to(step.position);
         run.finish().await;
@@ -41,4 +35,15 @@ impl Cells {
         let wanted = range.rows.max(prefix.rows.len());
         self.patched(&shape, (prefix, wanted), &patches)
     }
+}
+
+/// What the next step would be if it had these `changes`, and no time had passed.
+pub(crate) fn step_after(step: &Step, changes: Changes) -> Arc<Step> {
+    let mut next = Step {
+        position: step.position.next(),
+        entry: Default::default(),
+        state: step.state.clone(),
+    };
+    (next.entry.time, next.entry.changes) = (step.entry.time, changes);
+    Arc::new(next)
 }

@@ -22,6 +22,7 @@ use crate::cache::Cache;
 use crate::cell::{Cell, CellId};
 use crate::filter::Filter;
 use crate::head::Version;
+use crate::hints::Hints;
 use crate::keeper::Keeper;
 use crate::limits::{CELL_FUEL, FLOW_SHARE, LEAST_FLOW_BYTES, MAX_FLOW_BYTES};
 use crate::live::{Followed, Live};
@@ -54,11 +55,14 @@ pub struct Cells {
     pub(crate) filter: Arc<Filter>,
     pub(crate) live: RwLock<Live>,
     pub(crate) upcoming: Upcoming,
+    pub(crate) hints: RwLock<Hints>,
     pins: Arc<Pins>,
     /// The last step that has been applied in full. Its position and its time can be had without a lock.
     applied: watch::Sender<Arc<Step>>,
     position: AtomicU64,
     time: AtomicI64,
+    /// The latest position that anyone has had to wait for.
+    pub(crate) awaited: watch::Sender<Position>,
     /// Tells the follower that an operator which was left behind can go on.
     pub(crate) rested: Notify,
     /// Tells that some operator is out of credit, or has been evicted.
@@ -91,10 +95,12 @@ impl Cells {
             keeper: Keeper::new(host),
             filter,
             upcoming: Upcoming::default(),
+            hints: RwLock::new(Hints::new(bytes)),
             pins: Arc::default(),
             position: head.position.0.into(),
             time: head.entry.time.into(),
             applied: watch::Sender::new(head),
+            awaited: watch::Sender::default(),
             rested: Notify::new(),
             rent_due: Notify::new(),
             flow_bytes: (bytes / FLOW_SHARE).clamp(LEAST_FLOW_BYTES, MAX_FLOW_BYTES),
@@ -114,8 +120,18 @@ impl Cells {
     /// The step that it has reached, once that is at or after `position`.
     pub async fn reach(&self, position: Position) -> Arc<Step> {
         if self.now().0 < position {
+            self.hasten(position);
             let _ = self.applied.subscribe().wait_for(|step| step.position >= position).await;
         }
+        self.reached()
+    }
+
+    /// Tells the follower that someone needs the cells to reach a position.
+    pub(crate) fn hasten(&self, position: Position) {
+        self.awaited.send_if_modified(|it| std::mem::replace(it, position.max(*it)) < position);
+    }
+
+    pub(crate) fn reached(&self) -> Arc<Step> {
         self.applied.borrow().clone()
     }
 

@@ -3,8 +3,8 @@
 //! For each batch of entries, the live operators first work out their patches, from lookups at the position that
 //! the cells still have. Then all cells are patched, and the new position is published for all of them together.
 //!
-//! An operator that is still waiting after [`MAX_OPERATOR_WAIT`] is left behind, and only its own readers wait
-//! for it. It finishes by itself, and joins the next batch with all the entries that it has missed.
+//! An operator that keeps a read waiting for the new position, or takes very long, is left behind. Only its own readers
+//! then wait for it. It finishes by itself, and joins the next batch with all the entries that it has missed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,13 +20,15 @@ use weir_types::{Position, TableId};
 
 use crate::cell::CellId;
 use crate::cells::Cells;
+use crate::lanes::Lanes;
 use crate::limits::{
-    CELL_FUEL, FILTER_FUEL, FIRST_CREDIT, LEAST_ALLOWANCE, MAX_OPERATOR_WAIT, PATCHED_ROWS,
-    PREFETCHED_CELLS,
+    CELL_FUEL, CHURNED_LANE_COST, CHURNED_LANES, COST_FUEL, FILTER_FUEL, FIRST_CREDIT, LANE_COST,
+    LEAST_ALLOWANCE, LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, MAX_REST, PATCHED_ROWS,
+    PREFETCHED_CELLS, REST_FACTOR,
 };
 use crate::live::{Followed, Following, Operator};
 use crate::miss::Had;
-use crate::operators::{Finished, Flow, patches_of};
+use crate::operators::{Finished, Flow, Kept, patches_of};
 use crate::pins::Pin;
 use crate::quantum::Quantum;
 use crate::read::hashes_of;
@@ -41,7 +43,12 @@ impl Cells {
         let (mut quantum, mut reached) = (Quantum::new(), self.reach(Position(0)).await);
         // The operators that have been left behind, and may still be.
         let mut behind = BTreeSet::new();
+        let mut lanes = match self.tuning.is_churned {
+            true => Lanes::new(CHURNED_LANES, CHURNED_LANE_COST),
+            false => Lanes::new(self.shards.cores(), LANE_COST),
+        };
         loop {
+            let cost_before = self.metrics.following_cost.get();
             let steps = tokio::select! {
                 biased;
                 steps = self.stream.after(reached.position) => steps,
@@ -50,7 +57,7 @@ impl Cells {
             reached = match steps {
                 Ok(mut steps) => {
                     steps.insert(0, reached);
-                    self.apply(steps, &mut behind, &mut quantum).await
+                    self.apply(steps, (&mut behind, &mut lanes), &mut quantum).await
                 }
                 Err(gap) => {
                     self.live.write().restart(gap.restart.clone());
@@ -59,14 +66,25 @@ impl Cells {
                     gap.restart
                 }
             };
+            let cost = self.metrics.following_cost.get() - cost_before;
+            let rest = Duration::from_nanos(cost * COST_FUEL * REST_FACTOR).min(MAX_REST);
+            if rest >= LEAST_OPERATOR_WAIT && cost < LANE_COST && behind.is_empty() {
+                let _ = timeout(rest, self.until_awaited()).await;
+            }
         }
+    }
+
+    /// Waits until someone is waiting for a later position than the cells have.
+    async fn until_awaited(&self) {
+        let reached = self.now().0;
+        let _ = self.awaited.subscribe().wait_for(|&position| position > reached).await;
     }
 
     /// Applies all `steps` but the first, which the cells have reached. Gives the last.
     async fn apply(
         self: &Arc<Self>,
         steps: Vec<Arc<Step>>,
-        behind: &mut BTreeSet<TableId>,
+        (behind, lanes): (&mut BTreeSet<TableId>, &mut Lanes),
         quantum: &mut Quantum,
     ) -> Arc<Step> {
         let last = steps.last().expect("there is the first").outline();
@@ -74,42 +92,117 @@ impl Cells {
         if has_dropped {
             self.rent_due.notify_one();
         }
-        let mut runs = self.start_runs(&following, &steps, behind);
-        if runs.iter().any(|run| !run.flow.is_done()) && !self.churns(last.position, 0, 4) {
-            let _ = timeout(MAX_OPERATOR_WAIT, join_all(runs.iter_mut().map(Run::finish))).await;
-        }
-        // The positions of those that are left behind are pinned before any cell leaves them.
-        let (mut finished, mut late) = (Vec::new(), Vec::new());
-        for run in &mut runs {
-            finished.extend(run.flow.take_finished());
-            behind.extend(run.flow.unfinished());
-            late.push((!run.flow.is_done()).then(|| self.leave_behind(&following, run)));
-        }
+        self.take_in_hints(&following, &steps);
+        lanes.review(&following, self.metrics.following_cost.get());
+        let (mut tasks, mut outcomes) =
+            (self.start_runs(&following, &steps, behind, lanes), Vec::new());
+        let own = tasks.pop().unwrap_or_default();
+        let start = |runs| {
+            let (cells, following, end) = (self.clone(), following.clone(), last.position);
+            tokio::spawn(async move {
+                cells.follow_lane(&following, runs, end, &mut Quantum::new()).await
+            })
+        };
+        let others = Vec::from_iter(tasks.into_iter().map(start));
+        self.prefetch_filter(&following, &steps[1..]);
+        outcomes.push(self.follow_lane(&following, own, last.position, quantum).await);
         for step in &steps[1..] {
             self.patch_tables(&following, step, quantum).await;
         }
-        for finished in finished {
-            self.conclude(&following, finished, None, quantum).await;
+        for other in others {
+            match other.await {
+                Ok(outcome) => outcomes.push(outcome),
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The node is stopping.
+                Err(_) => std::future::pending().await,
+            }
         }
         if steps.len() > 1 {
             self.publish(last.clone());
         }
-        for (run, end) in runs.into_iter().zip(late) {
+        for (run, end) in outcomes.into_iter().flatten() {
+            behind.extend(run.flow.unfinished());
             match end {
                 Some(end) => _ = tokio::spawn(self.clone().catch_up(following.clone(), run, end)),
+                // Freeing a large flow takes a tenth as long as making it.
+                None if lanes.count() > 1 => _ = tokio::spawn(async { run.keep_learned() }),
                 None => run.keep_learned(),
             }
         }
         last
     }
 
-    /// A run up to the last of `steps`, for the operators at each position that are not at work already.
+    /// Patches the cells of those operators of some `runs` that reach the `end` in time. Gives each run back, with a pin
+    /// of its end if it has others.
+    async fn follow_lane(
+        self: &Arc<Self>,
+        following: &Following,
+        mut runs: Vec<Run>,
+        end: Position,
+        quantum: &mut Quantum,
+    ) -> Vec<(Run, Option<Arc<Pin>>)> {
+        if runs.iter().any(|run| !run.flow.is_done()) && !self.churns(end, 0, 4) {
+            let patience = async {
+                sleep(LEAST_OPERATOR_WAIT).await;
+                let _ =
+                    timeout(MAX_OPERATOR_WAIT - LEAST_OPERATOR_WAIT, self.until_awaited()).await;
+            };
+            tokio::select! {
+                biased;
+                _ = join_all(runs.iter_mut().map(Run::finish)) => {}
+                () = patience => {}
+            }
+        }
+        // The positions of those that are left behind stay readable: the cells keep the one that is published.
+        let mut outcomes = Vec::new();
+        for mut run in runs {
+            let late = (!run.flow.is_done()).then(|| self.leave_behind(following, &run));
+            for finished in run.flow.take_finished() {
+                self.conclude(following, finished, None, quantum).await;
+            }
+            if late.is_none() {
+                run.derive_hints();
+            }
+            outcomes.push((run, late));
+        }
+        outcomes
+    }
+
+    /// Starts to load the parts of the filter that the first changes of `steps` will be tested against.
+    fn prefetch_filter(&self, following: &Following, steps: &[Arc<Step>]) {
+        let mut room = PATCHED_ROWS;
+        for step in steps {
+            let Some(left) = room.checked_sub(step.entry.changes.len()) else { return };
+            room = left;
+            for rows in step
+                .entry
+                .changes
+                .by_table(&step.state.catalog, |it| following.tested.contains_key(&it))
+            {
+                for &column in &following.tested[&rows.table.id] {
+                    self.filter.prefetch(rows.table.id, rows.digests(column));
+                }
+            }
+        }
+    }
+
+    /// Takes in the hints of all `steps` but the first, if there is an operator to use them.
+    fn take_in_hints(&self, following: &Following, steps: &[Arc<Step>]) {
+        let (oldest, mut hints) = (self.pinned()[0].min(steps[0].position), self.hints.write());
+        if following.graph().is_none() {
+            return hints.clear();
+        }
+        steps[1..].iter().for_each(|it| hints.take_in(it, oldest, self.churns(it.position, 1, 8)));
+    }
+
+    /// Runs up to the last of `steps`, for the operators that are not at work already, by task. The last is the follower's own.
     fn start_runs(
         self: &Arc<Self>,
         following: &Following,
         steps: &[Arc<Step>],
         behind: &mut BTreeSet<TableId>,
-    ) -> Vec<Run> {
+        lanes: &Lanes,
+    ) -> Vec<Vec<Run>> {
         let (reached, end) = (steps[0].position, steps[steps.len() - 1].position);
         let Some(graph) = following.graph() else { return Vec::new() };
         if self.tuning.is_churned {
@@ -130,17 +223,22 @@ impl Cells {
         });
         // Beyond this, computing its keys afresh is cheaper than following.
         let allowance = |operator: &Operator| LEAST_ALLOWANCE + operator.worth.load(Relaxed);
-        let in_step =
-            |table| (!behind.contains(&table)).then(|| allowance(&following.operators[&table].0));
         let demand = Demand::new(self.clone(), None);
-        let flow = Flow::of_affected(
-            graph.clone(),
-            steps.to_vec(),
-            in_step,
-            Some(&demand),
-            self.flow_bytes,
-        );
-        let first = (!flow.is_done()).then(|| Run::new(self.clone(), flow, None));
+        let in_step = |lane: usize| {
+            let is_ours = |table| !behind.contains(&table) && lanes.of(table) == lane;
+            let allowance =
+                |table| is_ours(table).then(|| allowance(&following.operators[&table].0));
+            // A lane had best test the changes on its own thread.
+            let kept = (lanes.count() == 1).then_some::<&dyn Kept>(&demand);
+            let flow = Flow::of_affected(
+                graph.clone(),
+                steps.to_vec(),
+                allowance,
+                kept,
+                self.flow_bytes / lanes.count(),
+            );
+            (!flow.is_done()).then(|| Run::new(self.clone(), flow, None))
+        };
         let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
             let missed = if start < reached {
                 self.steps(start, reached)
@@ -157,7 +255,12 @@ impl Cells {
             let flow = Flow::new(graph, all, outputs, self.flow_bytes);
             Some(Run::new(self.clone(), flow, None))
         };
-        first.into_iter().chain(starts.into_iter().filter_map(start)).collect()
+        let rejoining = starts.into_iter().filter_map(start);
+        let runs = (0..lanes.count()).filter_map(in_step).chain(rejoining);
+        match lanes.count() {
+            1 => vec![runs.collect()],
+            _ => runs.map(|run| vec![run]).chain([Vec::new()]).collect(),
+        }
     }
 
     /// Holds the operators that `run` has not finished where it began. Gives a pin of where it ends.
@@ -185,6 +288,9 @@ impl Cells {
         }
         while !run.flow.is_done() {
             run.progress().await;
+            if run.flow.is_done() {
+                run.derive_hints();
+            }
             for finished in run.flow.take_finished() {
                 self.conclude(&following, finished, Some(&end), &mut quantum).await;
             }
@@ -202,6 +308,7 @@ impl Cells {
         quantum: &mut Quantum,
     ) {
         let (operator, shapes) = &following.operators[&table];
+        operator.recent_cost.fetch_add(cost, Relaxed);
         // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
         let is_fined = patches.is_none() && !self.tuning.is_churned;
         self.charge(operator, cost + if is_fined { 2 * FIRST_CREDIT as u64 } else { 0 });

@@ -19,7 +19,7 @@ use weir_types::{HashMap, Key, Position};
 use crate::cell::{Cell, CellId, Interest};
 use crate::cells::Cells;
 use crate::head::{Effect, Head, Version};
-use crate::limits::{LEAST_ALLOWANCE, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES};
+use crate::limits::{LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES};
 use crate::live::{Basis, Followed};
 use crate::operators::{Flow, Graph, patches_of};
 use crate::run::{Demand, Run};
@@ -310,7 +310,7 @@ impl Cells {
         let mut hole = Hole::open(self, followed.clone(), id, wanted);
         let mut filling = Box::pin(async move {
             let _permit = permit;
-            hole.bridge(at, LEAST_ALLOWANCE + cost).await?;
+            hole.bridge(at, LEAST_BRIDGE_ALLOWANCE + 2 * cost).await?;
             hole.fill(prefix, at, cost)
         });
         let dependency = (&mut filling).now_or_never().unwrap_or_else(|| {

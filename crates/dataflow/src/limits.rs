@@ -12,9 +12,12 @@ pub const ENTRY_BYTES: usize = 200;
 
 /// A larger head is not cached.
 pub const MAX_HEAD_BYTES: usize = 256 << 10;
-/// A head is dropped once so many changes have been made to it since it was read. That is about what
-/// fetching it again costs, if it is in one shard, and if it is merged from all.
-pub const MAX_UNREAD_PATCHES: u32 = 48;
+/// A head is dropped once the changes since it was read have cost as much as fetching it again. That costs this much
+/// besides its rows, and a change costs so much, or so much if its shape is dear.
+pub const FETCH_COST: u32 = 128;
+pub const PATCH_COST: u32 = 8;
+pub const DEAR_PATCH_COST: u32 = 20;
+/// One that is merged from all shards takes so many changes.
 pub const MAX_UNREAD_PATCHES_OF_MERGED: u32 = 2048;
 /// A head that was fetched further behind the cache than this is not worth bringing up to date.
 pub const MAX_BRIDGED_STEPS: u64 = 512;
@@ -42,11 +45,12 @@ pub const TRAIL_POSITIONS: u64 = 16;
 /// The trail is kept through a batch of so many entries. The rest of a longer one is patched in as one change.
 pub const TRAILED_BATCH: u64 = 4;
 
-/// The filter has a counter for so many bytes of the cache, and so about four for each of the smallest cells.
-pub const CACHE_BYTES_PER_COUNTER: usize = 64;
-pub const MAX_FILTER_BYTES: usize = 16 << 20;
-/// The traces of changed keys. Those of the few milliseconds that a fetch takes should seldom collide.
-pub const MAX_TRACES: usize = 16 << 10;
+/// The filter has a byte for so many of the cache, and so about three counters for each of the smallest cells.
+pub const CACHE_BYTES_PER_FILTER_BYTE: usize = 64;
+pub const LEAST_FILTER_BYTES: usize = 64 << 10;
+pub const MAX_FILTER_BYTES: usize = 512 << 20;
+/// One part in so many is for the shapes whose changes take lookups.
+pub const DEAR_FILTER_SHARE: usize = 8;
 
 /// Upqueries and following are both reckoned in rows read, each of which takes about this much fuel.
 pub const COST_FUEL: u64 = 512;
@@ -73,9 +77,9 @@ pub const SPARED_FLOW_SHARE: usize = 256;
 pub const FIRST_LIST_ROWS: usize = 64;
 pub const KEPT_LIST_ROWS: usize = 1024;
 pub const LIST_PAGE_ROWS: usize = 4096;
-/// The most lookups that a flow makes at once, how often it tries them, and how long it waits in between.
+/// The most lookups that a flow makes at once, how often it tries them, and how much longer it waits each time.
 pub const LOOKUP_BATCH: usize = 512;
-pub const LOOKUP_ATTEMPTS: u32 = 4;
+pub const LOOKUP_ATTEMPTS: u32 = 10;
 pub const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
 /// The most groups that become cells because one flow has looked them up.
 pub const MAX_LEARNED_ROWS: usize = 4096;
@@ -89,12 +93,49 @@ pub const MAX_STRETCH_CHANGES: usize = 32 << 10;
 pub const MAX_STRETCHES: usize = 256;
 pub const MAX_UPCOMING_BYTES: usize = 8 << 20;
 
-/// How long the other cells wait for an operator, before they leave it behind.
-pub const MAX_OPERATOR_WAIT: Duration = Duration::from_millis(4);
+/// With fewer workers, their own lookups cost less than a rehearsal: see `journal/hints.md`.
+pub const LEAST_HINTED_WORKERS: usize = 6;
+/// A write is rehearsed unless it has more rows or bytes than this. That may cost an operator so much for each few rows,
+/// and hold the write up for so long.
+pub const MAX_REHEARSED_ROWS: usize = 1024;
+pub const MAX_REHEARSED_BYTES: usize = 256 << 10;
+pub const REHEARSAL_COST: u64 = 1024;
+pub const REHEARSAL_PATIENCE: Duration = Duration::from_millis(20);
+/// A write's hints take at most so many bytes, and so many more for each of its rows.
+pub const MAX_HINT_BYTES: usize = 2048;
+pub const HINT_BYTES_PER_ROW: usize = 256;
+/// A gateway keeps a group that it has computed for a hint if that has cost this much.
+pub const LEAST_REHEARSED_CELL_COST: u64 = 64;
+/// The recent hints take about one part in so many of the cache's size, within these bounds.
+pub const HINT_SHARE: usize = 32;
+pub const LEAST_HINT_TABLE_BYTES: usize = 256 << 10;
+pub const MAX_HINT_TABLE_BYTES: usize = 16 << 20;
+/// The groups that have been worked out from hints need last only as long as a commit takes.
+pub const DERIVED_HINT_BYTES: usize = 512 << 10;
+/// The most hints that are kept for one key, for the sake of operators that are behind.
+pub const MAX_HINT_VERSIONS: usize = 8;
+/// An entry that changes more rows of a table than this outdates all hints.
+pub const MAX_MARKED_ROWS: usize = 16 << 10;
+
+/// The operators get another thread for each so much that a batch costs them. The second is for tests.
+pub const LANE_COST: u64 = 1536;
+pub const CHURNED_LANE_COST: u64 = 8;
+pub const CHURNED_LANES: usize = 3;
+/// They are divided again after so many batches, or after what so many would cost one lane.
+pub const PLANNED_BATCHES: u64 = 16;
+/// Unless someone waits, the follower rests for this many times what a batch has cost it, up to so long.
+pub const REST_FACTOR: u64 = 64;
+pub const MAX_REST: Duration = Duration::from_millis(16);
+
+/// How long the other cells wait for an operator before they leave it behind: if someone waits for them, and if not.
+pub const LEAST_OPERATOR_WAIT: Duration = Duration::from_millis(4);
+pub const MAX_OPERATOR_WAIT: Duration = Duration::from_millis(25);
 /// A read waits this long for an operator that is behind, or as long as computing its key would take.
 pub const LEAST_OPERATOR_PATIENCE: Duration = Duration::from_millis(20);
 /// A cell that has cost less than this is computed again, rather than carried to another position.
 pub const LEAST_CARRIED_COST: u64 = 256;
+/// Catching a new cell up may cost this much more than computing it twice.
+pub const LEAST_BRIDGE_ALLOWANCE: u64 = 4 << 10;
 /// The most new cells of an operator that may be catching up at once.
 pub const MAX_BRIDGES: usize = 16;
 
@@ -105,4 +146,3 @@ pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(25);
 pub const LEAST_RENT_INTERVAL: Duration = Duration::from_millis(100);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);
-const _: () = assert!(MAX_UNREAD_PATCHES < MAX_UNREAD_PATCHES_OF_MERGED);

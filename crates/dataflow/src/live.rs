@@ -3,7 +3,7 @@
 //! An operator is *live* from when one of its keys is first kept until it is evicted, with all its cells at once.
 //! A later read may bring it back, as a new operator that shares nothing with the old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
@@ -70,6 +70,8 @@ pub struct Operator {
     pub worth: AtomicU64,
     /// What its cells have saved, less what following has cost. See [`rent`](crate::rent).
     pub credit: AtomicI64,
+    /// What following has cost it since the [lanes](crate::lanes) were last divided.
+    pub recent_cost: AtomicU64,
     /// Bounds the new cells that wait for lookups in order to catch up.
     pub bridges: Arc<Semaphore>,
     /// Each hole that is open for a slow computation has a clone.
@@ -105,7 +107,9 @@ impl Operator {
 pub struct Following {
     pub tables: HashMap<TableId, Vec<Arc<Followed>>>,
     pub operators: BTreeMap<TableId, (Arc<Operator>, Vec<Arc<Followed>>)>,
-    /// Absent if there are none.
+    /// The columns of each table by which its changed rows are tested against the filter.
+    pub tested: HashMap<TableId, BTreeSet<usize>>,
+    /// Absent if there are no operators.
     graph: Option<Arc<Graph>>,
 }
 
@@ -134,6 +138,8 @@ pub struct Live {
     /// For each operator that did not pay for itself, what its upqueries must cost before it is tried again.
     pub debts: HashMap<TableId, u64>,
     following: Option<Arc<Following>>,
+    /// The graph that the follower last went by.
+    pub graph: Option<Arc<Graph>>,
     /// What of that outlasts a change to other operators.
     nodes: Option<Arc<Nodes>>,
     outputs: HashMap<TableId, Arc<Output>>,
@@ -143,8 +149,8 @@ pub struct Live {
 
 impl Live {
     pub fn new(begun: Arc<Step>, filter: Arc<Filter>, versions: Arc<Versions>) -> Live {
-        let (shapes, operators, debts, following, nodes, outputs) = Default::default();
-        Live { begun, shapes, operators, debts, following, nodes, outputs, filter, versions }
+        let (shapes, operators, debts, following, graph, nodes, outputs) = Default::default();
+        Live { begun, shapes, operators, debts, following, graph, nodes, outputs, filter, versions }
     }
 
     pub fn shape(&self, id: ShapeId) -> Option<Arc<Followed>> {
@@ -189,6 +195,7 @@ impl Live {
             is_busy: false.into(),
             moved: Notify::new(),
             worth: 0.into(),
+            recent_cost: 0.into(),
             credit: FIRST_CREDIT.into(),
             bridges: Arc::new(Semaphore::new(MAX_BRIDGES)),
             awaited: Arc::default(),
@@ -282,6 +289,13 @@ impl Live {
             });
             Arc::new(Graph::over(nodes.clone(), outputs))
         });
-        Following { tables, operators, graph }
+        self.graph.clone_from(&graph);
+        let mut tested = HashMap::<_, BTreeSet<_>>::default();
+        for shape in self.shapes.values().map(|it| &it.shape).filter(|shape| !shape.is_dear) {
+            let of_table =
+                |first: usize| shape.groups().map_or(Some(first), |it| it.key[first].as_column());
+            tested.entry(shape.family).or_default().extend(shape.first_column().and_then(of_table));
+        }
+        Following { tables, operators, tested, graph }
     }
 }

@@ -10,6 +10,9 @@ pub struct Metrics {
     pub cells_patched: Counter,
     pub following_cost: Counter,
     pub lookups: Counter,
+    pub hints: Counter,
+    pub hint_lookups: Counter,
+    pub late_hints: Counter,
     pub left_behind: Counter,
     pub operators_evicted: Counter,
 }
@@ -33,6 +36,12 @@ impl Metrics {
                 "What following changes has cost operators, in rows",
             ),
             lookups: counter("operator_lookups", "What operators needed for that, and no cell had"),
+            hints: counter("hints", "Lookups that this worker's writes have carried to all"),
+            hint_lookups: counter("hint_lookups", "What it needed for those, and no cell had"),
+            late_hints: counter(
+                "hints_late",
+                "Writes that went without waiting for all their hints",
+            ),
             left_behind: counter(
                 "operators_left_behind",
                 "Times that an operator had to catch up by itself",

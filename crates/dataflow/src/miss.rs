@@ -215,7 +215,9 @@ impl Cells {
         };
         // The follower itself looks ahead of the cache, and must not wait for that.
         let reached = self.now().0;
-        if at <= reached {
+        if at > reached {
+            self.hasten(at);
+        } else {
             let (_pin, patience) = (self.pin(at), Duration::from_nanos(cost * COST_FUEL));
             timeout(patience.max(LEAST_OPERATOR_PATIENCE), operator.reach(at)).await.ok()?;
             let mut section = self.cache.section(&id);

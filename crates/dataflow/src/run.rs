@@ -12,9 +12,10 @@ use weir_plan::{Prefix, Range, RowOrder};
 use weir_types::{Digest, Key, PackedRow, Packer, Position, Result, Row, SqlState, TableId};
 
 use crate::cells::Cells;
+use crate::hints::Rehearsal;
 use crate::limits::{
-    COST_FUEL, KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_COST,
-    LOOKUP_PAUSE, MAX_LEARNED_ROWS, SLICE_COST, SLICES_PER_ROUND,
+    COST_FUEL, KEPT_LIST_ROWS, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS, LOOKUP_ATTEMPTS,
+    LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE, MAX_LEARNED_ROWS, SLICE_COST, SLICES_PER_ROUND,
 };
 use crate::miss::Source;
 use crate::operators::{Fact, Flow, Kept, Question};
@@ -41,18 +42,34 @@ pub struct Demand {
     pub only: Option<Digest>,
     /// The flow's entries after this are not the log's, so nothing can be looked up there.
     pub last_real: Position,
+    /// Present if the flow is only to find what a write will need.
+    rehearsal: Option<Rehearsal>,
 }
 
 impl Demand {
     pub fn new(cells: Arc<Cells>, only: Option<Digest>) -> Demand {
-        Demand { cells, only, last_real: Position(u64::MAX) }
+        Demand { cells, only, last_real: Position(u64::MAX), rehearsal: None }
+    }
+
+    /// That of a write which is rehearsed `at` a position.
+    pub fn rehearsing(cells: Arc<Cells>, at: Position) -> Demand {
+        Demand { cells, only: None, last_real: at, rehearsal: Some(Rehearsal::default()) }
     }
 }
 
 impl Kept for Demand {
     #[inline]
     fn may_have(&self, shape: &Shape, digest: Digest, at: Position) -> bool {
-        self.only.map_or_else(|| self.cells.filter.test(shape, digest, at), |only| only == digest)
+        match self.only {
+            Some(only) => only == digest,
+            // Some other worker may hold it, and would keep its readers waiting for the lookups.
+            None if self.rehearsal.is_some() => true,
+            None => self.cells.filter.test(shape, digest, at),
+        }
+    }
+
+    fn is_rehearsal(&self) -> bool {
+        self.rehearsal.is_some()
     }
 
     fn is_private(&self) -> bool {
@@ -63,8 +80,15 @@ impl Kept for Demand {
         if at > self.last_real {
             return None;
         }
-        let cached = self.cells.get(range, at).map(|version| version.prefix);
-        cached.or_else(|| self.cells.upcoming.get(range, at, &self.cells.stream))
+        let hinted = self.cells.hints.read().get(range, at);
+        let prefix = hinted
+            .map(|rows| Prefix { rows, is_complete: true })
+            .or_else(|| self.cells.get(range, at).map(|version| version.prefix))
+            .or_else(|| self.cells.upcoming.get(range, at, &self.cells.stream))?;
+        if let Some(rehearsal) = self.rehearsal.as_ref().filter(|_| prefix.is_complete) {
+            rehearsal.note(range, &prefix.rows);
+        }
+        Some(prefix)
     }
 }
 
@@ -83,15 +107,17 @@ enum Kind {
 
 impl Run {
     pub fn new(cells: Arc<Cells>, flow: Flow, only: Option<Digest>) -> Run {
+        Run::with(flow, Demand::new(cells, only))
+    }
+
+    pub fn with(flow: Flow, demand: Demand) -> Run {
         let (lookups, learned, slices) = Default::default();
-        Run {
-            flow,
-            demand: Demand::new(cells, only),
-            lookups,
-            learned,
-            slices,
-            quantum: Quantum::new(),
-        }
+        Run { flow, demand, lookups, learned, slices, quantum: Quantum::new() }
+    }
+
+    /// What it has gone by, if it is a rehearsal.
+    pub fn take_rehearsal(&mut self) -> Rehearsal {
+        self.demand.rehearsal.take().unwrap_or_default()
     }
 
     /// The same, if the entries after `position` are a transaction's own.
@@ -128,9 +154,16 @@ impl Run {
     }
 
     fn ask(&mut self) {
-        let (questions, mut kinds) = (self.flow.take_questions(), BTreeMap::<_, Vec<_>>::new());
+        let (mut questions, mut kinds) = (self.flow.take_questions(), BTreeMap::<_, Vec<_>>::new());
         let (first, cells) = (&self.flow.steps()[0], &self.demand.cells);
-        cells.metrics.lookups.inc_by(questions.len() as u64);
+        if self.demand.rehearsal.is_some() {
+            let is_useless = |it: &mut Question| !Rehearsal::has_use_for(it, &first.state.catalog);
+            let useless = Vec::from_iter(questions.extract_if(.., is_useless));
+            self.lookups.extend((!useless.is_empty()).then(|| unanswered(useless)));
+            cells.metrics.hint_lookups.inc_by(questions.len() as u64);
+        } else {
+            cells.metrics.lookups.inc_by(questions.len() as u64);
+        }
         let materialization = |range: &Range| {
             let index = first.state.catalog.index(range.index);
             index.filter(|index| !first.state.catalog.is_on_disk(index)).map(|index| index.table)
@@ -163,8 +196,7 @@ impl Run {
                 | Kind::Extremes(.., at) => &self.flow.steps()[(at.0 - first.position.0) as usize],
             };
             if step.position > self.demand.last_real {
-                let unknown = questions.into_iter().map(|it| (it, Fact::Unknown, None)).collect();
-                self.lookups.push(futures::future::ready(unknown).boxed());
+                self.lookups.push(unanswered(questions));
                 continue;
             }
             self.lookups.push(cells.clone().look_up(step.clone(), kind, questions).boxed());
@@ -173,7 +205,18 @@ impl Run {
 
     fn take(&mut self, answers: Vec<Answer>) {
         for (question, fact, cost) in answers {
-            if let (Question::Row(range), Some(cost)) = (&question, cost)
+            if let Some(rehearsal) = &self.demand.rehearsal {
+                if let (Question::Row(range) | Question::List(range, ..), Fact::Rows(pages)) =
+                    (&question, &fact)
+                    && let [rows] = &pages[..]
+                {
+                    rehearsal.note(range, rows);
+                    if let Some(cost @ LEAST_REHEARSED_CELL_COST..) = cost {
+                        let prefix = Prefix { rows: rows.clone(), is_complete: true };
+                        self.demand.cells.keep(range, prefix, &self.flow.steps()[0], cost);
+                    }
+                }
+            } else if let (Question::Row(range), Some(cost)) = (&question, cost)
                 && self.learned.len() < MAX_LEARNED_ROWS
             {
                 self.learned.push((range.clone(), cost));
@@ -182,6 +225,21 @@ impl Run {
                 self.flow.bill(question.clone(), cost);
             }
             self.flow.answer(question, fact);
+        }
+    }
+
+    /// Keeps the groups that it has worked out as hints, as they are after its entries.
+    pub fn derive_hints(&self) {
+        let (cells, [first, .., last]) = (&self.demand.cells, self.flow.steps()) else { return };
+        if cells.hints.read().is_empty() || !Arc::ptr_eq(&first.state.catalog, &last.state.catalog)
+        {
+            return;
+        }
+        let changed =
+            self.flow.last_rows(|index, length| cells.hints.read().are_sent_for(index, length));
+        let (oldest, mut hints) = (cells.pinned()[0], cells.hints.write());
+        for (index, key, rows) in changed {
+            hints.derive((last.position, index, key, rows), oldest);
         }
     }
 
@@ -222,7 +280,7 @@ impl Cells {
                 Ok(facts) => answers.extend(facts),
                 Err(error) if attempts < LOOKUP_ATTEMPTS && is_passing(error.code) => {
                     attempts += 1;
-                    tokio::time::sleep(LOOKUP_PAUSE).await;
+                    tokio::time::sleep(LOOKUP_PAUSE * (attempts - 1)).await;
                 }
                 Err(_) => answers.resize(questions.len(), (Fact::Unknown, None)),
             }
@@ -345,6 +403,11 @@ impl Cells {
             prefix = Box::pin(self.read_through(step, &rest)).await?.remove(0);
         }
     }
+}
+
+fn unanswered(questions: Vec<Question>) -> BoxFuture<'static, Vec<Answer>> {
+    futures::future::ready(questions.into_iter().map(|it| (it, Fact::Unknown, None)).collect())
+        .boxed()
 }
 
 /// Whether a lookup that has failed in this way may soon succeed.

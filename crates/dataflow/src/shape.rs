@@ -76,6 +76,8 @@ pub struct Shape {
     pub table: TableId,
     /// The table in whose changed rows its keys are looked for. Shapes that share that share their digests.
     pub family: TableId,
+    /// Whether working out a change to one of its keys takes more than the changed rows.
+    pub is_dear: bool,
     order: RowOrder,
     /// Present if the index is narrow.
     codec: Option<RowCodec>,
@@ -115,6 +117,8 @@ impl Shape {
             part,
             table: table.id,
             family,
+            is_dear: table.derivation.is_some()
+                && (placed_by_key.is_none() || catalog.is_virtual(family)),
             order,
             rank,
             placed_by_key,

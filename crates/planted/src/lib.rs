@@ -49,6 +49,12 @@ pub enum Bug {
     SkipBridge,
     /// An open hole gathers no changes.
     GatherNothing,
+    /// A change to a partner is dropped although it alters the outcome of a test above the join.
+    OverlookTestOfPartner,
+    /// A hint is used although its rows had changed before its write committed.
+    TrustStaleHint,
+    /// A hint is used although its rows have changed since it came.
+    KeepOutdatedHint,
     /// A keeper's head is taken to be of the position that its asker wants.
     TakeHeadAsItComes,
     /// A shared pass leaves out what half of the workers have found.

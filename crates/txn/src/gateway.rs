@@ -409,6 +409,10 @@ impl Gateway {
         if self.should_reread(&submission) {
             Box::pin(self.reread(&mut submission, &self.stream().head().outline())).await;
         }
+        if submission.commands.is_empty() {
+            submission.hints =
+                self.views().hints_for(&submission.changes, submission.snapshot).await;
+        }
         self.send(submission, stop).await
     }
 

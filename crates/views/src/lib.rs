@@ -193,6 +193,15 @@ impl Views {
         self.0.failures.failing()
     }
 
+    /// The hints that a write's `changes`, made at `snapshot`, are to carry.
+    pub async fn hints_for(
+        &self,
+        changes: &[weir_types::Change],
+        snapshot: weir_types::Position,
+    ) -> bytes::Bytes {
+        self.0.cells.hints_for(changes, snapshot).await
+    }
+
     /// What computes the holes of materializations.
     pub fn upqueries(&self) -> &weir_dataflow::Upqueries {
         &self.0.cells.upqueries

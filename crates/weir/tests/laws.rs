@@ -47,8 +47,12 @@ struct Site {
 
 impl Site {
     fn start(posts: u64) -> Result<Site> {
+        Site::spread(posts, 1)
+    }
+
+    fn spread(posts: u64, workers: usize) -> Result<Site> {
         let options = Options::new(env!("CARGO_BIN_EXE_weir"));
-        let cluster = Cluster::start(Options { voters: 1, workers: 1, ..options })?;
+        let cluster = Cluster::start(Options { voters: 1, workers, ..options })?;
         let client = cluster.workers[0].connect()?;
         let mut site = Site { cluster, client };
         site.run("SET weir.consistency = 'strict'")?;
@@ -251,4 +255,44 @@ fn the_move_of_a_window_costs_the_rows_that_leave_it() -> Result<()> {
         ensure!(read < 400 && costs.iter().all(|[_, evicted]| *evicted == 0), "{costs:?}");
         Ok(read)
     })
+}
+
+/// Every worker holds the front page, and so needs the count of each post that gets a vote.
+#[test]
+fn the_lookups_for_a_write_are_made_once_however_many_workers_follow_it() -> Result<()> {
+    const COUNTERS: [&str; 3] =
+        ["weir_hints_late_total", "weir_hint_lookups_total", "weir_operator_lookups_total"];
+    // A few workers do without hints.
+    for (workers, most) in [(4, 8), (6, 2), (16, 2)] {
+        let mut site = Site::spread(SIZES[0], workers)?;
+        site.run(VIEWS)?;
+        let mut readers =
+            site.cluster.workers.iter().map(|it| it.connect()).collect::<Result<Vec<_>, _>>()?;
+        let mut read_everywhere = || {
+            let read = "SET weir.consistency = 'strict'; SELECT * FROM front";
+            readers
+                .iter_mut()
+                .try_for_each(|reader| read.split(';').try_for_each(|it| reader.batch_execute(it)))
+        };
+        read_everywhere()?;
+        let (mut lookups, mut posts) = (Vec::new(), 10..SIZES[0]);
+        while lookups.len() < 15 {
+            let post = posts
+                .next()
+                .ok_or_else(|| anyhow::anyhow!("hardly any write waits for its hints"))?;
+            let [late, at_gateway, at_followers] = site.cost(COUNTERS, |site| {
+                site.vote(post..post + 1, post)?;
+                Ok(read_everywhere()?)
+            })?;
+            // A write does not wait long for a replica that the machine is holding up.
+            lookups.extend((late == 0).then_some(at_followers + at_gateway));
+        }
+        lookups.sort_unstable();
+        ensure!(
+            (1..=most).contains(&lookups[lookups.len() / 2]),
+            "{workers} workers made {lookups:?}"
+        );
+        ensure!(site.value("SELECT min(n) FROM front")? == "5");
+    }
+    Ok(())
 }

@@ -119,6 +119,9 @@ fn following_wrongly() {
         Bug::ReadOperatorThatIsBehind,
         Bug::SkipBridge,
         Bug::GatherNothing,
+        Bug::OverlookTestOfPartner,
+        Bug::TrustStaleHint,
+        Bug::KeepOutdatedHint,
         Bug::TakeHeadAsItComes,
         Bug::LoseShareOfPass,
     ] {

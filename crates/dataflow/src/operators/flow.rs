@@ -9,10 +9,10 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
-use weir_types::{Digest, Key, PackedRows, Position, Row, TableId, Value};
+use weir_types::{Digest, IndexId, Key, PackedRows, Packer, Position, Row, TableId, Value};
 
 use super::Graph;
-use super::work::{Facts, Phase, State, States, Work};
+use super::work::{Facts, History, Phase, State, States, Work};
 use crate::shape::{Patch, Shape};
 
 /// What a flow needs to know of the cells.
@@ -23,6 +23,11 @@ pub trait Kept {
     /// Whether it is one key that is being moved to another position. Its own groups are then not looked up for
     /// their extremes, which would take moving it.
     fn is_private(&self) -> bool {
+        false
+    }
+
+    /// Whether only the lookups are wanted, and no patch.
+    fn is_rehearsal(&self) -> bool {
         false
     }
 
@@ -147,6 +152,10 @@ impl Flow {
         &self.steps
     }
 
+    pub fn graph(&self) -> &Graph {
+        &self.graph
+    }
+
     /// Whether no operator has work left.
     pub fn is_done(&self) -> bool {
         self.open.is_empty()
@@ -215,9 +224,37 @@ impl Flow {
     /// A group that has been looked up, as it is after the entries, if that is known.
     pub fn last_row(&self, table: TableId, key: &Key) -> Option<Option<Row>> {
         let number = self.graph.nodes.number_of(table)?;
-        let state = &self.states[number];
-        let history = state.rows.get(key).filter(|_| self.graph.uses[number].is_consumed)?;
-        let is_whole = state.differences.get(key).map_or(0, |all| all.len()) == history.later.len();
-        history.at(Position(u64::MAX)).ok().filter(|_| is_whole)
+        self.last_of(number, key, self.states[number].rows.get(key)?)
+    }
+
+    fn last_of(&self, number: usize, key: &Key, history: &History) -> Option<Option<Row>> {
+        // An early test may have dropped some of its changes.
+        self.graph.early_test(number).is_none().then_some(())?;
+        let count = self.states[number].differences.get(key).map_or(0, |all| all.len());
+        history.at(Position(u64::MAX)).ok().filter(|_| count == history.later.len())
+    }
+
+    /// Likewise, all that have changed, of the tables that are `wanted` by their primary key and its length.
+    pub fn last_rows(
+        &self,
+        wanted: impl Fn(IndexId, usize) -> bool,
+    ) -> Vec<(IndexId, Key, PackedRows)> {
+        let mut all = Vec::new();
+        for (number, state) in
+            self.states.iter().filter(|(_, it)| !it.differences.is_empty() && !it.rows.is_empty())
+        {
+            let node = self.graph.node(number);
+            if !wanted(node.table.primary, node.primary.len()) {
+                continue;
+            }
+            for (key, history) in state.rows.iter().filter(|(_, it)| !it.later.is_empty()) {
+                if let Some(row) = self.last_of(number, key, history) {
+                    let mut packer = Packer::with_capacity(64);
+                    row.inspect(|row| packer.pack(row));
+                    all.push((node.table.primary, key.clone(), packer.finish()));
+                }
+            }
+        }
+        all
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
 use weir_plan::{Catalog, Derivation, Table};
-use weir_types::TableId;
+use weir_types::{IndexId, PackedRows, Packer, TableId};
 
 use super::table::Picker;
 use super::{groups, join, pairs};
@@ -28,6 +28,8 @@ pub(super) struct Node {
     pub primary: Vec<usize>,
     /// The nodes that it reads: one for groups, and one for each part of a join.
     pub sources: SmallVec<[usize; 4]>,
+    /// The tables that its rows come from in the end.
+    pub tables: Vec<usize>,
     /// Unpacks the columns that are read of it.
     pub picker: Picker,
     pub kind: Kind,
@@ -70,6 +72,8 @@ pub(super) struct Use {
     /// Whether any of them asks it which rows have changed. Groups read a table's changes for themselves.
     pub is_consumed: bool,
     pub is_window: bool,
+    /// Whether its changes may take lookups: those of its own cells, or for a table, those of any above it.
+    pub takes_lookups: bool,
 }
 
 pub struct Graph {
@@ -127,11 +131,28 @@ impl Nodes {
                 Kind::Groups(groups::Plan::new(of, self.get(sources[0]), self))
             }
             Some(Derivation::Join(join)) => {
-                Kind::Join(join::Plan::new(join, primary.len(), &sources, self))
+                Kind::Join(join::Plan::new(join, (id, primary.len()), &sources, self))
             }
             Some(Derivation::Pairs(pairs)) => Kind::Pairs(pairs::Plan::new(pairs, &sources, self)),
         };
-        Node { primary: primary.clone(), table, sources, picker, kind }
+        let beneath = sources.iter().flat_map(|&source| self.get(source).tables.iter().copied());
+        let own = self.number_of(id).filter(|_| sources.is_empty());
+        let tables = Vec::from_iter(BTreeSet::from_iter(beneath.chain(own)));
+        Node { primary: primary.clone(), table, sources, tables, picker, kind }
+    }
+
+    /// Some `rows` of `index`, with only the columns that any of the operators reads.
+    pub fn narrowed(&self, index: IndexId, rows: &PackedRows) -> PackedRows {
+        let table = self.catalog.index(index).and_then(|index| self.number_of(index.table));
+        let Some(node) = table.map(|it| self.get(it)).filter(|it| it.sources.is_empty()) else {
+            return rows.clone();
+        };
+        let (mut packer, mut row) = (Packer::with_capacity(rows.heap_size()), Vec::new());
+        for packed in rows.iter() {
+            node.picker.unpack(packed, &mut row);
+            packer.pack(&row);
+        }
+        packer.finish()
     }
 
     /// The output for some `shapes` of one table.
@@ -184,7 +205,24 @@ impl Graph {
             uses[number].is_window = node.table.derivation.iter().any(|it| it.window().is_some());
             windows.extend(uses[number].is_window.then_some(number));
         }
+        for number in 0..uses.len() {
+            let Some(output) = &uses[number].output else { continue };
+            if output.shapes.iter().any(|shape| shape.is_dear) {
+                uses[number].takes_lookups = true;
+                nodes.get(number).tables.iter().for_each(|&table| uses[table].takes_lookups = true);
+            }
+        }
         Graph { nodes, uses, windows }
+    }
+
+    /// Sorts operators so that those over the same tables come together.
+    pub fn kinship(&self, table: TableId) -> &[usize] {
+        &self.node(self.nodes.number_of(table).expect("it is an output")).tables
+    }
+
+    /// Whether following the changes of `table` may take lookups. Most groups of a table take none.
+    pub fn takes_lookups(&self, table: TableId) -> bool {
+        self.nodes.number_of(table).is_some_and(|number| self.uses[number].takes_lookups)
     }
 
     #[inline]

@@ -158,6 +158,10 @@ impl<'a> Work<'a> {
     ) -> Result<(), Stop> {
         let (node, groups) = (self.graph.node(number), self.groups(number));
         let source = node.sources[0];
+        let is_placed = || self.graph.shapes(number).iter().all(|shape| shape.groups().is_some());
+        if self.kept.is_rehearsal() && !self.graph.uses[number].is_consumed && is_placed() {
+            return self.sides(source, (at, key), &Sketch::Whole).map(drop);
+        }
         if !self.may_count(number, (key, [Position(at.0 - 1), at]), at)? {
             return Ok(());
         }

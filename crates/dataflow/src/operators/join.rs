@@ -7,10 +7,12 @@
 use smallvec::SmallVec;
 use weir_expr::{Context, Expr};
 use weir_plan::{Derivation, Part, StoredJoin};
-use weir_types::{Key, Position, Row, Value};
+use weir_planted::Bug;
+use weir_types::{Key, Position, Row, TableId, Value};
 
 use super::graph::{Kind, Nodes, Sketch};
 use super::referrers::Link;
+use super::visible::visible;
 use super::work::{Sides, Stop, Work, both, evaluated, is_same, value_of};
 
 pub(super) struct Plan {
@@ -27,11 +29,18 @@ pub(super) struct PartPlan {
     pub link: Option<Link>,
     /// Whether it is worth comparing its old row with its new one, before those rows are looked for.
     is_compared: bool,
+    /// All that matters of its columns while the join has no cells of its own, if that is less than they are.
+    visible: Option<Vec<Expr>>,
 }
 
 impl Plan {
-    /// That for a `join` of these `sources`, whose primary key has so many columns.
-    pub fn new(join: &StoredJoin, primary: usize, sources: &[usize], nodes: &Nodes) -> Plan {
+    /// That for a `join` of these `sources`, which is a `table` whose primary key has so many columns.
+    pub fn new(
+        join: &StoredJoin,
+        (table, primary): (TableId, usize),
+        sources: &[usize],
+        nodes: &Nodes,
+    ) -> Plan {
         let plan = |(nth, part): (usize, &Part)| {
             let given = part.key.iter().filter(|&&column| column >= primary);
             let (source, link) = (nodes.get(sources[nth]), Link::of(join, nth, sources, nodes));
@@ -43,6 +52,7 @@ impl Plan {
                 start: join.start_of(nth),
                 after: given.map(|&column| part_with(join, column)).collect(),
                 link,
+                visible: visible(join, nth, table, &nodes.catalog),
                 is_compared: matches!(source.kind, Kind::Table) || nth > 0 && is_steady && has_list,
             }
         };
@@ -96,10 +106,21 @@ impl<'a> Work<'a> {
         if plan.parts[nth].is_compared {
             let (part, source) =
                 (&self.join(number).parts[nth], self.graph.node(number).sources[nth]);
+            let visible = plan.parts[nth]
+                .visible
+                .as_ref()
+                .filter(|_| self.graph.uses[number].output.is_none());
             let kept = |row: Option<Row>| {
                 let mut columns = Columns::new();
-                append(part, row.as_ref(), (None, false), &mut columns)
-                    .map(|is_there| (is_there, columns))
+                let is_there = append(part, row.as_ref(), (None, false), &mut columns)?;
+                if let Some(visible) = visible.filter(|_| is_there) {
+                    let visible = visible
+                        .iter()
+                        .filter(|it| !(it.is_boolean() && Bug::OverlookTestOfPartner.is_planted()));
+                    columns =
+                        visible.map(|expr| value_of(expr, &columns)).collect::<Result<_, _>>()?;
+                }
+                Ok::<_, Stop>((is_there, columns))
             };
             match self.sides(source, (at, key), &Sketch::Whole) {
                 Err(Stop::Waiting) => return Err(Stop::Waiting),

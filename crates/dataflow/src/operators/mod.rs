@@ -21,6 +21,7 @@ mod referrers;
 mod table;
 #[cfg(test)]
 mod tests;
+mod visible;
 mod window;
 mod work;
 

@@ -20,6 +20,9 @@ impl Work<'_> {
         let (output, kept) =
             (self.graph.uses[number].output.as_ref().expect("it has cells"), self.kept);
         let shapes = || output.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape));
+        if kept.is_rehearsal() {
+            return self.sides(number, (at, key), &Sketch::Whole).map(drop);
+        }
         if let Some(sketch) = &output.digests {
             let mut is_kept = false;
             for row in distinct(&self.sides(number, (at, key), sketch)?) {

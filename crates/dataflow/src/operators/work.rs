@@ -141,6 +141,13 @@ impl States {
     pub fn new(nodes: usize, expected: usize) -> States {
         States { places: vec![0; nodes], all: Vec::with_capacity(expected) }
     }
+
+    /// Those that have been touched, with their numbers.
+    pub fn iter(&self) -> impl Iterator<Item = (usize, &State)> {
+        let places = self.places.iter().enumerate();
+        places
+            .filter_map(|(number, place)| Some((number, &self.all[place.checked_sub(1)? as usize])))
+    }
 }
 
 impl Index<usize> for States {

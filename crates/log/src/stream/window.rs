@@ -49,9 +49,12 @@ impl Step {
     /// The same step, but without its notifications, or its changes unless those are few. It is for whoever may keep it long, as an
     /// open transaction does its snapshot.
     pub fn outline(self: &Arc<Self>) -> Arc<Step> {
-        let Step { position, entry: Entry { time, commands, changes, ids, notifications }, state } =
-            &**self;
-        if changes.size() <= OUTLINE_BYTES && notifications.is_empty() {
+        let Step {
+            position,
+            entry: Entry { time, commands, changes, hints, ids, notifications },
+            state,
+        } = &**self;
+        if hints.len() + changes.size() <= OUTLINE_BYTES && notifications.is_empty() {
             return self.clone();
         }
         let (time, commands, ids) = (*time, commands.clone(), ids.clone());

@@ -41,6 +41,8 @@ const VIEWS: &[&str] = &[
     "SELECT s.topic AS k, count(*) AS a, s.author AS b FROM votes v JOIN stories s ON s.id = story GROUP BY 1, 3",
     "SELECT u.region AS k, count(*) AS a, t.tag AS b FROM taggings t JOIN stories s ON s.id = story
      JOIN authors u ON u.id = s.author GROUP BY 1, 3",
+    "SELECT t.tag AS k, count(*) FILTER (WHERE s.author > 1) AS a, count(*) AS b FROM taggings t
+     JOIN stories s ON s.id = story GROUP BY 1",
     "SELECT t.tag AS k, s.topic AS a, t.id AS b FROM taggings t JOIN stories s ON s.id = story",
     "SELECT 0 AS k, coalesce(n, 0) AS a, s.id AS b FROM stories s LEFT JOIN COUNTS ON story = s.id",
     "SELECT t.tag AS k, count(*) AS a, sum(weight) FILTER (WHERE due > now()) AS b FROM taggings t

@@ -16,6 +16,7 @@ use weir_types::{Change, Digest, IndexId, Key, PackedRow, Position, Row, TableId
 use self::model::{Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
 use super::{Fact, Finished, Flow, Graph, Kept, Question};
 use crate::head::{Effect, Head};
+use crate::hints::Hints;
 use crate::shape::{Part, Patch, Shape};
 use crate::version::Versions;
 
@@ -320,6 +321,21 @@ fn a_change_to_a_hole_costs_only_the_lookup_of_its_key() {
     }
 }
 
+#[test]
+fn a_change_to_a_partner_reaches_its_referrers_only_if_the_groups_could_tell() {
+    let mut world = site(&[100 * model::SENIORS.0], 3);
+    let mut questions_at_age = |age: i64| {
+        world.write(vec![(model::AUTHORS, [0, 0, age].map(Value::Int).into(), true)], 0);
+        // With an odd number of positions, nothing is at hand.
+        if world.history.len().is_multiple_of(2) {
+            world.write(Vec::new(), 0);
+        }
+        world.follow(u64::MAX);
+        std::mem::take(&mut world.tally.questions)
+    };
+    assert_eq!([0, 1, 2, 3, 4].map(&mut questions_at_age), [1, 0, 0, 1, 0]);
+}
+
 /// Law 14.
 #[test]
 fn a_row_that_fails_evicts_its_own_keys_and_no_others() {
@@ -339,4 +355,61 @@ fn a_large_write_is_followed_unless_that_costs_more_than_is_allowed() {
         world.follow(allowance);
         assert_eq!((world.tally.lost, world.tally.changed), (lost, 1 - lost));
     }
+}
+
+/// Hints of any age, for keys of every index, beside writes to the same few keys.
+#[test]
+fn a_hint_is_given_only_at_positions_where_it_is_true() {
+    let (mut given, mut withheld) = (0, 0);
+    for seed in 0..12 {
+        let (mut world, mut hints, mut hinted) = (World::new(seed, 0.0), Hints::new(0), Vec::new());
+        for _ in 0..60 {
+            world.write_at_random();
+            let World { rng, catalog, history, .. } = &mut world;
+            let (now, mut bytes) = (history.len() - 1, Vec::new());
+            for index in catalog.indexes().choose_multiple(rng, 20) {
+                let length = rng.random_range(1..=index.key_columns().len());
+                let key = Key::of((0..length).map(|_| Value::Int(rng.random_range(0..5))));
+                let (range, at) = (
+                    Range::head(index.id, key, 1000),
+                    rng.random_range(now.saturating_sub(4)..now),
+                );
+                let rows = history[at].1.read(&range, catalog).rows;
+                bytes = postcard::to_extend(
+                    &(Position(at as u64), index.id, range.key.as_bytes(), rows),
+                    bytes,
+                )
+                .unwrap();
+                hinted.push(range);
+            }
+            let step = Arc::get_mut(&mut history[now].0).unwrap();
+            step.entry.hints = bytes.into();
+            hints.take_in(step, Position(0), false);
+            for range in hinted.iter().rev().take(100) {
+                let at = rng.random_range(now.saturating_sub(6)..=now);
+                match hints.get(range, Position(at as u64)) {
+                    Some(rows) => {
+                        let is_groups = catalog
+                            .table(catalog.index(range.index).unwrap().table)
+                            .unwrap()
+                            .derivation
+                            .iter()
+                            .any(|it| it.as_groups().is_some());
+                        let [held, truth] = [
+                            Prefix { rows, is_complete: true },
+                            history[at].1.read(range, catalog),
+                        ];
+                        assert_eq!(
+                            shown(&held, is_groups),
+                            shown(&truth, is_groups),
+                            "{range:?} at {at}"
+                        );
+                        given += 1;
+                    }
+                    None => withheld += 1,
+                }
+            }
+        }
+    }
+    assert!(given > 3000 && withheld > 3000, "{given} given, {withheld} withheld");
 }

@@ -28,6 +28,8 @@ pub const TALLIES: TableId = TableId(10);
 pub const RANKING: TableId = TableId(13);
 /// `(author, sum of counts, least count)`
 pub const KARMA: TableId = TableId(14);
+/// `(story, count)`, of the votes of authors whose age is over 2.
+pub const SENIORS: TableId = TableId(32);
 
 /// Some expressions fail for this value.
 pub const POISON: i64 = 99;
@@ -131,6 +133,12 @@ fn derivations(fails: bool) -> Vec<Derivation> {
             vec![Expr::Coalesce(columns(&[4, 1]))],
         ),
         Derivation::Groups(Groups { window: window(5), ..groups(29, &[1], vec![count()]) }),
+        // Groups that see only a test of a partner.
+        join(vec![root(3, &[0, 1]), partner(1, &[0], &[2])], Vec::new()),
+        Derivation::Groups(Groups {
+            filter: above(risky(3, fails), 2),
+            ..groups(31, &[1], vec![count()])
+        }),
     ]
 }
 
