@@ -12,8 +12,7 @@ use weir_types::{Digest, IndexId, Key, Position};
 use crate::cache::Weigh;
 use crate::head::{Effect, Head, Version};
 use crate::limits::{
-    DEAR_PATCH_COST, FETCH_COST, LEAST_SPARED_COST, MAX_UNREAD_PATCHES_OF_MERGED, PATCH_COST,
-    REPRIEVES, TASK_COST,
+    LEAST_SPARED_COST, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED, REPRIEVES, TASK_COST,
 };
 use crate::live::Followed;
 use crate::shape::{Part, Patch};
@@ -139,13 +138,8 @@ impl Cell {
     /// Applies those of some `patches` that it lacks, which are in order. Says whether it is still worth keeping.
     pub fn apply(&mut self, patches: &[Patch], pinned: &[Position]) -> bool {
         let shape = &self.interest.followed.shape;
-        let most = match shape.columns {
-            0 => MAX_UNREAD_PATCHES_OF_MERGED.max(self.cost / TASK_COST as u32),
-            _ if self.cost() >= LEAST_SPARED_COST => self.cost / TASK_COST as u32,
-            _ => {
-                (FETCH_COST + self.cost) / if shape.is_dear { DEAR_PATCH_COST } else { PATCH_COST }
-            }
-        };
+        let most =
+            if shape.columns == 0 { MAX_UNREAD_PATCHES_OF_MERGED } else { MAX_UNREAD_PATCHES };
         // No reader needs the versions in between, unless it has pinned one.
         let is_unseen = |a: &Patch, b: &Patch| !pinned.iter().any(|at| (a.at..b.at).contains(at));
         for together in
@@ -159,7 +153,7 @@ impl Cell {
                 Effect::Lost => return false,
             }
         }
-        self.unread.get() <= most
+        self.unread.get() <= most.max(self.cost / TASK_COST as u32)
     }
 }
 

@@ -22,9 +22,8 @@ use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::lanes::Lanes;
 use crate::limits::{
-    CELL_FUEL, CHURNED_LANE_COST, CHURNED_LANES, COST_FUEL, FILTER_FUEL, FIRST_CREDIT, LANE_COST,
-    LEAST_ALLOWANCE, LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, MAX_REST, PATCHED_ROWS,
-    PREFETCHED_CELLS, REST_FACTOR,
+    CELL_FUEL, CHURNED_LANE_COST, CHURNED_LANES, FILTER_FUEL, FIRST_CREDIT, LANE_COST,
+    LEAST_ALLOWANCE, LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, PATCHED_ROWS, PREFETCHED_CELLS,
 };
 use crate::live::{Followed, Following, Operator};
 use crate::miss::Had;
@@ -48,7 +47,6 @@ impl Cells {
             false => Lanes::new(self.shards.cores(), LANE_COST),
         };
         loop {
-            let cost_before = self.metrics.following_cost.get();
             let steps = tokio::select! {
                 biased;
                 steps = self.stream.after(reached.position) => steps,
@@ -66,11 +64,6 @@ impl Cells {
                     gap.restart
                 }
             };
-            let cost = self.metrics.following_cost.get() - cost_before;
-            let rest = Duration::from_nanos(cost * COST_FUEL * REST_FACTOR).min(MAX_REST);
-            if rest >= LEAST_OPERATOR_WAIT && cost < LANE_COST && behind.is_empty() {
-                let _ = timeout(rest, self.until_awaited()).await;
-            }
         }
     }
 

@@ -12,12 +12,9 @@ pub const ENTRY_BYTES: usize = 200;
 
 /// A larger head is not cached.
 pub const MAX_HEAD_BYTES: usize = 256 << 10;
-/// A head is dropped once the changes since it was read have cost as much as fetching it again. That costs this much
-/// besides its rows, and a change costs so much, or so much if its shape is dear.
-pub const FETCH_COST: u32 = 128;
-pub const PATCH_COST: u32 = 8;
-pub const DEAR_PATCH_COST: u32 = 20;
-/// One that is merged from all shards takes so many changes.
+/// A head is dropped once so many changes have been made to it since it was read. That is about what
+/// fetching it again costs, if it is in one shard, and if it is merged from all.
+pub const MAX_UNREAD_PATCHES: u32 = 48;
 pub const MAX_UNREAD_PATCHES_OF_MERGED: u32 = 2048;
 /// A head that was fetched further behind the cache than this is not worth bringing up to date.
 pub const MAX_BRIDGED_STEPS: u64 = 512;
@@ -123,9 +120,6 @@ pub const CHURNED_LANE_COST: u64 = 8;
 pub const CHURNED_LANES: usize = 3;
 /// They are divided again after so many batches, or after what so many would cost one lane.
 pub const PLANNED_BATCHES: u64 = 16;
-/// Unless someone waits, the follower rests for this many times what a batch has cost it, up to so long.
-pub const REST_FACTOR: u64 = 64;
-pub const MAX_REST: Duration = Duration::from_millis(16);
 
 /// How long the other cells wait for an operator before they leave it behind: if someone waits for them, and if not.
 pub const LEAST_OPERATOR_WAIT: Duration = Duration::from_millis(4);
@@ -146,3 +140,4 @@ pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(25);
 pub const LEAST_RENT_INTERVAL: Duration = Duration::from_millis(100);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);
+const _: () = assert!(MAX_UNREAD_PATCHES < MAX_UNREAD_PATCHES_OF_MERGED);
