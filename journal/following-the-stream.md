@@ -94,5 +94,4 @@ The simulator's scene `following` reads a key of a view and of its unmaterialize
 
 - Following works on unpacked values, and allocates for each row. Packed rows would perhaps halve it.
 - A flow holds all its changes at once. An operator whose share passes an eighth of the cache is evicted, where it could take a large entry in parts.
-- A worker's operators run on one thread.
 - An operator that is behind needs the stream's window, and is evicted if several very large entries push it out.

@@ -70,7 +70,7 @@ index has cost. The pass still spends 6 µs on each story, where a merge of two 
 
 ## What followers' lookups cost
 
-Hints would let a write carry the lookups that followers will make. **They have not been built.** This is the measurement that was to decide it: the hard site with 20,000 accounts, 4,000 reads and 500 writes a second, all answers
+Hints would let a write carry the lookups that followers will make. They have [since been built](hints.md). This is the measurement that decided it: the hard site with 20,000 accounts, 4,000 reads and 500 writes a second, all answers
 checked, one run each on a busy machine (`SCALE=2 WORKERS=16 scripts/site --rate 4000 --reads-per-write 8`, with `weir_operator_lookups_total` and the profile of `Cells::look_up`).
 
 | | 4 workers, 6 cores | 16 workers, 14 cores | 16 workers, 6 cores, overloaded |
