@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
+use smallvec::SmallVec;
 use tokio::time::timeout;
 use weir_exec::{Page, Snapshot};
 use weir_log::Step;
@@ -242,16 +243,23 @@ async fn in_two_kinds<T>(
     computed: impl AsyncFnOnce(&[Range]) -> Result<Vec<T>>,
 ) -> Result<Vec<T>> {
     let catalog = &step.state.catalog;
-    let is_on_disk =
-        |range: &Range| catalog.index(range.index).is_none_or(|it| catalog.is_on_disk(it));
-    if ranges.iter().all(is_on_disk) {
+    let kinds = ranges.chunk_by(|a, b| a.index == b.index).flat_map(|alike| {
+        let is_on_disk = catalog.index(alike[0].index).is_none_or(|it| catalog.is_on_disk(it));
+        std::iter::repeat_n(is_on_disk, alike.len())
+    });
+    let are_on_disk = SmallVec::<[bool; 32]>::from_iter(kinds);
+    if !are_on_disk.contains(&false) {
         return on_disk(ranges).await;
+    } else if !are_on_disk.contains(&true) {
+        return Box::pin(computed(ranges)).await;
     }
-    let (stored, others): (Vec<_>, Vec<_>) = ranges.iter().cloned().partition(is_on_disk);
-    let stored = async { if stored.is_empty() { Ok(Vec::new()) } else { on_disk(&stored).await } };
-    let (stored, others) = Box::pin(try_join(stored, computed(&others))).await?;
+    let mut kinds = [Vec::new(), Vec::new()];
+    for (range, &is_on_disk) in ranges.iter().zip(&are_on_disk) {
+        kinds[usize::from(is_on_disk)].push(range.clone());
+    }
+    let (stored, others) = Box::pin(try_join(on_disk(&kinds[1]), computed(&kinds[0]))).await?;
     let mut kinds = [others.into_iter(), stored.into_iter()];
-    Ok(ranges.iter().filter_map(|range| kinds[usize::from(is_on_disk(range))].next()).collect())
+    Ok(are_on_disk.iter().filter_map(|&is_on_disk| kinds[usize::from(is_on_disk)].next()).collect())
 }
 
 #[async_trait]

@@ -30,7 +30,8 @@ impl Cells {
         ranges: &[Range],
     ) -> Result<Vec<Option<Prefix>>> {
         let (catalog, mut owing) = (&step.state.catalog, BTreeMap::<_, Vec<usize>>::new());
-        for (nth, range) in ranges.iter().enumerate() {
+        let has_debts = !self.live.read().debts.is_empty();
+        for (nth, range) in ranges.iter().enumerate().filter(|_| has_debts) {
             if let Some(index) =
                 catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
                 && let Some(&debt) = self.live.read().debts.get(&index.table)

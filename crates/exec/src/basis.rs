@@ -3,9 +3,10 @@
 //! Every step of every migration makes a new catalog, and nearly all of those leave nearly all plans alone.
 //! To plan a site's few hundred statements again each time would hold up all of its readers at once.
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use itertools::{EitherOrBoth, Itertools};
 use weir_plan::{Catalog, Index, Object, Plan, Table};
@@ -41,7 +42,7 @@ impl Basis {
     }
 
     /// Whether the plan, which is right for `old`, is as right and as good for `new`.
-    pub fn holds(&self, old: &Catalog, new: &Catalog) -> bool {
+    pub fn holds(&self, old: &Arc<Catalog>, new: &Arc<Catalog>) -> bool {
         let is_same_view = |&id: &ViewId| {
             old.view(id).zip(new.view(id)).is_some_and(|(old, new)| Arc::ptr_eq(old, new))
         };
@@ -62,8 +63,19 @@ fn readable(id: TableId, catalog: &Catalog) -> Option<(&Arc<Table>, Vec<&Arc<Ind
     (!ready.is_empty()).then_some((catalog.table(id)?, ready))
 }
 
-/// The tables whose definitions or indexes may differ.
-fn touched(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
+/// The tables whose definitions or indexes may differ. Hundreds of plans ask about the same two catalogs in a row.
+fn touched(old: &Arc<Catalog>, new: &Arc<Catalog>) -> BTreeSet<TableId> {
+    type Comparison = ([Weak<Catalog>; 2], BTreeSet<TableId>);
+    thread_local!(static LAST: RefCell<Comparison> = RefCell::default());
+    LAST.with_borrow_mut(|(compared, tables)| {
+        if compared.each_ref().map(Weak::as_ptr) != [old, new].map(Arc::as_ptr) {
+            (*compared, *tables) = ([old, new].map(Arc::downgrade), compare(old, new));
+        }
+        tables.clone()
+    })
+}
+
+fn compare(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
     // Most objects are shared, which can be told without reading them.
     let by_id = |a: &&Object, b: &&Object| match a.is_shared_with(b) {
         true => Ordering::Equal,

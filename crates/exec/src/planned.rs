@@ -38,7 +38,10 @@ pub struct Program {
     /// How many of its columns are visible.
     pub(crate) width: usize,
     fingerprint: [u8; 16],
+    /// How many parameters its statement has.
+    params: usize,
     reads_windows: bool,
+    reads_clock: bool,
     calls_now: bool,
     /// How many rows it must read for each that it gives.
     reads_per_row: usize,
@@ -86,6 +89,8 @@ impl Program {
         let calls_now = query.plan.operators().flat_map(Plan::exprs).any(Expr::uses_now);
         Some(Program {
             footprint: compiled.step.footprint().into(),
+            params: compiled.params,
+            reads_clock: compiled.constants.iter().any(|constant| constant.is_of_view),
             compiled,
             plans,
             catalog,
@@ -118,7 +123,12 @@ impl Program {
     /// They name indexes and not views, so they outlast any change of the schema that leaves the plan alone.
     pub fn name(&self, params: &[Value], out: &mut Vec<u8>) {
         out.extend_from_slice(&self.fingerprint);
-        PackedRow::append(&params[..self.compiled.params], out);
+        PackedRow::append(&params[..self.params], out);
+    }
+
+    /// Whether its runs have the same [names](Self::name) as those of `other`.
+    pub fn has_answers_of(&self, other: &Program) -> bool {
+        self.fingerprint == other.fingerprint
     }
 
     /// Whether `other` gives its runs the same [names](Self::name).
@@ -155,7 +165,7 @@ impl Program {
 
     /// Whether one of its views reads the time, other than through a stored window.
     pub fn reads_clock(&self) -> bool {
-        self.compiled.constants.iter().any(|constant| constant.is_of_view)
+        self.reads_clock
     }
 
     /// The tables of SQL that its rows come from.

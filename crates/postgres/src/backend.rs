@@ -3,6 +3,8 @@
 //! The messages that answer every read are written straight into the buffer, without allocating.
 //! The rest go through `pgwire`'s encoders.
 
+use std::mem::ManuallyDrop;
+
 // `extend_from_slice` is used throughout because, unlike `put_*`, it is inlined.
 use bytes::BytesMut;
 use pgwire::messages::Message;
@@ -11,7 +13,7 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
 use weir_session::{Format, Formats, Prepared, Tag, TransactionStatus};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Field, Notice, PackedRow, Severity, Type, Value};
+use weir_types::{Error, Notice, PackedRow, PackedRows, Severity, Type, Value};
 
 /// Errors quote what the client sent, which may be huge.
 const FIELD_BYTES: usize = 4096;
@@ -45,6 +47,7 @@ impl Output {
     }
 
     /// Writes a message whose length is known only once `body` has written it.
+    #[inline]
     pub(crate) fn frame(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
         self.0.extend_from_slice(&[tag, 0, 0, 0, 0]);
         let start = self.0.len() - 4;
@@ -66,12 +69,13 @@ impl Output {
         self.0.extend_from_slice(&[b'Z', 0, 0, 0, 5, status]);
     }
 
+    #[inline]
     pub(crate) fn complete(&mut self, tag: Tag) {
         self.frame(b'C', |body| {
             body.extend_from_slice(tag.verb.as_bytes());
             if let Some(count) = tag.count {
                 body.extend_from_slice(b" ");
-                body.extend_from_slice(itoa::Buffer::new().format(count).as_bytes());
+                Value::Int(count as i64).write_text(&Type::Int8, body);
             }
             body.extend_from_slice(&[0]);
         });
@@ -122,32 +126,33 @@ impl Output {
         formats: &Formats,
         zone: &Zone,
     ) -> bool {
-        let (start, mut size) = (self.0.len(), row.len());
+        if row.len() > SHORT_ROW_BYTES {
+            return false;
+        }
+        let (start, mut size, mut value) = (self.0.len(), row.len(), Value::Null);
         self.frame(b'D', |body| {
             body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
             let fields = PackedRow::fields_of(row).zip(columns).enumerate();
             for (index, (field, OutputColumn { ty, .. })) in fields {
-                let value = match (field, ty, formats.get(index)) {
-                    _ if size > SHORT_ROW_BYTES => return,
-                    (Field::Text(text), Type::Text | Type::Varchar(_), _) => {
+                let format = formats.get(index);
+                match ty {
+                    Type::Text | Type::Varchar(_) if let Some(text) = field.as_text() => {
                         put_bytes(body, text);
-                        continue;
                     }
-                    (Field::Int(int), Type::Int8, Format::Binary) => {
+                    Type::Int8 if let (Some(int), Format::Binary) = (field.as_int(), format) => {
                         put_bytes(body, &int.to_be_bytes());
-                        continue;
                     }
-                    (Field::Int(int), Type::Int4 | Type::Int8, Format::Text) => {
-                        put_bytes(body, itoa::Buffer::new().format(int).as_bytes());
-                        continue;
+                    Type::Int4 | Type::Int8 if let Some(int) = field.as_int() => {
+                        put_value(body, (&ManuallyDrop::new(Value::Int(int)), ty), format, zone);
                     }
-                    (Field::Text(text), ..) => Value::text(String::from_utf8_lossy(text)),
-                    (Field::Int(int), ..) => Value::Int(int),
-                    (Field::Other(value), ..) => value,
-                };
-                size += value.printing_fuel(ty) as usize;
-                if size <= SHORT_ROW_BYTES {
-                    put_value(body, (&value, ty), formats.get(index), zone);
+                    _ => {
+                        field.decode_into(&mut value);
+                        size += value.printing_fuel(ty) as usize;
+                        if size > SHORT_ROW_BYTES {
+                            return;
+                        }
+                        put_value(body, (&value, ty), format, zone);
+                    }
                 }
             }
         });
@@ -155,6 +160,26 @@ impl Output {
             self.0.truncate(start);
         }
         size <= SHORT_ROW_BYTES
+    }
+
+    /// Writes all of a SELECT's `rows` and its tag, unless they print to more than one short row may. Says whether it did.
+    pub(crate) fn short_answer(
+        &mut self,
+        rows: &PackedRows,
+        columns: &[OutputColumn],
+        formats: &Formats,
+        zone: &Zone,
+    ) -> bool {
+        let start = self.0.len();
+        let is_short = rows.iter().all(|row| {
+            self.short_packed_row(row, columns, formats, zone)
+                && self.0.len() - start <= SHORT_ROW_BYTES
+        });
+        match is_short {
+            true => self.complete(Tag::counted("SELECT", rows.len() as u64)),
+            false => self.0.truncate(start),
+        }
+        is_short
     }
 
     pub(crate) fn error(&mut self, error: &Error) {
@@ -182,6 +207,7 @@ fn put_bytes(body: &mut BytesMut, bytes: &[u8]) {
     body.extend_from_slice(bytes);
 }
 
+#[inline(always)]
 fn put_value(body: &mut BytesMut, (value, ty): (&Value, &Type), format: Format, zone: &Zone) {
     put_field(body, value, |value, body| match format {
         Format::Text => value.write_text_in(ty, zone, body),
@@ -190,6 +216,7 @@ fn put_value(body: &mut BytesMut, (value, ty): (&Value, &Type), format: Format, 
 }
 
 /// Writes a value after its length, which is -1 for NULL.
+#[inline(always)]
 pub(crate) fn put_field(
     body: &mut BytesMut,
     value: &Value,

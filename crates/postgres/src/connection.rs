@@ -4,6 +4,7 @@
 //! it came from the extended protocol, everything up to the next Sync is then dropped.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use weir_session::{
     Company, Formats, Input, Outcome, Portal, Prepared, Registration, Rows, Session, Source,
     TransactionStatus, Worker, pace,
 };
-use weir_types::{Error, Lease, Result, SqlState, Value, aside};
+use weir_types::{CACHE_LINE, Error, Lease, Result, SqlState, Value, aside, prefetch};
 
 use crate::backend::Signal;
 use crate::copy::Copied;
@@ -25,6 +26,7 @@ use crate::implicit::Transcript;
 use crate::interval;
 use crate::reply::Reply;
 use crate::startup::{self, Arrival, Purpose};
+use crate::task_pool::Crowd;
 use crate::tentative::Tentative;
 use crate::wire::{Delivery, Wire};
 
@@ -48,9 +50,10 @@ pub(crate) struct Connection {
     /// Whether the session is to end, now that its last batch has been answered.
     is_ending: bool,
     /// Whether `pg_stat_activity` shows it as idle.
-    is_idle: bool,
+    pub is_idle: bool,
     /// How many reads were ahead when the input was last searched for more.
     pub last_ahead: usize,
+    crowd: Arc<Crowd>,
 }
 
 /// A statement to run, with all that shapes its reply.
@@ -69,7 +72,7 @@ impl<'a> Request<'a> {
         Request { statement, params, formats, describes: false }
     }
 
-    fn simple(statement: &'a Arc<Prepared>, params: &'a [Value]) -> Request<'a> {
+    pub(crate) fn simple(statement: &'a Arc<Prepared>, params: &'a [Value]) -> Request<'a> {
         Request { statement, params, formats: const { &Formats::TEXT }, describes: true }
     }
 }
@@ -109,7 +112,7 @@ fn no_room() -> Error {
 
 impl Connection {
     /// Talks to a client until it leaves.
-    pub(crate) async fn serve(wire: Wire, worker: Worker, arrival: Arrival) {
+    pub(crate) async fn serve(wire: Wire, worker: Worker, arrival: Arrival, crowd: Arc<Crowd>) {
         let mut connection = Connection {
             wire,
             session: Session::new(worker.clone()),
@@ -121,6 +124,7 @@ impl Connection {
             is_ending: false,
             is_idle: true,
             last_ahead: 0,
+            crowd,
         };
         connection.wire.attach(&connection.session);
         // A worker that stops waits for the registration to end, so that outlasts the last message.
@@ -196,7 +200,12 @@ impl Connection {
                 }
             }
             if let Ok(hit) = hit {
-                self.send_hit(hit).await?;
+                if let Hit::Begun(remainder) = hit {
+                    Box::pin(self.send_remainder(*remainder)).await?;
+                }
+                if self.wire.is_full() && !self.holds_back() {
+                    self.flush().await?;
+                }
                 continue;
             }
             let Some(frame) = self.wire.take_frame()? else {
@@ -213,6 +222,7 @@ impl Connection {
                 if self.session.in_batch() || self.unconfirmed.is_some() {
                     self.session.await_client(self.wire.flush_replies()).await?;
                 } else {
+                    self.crowd.gather().await;
                     self.flush().await?;
                 }
                 if is_listening && self.wire.input.is_empty() {
@@ -249,43 +259,7 @@ impl Connection {
         }
     }
 
-    /// Ends the reply to a read that has been taken whole. An error ends the connection.
-    async fn send_hit(&mut self, hit: Hit) -> Result<()> {
-        let Hit { statement, params, formats, rows, is_last } = hit;
-        let (statement, params, formats) = (&statement, &params[..], &formats);
-        let request = Request { statement, params, formats, describes: false };
-        // Those in the middle of a pipeline are over before anyone could look.
-        if std::mem::take(&mut self.is_idle) || self.wire.input.is_empty() {
-            self.session.show_running(statement.text());
-        }
-        // It has taken the place of the unnamed portal.
-        self.session.close_portal("");
-        let sent = match rows {
-            Ok(mut rows) if is_last => {
-                let reply = &mut Reply::new(&self.wire);
-                self.send_rows(request, &mut rows, None, reply).await.map(drop)
-            }
-            Ok(rows) => self.reply(request, Outcome::Rows(rows), None).await.map(drop),
-            Err(refusal) => {
-                self.session.note_failed_read(statement);
-                Err(refusal)
-            }
-        };
-        match sent {
-            Ok(()) => {}
-            Err(error) if self.is_fatal(&error) => return Err(error),
-            Err(error) => self.fail(b'E', error),
-        }
-        if is_last {
-            self.ready();
-        }
-        if self.wire.is_full() && !self.holds_back() {
-            self.flush().await?;
-        }
-        Ok(())
-    }
-
-    fn is_fatal(&self, error: &Error) -> bool {
+    pub(crate) fn is_fatal(&self, error: &Error) -> bool {
         self.wire.is_broken() || is_termination(error, self.session.interrupt())
     }
 
@@ -297,7 +271,16 @@ impl Connection {
     pub(crate) async fn receive(&mut self) -> Result<()> {
         self.wire.admit(self.session.admission_queue()).await?;
         let known = self.wire.input.len();
-        self.wire.receive().await?;
+        // One of many connections has left the processor's cache by its next turn. It comes back while its socket is read.
+        let start = std::ptr::from_ref(self).addr();
+        {
+            let mut receive = pin!(self.wire.receive());
+            poll_fn(|context| {
+                (start..start + size_of::<Self>()).step_by(CACHE_LINE).for_each(prefetch);
+                receive.as_mut().poll(context)
+            })
+            .await?;
+        }
         // A long message comes in many reads, none of which need wait.
         if self.wire.large_frame().is_some() {
             pace((self.wire.input.len() - known) as u64).await;
@@ -427,7 +410,7 @@ impl Connection {
     }
 
     /// Reports the failure of the message with this tag.
-    fn fail(&mut self, tag: u8, error: Error) {
+    pub(crate) fn fail(&mut self, tag: u8, error: Error) {
         // What came before it had succeeded. If that cannot be said any more, the error will do.
         _ = self.end_tentative();
         self.unconfirmed = None;
@@ -459,7 +442,7 @@ impl Connection {
         Box::pin(self.wire.meanwhile(self.session.start_portals())).await
     }
 
-    fn ready(&mut self) {
+    pub(crate) fn ready(&mut self) {
         self.skipping = false;
         self.session.end_batch();
         self.transcript.clear();
@@ -614,13 +597,24 @@ impl Connection {
     ) -> Result<Option<Rows>> {
         let mut reply = Reply::new(&self.wire);
         let rest = self.write_reply(request, outcome, max_rows, &mut reply).await?;
+        self.record(request, &mut reply, (rest.is_some(), max_rows));
+        Ok(rest)
+    }
+
+    /// Notes a reply that has been written, in case its batch is run again. Its `extent` is whether it has left rows
+    /// unsent, and the most that it might send.
+    pub(crate) fn record(
+        &mut self,
+        request: Request,
+        reply: &mut Reply,
+        extent: (bool, Option<usize>),
+    ) {
         if self.session.in_batch() {
             let reply = (reply.start, reply.digest(&self.wire));
-            self.transcript.record(request, &self.session, reply, (rest.is_some(), max_rows));
+            self.transcript.record(request, &self.session, reply, extent);
         } else {
             self.transcript.clear();
         }
-        Ok(rest)
     }
 
     /// Likewise, but makes no record of it.
@@ -664,7 +658,7 @@ impl Connection {
     }
 
     /// Says whether `max_rows` was enough for all.
-    async fn send_rows(
+    pub(crate) async fn send_rows(
         &mut self,
         request: Request<'_>,
         rows: &mut Rows,

@@ -194,6 +194,24 @@ pub(crate) fn decode_params(
     fuel::attempt(fuel::SLICE, || decode(bind, statement, session.zone()))
 }
 
+/// The parameter of a Bind that suits its statement, if it has just one and that is a plain integer. Most keys are.
+#[inline]
+pub(crate) fn sole_integer(bind: &Bind, statement: &Prepared) -> Option<i64> {
+    let ([ty], 1) = (statement.params(), bind.parameter_count) else { return None };
+    check_formats(&bind.parameter_formats, 1, "").ok()?;
+    check_formats(&bind.result_formats, statement.columns()?.len(), "").ok()?;
+    let int = match (bind.parameters().next()??, bind.parameter_formats.get(0), ty) {
+        (bytes, Format::Binary, Type::Int8) => i64::from_be_bytes(bytes.try_into().ok()?),
+        (bytes, Format::Binary, Type::Int4) => i32::from_be_bytes(bytes.try_into().ok()?).into(),
+        (text, Format::Text, Type::Int4 | Type::Int8) if (1..=18).contains(&text.len()) => {
+            let add = |int, &byte: &u8| Some(10 * int + i64::from(char::from(byte).to_digit(10)?));
+            text.iter().try_fold(0, add)?
+        }
+        _ => return None,
+    };
+    (matches!(ty, Type::Int8) || i32::try_from(int).is_ok()).then_some(int)
+}
+
 /// A Bind's parameters, once it is found to suit its statement.
 fn decode(bind: &Bind, statement: &Prepared, zone: &Zone) -> Result<Params> {
     let types = statement.params();

@@ -182,6 +182,7 @@ fn decode_formats(body: &mut Fields) -> Result<Formats> {
 }
 
 /// Checks that `formats` suit `count` values, of the kind named.
+#[inline]
 pub(crate) fn check_formats(formats: &Formats, count: usize, kind: &str) -> Result<()> {
     match formats.count {
         Some(given) if given != count => {
@@ -201,6 +202,7 @@ impl<'a> Fields<'a> {
         self.0.split_off(..length).ok_or_else(|| violation("insufficient data left in message"))
     }
 
+    #[inline]
     fn chunk<const N: usize>(&mut self) -> Result<[u8; N]> {
         Ok(self.bytes(N)?.try_into().expect("N bytes were taken"))
     }
@@ -215,6 +217,7 @@ impl<'a> Fields<'a> {
         Ok(u16::from_be_bytes(self.chunk()?).into())
     }
 
+    #[inline]
     fn array<const N: usize>(&mut self) -> Result<&'a [[u8; N]]> {
         let count = self.count()?;
         Ok(self.bytes(count * N)?.as_chunks().0)

@@ -8,13 +8,15 @@
 
 use std::sync::Arc;
 
-use weir_session::{Company, Formats, Params, Prepared, Rows};
+use weir_session::{Company, Formats, Outcome, Params, Prepared, Rows};
 use weir_types::{Error, Result, Value};
 
 use crate::backend::Signal;
-use crate::connection::Connection;
-use crate::extended::{decode_params, parameter_types};
+use crate::connection::{Connection, Request};
+use crate::extended::{decode_params, parameter_types, sole_integer};
 use crate::frontend::{Bind, Message, frame_length};
+use crate::interval::is_restyled;
+use crate::reply::Reply;
 
 /// Whole frames, about the unnamed statement and the unnamed portal.
 const DESCRIBE_STATEMENT: &[u8] = b"D\0\0\0\x06S\0";
@@ -22,14 +24,21 @@ const DESCRIBE_PORTAL: &[u8] = b"D\0\0\0\x06P\0";
 const EXECUTE_ALL: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
 const SYNC: &[u8] = b"S\0\0\0\x04";
 
+/// A read that has been taken from the input.
+pub(crate) enum Hit {
+    Answered,
+    /// Its rows may have to wait for room, or for the client.
+    Begun(Box<Remainder>),
+}
+
 /// A read that has been answered up to its rows.
-pub(crate) struct Hit {
-    pub statement: Arc<Prepared>,
-    pub params: Params,
-    pub formats: Formats,
-    pub rows: Result<Rows>,
+pub(crate) struct Remainder {
+    statement: Arc<Prepared>,
+    params: Params,
+    formats: Formats,
+    rows: Result<Rows>,
     /// Whether it ends its batch.
-    pub is_last: bool,
+    is_last: bool,
 }
 
 /// Why no read was taken.
@@ -43,6 +52,7 @@ pub(crate) enum Miss {
 }
 
 /// Takes the frame that `input` starts with, if it has this tag and is whole.
+#[inline(always)]
 fn frame<'a>(input: &mut &'a [u8], tag: u8) -> Option<&'a [u8]> {
     input.first().filter(|&&first| first == tag)?;
     input.split_off(..frame_length(input).ok()??)
@@ -85,7 +95,7 @@ impl Connection {
     }
 
     /// The rows of a read whose messages take so many `bytes`, or the error that refuses it.
-    #[inline]
+    #[inline(always)]
     fn answer(
         &mut self,
         (statement, params, company): (&Prepared, &[Value], Company),
@@ -133,10 +143,13 @@ impl Connection {
             Some(_) => return None,
         };
         statement.columns()?;
-        let params = decode_params(&bind, &statement, &self.session)?.ok()?;
+        let params: &[Value] = match sole_integer(&bind, &statement) {
+            Some(int) => &[Value::Int(int)],
+            None => &decode_params(&bind, &statement, &self.session)?.ok()?,
+        };
         let company = if is_last { Company::Alone } else { Company::Pipeline };
         let (formats, is_parsed) = (bind.result_formats, parse.is_some());
-        let rows = match self.answer((&statement, &params, company), bytes, stopped) {
+        let rows = match self.answer((&statement, params, company), bytes, stopped) {
             Ok(rows) => rows,
             Err(miss) => return Some(Err(miss)),
         };
@@ -159,7 +172,9 @@ impl Connection {
             true => self.describe_rows(&statement, &formats),
             false => {}
         }
-        Some(Ok(Hit { statement, params, formats, rows, is_last }))
+        let request =
+            Request { statement: &statement, params, formats: &formats, describes: false };
+        Some(Ok(self.conclude(request, rows, is_last)))
     }
 
     fn take_simple_hit(&mut self, stopped: Option<&Error>) -> Option<Result<Hit, Miss>> {
@@ -172,7 +187,61 @@ impl Connection {
                 self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
             }
             self.wire.consume(bytes);
-            Hit { statement, params: Params::new(), formats: Formats::TEXT, rows, is_last: true }
+            self.conclude(Request::simple(&statement, &[]), rows, true)
         }))
+    }
+
+    /// Ends the reply to a read that has been taken, if its answer is short.
+    #[inline(always)]
+    fn conclude(&mut self, request: Request, rows: Result<Rows>, is_last: bool) -> Hit {
+        let Request { statement, params, formats, .. } = request;
+        // Those in the middle of a pipeline are over before anyone could look.
+        if std::mem::take(&mut self.is_idle) || self.wire.input.is_empty() {
+            self.session.show_running(statement.text());
+        }
+        // It has taken the place of the unnamed portal.
+        self.session.close_portal("");
+        let (mut reply, columns) =
+            (Reply::new(&self.wire), statement.columns().unwrap_or_default());
+        if let Some(answer) = rows.as_ref().ok().and_then(Rows::as_small_answer)
+            && !is_restyled(&self.session, columns)
+            && !self.wire.is_full()
+            && self.wire.output.short_answer(answer, columns, formats, self.session.zone())
+        {
+            match is_last {
+                true => self.ready(),
+                false => self.record(request, &mut reply, (false, None)),
+            }
+            return Hit::Answered;
+        }
+        let (statement, params, formats) = (statement.clone(), params.into(), formats.clone());
+        Hit::Begun(Box::new(Remainder { statement, params, formats, rows, is_last }))
+    }
+
+    /// Ends the reply to any other. An error ends the connection.
+    pub(crate) async fn send_remainder(&mut self, remainder: Remainder) -> Result<()> {
+        let Remainder { statement, params, formats, rows, is_last } = remainder;
+        let (statement, params, formats) = (&statement, &params[..], &formats);
+        let request = Request { statement, params, formats, describes: false };
+        let sent = match rows {
+            Ok(mut rows) if is_last => {
+                let reply = &mut Reply::new(&self.wire);
+                self.send_rows(request, &mut rows, None, reply).await.map(drop)
+            }
+            Ok(rows) => self.reply(request, Outcome::Rows(rows), None).await.map(drop),
+            Err(refusal) => {
+                self.session.note_failed_read(statement);
+                Err(refusal)
+            }
+        };
+        match sent {
+            Ok(()) => {}
+            Err(error) if self.is_fatal(&error) => return Err(error),
+            Err(error) => self.fail(b'E', error),
+        }
+        if is_last {
+            self.ready();
+        }
+        Ok(())
     }
 }

@@ -55,7 +55,7 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
         match accepted {
             Ok((socket, client)) => {
                 let pending = unproven.admit().await;
-                let (worker, open) = (worker.clone(), open.clone());
+                let (worker, open, crowd) = (worker.clone(), open.clone(), tasks.crowd.clone());
                 open.inc();
                 let aside = worker.aside().clone();
                 tasks.spawn(Box::pin(aside.movable(
@@ -63,7 +63,7 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
                     Box::pin(async move {
                         let wire = Wire::new(socket, worker.buffer_budget().lease());
                         let arrival = Arrival { pending, client, max_connections };
-                        Connection::serve(wire, worker, arrival).await;
+                        Connection::serve(wire, worker, arrival, crowd).await;
                         open.dec();
                     }),
                 )));

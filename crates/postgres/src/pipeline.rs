@@ -138,7 +138,8 @@ impl Connection {
         }
         // From here on it ends if its client leaves, and so do those behind it.
         let interrupt = self.session.interrupt().clone();
-        let watched = self.wire.watching(self.session.await_next_read(began), &interrupt).await;
+        let watched =
+            Box::pin(self.wire.watching(self.session.await_slow_read(began), &interrupt)).await;
         self.after_watch(watched)
     }
 

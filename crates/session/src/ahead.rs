@@ -64,7 +64,8 @@ struct Started {
 
 impl Started {
     fn is_for(&self, query: &Arc<ViewQuery>, params: &[Value]) -> bool {
-        Arc::ptr_eq(&self.query, query) && *self.params == *params
+        (Arc::ptr_eq(&self.query, query) || self.query.program.has_answers_of(&query.program))
+            && *self.params == *params
     }
 }
 
@@ -181,19 +182,21 @@ impl Session {
     pub async fn await_next_read(&mut self, since: Instant) -> Result<(), Error> {
         if self.is_read_waiting() {
             self.guard.deadline = self.settings.current.statement_timeout.map(|t| since + t);
-            let wait = async {
-                if timeout_at(since + MAX_HOLDUP, self.ahead.wait_for_next()).await.is_err() {
-                    self.ahead.give_up_all_but_next();
-                    self.ahead.wait_for_next().await;
-                }
-                Ok(())
-            };
-            let outcome = self.guard.run(wait).await;
+            let outcome = self.guard.run(self.ahead.wait_for_next().map(Ok)).await;
             self.waited += since.elapsed();
             outcome?;
             self.worker.traffic().reads.record(since.elapsed());
         }
         Ok(())
+    }
+
+    /// Likewise for a read that has proved slow. Those behind it are given up if it takes much longer.
+    pub async fn await_slow_read(&mut self, since: Instant) -> Result<(), Error> {
+        if let Ok(result) = timeout_at(since + MAX_HOLDUP, self.await_next_read(since)).await {
+            return result;
+        }
+        self.ahead.give_up_all_but_next();
+        self.await_next_read(since).await
     }
 
     /// Awaits the sending of replies, and gives up the reads that were started ahead if the client is slow to take them.
@@ -213,6 +216,7 @@ impl Session {
     /// Like [`input_arrived`](Self::input_arrived), for input behind reads that have been started.
     /// They go on, since each answer is judged by the floor that holds when its turn comes.
     pub fn input_arrived_early(&mut self) {
+        self.count_reads();
         self.horizon = None;
     }
 }
@@ -245,7 +249,14 @@ impl ReadsAhead {
         (query, params): (&Arc<ViewQuery>, &[Value]),
         (floor, ceiling): (Position, Position),
     ) -> Option<Answer> {
-        self.queue.front().filter(|next| next.is_for(query, params))?;
+        let next = self.queue.front_mut().filter(|next| next.is_for(query, params))?;
+        // The schema has changed since it was started, but not its plan.
+        if !Arc::ptr_eq(&next.query, query) {
+            next.query = query.clone();
+            if let State::Done(Err(ReadError::Outdated)) = next.state {
+                self.start(0, views, floor);
+            }
+        }
         self.keep_up_with(floor, views);
         let fits = |answer: &Answer| answer.rows.is_ok() && answer.since <= ceiling;
         if !matches!(&self.queue[0].state, State::Done(Ok(answer)) if fits(answer)) {

@@ -155,13 +155,12 @@ impl Session {
         upto.is_some()
     }
 
-    /// Adds to the batch a view's answer that is true from `since` to `upto`, and is shown at `now`. It has been
+    /// Adds to the batch a view's answer that is true from `since` to `upto`. It has been
     /// accepted. Says whether it could be added, which takes a step at which the batch could go on.
     pub(super) fn note_view_read(
         &mut self,
         (binding, params): (&Arc<Binding>, &[Value]),
         (since, upto): (Position, Position),
-        now: i64,
     ) -> bool {
         let last = upto.min(self.ceiling());
         if !self.batch.as_ref().is_some_and(|batch| (since..=last).contains(&batch.step.position)) {
@@ -171,6 +170,7 @@ impl Session {
                 false => self.worker.stream().at(last),
             };
             let Some(step) = step else { return false };
+            let now = self.worker.now().max(self.time_seen);
             self.open_batch(&step, since, now).step = step.clone();
         }
         let batch = self.batch.as_mut().expect("a batch is open");

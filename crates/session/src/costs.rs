@@ -12,10 +12,22 @@ use weir_types::{Result, Type, Value};
 use crate::{Company, Input, Outcome, Session};
 
 impl Session {
+    /// The time, if the next statement is to be a sample. Other hits have no time to read the clock.
+    #[inline]
+    pub(super) fn start_of_sample(&self) -> Option<Instant> {
+        self.statement_sampler.is_due().then(Instant::now)
+    }
+
     /// Notes a read that was answered at once, or by a fill that was started ahead of its turn.
     #[inline]
-    pub(super) fn note_hit(&mut self, statement: &Prepared, binding: &Binding) {
-        let (queries, waited) = (self.worker.queries(), std::mem::take(&mut self.waited));
+    pub(super) fn note_hit(
+        &mut self,
+        statement: &Prepared,
+        binding: &Binding,
+        began: Option<Instant>,
+    ) {
+        let own = began.map_or(Duration::ZERO, |began| began.elapsed());
+        let (queries, waited) = (self.worker.queries(), own + std::mem::take(&mut self.waited));
         let calls = calls_for(self.statement_sampler.weigh(&queries.pace), waited);
         if calls > 0 {
             queries.note((&statement.source, binding), calls, waited, true);

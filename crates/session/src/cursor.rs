@@ -76,6 +76,13 @@ impl Portals {
         if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
     }
 
+    #[inline]
+    fn close(&mut self, name: &str) {
+        if !name.is_empty() || self.unnamed.is_some() || self.is_unnamed_forgotten {
+            self.take(name);
+        }
+    }
+
     fn put(&mut self, name: &str, portal: Portal) {
         if portal.epoch != self.epoch && portal.hold != Hold::Held {
             return;
@@ -122,7 +129,7 @@ impl Portals {
     }
 
     pub(super) fn end_transaction(&mut self) {
-        self.take("");
+        self.close("");
         self.keep_only_held();
         (self.epoch, self.is_interleaved) = (self.epoch + 1, false);
     }
@@ -176,8 +183,9 @@ impl Session {
     }
 
     /// Closes the portal with this name, if there is one.
+    #[inline]
     pub fn close_portal(&mut self, name: &str) {
-        self.portals.take(name);
+        self.portals.close(name);
     }
 
     /// Takes a portal out to be run, until it is [put back](Self::put_back).

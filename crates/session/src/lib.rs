@@ -215,6 +215,10 @@ impl Session {
         self.count_unnamed_portal();
         // The client may take its time over the rest of a batch.
         self.fix_batch_snapshot();
+        self.count_reads();
+    }
+
+    fn count_reads(&mut self) {
         if self.uncounted_reads > 0 {
             self.worker.metrics().reads.inc_by(std::mem::take(&mut self.uncounted_reads));
         }

@@ -448,7 +448,7 @@ impl Session {
         statement.rebind(self.bind_source(&own(statement.params()), catalog).await?)
     }
 
-    /// Every binding that the session runs has come through here, [`Self::cached`] or [`Self::binding_at_hand`].
+    /// Every binding that the session runs has come through here or [`Self::cached`].
     pub(super) async fn bind_source(
         &mut self,
         source: &Arc<Source>,

@@ -14,6 +14,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::MutexGuard;
 use tokio::time::Instant;
 use weir_expr::{Context, Expr};
@@ -42,7 +43,6 @@ pub(super) struct Horizon {
     pub(super) is_latest: bool,
     /// The latest step seen, which tells the catalog in force up to there.
     step: Arc<Step>,
-    now: i64,
 }
 
 impl Horizon {
@@ -70,25 +70,29 @@ impl Session {
         if company == Company::Batch || !self.batch_admits(binding, company) {
             return None;
         }
+        if let Some(row) = &binding.constant {
+            (self.is_alone(company) && self.ahead.is_empty()).then(|| self.find_horizon())??;
+            let suits = binding.suits(self.horizon.as_ref()?.catalog(), self.zone(), self.path());
+            return suits.then(|| Rows::cached(row.clone(), None));
+        }
         let ((read, floor), ceiling) = (self.wanted(binding)?, self.ceiling());
+        let began = self.start_of_sample();
         let answer = self.answer_now((read, params), (floor, ceiling), self.is_alone(company))?;
         let (position, room) = (floor.max(answer.since), self.room_for(&answer, None).ok()?);
         if position > ceiling || !self.accept(binding, position) {
             return None;
         }
-        // Another read of the same input may have gone by a later time.
-        let now = self.horizon.as_ref()?.now.max(self.time_seen);
         let rows = Rows::cached(answer.rows.ok()?, room);
         if company == Company::Pipeline {
-            self.note_view_read((binding, params), (position, answer.upto), now).then_some(())?;
+            self.note_view_read((binding, params), (position, answer.upto)).then_some(())?;
         }
         self.uncounted_reads += 1;
         self.sampler.note(self.worker.views().meter(), read.reader, || read.key(params));
-        self.note_hit(statement, binding);
+        self.note_hit(statement, binding, began);
         Some(rows)
     }
 
-    /// The statement's binding. After a change of the schema, that is the new one if another session has made it.
+    /// The statement's binding. After a change of the schema it is bound again here, unless that is long work or fails.
     #[inline]
     pub(super) fn binding_at_hand<'a>(
         &mut self,
@@ -99,18 +103,12 @@ impl Session {
             return bound;
         }
         let catalog = self.horizon.as_ref().expect("it was found").catalog();
-        if Arc::ptr_eq(&bound.catalog, catalog) {
+        if Arc::ptr_eq(&bound.catalog, catalog) || !Arc::ptr_eq(catalog, &self.catalog()) {
             return bound;
         }
+        let catalog = catalog.clone();
         drop(bound);
-        if statement.zone_other_than(self.zone()).is_none()
-            && let Some(binding) = statement.source.bound_to(catalog, self.zone(), self.path())
-            && binding.params == statement.params()
-            && binding.needs.check(self.role(), catalog).is_ok()
-        {
-            // If its columns have changed it stays as it is, to be refused when it is run.
-            _ = statement.rebind(binding);
-        }
+        Box::pin(self.rebind(statement, &catalog)).now_or_never();
         statement.binding.lock()
     }
 
@@ -138,8 +136,7 @@ impl Session {
             Ok((fresh, self.worker.reach(self.floor_for(fresh)).await?))
         };
         let (fresh, step) = guard.run(prove).await?;
-        self.horizon =
-            Some(Horizon { fresh, is_latest: true, step: step.outline(), now: self.worker.now() });
+        self.horizon = Some(Horizon { fresh, is_latest: true, step: step.outline() });
         self.waited = began.elapsed();
         Ok(())
     }
@@ -167,7 +164,7 @@ impl Session {
         (is_latest || !self.needs_latest(binding)).then_some(())?;
         let mut floor = self.floor_for(horizon.fresh).max(binding.since);
         if let Some(tables) = &binding.followed {
-            floor = self.raise_for_upstream((binding, tables), floor, horizon.now)?;
+            floor = self.raise_for_upstream((binding, tables), floor, self.worker.now())?;
         }
         Some((read, self.raise_for_time(read, floor)?))
     }
@@ -187,12 +184,7 @@ impl Session {
         let stream = self.worker.stream();
         let fresh = stream.required(self.max_staleness(&stream.head()))?;
         // An earlier head may be from while this worker was marked down.
-        Some(Horizon {
-            fresh,
-            is_latest: false,
-            step: stream.head().outline(),
-            now: self.worker.now(),
-        })
+        Some(Horizon { fresh, is_latest: false, step: stream.head().outline() })
     }
 
     pub(super) fn floor_for(&self, fresh: Position) -> Position {
@@ -300,7 +292,7 @@ impl Session {
             }
             // It is read after the step, so it is no earlier than that of any write there.
             let now = self.worker.now();
-            self.horizon = Some(Horizon { fresh, is_latest, step: step.outline(), now });
+            self.horizon = Some(Horizon { fresh, is_latest, step: step.outline() });
             let floor = floor.max(binding.since);
             let asked = match (&binding.view_read, &binding.timed_read) {
                 (Some(read), _) if self.batch_admits(&binding, company) => {
@@ -334,7 +326,7 @@ impl Session {
                         }
                         let range = (position, answer.upto);
                         if company != Company::Pipeline
-                            || self.note_view_read((&binding, params), range, self.worker.now())
+                            || self.note_view_read((&binding, params), range)
                         {
                             return answer.rows.map(|rows| Rows::cached(rows, room));
                         }

@@ -35,7 +35,7 @@ struct Texts {
 }
 
 impl Session {
-    /// The statement for `text`, if that is a read of a view, and takes no work to prepare.
+    /// The statement for `text`, if that is a read of a view or a constant, and takes no work to prepare.
     pub fn recall(&mut self, text: &str, declared: &[Type]) -> Option<Arc<Prepared>> {
         self.find_horizon()?;
         let catalog = self.horizon.as_ref()?.catalog();
@@ -54,8 +54,9 @@ impl Session {
         }
         literals::is_select(text).then_some(())?;
         let statement = self.cached(text, declared)?;
-        statement.binding.lock().view_read.as_ref()?;
-        (statement.binding.lock().catalog.version() == texts.version).then_some(())?;
+        let binding = statement.last_binding();
+        (binding.view_read.is_some() || binding.constant.is_some()).then_some(())?;
+        (binding.catalog.version() == texts.version).then_some(())?;
         if texts.bytes > KEPT_BYTES {
             *texts = Texts { version: texts.version, ..Texts::default() };
         }

@@ -164,6 +164,17 @@ impl Rows {
         matches!(self.at_hand, AtHand::Packed(..))
     }
 
+    /// All of them, if they are a cached answer that needs no room, and none has been read.
+    #[inline]
+    pub fn as_small_answer(&self) -> Option<&PackedRows> {
+        match self {
+            Rows { at_hand: AtHand::Packed(rows, 0, _), tag: None, holdings: None, .. } => {
+                Some(rows)
+            }
+            _ => None,
+        }
+    }
+
     /// Calls `done` once they have all been computed or are given up, with how long fetching them has taken.
     pub fn when_done(&mut self, done: impl FnOnce(Duration) + Send + 'static) {
         struct Timer<F: FnOnce(Duration)>(Duration, Option<F>);

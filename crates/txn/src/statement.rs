@@ -14,7 +14,9 @@ use weir_plan::{
 };
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
-use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
+use weir_types::{
+    Budget, Error, HashMap, Lease, PackedRows, Packer, Position, Result, SqlState, Type,
+};
 use weir_views::ViewQuery;
 
 use crate::followed::FollowedTables;
@@ -131,6 +133,7 @@ impl Source {
                     without_ties: None,
                     timed_read: view_read.take_if(|read| read.program.calls_now()),
                     view_read,
+                    constant: constant_row(&statement, &needs),
                     followed: FollowedTables::of(&relations, &catalog),
                     reads_data: reads_data(&statement, &needs),
                     catalog: catalog.clone(),
@@ -188,6 +191,8 @@ pub struct Binding {
     pub view_read: Option<Arc<ViewQuery>>,
     /// Present instead if it would be, but that it calls `now()`.
     pub timed_read: Option<Arc<ViewQuery>>,
+    /// Its one row, if that is of short literals. Pools test their connections with `SELECT 1`.
+    pub constant: Option<PackedRows>,
     /// The plans that its runs share, if it has no `view_read`.
     pub plans: Option<Arc<PlanCache>>,
     /// What is run instead, unless it is a transaction of its own. See [`Bound::without_ties`].
@@ -238,6 +243,7 @@ impl Binding {
             relations: self.relations.clone(),
             followed: self.followed.clone(),
             view_read: None,
+            constant: None,
             plans: None,
             timed_read: None,
             without_ties: None,
@@ -270,6 +276,19 @@ fn reads_data(statement: &Statement, needs: &Needs) -> bool {
     let is_relation = |plan: &Plan| matches!(plan, Plan::Table { .. } | Plan::View { .. });
     matches!(statement, Statement::Query { .. } | Statement::CopyOut { .. })
         && (needs.names_a_relation() || operators_of(statement).any(is_relation))
+}
+
+fn constant_row(statement: &Statement, needs: &Needs) -> Option<PackedRows> {
+    let is_plain = matches!(statement, Statement::Query { locking: false, .. });
+    let exprs = match &query_of(statement).filter(|_| is_plain && !needs.names_a_relation())?.plan {
+        Plan::Constant { rows, .. } if rows.len() == 1 => &rows[0],
+        Plan::Project { input, exprs } if **input == Plan::unit() => exprs,
+        _ => return None,
+    };
+    let row =
+        exprs.iter().map(|expr| expr.as_literal().cloned()).collect::<Option<weir_types::Row>>()?;
+    let mut packer = Packer::default();
+    (row.heap_size() <= PREPARED_BYTES).then(|| packer.pack(&row)).map(|()| packer.finish())
 }
 
 /// The operators of a query. Other statements have none.

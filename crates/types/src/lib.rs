@@ -43,7 +43,7 @@ pub use key::{Digest, Key};
 pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};
 pub use numeric::{Numeric, Rounding};
 pub use packed::{Change, Field, PackedRow, PackedRows, PackedValue, Packer, RowCodec};
-pub use prefetch::{CACHE_LINE, prefetch, prefetch_bytes};
+pub use prefetch::{CACHE_LINE, prefetch, prefetch_all};
 pub use row::Row;
 pub use ty::{Precision, Type};
 pub use value::{Text, Value, check_size};

@@ -43,14 +43,27 @@ pub struct Change {
     pub after: Option<PackedRow>,
 }
 
-/// One value of a [`PackedRow`], with the commonest kinds left as they lie.
-pub enum Field<'a> {
+/// One column of a [`PackedRow`], which has yet to be decoded.
+pub struct Field<'a>(Column<'a>);
+
+impl<'a> Field<'a> {
     /// The UTF-8 of a [`Value::Text`].
-    Text(&'a [u8]),
-    /// A [`Value::Int`].
-    Int(i64),
-    /// Any other.
-    Other(Value),
+    #[inline]
+    pub fn as_text(&self) -> Option<&'a [u8]> {
+        (self.0.tag == TEXT).then_some(self.0.bytes)
+    }
+
+    /// The number of a [`Value::Int`].
+    #[inline]
+    pub fn as_int(&self) -> Option<i64> {
+        (self.0.tag == INT).then(|| self.0.signed())
+    }
+
+    /// Replaces `value` with its own.
+    #[inline]
+    pub fn decode_into(self, value: &mut Value) {
+        self.0.decode_into(value);
+    }
 }
 
 impl PackedRow {
@@ -105,14 +118,10 @@ impl PackedRow {
         (0..columns.len()).map(move |_| columns.next().expect("the width was counted").decode())
     }
 
-    /// Likewise, but its strings are lent rather than copied.
+    /// Likewise, but undecoded.
     #[inline]
     pub fn fields_of(bytes: &[u8]) -> impl Iterator<Item = Field<'_>> {
-        Columns::of(bytes).map(|column| match column.tag {
-            TEXT => Field::Text(column.bytes),
-            INT => Field::Int(column.signed()),
-            _ => Field::Other(column.decode()),
-        })
+        Columns::of(bytes).map(Field)
     }
 
     /// Replaces `values` with those of an encoding that is borrowed, as from a storage engine.

@@ -19,10 +19,10 @@ pub fn prefetch(address: usize) {
     }
 }
 
-/// Starts to load all of `bytes`.
+/// Starts to load all of `items`.
 #[inline]
-pub fn prefetch_bytes(bytes: &[u8]) {
-    let range = bytes.as_ptr_range();
+pub fn prefetch_all<T>(items: &[T]) {
+    let range = items.as_ptr_range();
     (range.start.addr() & !(CACHE_LINE - 1)..range.end.addr())
         .step_by(CACHE_LINE)
         .for_each(prefetch);
@@ -32,7 +32,7 @@ pub fn prefetch_bytes(bytes: &[u8]) {
 fn any_address_may_be_prefetched() {
     let bytes = vec![7; 1000];
     [0, 1, 1 << 47, usize::MAX].into_iter().for_each(prefetch);
-    prefetch_bytes(&bytes);
-    prefetch_bytes(&[]);
+    prefetch_all(&bytes);
+    prefetch_all(&bytes[..0]);
     assert_eq!(bytes, [7; 1000]);
 }

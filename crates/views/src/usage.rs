@@ -87,6 +87,12 @@ impl Sampler {
         }
     }
 
+    /// Whether the next event may be a sample.
+    #[inline]
+    pub fn is_due(&self) -> bool {
+        self.skip == 0
+    }
+
     /// How many events this one stands for: zero, unless it is a sample of those that `pace` is for.
     #[inline]
     pub fn weigh(&mut self, pace: &Pace) -> u32 {

@@ -299,6 +299,9 @@ impl<'a> Run<'a> {
         self.spent += REQUEST_FUEL * (ranges.len() + rounds.len()) as u64;
         let mut bytes = 0;
         if !ranges.is_empty() {
+            // Those of one index have much in common, which is then found once.
+            let mut ranges = Vec::from_iter(ranges);
+            ranges.sort_unstable_by_key(|(range, _)| range.index);
             let (ranges, tickets): (Vec<_>, Vec<_>) = ranges.into_iter().unzip();
             let answers = self.snapshot.ranges(ranges).await?;
             bytes += answers.iter().map(|answer| answer.rows.heap_size()).sum::<usize>();

@@ -10,7 +10,7 @@ use std::task::Poll;
 
 use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{KeyRange, Prefix, Range};
-use weir_types::{Key, PackedRow, Result, Row, Value, fuel, prefetch_bytes};
+use weir_types::{Key, PackedRow, Result, Row, Value, fuel, prefetch_all};
 
 use super::{Batch, Cursor, Next, Run, Ticket, row};
 use crate::limits::{
@@ -370,9 +370,7 @@ impl Reading {
         let most = most.min(rows.len() - self.passed);
         if most > 1 {
             let bytes = (most * (rows.heap_size() / rows.len() + 1)).min(MAX_PREFETCHED_BYTES);
-            prefetch_bytes(
-                &rows.as_bytes()[self.offset..rows.heap_size().min(self.offset + bytes)],
-            );
+            prefetch_all(&rows.as_bytes()[self.offset..rows.heap_size().min(self.offset + bytes)]);
         }
         while count < most && (count == 0 || !run.is_full(out)) {
             self.pass();

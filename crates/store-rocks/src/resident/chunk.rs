@@ -48,12 +48,19 @@ impl Chunk {
         Rows { start, end, offsets: offsets.as_chunks().0, bytes }
     }
 
+    /// Starts to load it. A search would otherwise wait for one line of memory after another.
+    #[inline]
+    pub fn prefetch(&self) {
+        weir_types::prefetch_all(&self.0[..self.0.len().min(2 * CHUNK_BYTES)]);
+    }
+
     pub fn size(&self) -> usize {
         self.0.len()
     }
 
     /// What takes its place once `key`, which is within it, has a `value` that [`fits`] or has none.
     pub fn patched(&self, key: &[u8], value: Option<&[u8]>) -> (Chunk, Option<Chunk>) {
+        self.prefetch();
         let rows = self.rows();
         let at = rows.count_below(key);
         let is_replaced = at < rows.len() && rows.row(at).0 == &key[HEADER..];
@@ -104,8 +111,6 @@ impl<'a> Rows<'a> {
         if key <= self.start {
             return 0;
         }
-        // A search waits for one line of memory after another. These loads do not wait for each other.
-        std::hint::black_box(self.bytes.iter().step_by(64).fold(0, |all, byte| all | byte));
         let starts = &self.offsets[..self.len()];
         starts.partition_point(|&offset| {
             let row = &self.bytes[u16::from_le_bytes(offset).into()..];

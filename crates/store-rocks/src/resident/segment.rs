@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
+use weir_types::prefetch_all;
+
 use super::chunk::{Chunk, fits};
 use super::{HEADER, Tick};
 
@@ -15,6 +17,7 @@ const SWEPT_CREDIT: u8 = FULL_CREDIT / 2;
 const MAX_RETIRED: usize = 16;
 /// The most writes that are remembered, for loads from snapshots before them.
 const MAX_WRITES: usize = 128;
+const MAX_PREFETCHED_SLOTS: usize = 48;
 const WRITE_BYTES: usize = size_of::<(Tick, u64)>();
 /// What a chunk takes besides its bytes: its slot, and the allocator's rounding.
 const OVERHEAD_BYTES: usize = 64;
@@ -87,6 +90,11 @@ impl Segment {
     /// How many chunks start below `key`, or at it too unless `is_below`.
     fn count_starting(&self, key: &[u8], is_below: bool) -> usize {
         let head = head(key);
+        // Each step of the search would wait for memory in turn, and then the slot would.
+        if self.heads.len() <= MAX_PREFETCHED_SLOTS {
+            prefetch_all(&self.heads);
+            prefetch_all(&self.slots);
+        }
         let most = self.heads.partition_point(|&other| other <= head);
         if most == 0 || self.heads[most - 1] < head {
             return most;
@@ -111,6 +119,7 @@ impl Segment {
         };
         let count = if is_end { self.slots.len() } else { self.count_starting(key, is_below) };
         let before = count.checked_sub(1).map(|at| &self.slots[at]);
+        before.inspect(|slot| slot.chunk.prefetch());
         let Some(slot) = before.filter(|slot| has(&slot.chunk)) else {
             let after = self.slots.get(count);
             return Found::Gap(before.map(|slot| &slot.chunk), after.map(|slot| &slot.chunk));

@@ -6,6 +6,7 @@
 mod array;
 mod binary;
 mod compact;
+mod digits;
 mod text;
 
 pub use self::compact::compact_row;

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use bytes::BytesMut;
 use num_traits::Float;
 
+use super::digits::{PLAIN_TIMESTAMPS, put_int, put_timestamp};
 use super::{array, is_space, utf8};
 use crate::datetime::{
     Zone, parse_date, parse_time, parse_timestamp, write_date, write_time, write_timestamp,
@@ -81,7 +82,7 @@ impl Value {
         let read =
             |text: &str| parse_timestamp(&Type::TimestampTz, text, Some(zone)).map(Self::Timestamp);
         match ty {
-            _ if !ty.has_zone() || zone.is_utc() => Self::parse_text(ty, text),
+            _ if zone.is_utc() || !ty.has_zone() => Self::parse_text(ty, text),
             Type::TimestampTz => read(text),
             Type::Array(element) if **element == Type::TimestampTz => array::parse(text, &read),
             _ => Self::parse_text(ty, text),
@@ -89,8 +90,9 @@ impl Value {
     }
 
     /// Like [`write_text`](Self::write_text), for a session in `zone`.
+    #[inline]
     pub fn write_text_in(&self, ty: &Type, zone: &Zone, out: &mut BytesMut) {
-        if ty.has_zone() && !zone.is_utc() {
+        if !zone.is_utc() && ty.has_zone() {
             self.shown_in(ty, zone, false).write_text(&ty.as_shown(), out);
         } else {
             self.write_text(ty, out);
@@ -115,8 +117,21 @@ impl Value {
     }
 
     /// Appends the text format, with no length before it. NULL writes nothing.
+    #[inline]
     pub fn write_text(&self, ty: &Type, out: &mut BytesMut) {
-        self.print(ty, out).expect("buffers grow");
+        match (self, ty) {
+            (&Self::Int(int), Type::Int2 | Type::Int4 | Type::Int8) => put_int(out, int),
+            (Self::Text(text), Type::Text | Type::Varchar(_)) => {
+                out.extend_from_slice(text.as_bytes())
+            }
+            (Self::Timestamp(micros), _) if PLAIN_TIMESTAMPS.contains(micros) => {
+                put_timestamp(out, *micros);
+                if matches!(ty, Type::TimestampTz) {
+                    out.extend_from_slice(b"+00");
+                }
+            }
+            _ => self.print(ty, out).expect("buffers grow"),
+        }
     }
 
     /// The text format as a string. NULL gives an empty one.

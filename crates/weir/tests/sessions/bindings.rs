@@ -486,3 +486,18 @@ fn a_verifier_with_a_long_salt_is_refused() {
     let create = format!("CREATE ROLE web PASSWORD 'SCRAM-SHA-256$4096:{salt}${key}:{key}'");
     assert_eq!(admin.ask(&create), "ERROR 22023; ready I");
 }
+
+#[test]
+fn a_query_of_constants_follows_the_schema_and_the_state_of_its_session() {
+    let (_cluster, _, mut client) = start();
+    client.must("CREATE TYPE mood AS ENUM ('calm')");
+    let mut thrice = |before: &str, text: &str, reply: &str| {
+        client.ask(before);
+        (0..3).for_each(|_| assert_eq!(client.ask(text), reply));
+    };
+    thrice("", "SELECT 1", "(1); SELECT 1; ready I");
+    thrice("BEGIN; SELECT 1 / 0", "SELECT 1", "ERROR 25P02; ready E");
+    thrice("ROLLBACK", "SELECT 'calm'::mood", "(calm); SELECT 1; ready I");
+    let rename = "ALTER TYPE mood RENAME VALUE 'calm' TO 'still'";
+    thrice(rename, "SELECT 'calm'::mood", "ERROR 22P02; ready I");
+}

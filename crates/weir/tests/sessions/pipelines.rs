@@ -129,3 +129,15 @@ fn a_window_of_large_answers_stays_within_the_workers_memory() {
         assert!(peak < 256 << 20, "{} took {} MiB", worker.name(), peak >> 20);
     }
 }
+
+#[test]
+fn a_key_means_the_same_however_it_is_spelled() {
+    let (_cluster, mut client) = site();
+    let mut reply = |key: &str| client.exchange(&[call("read", &[key]), sync()], 1);
+    for key in ["7", "007", " 7", "+7", "0000000000000000000007"] {
+        assert_eq!(reply(key), format!("{}; ready I", row(7)));
+    }
+    for (key, code) in [("2147483648", "22003"), ("", "22P02"), ("7x", "22P02")] {
+        assert_eq!(reply(key), format!("ERROR {code}; ready I"));
+    }
+}
