@@ -15,6 +15,8 @@ mod allocator;
 mod backup;
 mod certs;
 mod client;
+#[cfg(target_os = "linux")]
+mod code;
 mod container;
 #[cfg(target_os = "linux")]
 mod cores;

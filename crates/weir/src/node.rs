@@ -99,6 +99,10 @@ impl Node {
         let (address, memory) = (self.address()?, self.limits.memory()?);
         crate::logging::start()?;
         prepare_process();
+        #[cfg(target_os = "linux")]
+        if memory.is_small() {
+            crate::code::map_in_pieces();
+        }
         let folder = lock_folder(&self.dir)?;
         // Its files hold the rows and the passwords' verifiers.
         umask(Mode::RWXG | Mode::RWXO);

@@ -14,7 +14,7 @@ use weir_types::Headroom;
 use crate::allocator;
 
 const LEAST_MEMORY: u64 = 128 * MIB;
-/// The program itself, its stacks, and what the allocator holds on to. An idle node measures 38 to 43 MiB.
+/// The program itself, its stacks, and what the allocator holds on to.
 /// Leases and caches go by the measured size, so they make up the difference.
 const FIXED_OVERHEAD: u64 = 32 * MIB;
 /// What the two engines take to flush and compact, whatever they are given. The store's caches pay.
@@ -66,6 +66,14 @@ pub struct Memory {
     pub work: u64,
     /// Of that, the most for a worker's cached answers and further cells.
     pub views: u64,
+}
+
+impl Memory {
+    /// Whether the program's own code is enough of it to matter.
+    #[cfg(target_os = "linux")]
+    pub fn is_small(&self) -> bool {
+        self.total <= 4 * LEAST_MEMORY
+    }
 }
 
 /// `usual`, or less if so many `nodes` would not then fit within `limit`. An eighth of that is left to the kernel,
