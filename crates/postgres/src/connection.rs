@@ -209,38 +209,7 @@ impl Connection {
                 continue;
             }
             let Some(frame) = self.wire.take_frame()? else {
-                self.session.rest();
-                self.session.show_idle();
-                self.is_idle = true;
-                self.transcript.rest(&self.session);
-                self.wire.leave_room();
-                let is_listening = is_clear && self.session.takes_deliveries();
-                if is_listening {
-                    self.deliver()?;
-                }
-                // A reply that has not been sent can still be replaced, if its batch must be run again or its portal cannot start.
-                if self.session.in_batch() || self.unconfirmed.is_some() {
-                    self.session.await_client(self.wire.flush_replies()).await?;
-                } else {
-                    self.crowd.gather().await;
-                    self.flush().await?;
-                }
-                if is_listening && self.wire.input.is_empty() {
-                    Box::pin(self.await_input_or_delivery()).await?;
-                    continue;
-                }
-                let header = Header::of(&self.wire.input);
-                let received = match self.session.idle_limit() {
-                    None => self.receive().await,
-                    Some(limit) => Box::pin(self.receive_within(limit)).await?,
-                };
-                match received {
-                    Ok(()) => self.session.interrupt().reset(),
-                    Err(error) if self.is_fatal(&error) => return Err(error),
-                    // The frame was too large, but would have been ignored in any case.
-                    Err(_) if self.skipping || header.tag == b'd' => {}
-                    Err(error) => self.refuse(header, error),
-                }
+                self.await_input(is_clear).await?;
                 continue;
             };
             let result = match Message::decode(&frame) {
@@ -257,6 +226,43 @@ impl Connection {
                 Err(error) => self.refuse(Header::of(&frame), error),
             }
         }
+    }
+
+    /// Sends what is due and waits for more input. It `is_clear` if no messages are being skipped or put off. An error
+    /// ends the connection.
+    async fn await_input(&mut self, is_clear: bool) -> Result<()> {
+        self.session.rest();
+        self.session.show_idle();
+        self.is_idle = true;
+        self.transcript.rest(&self.session);
+        self.wire.leave_room();
+        let is_listening = is_clear && self.session.takes_deliveries();
+        if is_listening {
+            self.deliver()?;
+        }
+        // A reply that has not been sent can still be replaced, if its batch must be run again or its portal cannot start.
+        if self.session.in_batch() || self.unconfirmed.is_some() {
+            self.session.await_client(self.wire.flush_replies()).await?;
+        } else {
+            self.crowd.gather().await;
+            self.flush().await?;
+        }
+        if is_listening && self.wire.input.is_empty() {
+            return Box::pin(self.await_input_or_delivery()).await;
+        }
+        let header = Header::of(&self.wire.input);
+        let received = match self.session.idle_limit() {
+            None => self.receive().await,
+            Some(limit) => Box::pin(self.receive_within(limit)).await?,
+        };
+        match received {
+            Ok(()) => self.session.interrupt().reset(),
+            Err(error) if self.is_fatal(&error) => return Err(error),
+            // The frame was too large, but would have been ignored in any case.
+            Err(_) if self.skipping || header.tag == b'd' => {}
+            Err(error) => self.refuse(header, error),
+        }
+        Ok(())
     }
 
     pub(crate) fn is_fatal(&self, error: &Error) -> bool {

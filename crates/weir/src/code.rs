@@ -56,7 +56,7 @@ fn only_what_the_loader_has_left_alone_is_unmapped() {
                 a000-b000 r-xp 00000000 00:00 0 \n\
                 b000-c000 r--p 00000000 fe:00 8    /libc.so\n";
     assert_eq!(unwritten(maps, 0x4000), [0x1000..0x3000, 0x3000..0x8000]);
-    assert_eq!(unwritten(maps, 0xa000), []);
+    assert!(unwritten(maps, 0xa000).is_empty());
 }
 
 #[test]
