@@ -18,7 +18,7 @@ use crate::cursor::{Evaluation, Run, Tuple};
 use crate::limits::{
     CHEAP_FUEL, MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES, WASTE_FACTOR,
 };
-use crate::planner::query::{QueryPlans, tables_of};
+use crate::planner::query::{QueryPlans, materializations_read, tables_of};
 use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
 use crate::scope::{Scope, Shared};
 use crate::step::Step;
@@ -141,11 +141,20 @@ impl Program {
         self.fingerprint
     }
 
+    /// The plan that it would rather run by.
+    fn best_plan(&self) -> &Compiled {
+        let keyed = self.plans.as_ref().and_then(|plans| plans.keyed.first());
+        keyed.map_or(&self.compiled, |it| &it.compiled)
+    }
+
+    /// The materializations that it reads, and those beneath them.
+    pub fn materializations(&self) -> BTreeSet<TableId> {
+        materializations_read(self.best_plan(), &self.catalog)
+    }
+
     /// The value that chooses the shard of its first lookup by a parameter or a literal, if it makes any.
     pub fn first_key(&self) -> Option<Expr> {
-        let keyed = self.plans.as_ref().and_then(|plans| plans.keyed.first());
-        let Compiled { step, params, constants, .. } =
-            &**keyed.map_or(&self.compiled, |it| &it.compiled);
+        let Compiled { step, params, constants, .. } = self.best_plan();
         step.all().find_map(|step| match &step.access()?.key.first()?.0 {
             &Expr::Param(number) if number < *params => Some(Expr::Param(number)),
             Expr::Param(number) => Some(constants.get(number - params)?.expr.clone()),

@@ -77,7 +77,7 @@ fn ignoring_the_sessions_floor() {
 
 #[test]
 fn taking_any_answer_of_a_home() {
-    is_caught(Bug::TakeAnyAnswerOfHome, "congest --keeping forwarded", &[Consistency, Stale]);
+    is_caught(Bug::TakeAnyAnswerOfHome, "congest --keeping forwarded", &[WrongAnswer, Consistency]);
 }
 
 #[test]

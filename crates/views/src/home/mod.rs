@@ -3,6 +3,7 @@
 //! A key's *home* is a replica of the shard that its reads start from. A gateway that misses a key which is cold there
 //! [forwards](forward) the read, and the home [answers](guest) from its own caches. So that key's answers and cells are held
 //! once, and its own rows are on the disk beside them. A key that keeps coming is [kept](policy) at the gateway instead.
+//! The keys of a view that costs more to follow than to read all have the same [few homes](teams).
 //!
 //! A forwarded read is a fill that happens elsewhere. The gateway names the position, and both plan one query in one catalog
 //! to the same program. All else that is promised to a session is settled by the gateway's floor. So workers need not agree
@@ -12,7 +13,10 @@ mod forward;
 mod guest;
 mod limits;
 mod messages;
+mod newcomers;
 mod policy;
+mod route;
+mod teams;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -24,18 +28,23 @@ use tokio::time::sleep;
 use weir_cluster::WorkerId;
 use weir_log::Stream;
 use weir_net::{Hedging, Host, Promptness, RetryBudget};
+use weir_types::Position;
 
-pub(crate) use self::forward::Route;
 use self::guest::GuestPlans;
 use self::limits::*;
+use self::newcomers::Newcomers;
 pub(crate) use self::policy::Homing;
 use self::policy::Tally;
-use crate::{Config, Views};
+pub(crate) use self::route::Route;
+use self::teams::Teams;
+use crate::{Config, Parts, Views};
 
 /// What a worker has, in order to forward reads and to answer those of others.
 pub(crate) struct Homes {
     pub stream: Stream,
     tally: Tally,
+    teams: Teams,
+    newcomers: Newcomers,
     /// About how many of a hundred shards are not on this worker.
     remote_percent: AtomicU32,
     promptness: Promptness<WorkerId>,
@@ -52,6 +61,16 @@ pub(crate) struct Homes {
     hosted: Counter,
 }
 
+/// How far a worker had got at a review.
+#[derive(Default)]
+struct Progress {
+    position: Position,
+    hits: u64,
+    misses: u64,
+    forwarded: u64,
+    hosted: u64,
+}
+
 impl Homes {
     pub fn new(host: &Host, stream: Stream, config: &Config) -> Homes {
         let places = (config.fills.limit() / MAX_REPLY_BYTES).clamp(LEAST_PLACES, MAX_PLACES);
@@ -59,6 +78,8 @@ impl Homes {
         Homes {
             stream,
             tally: Tally::within(config.view_memory),
+            teams: Teams::default(),
+            newcomers: Newcomers::default(),
             remote_percent: AtomicU32::new(0),
             promptness: Promptness::default(),
             probes: Mutex::default(),
@@ -80,6 +101,26 @@ impl Homes {
     pub fn bytes(&self) -> usize {
         self.plans.bytes()
     }
+
+    /// Adapts to what has happened since the `last` review.
+    fn review(&self, parts: &Parts, last: &Progress) -> Progress {
+        let head = self.stream.head();
+        let (position, placement) = (head.position, &head.state.placement);
+        let (hits, misses) = (parts.metrics.hits.get(), parts.metrics.misses.get());
+        let (forwarded, hosted) = (self.forwarded.get(), self.hosted.get());
+        let (filled, sent, taken) =
+            (misses - last.misses, forwarded - last.forwarded, hosted - last.hosted);
+        if placement.is_placed() {
+            let local_percent = 100 * placement.replication() / placement.up_workers().len().max(1);
+            self.remote_percent.store(100_usize.saturating_sub(local_percent) as u32, Relaxed);
+            self.newcomers.review(placement.up_workers());
+        }
+        parts.cells.keep_trail((sent + taken) * MISSES_PER_FORWARD > filled);
+        let own_reads = (hits - last.hits + filled + sent).saturating_sub(taken);
+        self.teams.review(&self.stream, last.position, own_reads);
+        self.plans.drop_unused();
+        Progress { position, hits, misses, forwarded, hosted }
+    }
 }
 
 impl Views {
@@ -87,17 +128,9 @@ impl Views {
     pub(crate) async fn serve_as_home(self) {
         let (parts, views) = (&*self.0, self.clone());
         parts.shards.endpoint().serve(move |read| views.clone().host(read));
-        let Homes { stream, remote_percent, plans, forwarded, hosted, .. } = &parts.homes;
-        let mut before = (0, 0);
+        let mut last = Progress::default();
         loop {
-            let placement = stream.head().state.placement.clone();
-            let local_percent = 100 * placement.replication() / placement.up_workers().len().max(1);
-            remote_percent.store(100_usize.saturating_sub(local_percent) as u32, Relaxed);
-            drop(placement);
-            let now = (forwarded.get() + hosted.get(), parts.metrics.misses.get());
-            parts.cells.keep_trail((now.0 - before.0) * MISSES_PER_FORWARD > now.1 - before.1);
-            before = now;
-            plans.drop_unused();
+            last = parts.homes.review(parts, &last);
             sleep(REVIEW_INTERVAL).await;
         }
     }

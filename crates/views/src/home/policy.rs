@@ -7,8 +7,8 @@
 //!
 //! Nothing is gained by buying a statement that reads all shards for each fill. That is always left to its home.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use weir_exec::Program;
 use weir_expr::{Context, Expr};
@@ -17,6 +17,7 @@ use weir_types::{Key, ReaderId, Value, fuel};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::limits::*;
+use super::teams::Team;
 
 /// A slot of the tally has a key's count of forwarded reads in these bits, and a part of its hash in the rest.
 const COUNT: u16 = 0xf;
@@ -74,6 +75,8 @@ pub struct Homing {
     /// The value by which its first lookup is sharded, if it has one.
     first_key: Option<Expr>,
     pub costs: Costs,
+    /// Found at its first miss.
+    pub team: OnceLock<Option<Arc<Team>>>,
 }
 
 impl Homing {
@@ -82,7 +85,7 @@ impl Homing {
         let bytes = postcard::serialize_with_flavor(query, postcard::ser_flavors::Size::default());
         (bytes.ok()? <= MAX_QUERY_BYTES && !program.calls_now()).then(|| {
             let (query, first_key) = (Arc::new(query.clone()), program.first_key());
-            Arc::new(Homing { query, first_key, costs: Costs::default() })
+            Arc::new(Homing { query, first_key, costs: Costs::default(), team: OnceLock::new() })
         })
     }
 
@@ -133,13 +136,15 @@ impl Costs {
         self.scans.load(Relaxed) >= LEAST_SCANS
     }
 
-    /// How many reads of a key are to be forwarded, if so many of a hundred shards are on other workers. The first
+    /// How many reads of a key are to be forwarded, if so many of a hundred shards are on other workers. That is
+    /// the chance that a cell is remote, and also that the home is better placed than this worker. The first read
     /// is not counted, since the home may have to fetch as much for it.
     pub fn price(&self, remote_percent: u32) -> u32 {
         let (keys, cells) = (self.keys.load(Relaxed), self.cells.load(Relaxed));
         match keys {
             ..LEAST_PRICED_KEYS => 0,
-            _ => (FORWARDS_PER_CELL * cells * remote_percent / (100 * keys)).saturating_sub(1),
+            _ => (FORWARDS_PER_CELL * cells * remote_percent.pow(2) / (10_000 * keys))
+                .saturating_sub(1),
         }
     }
 
@@ -168,7 +173,7 @@ mod tests {
 
     #[test]
     fn only_what_needs_other_workers_has_a_price() {
-        assert_eq!([0, 25, 88].map(|remote| price(3, 5000, remote)), [0, 0, 4]);
+        assert_eq!([0, 25, 88].map(|remote| price(3, 5000, remote)), [0, 0, 3]);
         assert_eq!(price(1, 5000, 99), 0, "one lookup is no dearer than one forward");
         assert_eq!(price(50, 3, 99), 0, "a few keys prove nothing");
     }

@@ -1,0 +1,124 @@
+//! Chooses the home for a read that has missed, if it is to have one.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::FutureExt;
+use tokio::sync::OwnedSemaphorePermit;
+use weir_cluster::{Placement, WorkerId};
+use weir_log::Step;
+use weir_types::{Key, Position, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::limits::MAX_PARAMS_BYTES;
+use super::policy::Slot;
+use crate::{Keeping, ViewQuery, Views};
+
+/// A query, its parameters and its floor.
+type Read<'a> = (&'a Arc<ViewQuery>, &'a [Value], Position);
+
+/// Where a read is to be forwarded.
+pub struct Route {
+    pub(super) home: WorkerId,
+    /// Where it would have been filled here. It has the query's catalog.
+    pub(super) step: Arc<Step>,
+    /// That of its key, if the home is that key's own. Only such reads are alike enough to compare homes by.
+    pub(super) slot: Option<Slot>,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Route {
+    /// The position from which its answer will be true, at the latest.
+    pub fn ceiling(&self) -> Position {
+        self.step.position
+    }
+}
+
+impl Views {
+    /// Where a read that has missed is to go, unless it is to be filled here.
+    pub(crate) fn route(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> Option<Route> {
+        let (homes, is_forced) = (&self.0.homes, self.0.config.keeping == Keeping::Forwarded);
+        let (read, remote_percent) = ((query, params, floor), homes.remote_percent.load(Relaxed));
+        let homing = query.homing.as_ref().filter(|_| remote_percent > 0 || is_forced)?;
+        if params.iter().map(Value::heap_size).sum::<usize>() > MAX_PARAMS_BYTES
+            || query.program.scans(params)
+            || homing.costs.take_rest()
+        {
+            return None;
+        }
+        let (key, reads_all_shards) = (homing.key(params), homing.costs.reads_all_shards());
+        let team = homing.team.get_or_init(|| homes.teams.of(&query.program));
+        if let Some(team) = team.as_ref().filter(|team| team.takes_miss()) {
+            // A hot key, or a whole view, is spread over the members by its gateways.
+            let cold =
+                key.filter(|key| homes.tally.rent(homes.tally.slot(query.reader, key), u32::MAX));
+            let members = |me: WorkerId, placement: &Placement| {
+                team.homes(cold.map_or(me.0.into(), |key| xxh3_64(key.as_bytes())), placement)
+            };
+            return self.route_among(
+                read,
+                (xxh3_64(&team.operator.0.to_le_bytes()), None),
+                members,
+            );
+        }
+        let of_view = || Key::of([Value::Int(query.reader.0.into())]);
+        let key = key.or_else(|| (reads_all_shards || is_forced).then(of_view))?;
+        let (hash, slot) = (xxh3_64(key.as_bytes()), homes.tally.slot(query.reader, &key));
+        let replicas = |me, placement: &Placement| replicas_for(me, &key, placement);
+        if reads_all_shards {
+            return self.route_among(read, (hash, None), replicas);
+        }
+        let is_rented = is_forced || homes.tally.rent(slot, homing.costs.price(remote_percent));
+        let route = is_rented.then(|| self.route_among(read, (hash, Some(slot)), replicas));
+        route.flatten().or_else(|| {
+            homes.tally.buy(slot, homing);
+            None
+        })
+    }
+
+    /// To the first of some `candidates` that is warm and prompt, unless this worker comes before it.
+    fn route_among(
+        &self,
+        (query, params, floor): Read,
+        (hash, slot): (u64, Option<Slot>),
+        candidates: impl FnOnce(WorkerId, &Placement) -> Vec<WorkerId>,
+    ) -> Option<Route> {
+        let homes = &self.0.homes;
+        let step = homes.stream.at(self.0.cells.now().0.max(floor))?.outline();
+        Arc::ptr_eq(&step.state.catalog, query.program.catalog()).then_some(())?;
+        let me = step.state.placement.worker_at(self.0.shards.endpoint().address())?;
+        let route = |home| {
+            let place = homes.away.clone().try_acquire_owned().ok()?;
+            Some(Route { home, step: step.clone(), slot, _place: place })
+        };
+        let others = candidates(me, &step.state.placement).into_iter().take_while(|&it| it != me);
+        for home in others.filter(|&home| !homes.newcomers.is_spared(home, hash)) {
+            if !homes.promptness.shuns(&home) {
+                return route(home);
+            }
+            if slot.is_some() && homes.promptness.is_due(&home) && homes.probes.lock().spend() {
+                let (views, route, query, params) =
+                    (self.clone(), route(home)?, query.clone(), params.to_vec());
+                let mut probe =
+                    async move { views.ask_home(&route, &query, &params, floor).await }.boxed();
+                // It is timed from now, so that the next read does not probe as well.
+                if (&mut probe).now_or_never().is_none() {
+                    tokio::spawn(probe);
+                }
+            }
+        }
+        None
+    }
+}
+
+/// The homes that the gateway `me` has for a key, best first. Each zone that has a replica pools its own caches.
+fn replicas_for(me: WorkerId, key: &Key, placement: &Placement) -> Vec<WorkerId> {
+    let (mut homes, zone) = (placement.homes(key), &placement.workers[&me].zone);
+    homes.sort_by_key(|home| placement.workers[home].zone != *zone);
+    homes
+}
