@@ -21,7 +21,9 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [ordered-sequences](ordered-sequences.md): ids rise with real time, at a round trip and no fsync for each draw.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring. **Partly superseded:** a drain no longer lowers the wanted number of replicas, and the log is not cut past a worker that is up and flushing.
-- [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded:** reads are no longer forwarded.
+- [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded** by the next two.
+- [links-that-batch](links-that-batch.md): one paced connection for each pair of workers, and budgets for what an overload multiplies.
+- [a-home-for-each-key](a-home-for-each-key.md): a gateway rents a cold key from its home, at its own position, and a few workers follow each seldom-read join.
 - [formats-and-upgrades](formats-and-upgrades.md): backups are read by name, old folders go through the old binary, and each value is written in the oldest format that holds it.
 - [suspicions-in-the-cluster](suspicions-in-the-cluster.md): what else an audit suspected of the log, the store and the commands, and what was found.
 
