@@ -24,4 +24,14 @@ The hard site, which is not in the training, was then run at its peak, at scale 
 | Guided | 139,870; 143,228; 132,393 | 53; 52; 57 |
 
 That is 12% by the medians. The guided build took no more processor time than the plain one, 30 minutes against 35.
-**It is not the default yet.** That profile was made before stored tables were deleted and the evaluator was rewritten, a stale profile has not been measured, and the tests have not run on a guided build.
+
+A profile that was about thirty commits old, from a training with writes and large queries as well, was then tried on hits. It took turns with a build that had neither it nor link-time optimization, so this is the gain of both:
+
+| Reads/s: connections × depth | 8 × 1 | 400 × 1 | 80 × 32 | A page, 80 × 4 |
+|---|--:|--:|--:|--:|
+| Neither | 48,707 | 42,661 | 510,671 | 64,968 |
+| Both | 58,416 | 47,676 | 669,569 | 85,849 |
+
+`panic = "abort"` cannot be had, since a panic of the planner is caught and fails only its statement. Fat link-time optimization has not been tried.
+
+**It is not the default.** `make test` builds without link-time optimization, and so the tests have not run on a guided build.

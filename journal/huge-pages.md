@@ -19,3 +19,14 @@ With room to spare, free pages are no longer returned ten times a second, which 
 A worker had only about 200 MB there, half of it in huge pages, and the machine had three times more work than cores. They stay on the strength of the earlier runs, whose caches were five times as large. At scale 2 with writes, at 40,000 a second, it was 166 and 156 µs with them, and 164 and 173 without. That wants repeating on a quiet machine.
 
 A fault now clears 2 MiB. While the caches' tables were doubling, that was 1.3% of one profile.
+
+## Side by side
+
+Two clusters of the hard site then ran at once on the same seven cores, at scale 2 and 16,000 reads a second each, so that both had the same noise. The second run swapped their places.
+
+| µs a read | With | Without |
+|---|--:|--:|
+| Huge pages for the heap | 166; 162 | 208; 169 |
+| Huge pages for the code too, by copying it at the start | 187; 170 | 175; 154 |
+
+So the heap's gain at least 4%, and stay. In the first run the two did not start together. The code's **lost** 6 to 10%, perhaps because seven processes then have a copy each in the processor's cache. That was a preloaded library, and was not kept.
