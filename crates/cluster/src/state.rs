@@ -60,6 +60,8 @@ pub struct ClusterState {
     dropped_sequences: Arc<VecDeque<SequenceId>>,
     drawn: Arc<BTreeMap<SequenceId, u64>>,
     restarts: Arc<BTreeMap<SequenceId, u64>>,
+    /// How often any sequence has been restarted, or altered.
+    pub all_restarts: u64,
     courses: Arc<BTreeMap<SequenceId, Course>>,
 }
 
@@ -356,6 +358,7 @@ impl ClusterState {
         let id = sequence.id;
         if self.courses.contains_key(&id) {
             *Arc::make_mut(&mut self.restarts).entry(id).or_default() += 1;
+            self.all_restarts += 1;
             // A reservation that is on its way must fail, or it would waste the first values.
             *Arc::make_mut(&mut self.drawn).entry(id).or_default() += 1;
         }

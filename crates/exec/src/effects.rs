@@ -6,6 +6,7 @@
 //! A row that proves too costly is evaluated again, aside. What it took the first time is put back, and it
 //! takes the same again. Otherwise a sequence would skip, and chance would favour the cheap outcomes.
 //! A batch whose client has seen some of its replies also takes the same again, from a [`Recording`].
+//! So does an autocommit `INSERT` that is run again, or its ids would have gaps that its client has done nothing to cause.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
@@ -83,6 +84,8 @@ struct Tape {
     /// Each with how many of them the present run has had.
     tracks: BTreeMap<Option<SequenceId>, (Vec<Draw>, usize)>,
     length: usize,
+    /// If it is of one autocommit statement, how often sequences had been restarted when that last ran.
+    restarts: Option<u64>,
 }
 
 impl Tape {
@@ -114,6 +117,26 @@ impl LastValues {
         let tape = Arc::default();
         self.0.lock().tape = Arc::downgrade(&tape);
         Recording { start: self.save(), tape }
+    }
+
+    /// Likewise for one autocommit statement, each of whose runs must begin with [`start_run`](Self::start_run).
+    pub fn record_statement(&self) -> Recording {
+        let recording = self.record();
+        recording.tape.lock().restarts = Some(0);
+        recording
+    }
+
+    /// Begins a run of an autocommit statement, whose earlier runs have had no effect. If it is being recorded it gets
+    /// their draws again, unless the cluster's count of `restarts` has changed: they might then be given out twice.
+    pub fn start_run(&self, saved: &SavedValues, restarts: u64) {
+        self.restore(saved);
+        self.with_tape(|tape| match tape.restarts {
+            Some(known) if known == restarts => {
+                tape.tracks.values_mut().for_each(|(_, had)| *had = 0)
+            }
+            Some(_) => *tape = Tape { restarts: Some(restarts), ..Tape::default() },
+            None => {}
+        });
     }
 
     /// Goes back to the start of `recording`, for another run of a transaction that has had no effect.

@@ -101,6 +101,9 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         let mut turn = self.grant.turn_to_write();
+        // What an update draws for a row should rise with the row's versions.
+        let is_insert = matches!(&statement.binding.lock().statement, Statement::Insert(it) if it.on_conflict.as_ref().is_none_or(|it| matches!(it.action, weir_plan::ConflictAction::Nothing)));
+        let _recording = is_insert.then(|| self.last_values.record_statement());
         let saved = self.last_values.save();
         loop {
             match self.run_write(statement, input, &saved).await {

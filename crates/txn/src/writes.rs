@@ -453,6 +453,7 @@ impl Gateway {
     async fn try_attempt(&self, jobs: &[&Job], step: Arc<Step>) -> Result<Attempt> {
         let started = Instant::now();
         let catalog = step.state.catalog.clone();
+        let restarts = step.state.all_restarts;
         let is_spread = step.state.placement.workers.len() > step.state.placement.replication();
         let mut workspace = Workspace::within(jobs[0].grant.clone(), self, step, Purpose::Writing);
         if is_spread && jobs.len() > 1 {
@@ -460,7 +461,7 @@ impl Gateway {
             let prefetch = workspace.prefetch(&jobs[..jobs.len().min(MAX_PREFETCHED)], self.now());
             let _ = timeout(MAX_FORESIGHT, prefetch).await;
         }
-        jobs.iter().for_each(|job| job.last_values.restore(&job.values_before));
+        jobs.iter().for_each(|job| job.last_values.start_run(&job.values_before, restarts));
         let began_running = Instant::now();
         let mut verdicts = Vec::new();
         for job in jobs {

@@ -35,6 +35,29 @@ fn ids_rise_without_gaps_and_take_few_entries_of_the_log() {
 }
 
 #[test]
+fn an_insert_that_is_run_again_keeps_its_id_unless_the_sequence_has_been_set_meanwhile() {
+    let cluster = crate::cluster();
+    let [mut holder, mut waiter, mut operator] =
+        [0, 1, 0].map(|index| Client::connect(cluster.workers[index].sql()));
+    holder.must("CREATE TABLE t (id serial PRIMARY KEY, name int UNIQUE)");
+    for (name, meanwhile, id) in [(1, "", 1), (2, "SELECT setval('t_id_seq', 7)", 8)] {
+        holder.must(&format!("BEGIN; INSERT INTO t VALUES (0, {name})"));
+        waiter.send(&[query(&format!("INSERT INTO t (name) VALUES ({name}) RETURNING id"))]);
+        wait_for("the insert to wait", || {
+            let waiting =
+                operator.ask("SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'");
+            anyhow::ensure!(waiting.contains("SELECT 1"));
+            Ok(())
+        })
+        .unwrap();
+        operator.must(meanwhile);
+        holder.must("ROLLBACK");
+        let reply = waiter.receive(1);
+        assert!(reply.ends_with(&format!("({id}); INSERT 0 1; ready I")), "{reply}");
+    }
+}
+
+#[test]
 fn with_a_cache_each_worker_has_values_of_its_own() {
     let cluster = crate::cluster();
     let mut pool = [0, 1].map(|index| Client::connect(cluster.workers[index].sql()));
