@@ -393,6 +393,7 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
         on_update,
         skips_checks: false,
         skips_actions: false,
+        has_skipped: false,
         ordinal: 0,
         not_valid: false,
     });

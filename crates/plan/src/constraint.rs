@@ -44,7 +44,8 @@ impl Constraint {
         let mut added = Vec::new();
         for table in after.tables() {
             let Some(old) = before.table(table.id) else {
-                let keys = table.foreign_keys.iter().filter(|key| !key.not_valid);
+                let keys =
+                    table.foreign_keys.iter().filter(|key| !key.not_valid && !key.has_skipped);
                 let keys = keys.map(|key| Constraint::ForeignKey(table.id, key.clone()));
                 added.extend(
                     keys.filter(|key| key.tables(after).any(|t| before.table(t).is_some())),
@@ -67,7 +68,7 @@ impl Constraint {
         let columns = (0..table.columns.len()).filter(|&column| table.columns[column].not_null);
         let unique = catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
         let checks = table.checks.iter().filter(|check| !check.not_valid);
-        let keys = table.foreign_keys.iter().filter(|key| !key.not_valid);
+        let keys = table.foreign_keys.iter().filter(|key| !key.not_valid && !key.has_skipped);
         (columns.map(|column| Constraint::NotNull(table.id, column)))
             .chain(checks.map(|check| Constraint::Check(table.id, check.clone())))
             .chain(keys.map(|k| Constraint::ForeignKey(table.id, k.clone())))

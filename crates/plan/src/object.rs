@@ -172,6 +172,9 @@ pub struct ForeignKey {
     /// Whether the same on the table referred to has stopped its actions.
     #[serde(default)]
     pub skips_actions: bool,
+    /// Whether either has been so since it was last validated, so that rows may break it.
+    #[serde(default)]
+    pub has_skipped: bool,
     /// Greater than that of every foreign key that was made before it. Keys act in this order.
     pub ordinal: u64,
     /// Whether rows that are older than it may break it.

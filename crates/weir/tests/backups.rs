@@ -562,6 +562,24 @@ fn a_restore_loads_nothing_into_another_cluster() -> Result<()> {
 }
 
 #[test]
+fn functions_are_restored_and_so_are_orphans_from_while_triggers_were_disabled() -> Result<()> {
+    let (dir, expected) = backup_of(&[
+        "CREATE FUNCTION twice(n int) RETURNS int RETURN 2 * n",
+        "CREATE TABLE parents (id int PRIMARY KEY)",
+        "CREATE TABLE children (id int PRIMARY KEY REFERENCES parents)",
+        "ALTER TABLE children DISABLE TRIGGER ALL",
+        "INSERT INTO children VALUES (1)",
+        "ALTER TABLE children ENABLE TRIGGER ALL",
+    ])?;
+    let target = cluster(1)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    assert_holds(client, &expected)?;
+    assert_eq!(code(client, "INSERT INTO children VALUES (twice(1))"), "23503");
+    Ok(())
+}
+
+#[test]
 fn rows_that_a_check_on_the_clock_would_now_refuse_are_restored() -> Result<()> {
     let (dir, expected) = backup_of(&[
         "CREATE TABLE tokens (id int PRIMARY KEY CHECK (id > 0),

@@ -169,6 +169,7 @@ pub fn bind(
     if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
         bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
     }
+    routine::check_volatile_reads(&statement, &binder.volatile_reads, catalog)?;
     let uses = binder.all_uses();
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
     let needs = Needs::of(&statement, &uses);
@@ -215,6 +216,8 @@ struct Binder<'a> {
     uses: BTreeSet<ObjectId>,
     /// Those that the bodies of its routines do.
     uses_of_bodies: BTreeSet<ObjectId>,
+    /// The relations that are read within calls of volatile routines.
+    volatile_reads: weir_plan::Relations,
     /// Those that it only names, as a `regclass` does.
     mentions: BTreeSet<ObjectId>,
     /// For a definition that is being typed again, the only names that it can see.
@@ -273,6 +276,7 @@ impl<'a> Binder<'a> {
             mentions: BTreeSet::new(),
             vocabulary: None,
             uses_of_bodies: BTreeSet::new(),
+            volatile_reads: Default::default(),
             inlined_before: &[],
             inlined: BTreeMap::new(),
             frames: Vec::new(),

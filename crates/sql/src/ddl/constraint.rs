@@ -312,6 +312,7 @@ impl Editor {
             timing: declared.timing,
             skips_checks: false,
             skips_actions: false,
+            has_skipped: false,
             ordinal: self.catalog.next_key_ordinal(),
             not_valid: declared.not_valid,
         };

@@ -18,7 +18,16 @@ impl Editor {
         if self.key_constraint(table, name).is_some() {
             return Err(wrong_constraint(table, name, "foreign key or check"));
         }
+        let key = table.foreign_keys.iter().find(|it| it.name == name && it.not_valid);
+        if key.is_some_and(|key| key.skips_checks || key.skips_actions) {
+            return Err(weir_types::Error::unsupported(
+                "validating a foreign key whose triggers are disabled",
+            ));
+        }
         self.edit_table(table.id, |table| {
+            for key in table.foreign_keys.iter_mut().filter(|it| it.name == name && it.not_valid) {
+                key.has_skipped = false;
+            }
             let checks = table.checks.iter_mut().map(|it| (&it.name, &mut it.not_valid));
             let keys = table.foreign_keys.iter_mut().map(|it| (&it.name, &mut it.not_valid));
             checks
@@ -129,6 +138,7 @@ impl Editor {
                 for own in child.foreign_keys.iter_mut().filter(|own| own.name == key.name) {
                     own.skips_checks = if child.id == table.id { skips } else { own.skips_checks };
                     own.skips_actions = if is_referrer { skips } else { own.skips_actions };
+                    own.has_skipped |= skips;
                 }
             });
         }

@@ -186,6 +186,10 @@ impl<'a> Binder<'a> {
         let known = &mut self.inlined.entry(id).or_insert(fresh).vocabulary;
         let seen = BTreeSet::from_iter(known.iter().map(|it| it.of));
         known.extend(vocabulary.into_iter().filter(|it| !seen.contains(&it.of)));
+        let mut callers = self.frames.iter().filter_map(|it| self.catalog.routine(it.routine));
+        if routine.volatility == "volatile" || callers.any(|it| it.volatility == "volatile") {
+            self.uses.iter().for_each(|&used| self.volatile_reads.add_read(used, self.catalog));
+        }
         self.uses_of_bodies.append(&mut self.uses);
         (self.uses, self.mentions, self.resolver.enums.used) = named;
         (

@@ -9,8 +9,11 @@ mod choose;
 use pg_query::protobuf::{RangeFunction, SelectStmt};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Resolver, Typed};
-use weir_plan::{JoinKind, Numbering, Plan, Returns, Routine, TableFunctionKind, Top};
-use weir_types::{Result, Type};
+use weir_plan::{
+    Catalog, JoinKind, Numbering, ObjectId, Plan, Relations, Returns, Routine, TableFunctionKind,
+    Top,
+};
+use weir_types::{Error, Result, TableId, Type};
 
 pub(super) use self::body::Frame;
 pub(crate) use self::body::{check_body, define_body, parse_body};
@@ -23,9 +26,9 @@ use super::query::Rows;
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, filter};
 use crate::ast::{self, refuse};
-use crate::limits;
 use crate::optimize::has_at_most_one_row;
 use crate::symbol::as_deferred;
+use crate::{Statement, limits};
 
 /// A routine, and an argument of the right type for each input. None stands for the default.
 pub(super) struct Call<'a> {
@@ -48,6 +51,11 @@ impl<'a> Binder<'a> {
         self.substitute(&mut value, &args)?;
         limits::check_expr(&value)?;
         value.fold();
+        // An aggregate that the body ignores still groups its query.
+        let aggregate = args.into_iter().find(|arg| self.has(arg, Kind::is_aggregate));
+        if let Some(lost) = aggregate.filter(|_| !self.has(&value, Kind::is_aggregate)) {
+            value = Expr::when(lost.is_null(), value.clone(), value);
+        }
         Ok((value, ty))
     }
 
@@ -260,4 +268,39 @@ fn only_expression(select: &SelectStmt) -> Option<&Node> {
         [&select.where_clause, &select.having_clause, &select.limit_count, &select.limit_offset];
     let is_bare = lists.iter().all(|it| it.is_empty()) && clauses.iter().all(|it| it.is_none());
     (is_bare && !is_star && select.with_clause.is_none()).then_some(node)
+}
+
+/// In PostgreSQL a volatile routine sees the rows that its statement has written so far. An inlined one cannot.
+pub(super) fn check_volatile_reads(
+    statement: &Statement,
+    reads: &Relations,
+    catalog: &Catalog,
+) -> Result<()> {
+    let table = match statement {
+        _ if reads.is_empty() => return Ok(()),
+        Statement::Chain { steps, .. } => {
+            let mut written = steps.iter().filter_map(written_by);
+            written.find(|&table| reads.names(ObjectId::Table(table)))
+        }
+        Statement::Insert(insert) if has_at_most_one_row(&insert.source, catalog) => None,
+        other => written_by(other),
+    };
+    if table.is_some_and(|table| reads.names(ObjectId::Table(table))) {
+        return Err(Error::unsupported(
+            "a volatile function that reads a table which its statement writes",
+        )
+        .with_hint(
+            "Declare it STABLE, if it need not see the rows that the statement has written.",
+        ));
+    }
+    Ok(())
+}
+
+fn written_by(statement: &Statement) -> Option<TableId> {
+    match statement {
+        Statement::Insert(it) => Some(it.table),
+        Statement::Update(it) => Some(it.table),
+        Statement::Delete(it) => Some(it.table),
+        _ => None,
+    }
 }

@@ -66,6 +66,7 @@ impl Image {
             (Object::Index(old), Some(Object::Index(new))) => {
                 Index { id: new.id, heir_of: new.heir_of, ..Index::clone(old) } == **new
             }
+            (Object::Routine(_), _) => catalog.object(object.id()) == Some(object),
             (old, new) => Some(old) == new,
         };
         let marker = restore_object(catalog, MARKER);
