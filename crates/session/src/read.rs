@@ -26,7 +26,7 @@ use weir_txn::memory::Admission;
 use weir_txn::outcome::Rows;
 use weir_txn::statement::{Binding, Prepared, plan_of};
 use weir_txn::workspace::{Purpose, Workspace};
-use weir_types::{Position, Result, Value};
+use weir_types::{Position, Result, Value, aside};
 use weir_views::{Answer, ReadError, ViewQuery};
 
 use super::{Company, Session};
@@ -103,7 +103,11 @@ impl Session {
             return bound;
         }
         let catalog = self.horizon.as_ref().expect("it was found").catalog();
-        if Arc::ptr_eq(&bound.catalog, catalog) || !Arc::ptr_eq(catalog, &self.catalog()) {
+        // Nothing yields on this path, and a pipeline may have hundreds of different statements.
+        if Arc::ptr_eq(&bound.catalog, catalog)
+            || aside::is_slice_spent()
+            || !Arc::ptr_eq(catalog, &self.catalog())
+        {
             return bound;
         }
         let catalog = catalog.clone();
