@@ -77,6 +77,11 @@ pub const ROUND_BYTES: usize = 1 << 20;
 /// The most pages in a round, and the most if each has been a whole shard of under so many bytes.
 pub const MAX_PAGES: usize = 128;
 pub const MAX_TINY_PAGES: usize = 1024;
+/// The store stops making partial groups after a round of so many, if they have fewer rows each than this.
+pub const MANY_PARTIAL_GROUPS: usize = 2048;
+pub const LEAST_ROWS_PER_PARTIAL_GROUP: usize = 6;
+/// A hash table with more keys is taken not to be in the processor's cache, so a batch's are looked up together.
+pub const CACHED_TABLE_KEYS: usize = 4096;
 /// Groups that take one part in so many of the statements' memory are not split further, since each part costs a pass.
 pub const LEAST_GROUPS_SHARE: usize = 8;
 pub const TINY_PAGE_BYTES: usize = 256;

@@ -190,6 +190,8 @@ pub(crate) struct Grouping {
     pub sorted_by: Vec<usize>,
     /// Whether the input is a [`Pushdown`] that is to send partial groups.
     pub is_partial: bool,
+    /// Whether it has no aggregates, and may give each group as soon as it meets it.
+    pub is_streamed: bool,
 }
 
 /// As [`Plan::Recursive`](weir_plan::Plan::Recursive). Its rows come in the order of their depths.

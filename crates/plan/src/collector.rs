@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 use weir_expr::{Context, Expr, evaluate_into};
-use weir_types::{Error, HashMap, Key, PackedRow, Result, SqlState, Value};
+use weir_types::{Error, HashMap, Key, PackedRow, PackedValue, Packer, Result, SqlState, Value};
 
 use crate::{Found, Group, Reduce, Selection, total_order};
 
@@ -21,11 +21,14 @@ pub struct Collector<'a> {
     projected: Vec<Value>,
     /// Whether the projection copies each of some columns once, and so cannot fail or make a row larger.
     only_copies: bool,
+    /// Those columns, if they are to stay packed. They are then not among the `wanted`, unless they are tested.
+    copied: Option<Vec<usize>>,
 }
 
 struct Answer<'a> {
     selection: &'a Selection,
     found: Found,
+    packer: Packer,
     /// Where each group is in `found`. It is filled only once there is a second.
     groups: HashMap<Key, usize>,
     /// The group of the latest row, which is usually that of the next.
@@ -41,12 +44,15 @@ impl Selection {
         let answer = Answer::new(self, Found::default());
         let copied = self.project.iter().flatten().map(Expr::as_column);
         let only_copies =
-            copied.clone().all(|it| it.is_some()) && copied.is_sorted_by(|a, b| a < b);
-        Collector { answer, wanted: self.columns(), row, repeats, picked, projected, only_copies }
+            copied.clone().all(|it| it.is_some()) && copied.clone().is_sorted_by(|a, b| a < b);
+        let stay_packed = only_copies && self.project.is_some() && self.reduce == Reduce::Packed;
+        let (copied, wanted) =
+            (stay_packed.then(|| copied.flatten().collect()), self.columns(stay_packed));
+        Collector { answer, wanted, row, repeats, picked, projected, only_copies, copied }
     }
 
-    /// The columns of the table that it reads, in order, unless it keeps rows whole.
-    fn columns(&self) -> Option<SmallVec<[usize; 8]>> {
+    /// The columns of the table that it unpacks, in order, unless it keeps rows whole.
+    fn columns(&self, stay_packed: bool) -> Option<SmallVec<[usize; 8]>> {
         let mut columns = SmallVec::new();
         let mut read = |expr: &Expr| expr.visit(&mut |node| columns.extend(node.as_column()));
         self.filter.iter().for_each(&mut read);
@@ -72,6 +78,7 @@ impl Selection {
                     .for_each(|(_, expr)| read(expr));
                 columns.extend(reduced.into_iter().filter(|_| project.is_none()));
             }
+            _ if stay_packed => {}
             (Some(project), _) => project.iter().for_each(read),
             (None, _) => return None,
         }
@@ -84,6 +91,7 @@ impl Selection {
     pub fn merge(&self, found: &mut Found, more: Found) {
         let mut answer = Answer::new(self, std::mem::take(found));
         answer.found.rows.extend(more.rows);
+        answer.found.packed.extend(more.packed);
         for group in more.groups {
             match answer.find_group(group.key()) {
                 Some(known) => answer.found.groups[known].merge(group),
@@ -98,7 +106,7 @@ impl Selection {
 impl Collector<'_> {
     /// Whether it reads any column. If not, any packed row can stand for any other.
     pub fn needs_columns(&self) -> bool {
-        self.wanted.as_ref().is_none_or(|wanted| !wanted.is_empty())
+        self.copied.is_some() || self.wanted.as_ref().is_none_or(|wanted| !wanted.is_empty())
     }
 
     /// Takes in a packed row of the table. `missing` has what each column is in a row that is older than it.
@@ -110,8 +118,15 @@ impl Collector<'_> {
             self.row.extend(missing.iter().skip(self.row.len()).cloned());
             return self.take_in(1);
         };
+        if let (Some(repeats), true) = (&mut self.repeats, wanted.is_empty()) {
+            *repeats += 1;
+            return 0;
+        }
         self.picked.clear();
         PackedRow::pick(row, wanted, missing, &mut self.picked);
+        if self.copied.is_some() {
+            return self.copy_packed(row, missing);
+        }
         if let Some(repeats) = &mut self.repeats
             && wanted.iter().zip(&self.picked).all(|(&column, value)| self.row[column] == *value)
         {
@@ -128,13 +143,38 @@ impl Collector<'_> {
         self.take_in(1);
     }
 
-    /// Takes in the columns that have been picked, of a table that has `width`.
-    fn begin_run(&mut self, width: usize) -> usize {
-        self.end_run();
+    /// Copies the bytes of some columns of `row`, if those that have been picked pass the filter.
+    fn copy_packed(&mut self, row: &[u8], missing: &[Value]) -> usize {
+        if let Some(filter) = &self.answer.selection.filter {
+            self.place_picked(missing.len());
+            match filter.holds(&self.row, &Context::default()) {
+                Ok(true) => {}
+                Ok(false) => return 0,
+                Err(error) => return self.fail(error, 1),
+            }
+        }
+        let copied = self.copied.as_deref().unwrap_or_default();
+        self.answer.packer.pack_with(copied.len(), |out| {
+            PackedRow::locate(row, copied, |column, value| match value {
+                Some((value, size)) => value.copy_to(size, out),
+                None => PackedValue::append(&missing[column], out),
+            });
+        });
+        0
+    }
+
+    /// Puts the columns that have been picked in their places, in a row of a table that has `width`.
+    fn place_picked(&mut self, width: usize) {
         self.row.resize(width, Value::Null);
         for (&column, value) in self.wanted.iter().flatten().zip(&mut self.picked) {
             std::mem::swap(&mut self.row[column], value);
         }
+    }
+
+    /// Takes in the columns that have been picked.
+    fn begin_run(&mut self, width: usize) -> usize {
+        self.end_run();
+        self.place_picked(width);
         self.repeats =
             matches!(self.answer.selection.reduce, Reduce::Aggregate { .. }).then_some(0);
         self.take_in(1)
@@ -171,21 +211,22 @@ impl Collector<'_> {
                 if self.only_copies { 0 } else { sizes.sum() }
             }
             Ok(false) => 0,
-            Err(error) => {
-                let was_too_large = matches!(
-                    error.code,
-                    SqlState::PROGRAM_LIMIT_EXCEEDED | SqlState::OUT_OF_MEMORY
-                );
-                self.answer.fail(error, copies);
-                if was_too_large { u32::MAX as usize } else { 0 }
-            }
+            Err(error) => self.fail(error, copies),
         }
+    }
+
+    /// Counts some `copies` of a row that has failed. One that was too large counts as very many bytes.
+    fn fail(&mut self, error: Error, copies: i64) -> usize {
+        let was_too_large =
+            matches!(error.code, SqlState::PROGRAM_LIMIT_EXCEEDED | SqlState::OUT_OF_MEMORY);
+        self.answer.fail(error, copies);
+        if was_too_large { u32::MAX as usize } else { 0 }
     }
 
     /// How many rows and groups are held, for deciding when a page is full.
     #[inline]
     pub fn held(&self) -> usize {
-        self.answer.found.rows.len() + self.answer.found.groups.len()
+        self.answer.found.rows.len() + self.answer.found.groups.len() + self.answer.packer.size().0
     }
 
     /// The answer for the rows pushed.
@@ -197,13 +238,21 @@ impl Collector<'_> {
 
 impl<'a> Answer<'a> {
     fn new(selection: &'a Selection, found: Found) -> Self {
-        Answer { selection, found, groups: HashMap::default(), latest: 0, is_cut: false }
+        Answer {
+            selection,
+            found,
+            packer: Packer::default(),
+            groups: HashMap::default(),
+            latest: 0,
+            is_cut: false,
+        }
     }
 
     /// Adds a row that has been selected.
     fn add(&mut self, row: &[Value], copies: i64) {
         match &self.selection.reduce {
             Reduce::Rows => self.found.rows.push(row.into()),
+            Reduce::Packed => self.packer.pack(row),
             Reduce::First { order, limit } => {
                 let last = limit.checked_sub(1).filter(|_| self.is_cut);
                 let last = last.and_then(|last| self.found.rows.get(last));
@@ -264,6 +313,7 @@ impl<'a> Answer<'a> {
 
     fn finish(mut self) -> Found {
         self.keep_first();
+        self.found.packed.extend(Some(self.packer.finish()).filter(|rows| !rows.is_empty()));
         self.found
     }
 }

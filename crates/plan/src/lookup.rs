@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Accumulator, Aggregate, Context, Expr, SortKey, compare_rows};
-use weir_types::{Error, IndexId, Key, Result, Row, ShardId, Value, fuel};
+use weir_types::{Error, IndexId, Key, PackedRows, Result, Row, ShardId, Value, fuel};
 
 use crate::Range;
 
@@ -76,6 +76,8 @@ pub enum Reduce {
         /// How many to keep.
         limit: usize,
     },
+    /// As [`Rows`](Reduce::Rows), but they come [packed](Found::packed).
+    Packed,
 }
 
 /// The answer to a [`Lookup`].
@@ -83,7 +85,9 @@ pub enum Reduce {
 pub struct Found {
     /// The rows, unless they were aggregated.
     pub rows: Vec<Row>,
-    /// The groups, if they were.
+    /// The same, if they were to be packed.
+    pub packed: Vec<PackedRows>,
+    /// The groups, if they were aggregated.
     pub groups: Vec<Group>,
     /// Each way in which an expression failed, and for how many rows.
     pub errors: Vec<(Error, i64)>,
@@ -93,6 +97,7 @@ impl Found {
     /// The memory that its rows and groups take.
     pub fn heap_size(&self) -> usize {
         let rows = self.rows.iter().map(|row| size_of::<Row>() + row.heap_size());
+        let rows = rows.chain(self.packed.iter().map(PackedRows::heap_size));
         rows.chain(self.groups.iter().map(|group| size_of::<Group>() + group.heap_size())).sum()
     }
 }

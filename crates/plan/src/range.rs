@@ -107,6 +107,9 @@ pub struct Range {
 }
 
 impl Range {
+    /// The most bytes of a long page that is merged from all shards.
+    pub const MAX_MERGED_BYTES: usize = 2 << 20;
+
     /// The first `rows` rows with `key`.
     pub fn head(index: IndexId, key: Key, rows: usize) -> Range {
         Range { index, key, reverse: false, bounds: None, rows }

@@ -174,8 +174,11 @@ impl Shards {
             self.0.keep_scanning(at);
             let order =
                 RowOrder::of(state.catalog.index(range.index).expect("it is read"), &state.catalog);
-            let mut rows =
-                range.rows.min(2 * range.rows / usize::from(count) + SPARE_ROWS_PER_SHARD);
+            let share = range.rows / usize::from(count);
+            let mut rows = range.rows.min(
+                SPARE_ROWS_PER_SHARD
+                    + (2 * range.rows / usize::from(count)).min(share + 3 * share.isqrt() + 1),
+            );
             all.push(loop {
                 // If the rows are large only some shards are answered, and those are merged before the rest come.
                 let (mut unread, mut parts) = (Vec::from_iter((0..count).map(ShardId)), Vec::new());

@@ -4,10 +4,11 @@
 //! rows, and those are merged. So are the stretches within a shard, which has one for each length of the
 //! first column.
 
+use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use weir_plan::{Prefix, Range, RowOrder};
-use weir_types::{Packer, ShardId};
+use weir_types::{Key, Packer, ShardId};
 
 use self::scan::Scan;
 use crate::engine::EngineError;
@@ -20,6 +21,8 @@ mod scan;
 
 /// A prefix ends once it has this many bytes.
 const MAX_PREFIX_BYTES: usize = 128 << 10;
+/// But a merged one may have more, if its reader has room for more than so many rows.
+const LONG_PAGE_ROWS: usize = 4096;
 
 impl Version {
     /// The first rows of `range` in `shard`. There is at least one whatever the budget, unless there are none.
@@ -100,22 +103,48 @@ pub fn merge(mut parts: Vec<Prefix>, range: &Range, order: &RowOrder) -> Prefix 
     if parts.len() == 1 {
         return parts.swap_remove(0);
     }
-    let mut rows = Vec::new();
+    let directed = |order: Ordering| if range.reverse { order.reverse() } else { order };
+    // Past the last row that one part has sent, there may be others of that part.
+    let cut = parts.iter().filter(|part| !part.is_complete);
+    let edges = cut.filter_map(|part| Some(order.key(part.rows.iter().last()?)));
+    let edge = edges.min_by(|a, b| directed(a.cmp(b)));
+    let mut rows = Vec::with_capacity(parts.iter().map(|part| part.rows.len()).sum());
     for part in &parts {
-        let is_edge = |at: usize| !part.is_complete && at + 1 == part.rows.len();
-        rows.extend(
-            part.rows.iter().enumerate().map(|(at, row)| (order.key(row), row, is_edge(at))),
-        );
+        let is_within =
+            |(key, _): &(Key, _)| edge.as_ref().is_none_or(|it| directed(key.cmp(it)).is_le());
+        rows.extend(part.rows.iter().map(|row| (order.key(row), row)).take_while(is_within));
     }
-    rows.sort_unstable_by(|a, b| if range.reverse { b.0.cmp(&a.0) } else { a.0.cmp(&b.0) });
+    // Most comparisons need only the first bytes of the keys.
+    let start = |key: &Key| {
+        let (mut start, length) = ([0; 12], key.as_bytes().len().min(12));
+        start[..length].copy_from_slice(&key.as_bytes()[..length]);
+        let (high, low) = start.split_at(8);
+        (
+            u64::from_be_bytes(high.try_into().expect("eight")),
+            u32::from_be_bytes(low.try_into().expect("four")),
+        )
+    };
+    let mut sorted = Vec::from_iter(
+        rows.iter()
+            .map(|(key, _)| start(key))
+            .zip(0_u32..)
+            .map(|((high, low), at)| (high, low, at)),
+    );
+    sorted.sort_unstable_by(|a, b| {
+        let in_full = || rows[a.2 as usize].0.cmp(&rows[b.2 as usize].0);
+        directed((a.0, a.1).cmp(&(b.0, b.1)).then_with(in_full))
+    });
+    let max_bytes = match range.bounds.is_some() && range.rows > LONG_PAGE_ROWS {
+        true => Range::MAX_MERGED_BYTES,
+        false => MAX_PREFIX_BYTES,
+    };
     let mut packer = Packer::default();
-    for (at, &(_, row, is_edge)) in rows.iter().enumerate() {
-        packer.push(row);
-        // Past the last row that one part has sent, there may be others of that part.
-        let is_full = at + 1 >= range.rows || packer.size().1 >= MAX_PREFIX_BYTES;
-        if is_edge || is_full && at + 1 < rows.len() {
-            return Prefix { rows: packer.finish(), is_complete: false };
+    for (.., at) in sorted.into_iter().take(range.rows.max(1)) {
+        packer.push(rows[at as usize].1);
+        if packer.size().1 >= max_bytes {
+            break;
         }
     }
-    Prefix { rows: packer.finish(), is_complete: true }
+    let is_complete = edge.is_none() && packer.size().0 == rows.len();
+    Prefix { rows: packer.finish(), is_complete }
 }

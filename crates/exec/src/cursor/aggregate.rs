@@ -13,7 +13,7 @@ use weir_types::{Budget, HashMap, Key, Lease, Result, Row, Value};
 
 use super::batch::Tuple;
 use super::pushdown::{PushdownCursor, Sent};
-use super::{Batch, Cursor, Input, Next, Operands, Run, give, open};
+use super::{Batch, Cursor, Input, Next, Operands, Run, give, open, prefetch_all};
 use crate::limits::{LEAST_GROUPS_SHARE, PASSED_ROW_FUEL, PULLED_ROWS};
 use crate::step::{Grouping, Step};
 
@@ -165,7 +165,10 @@ impl<'a> Groups<'a> {
             group.count_spelling(by, row);
         }
         let growth = size(group).saturating_sub(before);
-        self.grow(growth, run).map(|()| is_done)
+        if growth > 0 {
+            self.grow(growth, run)?;
+        }
+        Ok(is_done)
     }
 
     fn complete_all(&mut self) {
@@ -210,12 +213,26 @@ impl<'a> Groups<'a> {
                 } else {
                     PULLED_ROWS
                 };
+                let by = self.grouping.group.iter().copied();
+                let places = input.look_ahead((run, ahead), &self.by_key, by);
+                places.iter().for_each(|&&at| prefetch_all(&self.groups[at..=at]));
+                for group in places.into_iter().map(|&at| &self.groups[at]) {
+                    prefetch_all(&group.columns);
+                    prefetch_all(&group.accumulators);
+                }
                 if self.take_row(super::row!(input.peek(run, ahead)), run)? {
                     input.pop();
                 }
             }
             Source::Partial(input, groups) => match groups.next() {
                 Some(group) => self.merge(group, run)?,
+                None if !input.sends_groups() => {
+                    if let Source::Partial(rows, _) =
+                        std::mem::replace(source, Source::Rows(Input::default()))
+                    {
+                        *source = Source::Rows(Input::new(rows));
+                    }
+                }
                 None => match input.next_found(run)? {
                     Sent::Some(found) => *groups = found.groups.into_iter(),
                     Sent::End => return Ok(Next::End),

@@ -355,6 +355,21 @@ impl<'b> Tuple<'b> {
         move |column| self.get(column)
     }
 
+    /// One of its columns, as a row.
+    #[inline]
+    pub fn only(self, column: usize) -> Tuple<'b> {
+        Tuple { fields: &self.fields[column..=column], ..self }
+    }
+
+    /// Starts to load its values.
+    #[inline]
+    pub fn prefetch(self) {
+        let first = self.fields.iter().find(|field| field.is_packed());
+        first.inspect(|it| {
+            weir_types::prefetch(self.values.packed.as_ptr().addr() + it.start as usize)
+        });
+    }
+
     pub fn unpack(self) -> Row {
         self.fields.iter().map(|&field| self.values.get(field).to_value()).collect()
     }

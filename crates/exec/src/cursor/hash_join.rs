@@ -15,7 +15,7 @@ use weir_types::{HashMap, Key, Lease, Result, Row, Value};
 use super::batch::Tuple;
 use super::filter::Tests;
 use super::join::{give_alone, left_rows_for};
-use super::{Batch, Cursor, Input, Next, Operands, Run, open, row};
+use super::{Batch, Cursor, Input, Next, Operands, Run, open, prefetch_all, row};
 use crate::limits::{PASSED_ROW_FUEL, PULLED_BYTES, PULLED_ROWS};
 use crate::step::{HashKey, Join, Seek, SeekKind};
 
@@ -217,6 +217,19 @@ impl Partners {
         self.lease.get_or_insert_with(|| run.lease()).resize(bytes)
     }
 
+    /// Starts to load the first row of each of some lists, a level at a time.
+    #[inline]
+    fn prefetch(&self, lists: &[&(u32, u32)]) {
+        let links = || lists.iter().map(|(first, _)| &self.links[*first as usize]);
+        links().for_each(|link| prefetch_all(std::slice::from_ref(link)));
+        for link in links() {
+            prefetch_all(
+                &self.batches[link.batch as usize].fields[link.at as usize..][..self.width],
+            );
+        }
+        links().for_each(|&link| self.get(link).prefetch());
+    }
+
     fn first_of(&self, key: &Key) -> Option<u32> {
         self.by_key.get(key).map(|(first, _)| *first)
     }
@@ -267,7 +280,16 @@ impl<'a> HashJoin<'a> {
     /// Begins the search of the next left row.
     fn start(&mut self, run: &mut Run, most: usize) -> Result<Next<()>> {
         let needed = if self.join.kind.keeps_right() { left_rows_for(most) } else { most };
-        row!(self.left.peek(run, run.ahead(needed, self.seen)));
+        let ahead = run.ahead(needed, self.seen);
+        if self.keying.operands.is_none() {
+            let columns = self.keying.keys.iter().filter_map(|key| key.left.as_column());
+            self.partners.prefetch(&self.left.look_ahead(
+                (run, ahead),
+                &self.partners.by_key,
+                columns,
+            ));
+        }
+        row!(self.left.peek(run, ahead));
         if !self.right.has_ended() && !self.gather(run)? {
             return Ok(Next::Pending);
         }

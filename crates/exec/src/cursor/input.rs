@@ -3,10 +3,11 @@
 //! An error comes in its turn: after all the rows before it, and only if another row is then asked for. So a cursor
 //! may read ahead, and no reader is failed by a row that it would never have reached.
 
-use weir_types::{Error, Result, Row};
+use weir_types::{Error, HashMap, Key, Result, Row};
 
 use super::batch::{Batch, Queue, Rows, Tuple};
 use super::{BoxCursor, Next, Run};
+use crate::limits::CACHED_TABLE_KEYS;
 
 /// A cursor, and the rows that it has given before they could be used.
 #[derive(Default)]
@@ -90,7 +91,25 @@ impl<'a> Input<'a> {
         Ok(Next::Row(self.get(0)))
     }
 
-    /// Likewise, but takes the row.
+    /// If its queue is empty and `table` is large, reads up to `most` rows, and gives what that has for their keys. Those
+    /// lookups wait for memory together, so the caller's own, one for each row, will not.
+    #[inline]
+    pub fn look_ahead<'t, V>(
+        &mut self,
+        (run, most): (&mut Run, usize),
+        table: &'t HashMap<Key, V>,
+        columns: impl Iterator<Item = usize> + Clone,
+    ) -> Vec<&'t V> {
+        if self.queued() > 0 || table.len() <= CACHED_TABLE_KEYS {
+            return Vec::new();
+        }
+        let keys = Vec::from_iter(
+            (0..self.read_ahead(run, most)).map(|nth| self.get(nth).key(columns.clone())),
+        );
+        keys.iter().filter_map(|key| table.get(key)).collect()
+    }
+
+    /// Like [`peek`](Self::peek), but takes the row.
     pub fn next_row(&mut self, run: &mut Run, most: usize) -> Result<Next<Row>> {
         let row = super::row!(self.peek(run, most)).unpack();
         self.pop();

@@ -14,6 +14,7 @@
 
 mod aggregate;
 mod batch;
+mod distinct;
 mod evaluation;
 mod filter;
 mod frame;
@@ -36,7 +37,7 @@ mod sort;
 mod window;
 
 use weir_plan::TableFunction;
-use weir_types::{Error, Result, Row, Value};
+use weir_types::{CACHE_LINE, Error, Result, Row, Value};
 
 use self::batch::Batch;
 pub(crate) use self::batch::Tuple;
@@ -101,6 +102,9 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
         Step::Filter { input, tests } => filter::open(open(input, params, run), tests, own(), run),
         Step::Project { input, exprs } => project::open((step, input, exprs), params, run),
         Step::Join(join) => join::open(join, params, run),
+        Step::Aggregate(grouping) if grouping.is_streamed => {
+            Box::new(distinct::Distinct::new(open(&grouping.input, params, run), &grouping.group))
+        }
         Step::Aggregate(grouping) => Box::new(aggregate::Groups::new(grouping, params, run)),
         Step::Sort(sort) => Box::new(sort::Sorter::new(sort, params, run)),
         Step::Limit { input, limit } => {
@@ -137,6 +141,14 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
 fn give(row: &[Value], out: &mut Batch) -> Next {
     row.iter().for_each(|value| out.push(value.clone()));
     Next::Row(1)
+}
+
+/// Starts to load `items`.
+#[inline]
+fn prefetch_all<T>(items: &[T]) {
+    let range = items.as_ptr_range();
+    let lines = (range.start.addr() & !(CACHE_LINE - 1)..range.end.addr()).step_by(CACHE_LINE);
+    lines.for_each(weir_types::prefetch);
 }
 
 struct System {

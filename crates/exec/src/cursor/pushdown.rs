@@ -2,6 +2,9 @@
 //!
 //! Pages are asked for in rounds, which grow while they bring little. So few rows cost few pages, and
 //! many shards few round trips. Rows come in an order that depends only on the data.
+//!
+//! A partial group costs several times what a packed row does. So once pages prove to have about a group for each row,
+//! the rest are asked for their rows.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,14 +12,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_expr::{Context, Expr, evaluate};
 use weir_plan::{Found, KeyRange, Lookup, Reduce, Selection, Target, in_turn};
-use weir_types::{Key, PackedRow, Result, Row, ShardId, Value, fuel};
+use weir_types::{Key, PackedRow, PackedRows, Result, Row, ShardId, Value, fuel};
 
 use super::scan::{key_of, span_of};
 use super::{Batch, Cursor, Next, Run, Ticket, give};
 use crate::Page;
 use crate::limits::{
-    FIRST_SHARDS, MAX_FIRST_ROWS, MAX_PAGES, MAX_SENT_BYTES, MAX_TINY_PAGES, PASSED_ROW_FUEL,
-    ROUND_BYTES, ROW_FUEL, TINY_PAGE_BYTES,
+    FIRST_SHARDS, LEAST_ROWS_PER_PARTIAL_GROUP, MANY_PARTIAL_GROUPS, MAX_FIRST_ROWS, MAX_PAGES,
+    MAX_SENT_BYTES, MAX_TINY_PAGES, PASSED_ROW_FUEL, ROUND_BYTES, ROW_FUEL, TINY_PAGE_BYTES,
 };
 use crate::step::{Bounds, Edges, Grouping, Pushdown};
 
@@ -32,6 +35,10 @@ pub(super) struct PushdownCursor<'a> {
     /// The transaction's own rows, if it has written to the table. The store then only sends rows whole.
     own: Option<Vec<Row>>,
     rows: std::vec::IntoIter<Row>,
+    /// The packed rows of the last round, how far the first page of those has been read, and all their columns.
+    packed: VecDeque<PackedRows>,
+    offset: usize,
+    columns: Vec<usize>,
     /// The bytes of the last round.
     bytes: usize,
 }
@@ -45,7 +52,7 @@ pub(super) enum Sent {
 
 impl<'a> PushdownCursor<'a> {
     pub fn new(pushdown: &'a Pushdown, grouping: Option<&'a Grouping>, params: Row) -> Self {
-        let (unread, asked, own, rows, bytes) = Default::default();
+        let (unread, asked, own, rows, packed, offset, bytes) = Default::default();
         PushdownCursor {
             pushdown,
             grouping,
@@ -55,6 +62,9 @@ impl<'a> PushdownCursor<'a> {
             at_once: FIRST_SHARDS,
             own,
             rows,
+            packed,
+            offset,
+            columns: (0..pushdown.project.len()).collect(),
             bytes,
         }
     }
@@ -139,9 +149,9 @@ impl<'a> PushdownCursor<'a> {
             }
             (None, Some(first)) => match first.end(context)?.filter(|&end| end <= MAX_FIRST_ROWS) {
                 Some(limit) => Reduce::First { order: first.order.clone(), limit },
-                None => Reduce::Rows,
+                None => Reduce::Packed,
             },
-            (None, None) => Reduce::Rows,
+            (None, None) => Reduce::Packed,
         };
         let filter = in_turn(tests.iter().map(close).collect());
         Ok(Selection { filter, project: Some(project.iter().map(close).collect()), reduce })
@@ -168,8 +178,8 @@ impl<'a> PushdownCursor<'a> {
             return Ok(Sent::Pending);
         };
         let pages = Arc::into_inner(ticket).and_then(|pages| pages.into_inner());
-        let (mut all, count) = (Found::default(), lookups.len());
-        for (lookup, Page { mut found, resume, .. }) in
+        let (mut all, count, mut rows_read) = (Found::default(), lookups.len(), 0);
+        for (lookup, Page { mut found, resume, scanned }) in
             lookups.into_iter().zip(pages.expect("ours alone"))
         {
             if let Some((error, _)) = found.errors.pop() {
@@ -179,7 +189,17 @@ impl<'a> PushdownCursor<'a> {
                 unread.push_front((lookup, resume));
             }
             all.rows.append(&mut found.rows);
+            all.packed.append(&mut found.packed);
             all.groups.append(&mut found.groups);
+            rows_read += scanned as usize;
+        }
+        if all.groups.len() >= MANY_PARTIAL_GROUPS.max(rows_read / LEAST_ROWS_PER_PARTIAL_GROUP)
+            && let Some((Lookup { selection, .. }, _)) = unread.front()
+        {
+            let of_rows =
+                Arc::new(Selection { reduce: Reduce::Packed, ..Selection::clone(selection) });
+            unread.iter_mut().for_each(|(lookup, _)| lookup.selection = of_rows.clone());
+            self.grouping = None;
         }
         let bytes = all.heap_size();
         let has_ended_each = unread.front().is_none_or(|(_, resume)| resume.is_none());
@@ -194,6 +214,30 @@ impl<'a> PushdownCursor<'a> {
         Ok(Sent::Some(all))
     }
 
+    /// Whether its next rounds will have partial groups, and not rows.
+    pub fn sends_groups(&self) -> bool {
+        self.grouping.is_some()
+    }
+
+    /// Pushes from one to `most` of the packed rows, unless there are none.
+    fn give_packed(&mut self, run: &Run, out: &mut Batch, most: usize) -> Option<usize> {
+        let (page, mut count) = (self.packed.front()?, 0);
+        while self.offset < page.as_bytes().len()
+            && (count == 0 || count < most && !run.is_full(out))
+        {
+            let row = page.starting_at(self.offset);
+            out.values.pick(row, (&self.columns, &[]), |field| out.fields.push(field));
+            page.next_at(&mut self.offset);
+            count += 1;
+        }
+        if self.offset == page.as_bytes().len() {
+            self.packed.pop_front();
+            self.offset = 0;
+        }
+        fuel::count(2 * PASSED_ROW_FUEL * count as u64);
+        Some(count)
+    }
+
     /// What the projection makes of a whole row of the table. With own rows, it only picks columns.
     fn project(&self, row: &Row, run: &Run, out: &mut Batch) -> Result<Next> {
         Ok(give(&evaluate(&self.pushdown.project, row, &run.context(&self.params))?, out))
@@ -201,10 +245,13 @@ impl<'a> PushdownCursor<'a> {
 }
 
 impl Cursor for PushdownCursor<'_> {
-    fn next(&mut self, run: &mut Run, out: &mut Batch, _: usize) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
         let table = self.pushdown.access.table;
         while !run.must_yield_after(if self.own.is_some() { ROW_FUEL } else { 2 * PASSED_ROW_FUEL })
         {
+            if let Some(count) = self.give_packed(run, out, most) {
+                return Ok(Next::Row(count));
+            }
             match (self.rows.next(), run.scope.filter(|_| self.own.is_some())) {
                 (Some(row), None) => return Ok(give(&row, out)),
                 (Some(row), Some(scope))
@@ -214,7 +261,9 @@ impl Cursor for PushdownCursor<'_> {
                     return self.project(&row, run, out);
                 }
                 (None, _) => match self.next_found(run)? {
-                    Sent::Some(found) => self.rows = found.rows.into_iter(),
+                    Sent::Some(found) => {
+                        (self.rows, self.packed) = (found.rows.into_iter(), found.packed.into())
+                    }
                     Sent::Pending => break,
                     Sent::End => {
                         let own = self.own.as_mut().and_then(Vec::pop);

@@ -276,6 +276,19 @@ impl Reading {
         self.prefix.rows.starting_at(self.last_offset)
     }
 
+    /// The most rows to ask for at a time. Each page of a scan with no key asks every shard, so it had best be long,
+    /// and be no more than will be given.
+    fn page_rows(&self, run: &Run) -> usize {
+        if !self.range.key.is_empty()
+            || self.prefix.rows.is_empty()
+            || !run.is_plentiful(8 * Range::MAX_MERGED_BYTES)
+        {
+            return PAGE_ROWS;
+        }
+        let row_bytes = self.prefix.rows.heap_size().div_ceil(self.prefix.rows.len());
+        (Range::MAX_MERGED_BYTES / row_bytes).clamp(PAGE_ROWS, 8 * PAGE_ROWS)
+    }
+
     /// Asks for the rows after those that have come, all of which have been read.
     fn ask_for_more(&mut self, scan: &Scan, run: &mut Run) {
         let has_started = self.span.is_none() || self.has_entered;
@@ -286,7 +299,7 @@ impl Reading {
             self.range.bounds = self.span.clone();
             if has_started {
                 self.range = self.range.after(&scan.order.key(self.row()));
-                self.range.rows = rows.min(PAGE_ROWS);
+                self.range.rows = rows.min(self.page_rows(run));
             }
         }
         self.ask(scan, run);

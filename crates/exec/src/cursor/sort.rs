@@ -13,7 +13,7 @@ use weir_types::{HashMap, Key, Lease, Result, Row, fuel};
 
 use super::batch::{Batch, Mark, Tuple};
 use super::order::{Abbreviation, abbreviate, compare, heapify, sink, sort_key};
-use super::{Cursor, Input, Next, Run, open};
+use super::{Cursor, Input, Next, Run, open, prefetch_all};
 use crate::limits::{PASSED_ROW_FUEL, PULLED_ROWS, ROW_FUEL, SAMPLED_RUN_ROWS, SORTED_RUN_ROWS};
 use crate::step::{Limit, Sort};
 
@@ -109,6 +109,7 @@ impl Partition {
         self.unsorted.push((key, row));
         let count = self.unsorted.entries.len();
         match end.filter(|&end| end < SORTED_RUN_ROWS / 2) {
+            Some(1) if count == 1 => self.bound = Some(key),
             Some(end) if count / 2 > end.max(self.kept) => self.prune(limit, end),
             None if count == SORTED_RUN_ROWS => {
                 let mut run = std::mem::take(&mut self.unsorted);
@@ -317,6 +318,10 @@ impl Cursor for Sorter<'_> {
                 0 => PULLED_ROWS,
                 _ => run.ahead(most.saturating_sub(self.gathered) + 1, self.gathered),
             };
+            let by = self.limit.partition.iter().copied();
+            for &at in self.input.look_ahead((run, ahead), &self.places, by) {
+                prefetch_all(&self.partitions[at..=at]);
+            }
             match self.input.peek(run, ahead)? {
                 Next::Pending => break,
                 Next::End if self.partitions.is_empty() => return Ok(Next::End),

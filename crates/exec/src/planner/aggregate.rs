@@ -43,9 +43,18 @@ impl Planner<'_> {
             }
             _ => false,
         };
+        let is_partial = is_reduced && is_whole_table(&planned.step);
+        let is_free = ordered == 0 && !group.is_empty();
+        let may_split = is_free
+            && self.reads_views
+            && !self.has_volatile
+            && planned.step.all().any(|it| it.access().is_some());
         let grouping = Grouping {
-            is_partial: is_reduced && is_whole_table(&planned.step),
-            may_split: self.reads_views && ordered == 0 && !group.is_empty() && !self.has_volatile,
+            is_partial,
+            may_split,
+            is_streamed: is_free
+                && aggregates.is_empty()
+                && !(is_partial || may_split || self.is_volatile(input)),
             input: planned.step,
             group: group.to_vec(),
             aggregates: aggregates.to_vec(),

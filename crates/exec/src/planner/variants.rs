@@ -8,7 +8,7 @@ use weir_expr::Expr;
 use weir_plan::JoinKind;
 use weir_types::Result;
 
-use super::block::{Block, members};
+use super::block::{Block, Test, members};
 use super::estimate::{PAGE_ROWS, Planned, Want};
 use super::facts::{equality, lists, where_true};
 use super::{Planner, union};
@@ -90,8 +90,26 @@ fn from_lists<'p>(block: &Block<'p>) -> Result<Vec<Block<'p>>> {
         let is_inner = block.sources[block.source_of(column)].kind == JoinKind::Inner;
         if is_inner && !is_listed && !block.is_fixed(&Expr::Column(column)) {
             let mut variant = block.clone();
+            // The join does all that a plain `IN` would, since NULL then matches nothing.
+            let is_same = |test: &mut Test| {
+                test.owner.is_none()
+                    && test.is_leakproof
+                    && matches!(test.expr, Expr::Any(..))
+                    && lists(&test.expr) == [(column, list.clone())]
+            };
+            let null_safe = variant.tests.extract_if(.., is_same).count() == 0;
+            let added = 1 << variant.sources.len();
+            // That test may be what hides a row, so any that could tell of it waits for the list.
+            for test in variant.tests.iter_mut().filter(|test| !(null_safe || test.is_leakproof)) {
+                test.after |=
+                    if test.after >> block.source_of(column) & 1 == 1 { added } else { 0 };
+            }
             let item = variant.add_source(Cow::Owned(list), JoinKind::Inner).start;
-            variant.add_test(equality(Expr::Column(column), Expr::Column(item), true), 0, None)?;
+            variant.add_test(
+                equality(Expr::Column(column), Expr::Column(item), null_safe),
+                0,
+                None,
+            )?;
             variant.settle();
             variants.push(variant);
         }
