@@ -186,6 +186,15 @@ impl Program {
             .collect()
     }
 
+    /// Whether it may give far fewer rows than it reads, by a limit or an aggregate.
+    pub fn reduces(&self) -> bool {
+        self.compiled.step.all().any(|step| match step {
+            Step::Limit { limit, .. } => limit.count.is_some(),
+            Step::Aggregate(grouping) => !grouping.aggregates.is_empty(),
+            _ => false,
+        })
+    }
+
     /// Whether a run that has `read` so many rows, to give those that it `kept`, calls for a better plan.
     pub fn is_wasteful(&self, read: usize, kept: usize) -> bool {
         read >= MIN_WASTEFUL_ROWS && read >= WASTE_FACTOR * kept * self.reads_per_row

@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,7 +22,10 @@ use weir_types::fuel::{self, Meter};
 use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, aside};
 
 use crate::answers::{Cached, Name};
-use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL};
+use crate::lessons::Lesson;
+use crate::limits::{
+    FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
+};
 use crate::{Answer, Config, Keeping, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
@@ -85,6 +89,31 @@ struct Review<'a> {
     spent: u64,
     /// How many rows it gave, if it came to that.
     kept: Option<usize>,
+    /// The lesson that it has given before its end.
+    taught: Option<&'a Lesson>,
+}
+
+impl Review<'_> {
+    /// Has the lesson of a fill that is far from its end learned meanwhile. Says whether that has been done, so that the
+    /// fill had better begin again.
+    fn is_overtaken(&mut self) -> bool {
+        let (parts, query) = (&self.recorder.views.0, self.query);
+        if let Some((reader, read)) = self.taught {
+            let head = parts.homes.stream.head();
+            let reader = head.state.catalog.reader(*reader).map(|(_, reader)| reader);
+            return reader.is_some_and(|it| {
+                it.to_learn(read.pattern.clone(), read.may_fan_out).as_ref() != Some(read)
+            });
+        }
+        let is_long = self.recorder.used.lock().is_long();
+        let teacher = query.teacher.as_ref().filter(|_| is_long && query.program.reduces());
+        self.taught = teacher.and_then(|teacher| teacher.after_miss(LONG_FILL_ROWS));
+        let (fuel, now) = (LONG_FILL_ROWS as u64 * FETCHED_ROW_FUEL, parts.metrics.fuel.get());
+        if self.taught.is_some_and(|lesson| parts.lessons.lock().note(lesson, fuel, now)) {
+            parts.has_lesson.notify_one();
+        }
+        false
+    }
 }
 
 impl Drop for Review<'_> {
@@ -126,6 +155,10 @@ struct Used {
     /// How many cells and pages were not at hand, and whether any drew on all shards.
     fetched: usize,
     has_scanned: bool,
+    /// Whether it has asked for rows past the head of a materialization's key. Each such page may cost the whole key.
+    has_paged: bool,
+    /// Whether it was given up, because a better plan had come.
+    is_overtaken: bool,
     /// What has been spent on it, here and at the store.
     fuel: u64,
 }
@@ -137,6 +170,10 @@ impl Used {
             max_dependencies,
             ..Used::default()
         }
+    }
+
+    fn is_long(&self) -> bool {
+        self.rows >= if self.has_paged { LONG_PAGING_FILL_ROWS } else { LONG_FILL_ROWS }
     }
 
     #[inline]
@@ -184,6 +221,12 @@ impl Snapshot for Recorder {
 
     async fn ranges(&self, mut ranges: Vec<Range>) -> Result<Vec<Prefix>> {
         let cells = &self.views.0.cells;
+        let catalog = &self.step.state.catalog;
+        let mut paged =
+            ranges.iter().filter(|it| it.bounds.is_some()).filter_map(|it| catalog.index(it.index));
+        if paged.any(|index| !catalog.is_on_disk(index)) {
+            self.used.lock().has_paged = true;
+        }
         let rented = cells.rent(&self.step, self, &ranges).await?;
         let mut is_rented = rented.iter().map(Option::is_some);
         ranges.retain(|_| is_rented.next() == Some(false));
@@ -235,7 +278,7 @@ impl Views {
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
             return Err(ReadError::Outdated);
         }
-        let cached = self.answer_at(&query, params, &step).await?;
+        let cached = self.answer_at(&query, params, &step, true).await?;
         let answer = cached.answer().ok_or(ReadError::TooLarge);
         // No other read will have the same time.
         if query.program.calls_now() {
@@ -245,18 +288,21 @@ impl Views {
         answer
     }
 
-    /// Computes an answer at a step that the cells have reached, and whose catalog is the query's.
+    /// Computes an answer at a step that the cells have reached, and whose catalog is the query's. If it `may_restart`, it
+    /// is outdated once what it has taught has been learned.
     pub(crate) async fn answer_at(
         &self,
         query: &ViewQuery,
         params: Row,
         step: &Arc<Step>,
+        may_restart: bool,
     ) -> Result<Cached, ReadError> {
         let parts = &*self.0;
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
-        let (rows, mut used) = self.compute(query, params, step).await;
+        let (rows, mut used) = self.compute(query, params, step, may_restart).await;
         let rows = match rows.transpose() {
+            _ if used.is_overtaken => return Err(ReadError::Outdated),
             // It may fit once it has a turn at the memory of statements.
             Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => {
                 return Err(ReadError::TooLarge);
@@ -314,22 +360,33 @@ impl Views {
         }
     }
 
-    async fn compute(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Computed {
+    async fn compute(
+        &self,
+        query: &ViewQuery,
+        params: Row,
+        step: &Arc<Step>,
+        may_restart: bool,
+    ) -> Computed {
         let Config { fills, keeping, .. } = &self.0.config;
         let now = query.own_time(&params).unwrap_or_else(|| query.time_at(step));
         let context = Context::new(&params, now);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
         let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
-        let mut review = Review { query, recorder: &recorder, spent: 0, kept: None };
+        let mut review = Review { query, recorder: &recorder, spent: 0, kept: None, taught: None };
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
         let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));
         // A meter is the thread's, so it is read around each poll.
         let metered = poll_fn(|context| {
             let (meter, poll) = (Meter::start(), run.poll_unpin(context));
             review.spent += meter.spent();
-            poll
+            match poll.is_pending() && review.is_overtaken() && may_restart {
+                true => Poll::Ready(None),
+                false => poll.map(Some),
+            }
         });
-        let rows = aside::once_long(pin!(metered)).await;
+        let Some(rows) = aside::once_long(pin!(metered)).await else {
+            return (Ok(None), Used { is_overtaken: true, ..Used::default() });
+        };
         review.kept = match &rows {
             Ok(Some(rows)) => Some(rows.len()),
             Err(error) if error.code == SqlState::OUT_OF_MEMORY => None,

@@ -47,6 +47,10 @@ pub const MAX_UNLEARNED_PERCENT: u64 = 3;
 /// so many misses of no rows, so that one unusual key does not decide it.
 pub const LEAST_MEAN_ROWS_TO_FAN_OUT: usize = 1024;
 pub const PRESUMED_SHORT_MISSES: usize = 16;
+/// A fill under a limit or an aggregate is learned from before its end, once it has read so many rows. Fewer are enough
+/// if it has begun to page through a key of a materialization.
+pub const LONG_FILL_ROWS: usize = 32 << 10;
+pub const LONG_PAGING_FILL_ROWS: usize = 1024;
 /// What has been wasted counts for half once fills have spent so much more.
 pub const LESSON_HALF_LIFE: u64 = 2000 * fuel::SLICE;
 /// The most lessons that a worker keeps waiting, and the most that it remembers having taken.

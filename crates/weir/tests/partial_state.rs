@@ -524,3 +524,15 @@ fn a_read_that_calls_now_goes_by_its_own_time_and_is_learned() {
     })
     .unwrap();
 }
+
+/// As first planned, this read sorts 1.6 billion rows.
+#[test]
+fn a_read_that_would_never_end_is_learned_meanwhile_and_begins_again() {
+    let (_cluster, mut client) = start(options());
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, k int, x int NOT NULL);
+        INSERT INTO t SELECT g, 1, -g FROM generate_series(1, 40000) g;
+        CREATE MATERIALIZED VIEW v WITH (key = 'k') AS SELECT a.k, a.x, b.id FROM t a JOIN t b ON b.k = a.k";
+    client.batch_execute(setup).unwrap();
+    let first = client.query_one("SELECT x FROM v WHERE k = 1 ORDER BY x LIMIT 1", &[]).unwrap();
+    assert_eq!(first.get::<_, i32>(0), -40000);
+}

@@ -314,6 +314,10 @@ impl Router<'_> {
     ) -> Arc<Route> {
         let from = |nth| self.join_from(nth, (table, join), pins.clone(), selection.clone(), &[]);
         let first = self.first_part(table, join, &pins);
+        // Only a group is sought by two values that may each be common. A ranking's further pins are mostly its filters.
+        if !matches!(selection.reduce, Reduce::Aggregate { .. }) {
+            return from(first);
+        }
         let leading = pins.iter().filter(|pin| selectivity(self.0, table, pin) > 0);
         let parts = leading.filter_map(|pin| Some(join.carried(pin)?.0));
         let is_keyed = |leaf: &&Route| {
