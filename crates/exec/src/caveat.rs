@@ -132,7 +132,7 @@ impl<'a> Review<'a> {
                 (!self.has_few(input, &[])).then_some((Waste::Numbers, why))
             }
             Step::Aggregate(grouping) => {
-                self.why_unstored(grouping).map(|why| (Waste::Aggregates, why))
+                self.why_unmaterialized(grouping).map(|why| (Waste::Aggregates, why))
             }
             _ if sorts_for_limit(step) && !has_other && !self.has_few(step, &[]) => {
                 let why = "an index can hold an order only by a view's columns, and only if those come from one row of a table and what that refers to";
@@ -146,7 +146,7 @@ impl<'a> Review<'a> {
     }
 
     /// Why `grouping` reads many rows for each that it gives, if it does.
-    fn why_unstored(&self, grouping: &Grouping) -> Option<&'static str> {
+    fn why_unmaterialized(&self, grouping: &Grouping) -> Option<&'static str> {
         let Grouping { input, group, aggregates, .. } = grouping;
         // An array or a string is as large as the rows that it is made of.
         let lists = aggregates.iter().filter(|of| of.function.is_ordered() && of.filter.is_none());
@@ -179,22 +179,22 @@ impl<'a> Review<'a> {
         let has = |is_meant: fn(&Step) -> bool| input.all().any(is_meant);
         Some(match () {
             () if ranges.iter().any(|test| test.contains(&is_time)) => {
-                "which rows count depends on the time, and only counts and sums between bounds of one column are stored, with no upper bound near now()"
+                "which rows count depends on the time, and only counts and sums between bounds of one column are materialized, with no upper bound near now()"
             }
             () if !ranges.is_empty() => {
                 "the rows that count are a range whose end is given by the read or by another row"
             }
             () if has(|step| matches!(step, Step::Aggregate(_))) => {
-                "it depends on the values of an outer row, or on groups that are not stored"
+                "it depends on the values of an outer row, or on groups that are not materialized"
             }
             () if has(|step| matches!(step, Step::Limit { .. } | Step::FlatMap { .. })) => {
-                "rows that come from a limit, a window or a function cannot be stored"
+                "rows that come from a limit, a window or a function cannot be materialized"
             }
             () if has(|step| matches!(step, Step::Join(_))) => {
-                "the join is many-to-many, so one write could change any number of stored groups, or it repeats the rows that are aggregated"
+                "the join is many-to-many, so one write could change any number of materialized groups, or it repeats the rows that are aggregated"
             }
             () => {
-                "only a view's own counts, sums and extremes are stored, and a read's of plain columns"
+                "only a view's own counts, sums and extremes are materialized, and a read's of plain columns"
             }
         })
     }

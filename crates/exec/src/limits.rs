@@ -131,7 +131,7 @@ pub const MAX_JOINED_BRANCHES: usize = 4;
 /// The most that planning spends on finding what an aggregate makes of an outer join's padding.
 pub const MAX_PADDING_FUEL: u64 = 16 << 10;
 /// The largest expression that a materialization may have.
-pub const MAX_STORED_NODES: usize = 1024;
+pub const MAX_MATERIALIZED_NODES: usize = 1024;
 /// The bounds on a plan with its views written out.
 pub const MAX_PLAN_DEPTH: usize = 1000;
 pub const MAX_PLAN_OPERATORS: usize = 50_000;

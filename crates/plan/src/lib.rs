@@ -17,6 +17,7 @@ mod followed;
 mod groups;
 mod learned;
 mod lookup;
+mod materialization;
 mod mentions;
 mod namespace;
 mod object;
@@ -32,7 +33,6 @@ mod routine;
 mod row_lock;
 mod sequence;
 mod shared_map;
-mod stored;
 mod table_function;
 mod unique;
 mod write;
@@ -49,6 +49,7 @@ pub use learned::LearnedRead;
 pub use lookup::{
     Found, Group, Lookup, Reduce, Selection, Target, filter_project, in_turn, total_order,
 };
+pub use materialization::{Advice, Derivation, Edge, Groups, Part, StoredJoin, Window, unfit};
 pub use namespace::{
     Belonging, DefaultGrant, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers,
 };
@@ -71,7 +72,6 @@ pub use routine::{Inlined, Parameter, ParameterMode, Returns, Routine, RoutineBo
 pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
-pub use stored::{Advice, Derivation, Edge, Groups, Part, StoredJoin, Window, unfit};
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use unique::is_unique;
 pub use write::{

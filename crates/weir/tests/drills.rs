@@ -199,6 +199,6 @@ fn a_thousand_migrations_under_writes_leak_nothing() -> Result<()> {
     // No index has outlived its view, or a write would still have to keep it.
     let plan = weir_harness::text_rows(&mut client, &format!("EXPLAIN {}", view("count(*)")))?;
     let makes = |what| plan.iter().flatten().flatten().any(|line| line.starts_with(what));
-    assert!(makes("Materialize stored_") && makes("Index t (a)"), "{plan:?}");
+    assert!(makes("Materialize materialization_") && makes("Index t (a)"), "{plan:?}");
     Ok(())
 }

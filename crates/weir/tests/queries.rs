@@ -140,7 +140,7 @@ fn a_views_query_is_served_by_the_view_however_it_is_spelled() {
             let served = plan.lines().find(|line| line.starts_with("Served by"));
             // Views that share a materialization serve as well as each other.
             let is_named = |line: &str| line.contains(view) || *view == "story_votes";
-            if !(served.is_some_and(is_named) && plan.contains("stored_")) {
+            if !(served.is_some_and(is_named) && plan.contains("materialization_")) {
                 unserved += &format!("{spelling}\n{plan}\n");
             }
         }

@@ -9,8 +9,8 @@ use weir_plan::{Derivation, Index, RowOrder, Table};
 use weir_types::{Result, TableId, Type, Value, fuel};
 
 use super::estimate::{
-    CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, LOOKED_UP_ROW_COST, MERGED_ROW_COST,
-    PART_OF_KEY_ROWS, Planned, RANGE_ROWS, STORED_SHARE, TABLE_ROWS, Want, effort,
+    CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, LOOKED_UP_ROW_COST, MATERIALIZED_SHARE,
+    MERGED_ROW_COST, PART_OF_KEY_ROWS, Planned, RANGE_ROWS, TABLE_ROWS, Want, effort,
 };
 use super::facts::{Pin, as_pin, bounds, edge_among_ties};
 use super::{Planner, can_send};
@@ -283,7 +283,8 @@ impl Request<'_> {
     fn rows(&self, pins: &[(Pin, f64)]) -> f64 {
         match pins {
             [(_, rows), others @ ..] => {
-                (rows * FILTER_SHARE.powi(others.len() as i32) * self.stored_share(others)).max(2.0)
+                (rows * FILTER_SHARE.powi(others.len() as i32) * self.materialized_share(others))
+                    .max(2.0)
             }
             [] if self.ranged().is_some() => RANGE_ROWS,
             [] => TABLE_ROWS,
@@ -291,12 +292,12 @@ impl Request<'_> {
     }
 
     /// How much shorter a list of this table is than one of its source, given the `pins` beyond the first.
-    fn stored_share(&self, pins: &[(Pin, f64)]) -> f64 {
+    fn materialized_share(&self, pins: &[(Pin, f64)]) -> f64 {
         let has_flag = pins.iter().any(|(_, rows)| *rows == FLAG_ROWS);
         match self.table.derivation.as_deref() {
             Some(Derivation::Groups(_)) => FILTER_SHARE,
             Some(Derivation::Join(join)) if has_flag || join.parts[0].filter.is_some() => {
-                STORED_SHARE
+                MATERIALIZED_SHARE
             }
             _ => 1.0,
         }

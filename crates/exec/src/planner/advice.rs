@@ -27,7 +27,7 @@ pub(super) struct Advisor<'a> {
     pub may_fan_out: bool,
     /// What has been made, whether or not it came to be used.
     made: Vec<Object>,
-    /// The new stored groups that a trial has found the view to need. Those that differ only in their aggregates,
+    /// The new materialized groups that a trial has found the view to need. Those that differ only in their aggregates,
     /// as those of sibling subqueries do, are made as one.
     pub siblings: Vec<Groups>,
 }
@@ -100,7 +100,7 @@ fn advice_for(
     let needs_plain = read.any(|it| planner.catalog.can_be_unfit(it.table));
     drop(read);
     if !reader.key.is_empty() && needs_plain {
-        planner.uses_stored = false;
+        planner.uses_materialized = false;
         steps.push(planner.compile(read_of(view, reader, &[]), &[])?.step);
     }
     planner.advisor.as_mut().expect("set above").advises_orders = true;
@@ -196,13 +196,13 @@ impl Planner<'_> {
     }
 
     /// Makes a materialization, if there is an advisor.
-    pub(super) fn add_stored(&mut self, derivation: Derivation) -> Option<TableId> {
+    pub(super) fn add_materialized(&mut self, derivation: Derivation) -> Option<TableId> {
         let advisor = self.advisor.as_mut()?;
         let (id, primary) = (TableId((advisor.fresh_id)()), IndexId((advisor.fresh_id)()));
         let (key, columns) = columns_of(&derivation, &self.catalog);
         let index =
             Index { unique: true, implicit: true, ..Index::new(primary, id, (0..key).collect()) };
-        let (name, derivation) = (format!("stored_{}", id.0), Some(Arc::new(derivation)));
+        let (name, derivation) = (format!("materialization_{}", id.0), Some(Arc::new(derivation)));
         let table = Table { derivation, ..Table::new(id, name, columns, primary) };
         self.make(Object::Table(Arc::new(table)));
         self.make(Object::Index(Arc::new(index)));

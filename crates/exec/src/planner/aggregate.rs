@@ -1,4 +1,4 @@
-//! Plans an aggregate that is not [stored](super::stored).
+//! Plans an aggregate that is not [materialized](super::materialize).
 
 use weir_expr::{Aggregate, AggregateFunction, Expr, SortKey};
 use weir_plan::{Groups, Plan};

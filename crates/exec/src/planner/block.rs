@@ -347,6 +347,17 @@ impl<'p> Block<'p> {
         self.conditions(nth).fold(0, |all, test| all | test.after) & !(1 << nth)
     }
 
+    /// All that must be true of its joined rows, the equalities of its classes first.
+    pub fn filters(&self) -> impl Iterator<Item = Expr> {
+        let equalities = self.classes.iter().flat_map(|class| {
+            let others =
+                class.columns[1..].iter().copied().map(Expr::Column).chain(class.value.clone());
+            others.map(|other| equality(Expr::Column(class.columns[0]), other, class.null_safe))
+        });
+        equalities
+            .chain(self.tests.iter().filter(|it| it.owner.is_none()).map(|it| it.expr.clone()))
+    }
+
     /// Has all outputs but those that are `read` give NULL.
     pub fn keep_outputs(&mut self, read: &[usize]) {
         let unread = self.outputs.iter_mut().enumerate().filter(|(at, _)| !read.contains(at));

@@ -23,7 +23,7 @@ pub(super) const PAGE_ROWS: f64 = 20.0;
 /// The share of rows that pass any other test.
 pub(super) const FILTER_SHARE: f64 = 0.5;
 /// A materialization has so many rows for each of its source's, if it groups or filters them.
-pub(super) const STORED_SHARE: f64 = 0.1;
+pub(super) const MATERIALIZED_SHARE: f64 = 0.1;
 /// A list that is cut short by a limit is taken to be this many times as long as others.
 pub(super) const LIMITED_LIST_FACTOR: f64 = 10.0;
 /// What a row costs if it is merged from every shard.

@@ -18,6 +18,7 @@ mod facts;
 mod held;
 mod indexed;
 mod join;
+mod materialize;
 mod narrow;
 mod needs;
 mod pages;
@@ -27,7 +28,6 @@ pub(crate) mod query;
 mod recursion;
 mod seek;
 mod simplify;
-mod stored;
 mod top;
 mod variants;
 mod views;
@@ -60,7 +60,7 @@ pub(crate) struct Planner<'a> {
     advisor: Option<Advisor<'a>>,
     /// Whether the statement reads a view, and whether it may read materializations for that.
     reads_views: bool,
-    uses_stored: bool,
+    uses_materialized: bool,
     /// Whether it is a [query] of tables that is planned as a view would be.
     is_query: bool,
     /// The expressions of such a one whose constants must stay, since a materialization has them.
@@ -112,7 +112,7 @@ impl<'a> Planner<'a> {
             scope,
             advisor: None,
             reads_views: false,
-            uses_stored: true,
+            uses_materialized: true,
             is_query: false,
             kept: Vec::new(),
             is_keyed: false,
@@ -136,13 +136,14 @@ impl<'a> Planner<'a> {
             let (compiled, is_keyed) = self.statement(plan.clone(), order)?;
             self.is_keyed = is_keyed;
             let read = compiled.step.accesses().into_iter().map(|access| access.table);
-            let is_stored = |&id: &TableId| self.table(id).is_ok_and(|it| it.derivation.is_some());
-            let stored = BTreeSet::from_iter(read.filter(is_stored));
-            let can_be_unfit = stored.iter().any(|&table| self.catalog.can_be_unfit(table));
-            if is_keyed && !can_be_unfit || self.advisor.is_some() || stored.is_empty() {
+            let is_materialized =
+                |&id: &TableId| self.table(id).is_ok_and(|it| it.derivation.is_some());
+            let materialized = BTreeSet::from_iter(read.filter(is_materialized));
+            let can_be_unfit = materialized.iter().any(|&table| self.catalog.can_be_unfit(table));
+            if is_keyed && !can_be_unfit || self.advisor.is_some() || materialized.is_empty() {
                 return Ok(compiled);
             }
-            self.uses_stored = false;
+            self.uses_materialized = false;
             let (plain, is_plain_keyed) = self.statement(plan, order)?;
             let values =
                 |it: &Compiled| Vec::from_iter(it.constants.iter().map(|it| it.expr.clone()));

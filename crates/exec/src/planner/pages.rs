@@ -10,7 +10,7 @@ use weir_types::Result;
 use super::Planner;
 use super::estimate::{KEY_ROWS, Planned, Want};
 use super::facts::is_unique;
-use super::stored::columns;
+use super::materialize::columns;
 use crate::caveat::sorts_for_limit;
 use crate::limits::{MAX_JOINED_BRANCHES, MAX_OPERATORS_TRIED, MAX_REPEATED_OPERATORS};
 
@@ -56,13 +56,13 @@ impl<'a> Planner<'a> {
     }
 
     /// An aggregate of a union whose branches are grouped already. In this form, each group comes from the
-    /// first branch that has it, joined to the later ones. Those joins are stored, and their indexes merged.
+    /// first branch that has it, joined to the later ones. Those joins are materialized, and their indexes merged.
     fn with_branches_joined(&mut self, plan: &Plan) -> Option<Plan> {
         let Plan::Project { input: aggregate, exprs: outputs } = plan else { return None };
         let Plan::Aggregate { input, group, aggregates } = &**aggregate else { return None };
         let Plan::Union(branches) = &**input else { return None };
         let is_grouped = |branch| is_unique(branch, group, &self.catalog);
-        let is_fit = self.uses_stored
+        let is_fit = self.uses_materialized
             && !group.is_empty()
             && branches.len() <= MAX_JOINED_BRANCHES
             && input.operators().count() <= MAX_REPEATED_OPERATORS;
@@ -85,7 +85,7 @@ impl<'a> Planner<'a> {
             let rows =
                 joined.project(outputs.iter().map(|expr| expr.substitute(&values)).collect());
             // Earlier branches may have nearly all of this one's groups, so only those that are left are kept.
-            self.stored_whole(&rows)
+            self.materialized_whole(&rows)
         };
         (0..branches.len()).map(from).collect::<Option<_>>().map(Plan::Union)
     }

@@ -90,7 +90,9 @@ fn without_values<'t>(
     match test {
         Expr::Column(column) => places[*column].map(Expr::Column),
         Expr::Literal(Value::Null | Value::Bool(_)) => Some(test.clone()),
-        _ if test.is_constant() => Some(Expr::Param(first + super::stored::place(values, test))),
+        _ if test.is_constant() => {
+            Some(Expr::Param(first + super::materialize::place(values, test)))
+        }
         Expr::Compare(..)
         | Expr::NotDistinct(..)
         | Expr::Any(..)

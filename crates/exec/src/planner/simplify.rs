@@ -4,7 +4,7 @@ use weir_expr::Expr;
 use weir_plan::{Catalog, JoinKind, Plan};
 
 use super::facts::{is_never_null, is_unique};
-use super::stored::{columns, place};
+use super::materialize::{columns, place};
 
 /// The top operator of `plan` in a simpler form, if it has one.
 pub(super) fn simplified(plan: &Plan, catalog: &Catalog) -> Option<Plan> {

@@ -7,7 +7,7 @@ use weir_types::{Result, Value};
 
 use super::estimate::{LIMITED_LIST_FACTOR, MOST, PAGE_ROWS, Planned, Want};
 use super::facts::{as_pin, bounds, carry, is_fixed, is_unique, pins};
-use super::stored::{is_all_stored, place};
+use super::materialize::{is_all_materialized, place};
 use super::{Planner, sorted};
 use crate::step::{Join, Limit, Method, Sort, Step};
 
@@ -106,7 +106,7 @@ impl Planner<'_> {
         let order =
             top.order.iter().map(|key| SortKey { column: place(&mut by, key.column), ..*key });
         let of_values = Top { partition, order: order.collect(), ..top.clone() };
-        let values = self.stored_aggregate(input, &by, &[]).filter(is_all_stored)?;
+        let values = self.materialized_aggregate(input, &by, &[]).filter(is_all_materialized)?;
         let (tests, _) = carry(tests.to_vec(), |column| by.iter().position(|&it| it == column));
         let numbered = tests.into_iter().fold(values, Plan::filter).top_k(of_values);
         let on =
@@ -170,7 +170,7 @@ impl Planner<'_> {
     }
 
     /// If each partition gives one row, and rows are wanted in the order that chose it, the partitions in
-    /// that order. It is the order of their stored `min` or `max`.
+    /// that order. It is the order of their materialized `min` or `max`.
     fn partitions_in_order(
         &mut self,
         (input, top): (&Plan, &Top),
@@ -179,11 +179,11 @@ impl Planner<'_> {
     ) -> Result<Option<Planned>> {
         let is_wanted = |key: &&SortKey| want.order.first() == Some(key) && want.rows.is_some();
         let Some(&first) = top.order.first().filter(is_wanted) else { return Ok(None) };
-        let Some(stored) = self.stored_firsts(input, top) else { return Ok(None) };
+        let Some(materialized) = self.materialized_firsts(input, top) else { return Ok(None) };
         let (of_keys, _) = carry(tests.to_vec(), |c| top.partition.iter().position(|&p| p == c));
         let count = top.partition.len();
         let want = Want { order: vec![SortKey { column: count, ..first }], ..want.clone() };
-        let keys = self.plan(&stored, of_keys, &want)?;
+        let keys = self.plan(&materialized, of_keys, &want)?;
         let without_value =
             |step: Box<Step>| step.project(count + 1, (0..count).map(Expr::Column).collect());
         Ok((keys.ordered > 0).then(|| keys.wrap(without_value)))
@@ -255,7 +255,7 @@ impl Planner<'_> {
         };
         beneath.or_else(|| match is_unique(plan, columns, &self.catalog) {
             true => Some(plan.clone().select(columns.iter().copied())),
-            false => self.stored_aggregate(plan, columns, &[]),
+            false => self.materialized_aggregate(plan, columns, &[]),
         })
     }
 }

@@ -26,7 +26,7 @@ impl Planner<'_> {
                 return Ok(best);
             }
             let is_sorted = want.rows.is_some() && best.ordered < want.order.len();
-            let ranked = is_sorted.then(|| self.with_stored_firsts(&block)).flatten();
+            let ranked = is_sorted.then(|| self.with_materialized_firsts(&block)).flatten();
             let variants = [
                 from_lists(&block)?,
                 from_subqueries(&block),

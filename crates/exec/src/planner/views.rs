@@ -9,9 +9,9 @@ use weir_types::{Error, Result, SqlState, Value};
 
 use super::estimate::{CATEGORY_ROWS, PART_OF_KEY_ROWS};
 use super::facts::{as_pin, has_params, is_unique};
+use super::materialize::without_padding;
 use super::narrow::{Columns, narrow};
 use super::simplify::simplified;
-use super::stored::without_padding;
 use super::{Constant, Planner};
 use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
 
@@ -34,7 +34,7 @@ impl Planner<'_> {
         Ok(())
     }
 
-    /// Unmarks the views' constants that stored windows have taken over. An answer that has no others does not
+    /// Unmarks the views' constants that materialized windows have taken over. An answer that has no others does not
     /// change with the time, but only with its rows.
     fn forget_unread_times(&mut self, plan: &Plan) {
         let mut read = BTreeSet::new();
@@ -221,17 +221,17 @@ impl Planner<'_> {
             let is_join = |below: &Plan| matches!(below, Plan::Join { .. });
             let are_arguments =
                 aggregates.is_empty() && input.operators().any(is_join) && place.is_joined;
-            let stored = match place.in_view {
+            let materialized = match place.in_view {
                 true if are_arguments => None,
-                true => self.in_any_form((input, group, aggregates), Self::mostly_stored),
+                true => self.in_any_form((input, group, aggregates), Self::mostly_materialized),
                 false if self.is_query && !are_arguments => {
-                    self.in_any_form((input, group, aggregates), Self::stored_for_query)
+                    self.in_any_form((input, group, aggregates), Self::materialized_for_query)
                 }
-                false if reads_view => self.stored_for_any_key(input, group, aggregates),
+                false if reads_view => self.materialized_for_any_key(input, group, aggregates),
                 false => None,
             };
-            match stored {
-                Some(stored) => *plan = stored,
+            match materialized {
+                Some(materialized) => *plan = materialized,
                 // A view was pruned for all its columns, and this may read only a few.
                 None if reads_view && !self.has_volatile => {
                     let read =

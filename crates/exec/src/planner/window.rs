@@ -1,7 +1,7 @@
 //! Plans window functions.
 //!
 //! The operator sorts its input and holds a partition. Three kinds of call can do with less, as joins: an
-//! aggregate of the whole partition, which a view may have stored; the partition's first value; and the
+//! aggregate of the whole partition, which a view may have materialized; the partition's first value; and the
 //! neighbours of the few rows of a page.
 
 use itertools::Itertools;
@@ -11,7 +11,7 @@ use weir_types::Result;
 
 use super::estimate::{Planned, Want};
 use super::facts::{carry, is_fixed, is_never_null, is_unique, pins};
-use super::stored::{columns, without_padding};
+use super::materialize::{columns, without_padding};
 use super::{Planner, sorted};
 use crate::limits::{MAX_JOINED_WINDOW_CALLS, MAX_NEIGHBOUR_DISTANCE, MAX_REPEATED_OPERATORS};
 use crate::step::{Limit, Step};

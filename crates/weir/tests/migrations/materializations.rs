@@ -218,7 +218,10 @@ fn state(client: &mut Client, view: &str) -> Result<String> {
 fn check_plans(client: &mut Client) -> Result<()> {
     VIEWS.iter().try_for_each(|(view, ..)| {
         let (state, plan) = (state(client, view)?, plan(client, view)?);
-        ensure!(state == "serving" && plan.contains("Scan stored_"), "{view} is {state}:\n{plan}");
+        ensure!(
+            state == "serving" && plan.contains("Scan materialization_"),
+            "{view} is {state}:\n{plan}"
+        );
         Ok(())
     })
 }

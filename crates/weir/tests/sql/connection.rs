@@ -157,10 +157,10 @@ impl DB for Connection {
 
 /// A materialization is named after its id, which depends on all that was made before it.
 fn without_ids(line: &str) -> String {
-    let mut parts = line.split("stored_");
+    let mut parts = line.split("materialization_");
     let first = parts.next().into_iter();
     let rest = parts.map(|part| part.trim_start_matches(|c: char| c.is_ascii_digit()));
-    first.chain(rest).collect::<Vec<_>>().join("stored")
+    first.chain(rest).collect::<Vec<_>>().join("materialization")
 }
 
 fn with_plain_view(sql: &str) -> String {

@@ -9,7 +9,7 @@ use weir_plan::{JoinKind, Plan};
 
 use crate::planner::Planner;
 use crate::planner::facts::{as_pin, has_params};
-use crate::planner::stored::{columns, is_all_stored, or_of_no_rows, place};
+use crate::planner::materialize::{columns, is_all_materialized, or_of_no_rows, place};
 
 /// A test of one column against parameters, which has been taken out of a plan.
 #[derive(Clone)]
@@ -33,14 +33,14 @@ impl Lifted {
 
 impl Planner<'_> {
     /// A plan for a query's aggregate that reads materializations, if there is one.
-    pub(in crate::planner) fn stored_for_query(
+    pub(in crate::planner) fn materialized_for_query(
         &mut self,
         input: &Plan,
         group: &[usize],
         aggregates: &[Aggregate],
     ) -> Option<Plan> {
-        let as_written = self.mostly_stored(input, group, aggregates);
-        if as_written.as_ref().is_some_and(is_all_stored) {
+        let as_written = self.mostly_materialized(input, group, aggregates);
+        if as_written.as_ref().is_some_and(is_all_materialized) {
             return as_written;
         }
         let (rows, lifted) = lift(input);
@@ -60,13 +60,13 @@ impl Planner<'_> {
             let tests = lifted.iter().zip(tested).map(|(it, column)| it.at(place(&mut by, column)));
             let tests = Expr::and(tests.collect_vec());
             let places = group.iter().map(|&column| place(&mut by, column)).collect_vec();
-            let stored = self.mostly_stored(&rows, &by, aggregates)?.filter(tests);
-            let values = by.len()..stored.width();
+            let materialized = self.mostly_materialized(&rows, &by, aggregates)?.filter(tests);
+            let values = by.len()..materialized.width();
             if !group.is_empty() {
-                return Some(stored.select(places.into_iter().chain(values)));
+                return Some(materialized.select(places.into_iter().chain(values)));
             }
             let values = aggregates.iter().zip(values).map(|(of, at)| or_of_no_rows(at, of));
-            let padded = Plan::unit().join(JoinKind::Left, stored, Vec::new(), None);
+            let padded = Plan::unit().join(JoinKind::Left, materialized, Vec::new(), None);
             Some(padded.project(values.collect()))
         });
         for_all_keys.or(as_written)

@@ -11,7 +11,7 @@ use weir_expr::{Aggregate, Comparison, Expr};
 use weir_plan::{Catalog, Derivation, Plan};
 use weir_types::{TableId, Value};
 
-use crate::limits::{MAX_STORED_NODES, MAX_VARIANTS};
+use crate::limits::{MAX_MATERIALIZED_NODES, MAX_VARIANTS};
 use crate::planner::facts::nodes;
 
 /// The column of a table that each column is a copy of, if any.
@@ -69,7 +69,7 @@ impl Sites {
             for known in &known {
                 let Some((expr, guards)) = known.spelling_of(expr, origins) else { continue };
                 let spelling = Spelling { site, expr, guards };
-                let at = crate::planner::stored::place(&mut sites.spellings, spelling);
+                let at = crate::planner::materialize::place(&mut sites.spellings, spelling);
                 own.entry(known.of).or_default().push(at);
                 is_found = true;
             }
@@ -253,7 +253,7 @@ impl Known {
         let (columns, guards) = Default::default();
         let mut found = Match { known: &self.origins, origins, columns, guards };
         let (own, known) = (as_comparison(expr), as_comparison(&self.expr));
-        (found.unify(&own, &known) && nodes(expr) <= MAX_STORED_NODES).then_some(())?;
+        (found.unify(&own, &known) && nodes(expr) <= MAX_MATERIALIZED_NODES).then_some(())?;
         let spelling = self.expr.map_columns(|column| found.columns[&column]);
         // A constant that is written alike must still be kept from becoming a parameter.
         let has_literal = expr.contains(&|node| node.as_literal().is_some());

@@ -22,9 +22,9 @@ impl Wanted {
     pub fn by(plan: &Plan, catalog: &Catalog) -> Result<Wanted> {
         let mut planner = Planner { is_query: true, ..Planner::new(catalog, None) };
         planner.compile(plan.clone(), &[])?;
-        let advised = |uses_stored| {
+        let advised = |uses_materialized| {
             with_advisor(catalog, false, |mut planner| {
-                (planner.is_query, planner.uses_stored) = (true, uses_stored);
+                (planner.is_query, planner.uses_materialized) = (true, uses_materialized);
                 Ok((planner.compile(plan.clone(), &[])?, planner.catalog))
             })
         };

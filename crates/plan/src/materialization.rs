@@ -21,7 +21,7 @@ pub enum Derivation {
     Pairs(Pairs),
 }
 
-/// A stored aggregate. Its row is the key, then the value of each aggregate, and then the state from
+/// A materialized aggregate. Its row is the key, then the value of each aggregate, and then the state from
 /// which those values follow. Its primary key is the key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Groups {
@@ -99,7 +99,7 @@ impl Window {
     }
 }
 
-/// A stored many-to-one join. Its row is the columns of each part in turn, and then the computed ones.
+/// A materialized many-to-one join. Its row is the columns of each part in turn, and then the computed ones.
 /// Its primary key is that of the root, whose columns start with it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredJoin {
@@ -114,7 +114,7 @@ pub struct StoredJoin {
 pub struct Part {
     /// The table.
     pub table: TableId,
-    /// For a partner, the earlier columns of the stored row that hold its primary key.
+    /// For a partner, the earlier columns of the materialized row that hold its primary key.
     pub key: Vec<usize>,
     /// Whether a key with a NULL in it can have a partner.
     pub null_safe: bool,
@@ -125,7 +125,7 @@ pub struct Part {
 }
 
 impl StoredJoin {
-    /// Where the columns of part `nth` start in the stored row.
+    /// Where the columns of part `nth` start in the materialized row.
     pub fn start_of(&self, nth: usize) -> usize {
         self.parts[..nth].iter().map(|part| part.columns.len()).sum()
     }

@@ -1,4 +1,4 @@
-//! Takes apart an aggregate that cannot be stored as it stands, so that most of it can.
+//! Takes apart an aggregate that cannot be materialized as it stands, so that most of it can.
 
 use std::borrow::Cow;
 
@@ -6,7 +6,8 @@ use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_plan::{Groups, JoinKey, JoinKind, Plan, Top};
 
-use super::groups::{through, without_padding};
+use super::groups::through;
+use super::padding::without_padding;
 use super::{columns, place};
 use crate::planner::Planner;
 use crate::planner::block::Block;
@@ -15,14 +16,14 @@ use crate::planner::facts::{
 };
 
 impl Planner<'_> {
-    /// A plan for this aggregate that reads stored groups for as much of it as can be stored.
-    pub(in crate::planner) fn mostly_stored(
+    /// A plan for this aggregate that reads materialized groups for as much of it as can be materialized.
+    pub(in crate::planner) fn mostly_materialized(
         &mut self,
         input: &Plan,
         group: &[usize],
         aggregates: &[Aggregate],
     ) -> Option<Plan> {
-        let whole = self.stored_aggregate(input, group, aggregates);
+        let whole = self.materialized_aggregate(input, group, aggregates);
         // What is left of it may be extremes that have been set apart already.
         let is_done = |operator: &Plan| match operator {
             Plan::Aggregate { aggregates, .. } => {
@@ -35,7 +36,7 @@ impl Planner<'_> {
         {
             return whole;
         }
-        // These two kinds need not read all of a group's rows, even if they are not stored.
+        // These two kinds need not read all of a group's rows, even if they are not materialized.
         let is_filtered = |aggregate: &Aggregate| aggregate.filter.is_some() && !aggregate.distinct;
         let is_either =
             |aggregate: &Aggregate| is_filtered(aggregate) || Groups::is_extreme(aggregate);
@@ -46,7 +47,7 @@ impl Planner<'_> {
         choices.find_map(|apart| self.set_apart(input, group, aggregates, &apart)).or(whole)
     }
 
-    /// The stored groups with the aggregates that are not set `apart`, joined to each of those that are.
+    /// The materialized groups with the aggregates that are not set `apart`, joined to each of those that are.
     fn set_apart(
         &mut self,
         input: &Plan,
@@ -59,7 +60,7 @@ impl Planner<'_> {
         self.may_copy(input, 1 + aggregates.len() - kept.len()).then_some(())?;
         let mut joined = match (group, &kept[..]) {
             ([], []) => Plan::unit(),
-            _ => self.stored_aggregate(input, group, &kept).filter(is_all_stored)?,
+            _ => self.materialized_aggregate(input, group, &kept).filter(is_all_materialized)?,
         };
         let (mut outputs, mut next_kept) = (columns(0..group.len()), group.len()..);
         for (aggregate, is_apart) in aggregates.iter().zip(apart) {
@@ -75,23 +76,24 @@ impl Planner<'_> {
         Some(joined.project(outputs))
     }
 
-    /// One aggregate, stored if it can be. Otherwise it is in a form that reads few rows for one group.
+    /// One aggregate, materialized if it can be. Otherwise it is in a form that reads few rows for one group.
     fn on_its_own(&mut self, input: &Plan, group: &[usize], aggregate: &Aggregate) -> Plan {
         let read = group.iter().copied().chain(aggregate.columns()).collect_vec();
         let is_extreme = Groups::is_extreme(aggregate);
         let input = without_padding(input, &read, &|right, key| {
             is_extreme || is_unique(right, key, &self.catalog)
         });
-        let stored = self.stored_aggregate(&input, group, std::slice::from_ref(aggregate));
-        if let Some(stored) = stored.filter(is_all_stored) {
-            return stored;
+        let materialized =
+            self.materialized_aggregate(&input, group, std::slice::from_ref(aggregate));
+        if let Some(materialized) = materialized.filter(is_all_materialized) {
+            return materialized;
         }
         // As a test of the rows, its filter can choose an index.
         let rows = aggregate.filter.iter().cloned().fold(input, Plan::filter);
         if !is_extreme {
             let plain = vec![Aggregate { filter: None, ..aggregate.clone() }];
-            let stored = self.range_aggregate(&rows, group, &plain);
-            return stored.unwrap_or_else(|| rows.aggregate(group.to_vec(), plain));
+            let materialized = self.range_aggregate(&rows, group, &plain);
+            return materialized.unwrap_or_else(|| rows.aggregate(group.to_vec(), plain));
         }
         // The `min` of a column is the first row in its order, which an index or a ranking can give.
         // It passes over NULLs, and without them an outer join is an inner one.
@@ -105,9 +107,13 @@ impl Planner<'_> {
         values.aggregate((0..group.len()).collect(), vec![first])
     }
 
-    /// If `top` keeps one row of each partition, stored rows with each partition and the value by which
+    /// If `top` keeps one row of each partition, materialized rows with each partition and the value by which
     /// that row came first.
-    pub(in crate::planner) fn stored_firsts(&mut self, input: &Plan, top: &Top) -> Option<Plan> {
+    pub(in crate::planner) fn materialized_firsts(
+        &mut self,
+        input: &Plan,
+        top: &Top,
+    ) -> Option<Plan> {
         let (first, keeps_one) = (top.order.first()?, top.limit == Some(Expr::literal(1_i64)));
         // An aggregate passes over NULLs, so those must come last.
         let has_value = !first.nulls_first || is_never_null(input, first.column, &self.catalog);
@@ -115,12 +121,12 @@ impl Planner<'_> {
         let function =
             if first.descending { AggregateFunction::Max } else { AggregateFunction::Min };
         let best = [Aggregate::new(function, columns([first.column]))];
-        self.stored_aggregate(input, &top.partition, &best)
+        self.materialized_aggregate(input, &top.partition, &best)
     }
 
     /// If `block` is ordered by the value that chose a source's row, as threads are by their last post, the
-    /// block with that value read from stored groups instead. It can then be ranked by them.
-    pub(in crate::planner) fn with_stored_firsts<'p>(
+    /// block with that value read from materialized groups instead. It can then be ranked by them.
+    pub(in crate::planner) fn with_materialized_firsts<'p>(
         &mut self,
         block: &Block<'p>,
     ) -> Option<Block<'p>> {
@@ -147,10 +153,10 @@ impl Planner<'_> {
                 matched.sorted().eq(partition.iter().copied().sorted()).then_some(())?;
             }
             let (mut variant, added) = (block.clone(), block.sources.len());
-            let stored =
-                variant.add_source(Cow::Owned(self.stored_firsts(input, top)?), JoinKind::Left);
+            let materialized = variant
+                .add_source(Cow::Owned(self.materialized_firsts(input, top)?), JoinKind::Left);
             let moved = |c: usize| match source.columns.contains(&c) {
-                true => Some(stored.start + in_partition(c)?),
+                true => Some(materialized.start + in_partition(c)?),
                 false => Some(c),
             };
             let same = |&c: &usize| Some(Expr::Column(moved(c)?).not_distinct(Expr::Column(c)));
@@ -162,7 +168,7 @@ impl Planner<'_> {
                     .collect::<Option<_>>()?,
             };
             variant.add_test(Expr::and(conditions), 0, Some(added)).ok()?;
-            let value = |c: usize| if c == column { stored.end - 1 } else { c };
+            let value = |c: usize| if c == column { materialized.end - 1 } else { c };
             // A function could tell apart two values that are equal.
             let exprs =
                 variant.order.iter_mut().map(|(expr, _)| expr).filter(|expr| !expr.can_fail());
@@ -172,8 +178,8 @@ impl Planner<'_> {
     }
 
     /// A read's own aggregate of the rows that have its parameters in some columns, such as the count of
-    /// a key's rows. It is stored for all values, with those columns in its groups.
-    pub(in crate::planner) fn stored_for_any_key(
+    /// a key's rows. It is materialized for all values, with those columns in its groups.
+    pub(in crate::planner) fn materialized_for_any_key(
         &mut self,
         input: &Plan,
         group: &[usize],
@@ -181,7 +187,7 @@ impl Planner<'_> {
     ) -> Option<Plan> {
         if let Plan::Project { input, exprs } = input {
             let (group, aggregates) = through(exprs, group, aggregates)?;
-            return self.stored_for_any_key(input, &group, &aggregates);
+            return self.materialized_for_any_key(input, &group, &aggregates);
         }
         let (mut rows, tests) = match input {
             Plan::Filter { input, predicate } => (Plan::clone(input), predicate.conjuncts()),
@@ -204,17 +210,22 @@ impl Planner<'_> {
         let rows = without_padding(&rows, &read.collect_vec(), &|right, key| {
             is_unique(right, key, &self.catalog)
         });
-        let stored = self.mostly_stored(&rows, &by, aggregates)?.filter(Expr::and(pins));
+        let materialized =
+            self.mostly_materialized(&rows, &by, aggregates)?.filter(Expr::and(pins));
         if !group.is_empty() {
-            let values = by.len()..stored.width();
-            return Some(stored.select(places.into_iter().chain(values)));
+            let values = by.len()..materialized.width();
+            return Some(materialized.select(places.into_iter().chain(values)));
         }
         let values = aggregates.iter().zip(by.len()..).map(|(of, at)| or_of_no_rows(at, of));
-        Some(Plan::unit().join(JoinKind::Left, stored, Vec::new(), None).project(values.collect()))
+        Some(
+            Plan::unit()
+                .join(JoinKind::Left, materialized, Vec::new(), None)
+                .project(values.collect()),
+        )
     }
 }
 
-pub(in crate::planner) fn is_all_stored(plan: &Plan) -> bool {
+pub(in crate::planner) fn is_all_materialized(plan: &Plan) -> bool {
     !plan.operators().any(|operator| matches!(operator, Plan::Aggregate { .. }))
 }
 

@@ -9,7 +9,7 @@ use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr, SortKey};
 use weir_plan::{Column, JoinKey, JoinKind, Numbering, Plan, Top};
 use weir_types::Type;
 
-use super::groups::Stages;
+use super::eager::Stages;
 use super::{Mapped, columns, is_storable, place};
 use crate::limits::{BUCKET_BITS, MAX_REPEATED_OPERATORS};
 use crate::planner::Planner;
@@ -154,8 +154,8 @@ impl Planner<'_> {
             on.push(same(&value));
             let test = self.precedes(input, others);
             let ties = input.clone().join(JoinKind::Inner, input.clone(), on, Some(test));
-            let stored = self.range_aggregate(&ties, &all, &count);
-            parts.push(stored.unwrap_or_else(|| ties.aggregate(all.clone(), count.to_vec())));
+            let materialized = self.range_aggregate(&ties, &all, &count);
+            parts.push(materialized.unwrap_or_else(|| ties.aggregate(all.clone(), count.to_vec())));
         }
         let (merge, finish) = stages.second(width);
         Some(Plan::Union(parts).aggregate(all, merge).project(finish))
@@ -191,7 +191,11 @@ impl Planner<'_> {
         };
         (!comes_from(right, value, &self.catalog, has_one_bucket)).then_some(())?;
         let is_steady = right.operators().flat_map(Plan::exprs).all(is_storable);
-        (self.reads_views && self.uses_stored && is_small(left) && is_small(right) && is_steady)
+        (self.reads_views
+            && self.uses_materialized
+            && is_small(left)
+            && is_small(right)
+            && is_steady)
             .then_some(())?;
         let strictly = match comparison {
             Comparison::Gt | Comparison::Ge => Comparison::Gt,
@@ -222,11 +226,12 @@ impl Planner<'_> {
         (0..BUCKET_BITS.len()).map(level).collect()
     }
 
-    /// Stored groups, even if each has only one row: their key is what finds the rows of a bucket.
+    /// Materialized groups, even if each has only one row: their key is what finds the rows of a bucket.
     fn counted(&mut self, rows: &Plan, by: &[usize], aggregates: &[Aggregate]) -> Option<Plan> {
         let read = by.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
-        let mapped = Mapped::of(rows).or_else(|| self.stored_join(rows, &read.collect_vec()))?;
-        self.stored_groups(mapped, by, aggregates)
+        let mapped =
+            Mapped::of(rows).or_else(|| self.materialized_join(rows, &read.collect_vec()))?;
+        self.materialized_groups(mapped, by, aggregates)
     }
 }
 

@@ -13,7 +13,7 @@ use crate::planner::Planner;
 use crate::planner::facts::{has_params, is_unique};
 
 impl Planner<'_> {
-    /// A plan for this aggregate, if it is such a count, and `all` gives a stored plan for the count of all the rows.
+    /// A plan for this aggregate, if it is such a count, and `all` gives a materialized plan for the count of all the rows.
     pub(super) fn by_complement(
         &mut self,
         (input, group, aggregates): (&Plan, &[usize], &[Aggregate]),

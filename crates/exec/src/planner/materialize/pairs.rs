@@ -10,11 +10,11 @@ use itertools::Itertools;
 use weir_expr::{Aggregate, Expr};
 use weir_plan::{Derivation, JoinKind, PairSide, Pairs, Plan, is_system_table};
 
-use super::{Rewrite, columns, is_all_stored, is_storable, place};
+use super::{Rewrite, is_all_materialized, is_storable, place};
 use crate::limits::{MAX_JOINS_BELOW_AGGREGATE, MAX_VARIANTS};
 use crate::planner::Planner;
 use crate::planner::block::{Block, members};
-use crate::planner::facts::{equality, renumbered};
+use crate::planner::facts::renumbered;
 
 impl<'a> Planner<'a> {
     /// A plan for this aggregate that is all materialized, if `rewrite` gives one over some pairs. Each side of those
@@ -25,7 +25,7 @@ impl<'a> Planner<'a> {
         read: &[usize],
         rewrite: Rewrite<'a>,
     ) -> Option<Plan> {
-        let is_fit = self.uses_stored && self.may_fan_out() && !aggregates.is_empty();
+        let is_fit = self.uses_materialized && self.may_fan_out() && !aggregates.is_empty();
         (is_fit && self.may_copy(input, 2)).then_some(())?;
         let mut block = Block::of(input, &[], &[], &self.catalog).ok()??;
         let is_plain = block.tests.iter().all(|test| test.is_leakproof);
@@ -42,11 +42,11 @@ impl<'a> Planner<'a> {
             candidates.filter_map(|(a, b)| Some(([a, b], self.pairs(&block, [a, b])?)));
         candidates.take(MAX_VARIANTS).collect_vec().into_iter().find_map(|(paired, pairs)| {
             let derivation = Derivation::Pairs(pairs.clone());
-            let found =
-                self.find_stored(pairs.sides[0].table, |it| (*it == derivation).then_some(()));
-            let id = found.map(|(id, ())| id).or_else(|| self.add_stored(derivation))?;
-            let input = with_pairs(&block, paired, (&pairs, self.stored_rows(id)))?;
-            rewrite(self, &input, group, aggregates).filter(is_all_stored)
+            let found = self
+                .find_materialized(pairs.sides[0].table, |it| (*it == derivation).then_some(()));
+            let id = found.map(|(id, ())| id).or_else(|| self.add_materialized(derivation))?;
+            let input = with_pairs(&block, paired, (&pairs, self.materialized_rows(id)))?;
+            rewrite(self, &input, group, aggregates).filter(is_all_materialized)
         })
     }
 
@@ -98,13 +98,7 @@ fn with_pairs(block: &Block, paired: [usize; 2], (pairs, rows): (&Pairs, Plan)) 
         joined = joined.join(source.kind, Plan::clone(&source.plan), Vec::new(), residual);
         layout.truncate(joined.width());
     }
-    let equalities = block.classes.iter().flat_map(|class| {
-        let others =
-            columns(class.columns[1..].iter().copied()).into_iter().chain(class.value.clone());
-        others.map(|other| equality(Expr::Column(class.columns[0]), other, class.null_safe))
-    });
-    let others = block.tests.iter().filter(|test| test.owner.is_none()).map(|it| it.expr.clone());
-    let tests = equalities.chain(others).map(|test| placed(&test, &layout));
+    let tests = block.filters().map(|test| placed(&test, &layout));
     let joined = joined.filter(Expr::and(tests.collect::<Option<Vec<_>>>()?));
     Some(joined.project(block.outputs.iter().map(|it| placed(it, &layout)).collect::<Option<_>>()?))
 }

@@ -1,6 +1,6 @@
 //! Aggregates rows that a join repeats, as when a post's replies and its votes are both joined to it.
 //!
-//! Each side is aggregated on its own and stored, with a count of its rows. The join repeats each row of one
+//! Each side is aggregated on its own and materialized, with a count of its rows. The join repeats each row of one
 //! side once for each row of the other, so a side's counts and sums are multiplied by the other's count.
 
 use itertools::Itertools;
@@ -8,7 +8,8 @@ use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_plan::{JoinKey, JoinKind, Plan};
 use weir_types::Type;
 
-use super::groups::{Stages, or_over_padding};
+use super::eager::Stages;
+use super::padding::or_over_padding;
 use super::{columns, place};
 use crate::planner::Planner;
 use crate::planner::facts::is_unique;
@@ -108,7 +109,7 @@ impl Planner<'_> {
         let (all, (merge, finish)) = ((0..group.len()).collect_vec(), stages.second(group.len()));
         let parts = joined.clone().project(values.clone());
         if group.is_empty() || !is_unique(&parts, &all, &self.catalog) {
-            return Some(self.mostly_stored(&parts, &all, &merge)?.project(finish));
+            return Some(self.mostly_materialized(&parts, &all, &merge)?.project(finish));
         }
         // Each group has one part. Its values are one projection of the join, so that they can be ranked.
         let mut merged = values[..group.len()].to_vec();
@@ -118,7 +119,7 @@ impl Planner<'_> {
         Some(joined.project(finish.iter().map(|expr| expr.substitute(&merged)).collect()))
     }
 
-    /// `rows` grouped `by` some columns and stored, unless each group is one row already.
+    /// `rows` grouped `by` some columns and materialized, unless each group is one row already.
     fn reduced(&mut self, rows: &Plan, by: &[usize], aggregates: &[Aggregate]) -> Option<Reduced> {
         if is_unique(rows, by, &self.catalog) {
             // The read computes these itself, and this join may be below one that hides some of its rows.
@@ -126,7 +127,9 @@ impl Planner<'_> {
             return Some(Reduced { plan: rows.clone(), keys: by.to_vec(), values: Vec::new() });
         }
         let counted = [&[Aggregate::count_rows()], aggregates].concat();
-        let plan = self.stored_aggregate(rows, by, &counted).filter(super::split::is_all_stored)?;
+        let plan = self
+            .materialized_aggregate(rows, by, &counted)
+            .filter(super::split::is_all_materialized)?;
         Some(Reduced {
             plan,
             keys: (0..by.len()).collect(),

@@ -1,13 +1,17 @@
 //! Finds the materializations that a view can read instead of computing, or has the advisor make them.
 //!
-//! There are two uses. An [aggregate](groups) is read from its stored groups. And a [ranking](ranking)
-//! by something that no one table has, such as a count, is read from an index of a stored join.
+//! There are two uses. An [aggregate](groups) is read from its materialized groups. And a [ranking](ranking)
+//! by something that no one table has, such as a count, is read from an index of a materialized join.
 //!
 //! The plan that would be used otherwise gives the same rows.
 
 mod complement;
 mod covering;
+mod distinct;
+mod eager;
 mod groups;
+mod joins;
+mod padding;
 mod pairs;
 mod ranges;
 mod ranking;
@@ -21,11 +25,11 @@ use weir_expr::{Aggregate, Comparison, Expr};
 use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
 
-pub(super) use self::groups::without_padding;
-pub(super) use self::split::{is_all_stored, or_of_no_rows};
+pub(super) use self::padding::without_padding;
+pub(super) use self::split::{is_all_materialized, or_of_no_rows};
 use super::Planner;
 use super::facts::{has_params, nodes};
-use crate::limits::{MAX_COPIED_OPERATORS, MAX_STORED_NODES};
+use crate::limits::{MAX_COPIED_OPERATORS, MAX_MATERIALIZED_NODES};
 
 /// Rows that are each computed from one row of a table.
 #[derive(Clone)]
@@ -65,7 +69,7 @@ impl Mapped {
     fn compose(&self, expr: &Expr) -> Option<Expr> {
         let mut size = 0;
         expr.visit(&mut |node| size += node.as_column().map_or(1, |c| nodes(&self.columns[c])));
-        (size <= MAX_STORED_NODES).then(|| expr.substitute(&self.columns))
+        (size <= MAX_MATERIALIZED_NODES).then(|| expr.substitute(&self.columns))
     }
 
     /// Where the table's `column` is among these.
@@ -80,7 +84,7 @@ pub(super) fn columns(numbers: impl IntoIterator<Item = usize>) -> Vec<Expr> {
 
 /// Whether `expr` gives the same for a row whenever it is evaluated.
 fn is_storable(expr: &Expr) -> bool {
-    !has_params(expr) && !expr.is_volatile() && nodes(expr) <= MAX_STORED_NODES
+    !has_params(expr) && !expr.is_volatile() && nodes(expr) <= MAX_MATERIALIZED_NODES
 }
 
 /// Whether two filters have the same tests, in whatever order.
@@ -117,7 +121,7 @@ impl<'a> Planner<'a> {
         rewrite: Rewrite<'a>,
     ) -> Option<Plan> {
         match rewrite(self, input, group, aggregates) {
-            Some(stored) if is_all_stored(&stored) => Some(stored),
+            Some(materialized) if is_all_materialized(&materialized) => Some(materialized),
             Some(partly) => self.by_pairs(aggregate, group, rewrite).or(Some(partly)),
             None => self.by_complement(aggregate, rewrite).or_else(|| {
                 let read =
@@ -128,7 +132,7 @@ impl<'a> Planner<'a> {
     }
 
     /// The oldest readable table that is derived from `source`, and in which `fits` finds something.
-    fn find_stored<T>(
+    fn find_materialized<T>(
         &self,
         source: TableId,
         fits: impl Fn(&Derivation) -> Option<T>,
@@ -139,12 +143,12 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Likewise, for a stored join with that root.
+    /// Likewise, for a materialized join with that root.
     fn find_join(&self, root: TableId, fits: impl Fn(&StoredJoin) -> bool) -> Option<TableId> {
         let fits = |derivation: &Derivation| {
             matches!(derivation, Derivation::Join(join) if join.parts[0].table == root && fits(join)).then_some(())
         };
-        self.find_stored(root, fits).map(|(id, ())| id)
+        self.find_materialized(root, fits).map(|(id, ())| id)
     }
 
     fn is_readable(&self, id: TableId) -> bool {
@@ -169,7 +173,7 @@ impl<'a> Planner<'a> {
     }
 
     /// All the rows of a materialization.
-    fn stored_rows(&self, id: TableId) -> Plan {
+    fn materialized_rows(&self, id: TableId) -> Plan {
         Plan::Table { id, width: self.catalog.table(id).expect("it was found").columns.len() }
     }
 }

@@ -1,7 +1,7 @@
 //! Lets an index serve a key, an order or a test that is not of one table's columns: `lower(email)`, a
 //! topic's videos by their number of likes, or a tag's posts by their date.
 //!
-//! The stored join has a row for each row of a *root* table, with its key, the values to sort by, and the
+//! The materialized join has a row for each row of a *root* table, with its key, the values to sort by, and the
 //! columns by which it is looked up. Some of those come from *partners*, which are rows that the root's row
 //! refers to by their primary keys. It is added to the block as one more source, joined to the root by
 //! the root's key. The sources that give columns all stay, so the block's rows stay the same.
@@ -16,7 +16,7 @@ use weir_expr::Expr;
 use weir_plan::{Derivation, Groups, JoinKind, Part, Plan, StoredJoin};
 use weir_types::Result;
 
-use super::groups::links;
+use super::joins::links;
 use super::{Mapped, columns, is_storable, place};
 use crate::planner::Planner;
 use crate::planner::block::{Block, Class, Sources, Test, members};
@@ -24,7 +24,7 @@ use crate::planner::estimate::{Planned, Want};
 use crate::planner::facts::{as_equality, as_pin, equality, is_known, is_unique, renumbered};
 use weir_plan::in_turn;
 
-/// What a stored join would have to hold for one root.
+/// What a materialized join would have to hold for one root.
 struct Ranking {
     root: usize,
     /// How many columns its primary key has.
@@ -56,7 +56,7 @@ struct Partner {
 }
 
 impl Planner<'_> {
-    /// `block` with a stored join added, in each way that might beat its `best` plan so far.
+    /// `block` with a materialized join added, in each way that might beat its `best` plan so far.
     pub(in crate::planner) fn with_rankings<'p>(
         &mut self,
         block: &Block<'p>,
@@ -68,7 +68,7 @@ impl Planner<'_> {
         for root in members(block.all() & !block.ranked) {
             let Plan::Table { id: source, .. } = *block.sources[root].plan else { continue };
             let may_have_one = self.advisor.is_some() || self.find_join(source, |_| true).is_some();
-            if !(self.reads_views && self.uses_stored && may_have_one) {
+            if !(self.reads_views && self.uses_materialized && may_have_one) {
                 continue;
             }
             // Without an advisor, either kind may be there.
@@ -88,7 +88,7 @@ impl Planner<'_> {
                 // One that has all the columns by which it could be looked up is better than one that has not.
                 let found = self.find_join(source, |join| ranking.is_served_by(join, true));
                 let found = found.or_else(|| match self.advisor {
-                    Some(_) => self.add_stored(Derivation::Join(ranking.join.clone())),
+                    Some(_) => self.add_materialized(Derivation::Join(ranking.join.clone())),
                     None if is_thorough => None,
                     None => self.find_join(source, |join| ranking.is_served_by(join, false)),
                 });
@@ -96,7 +96,7 @@ impl Planner<'_> {
                 let Some(Derivation::Join(join)) = self.table(id)?.derivation.as_deref() else {
                     continue;
                 };
-                variants.extend(ranking.added_to(block, self.stored_rows(id), join));
+                variants.extend(ranking.added_to(block, self.materialized_rows(id), join));
                 break;
             }
         }
@@ -152,7 +152,7 @@ impl Planner<'_> {
             block.equals(column).filter_map(|c| Some((distance(c)?, c))).min().map(|(_, c)| c)
         };
         let (key, null_safe) = links(block, nth, &linked, &nearest)?;
-        // A count changes often, so the rows that refer to it must be found without reading stored rows.
+        // A count changes often, so the rows that refer to it must be found without reading materialized rows.
         let is_findable = table.derivation.is_none() || key.iter().all(|&c| distance(c) == Some(0));
         // The latest row of a list changes with each new one, and may be shown to any number of readers,
         // as in an inbox. Ranking each reader's rows by it takes evidence that this is needed.
@@ -177,11 +177,11 @@ impl Planner<'_> {
     /// For the right side of a semi or an anti join, a table with one row for each value that it matches.
     fn distinct_matches(&mut self, block: &Block, nth: usize) -> Option<Mapped> {
         let (plan, matched) = (&block.sources[nth].plan, block.matched_columns(nth)?);
-        let Some(stored) = self.stored_aggregate(plan, &matched, &[]) else {
+        let Some(materialized) = self.materialized_aggregate(plan, &matched, &[]) else {
             return Mapped::of(plan);
         };
         let place = |c| matched.iter().position(|&m| m == c).map_or(Expr::NULL, Expr::Column);
-        Mapped::of(&stored.project((0..plan.width()).map(place).collect()))
+        Mapped::of(&materialized.project((0..plan.width()).map(place).collect()))
     }
 
     fn ranking(
@@ -282,7 +282,7 @@ impl Planner<'_> {
 }
 
 impl Partner {
-    /// Its part of a stored join with this `root`. The columns of it that are `read` are added to `layout`.
+    /// Its part of a materialized join with this `root`. The columns of it that are `read` are added to `layout`.
     fn part(
         &self,
         block: &Block,
@@ -335,7 +335,7 @@ fn passes(tests: &[Expr]) -> Expr {
     Expr::and(tests.iter().cloned()).is_true()
 }
 
-/// The tests of source `root` alone that a stored join can apply, over that source's own columns.
+/// The tests of source `root` alone that a materialized join can apply, over that source's own columns.
 fn storable_tests(block: &Block, root: usize) -> Vec<Expr> {
     let start = block.sources[root].columns.start;
     let own = block.tests.iter().filter(|test| is_plain(test) && test.after == 1 << root);
@@ -387,14 +387,15 @@ fn computed_pins<'b>(block: &'b Block) -> impl Iterator<Item = (&'b Expr, &'b Ex
     })
 }
 
-/// `expr` with each of its parts that is `stored` in its place, if it then reads no other column.
-fn moved(expr: &Expr, stored: &impl Fn(&Expr) -> Option<Expr>) -> Option<Expr> {
+/// `expr` with each of its parts that is `materialized` in its place, if it then reads no other column.
+fn moved(expr: &Expr, materialized: &impl Fn(&Expr) -> Option<Expr>) -> Option<Expr> {
     if expr.is_constant() {
         return Some(expr.clone());
     }
-    stored(expr).or_else(|| {
+    materialized(expr).or_else(|| {
         let mut expr = expr.as_column().is_none().then(|| expr.clone())?;
-        expr.children_mut().try_for_each(|part| moved(part, stored).map(|new| *part = new))?;
+        expr.children_mut()
+            .try_for_each(|part| moved(part, materialized).map(|new| *part = new))?;
         Some(expr)
     })
 }
@@ -431,13 +432,13 @@ impl Ranking {
             && self.exprs.iter().all(|expr| self.place_in(join, expr).is_some())
     }
 
-    /// `block`, with the `rows` of the stored `join` as one more source.
+    /// `block`, with the `rows` of the materialized `join` as one more source.
     fn added_to<'p>(&self, block: &Block<'p>, rows: Plan, join: &StoredJoin) -> Option<Block<'p>> {
         let (mut variant, root) = (block.clone(), &block.sources[self.root].columns);
         let start = variant.add_source(Cow::Owned(rows), JoinKind::Inner).start;
         variant.ranked |= 1 << self.root | 1 << block.sources.len();
         let copy = |expr: &Expr| self.place_in(join, expr).map(|place| Expr::Column(start + place));
-        let stored = |expr: &Expr| match expr.as_column() {
+        let materialized = |expr: &Expr| match expr.as_column() {
             Some(column) => block.equals(column).find_map(|same| copy(&Expr::Column(same))),
             None => copy(expr),
         };
@@ -461,7 +462,7 @@ impl Ranking {
             classes.filter(|member| **member == column).for_each(|member| *member = copy);
         }
 
-        // The tests that the stored join has applied go, and those that its rows can answer move to it.
+        // The tests that the materialized join has applied go, and those that its rows can answer move to it.
         let applied = join.parts[0].filter.iter().flat_map(Expr::conjuncts);
         let applied = applied.map(|test| test.map_columns(|c| c + root.start)).collect_vec();
         variant.tests.retain(|test| {
@@ -474,7 +475,7 @@ impl Ranking {
             tests.extend(moved);
             stays
         });
-        // Those tests may be what hides a row, so any that could tell of it waits for the stored join.
+        // Those tests may be what hides a row, so any that could tell of it waits for the materialized join.
         let covered: Sources = self.partners.iter().fold(1 << self.root, |all, nth| all | 1 << nth);
         for test in variant.tests.iter_mut().filter(|test| !test.is_leakproof) {
             test.after |= if test.after & covered == 0 { 0 } else { 1 << block.sources.len() };
@@ -495,11 +496,16 @@ impl Ranking {
             }
         }
         for (expr, value, null_safe) in computed_pins(block) {
-            tests.extend(stored(expr).map(|column| equality(column, value.clone(), null_safe)));
+            tests.extend(
+                materialized(expr).map(|column| equality(column, value.clone(), null_safe)),
+            );
         }
         tests.into_iter().try_for_each(|test| variant.add_leakproof(test))?;
-        variant.order.iter_mut().for_each(|(expr, _)| *expr = stored(expr).unwrap_or(expr.clone()));
-        // What the stored row has need not be looked up in a partner.
+        variant
+            .order
+            .iter_mut()
+            .for_each(|(expr, _)| *expr = materialized(expr).unwrap_or(expr.clone()));
+        // What the materialized row has need not be looked up in a partner.
         let copied = |column| {
             self.place_in(join, &Expr::Column(column)).map_or(column, |place| start + place)
         };

@@ -1,7 +1,7 @@
 //! Finds the windows of time in an aggregate's tests.
 //!
-//! Stored groups have one window at most, for all their aggregates. So aggregates that each test the time
-//! themselves, in a `FILTER` or a `CASE`, are stored apart, and joined to the groups of all rows.
+//! Materialized groups have one window at most, for all their aggregates. So aggregates that each test the time
+//! themselves, in a `FILTER` or a `CASE`, are materialized apart, and joined to the groups of all rows.
 
 use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr};
@@ -10,7 +10,7 @@ use weir_types::Value;
 
 use super::split::or_of_no_rows;
 use super::{Mapped, columns, is_storable, place};
-use crate::limits::MAX_STORED_NODES;
+use crate::limits::MAX_MATERIALIZED_NODES;
 use crate::planner::Planner;
 use crate::planner::facts::nodes;
 
@@ -34,7 +34,7 @@ impl Timed {
                 (tests.is_empty() && is_zero(otherwise.as_literal()?)).then_some(())?;
                 let AggregateFunction::Sum(_) = aggregate.function else { return None };
                 let sum = Aggregate::new(aggregate.function.clone(), vec![*otherwise.clone()]);
-                zero = Some(super::groups::over_nulls(&sum, 0)?);
+                zero = Some(super::padding::over_nulls(&sum, 0)?);
             }
             // The filter may be what keeps that test from failing.
             (tests.is_empty() || !test.can_fail()).then_some(())?;
@@ -91,7 +91,7 @@ impl Planner<'_> {
         };
         let constant = self.constants.get(number.checked_sub(self.first_constant)?)?;
         let edge = Edge { comparison, value: constant.is_of_view.then(|| constant.expr.clone())? };
-        let is_fit = nodes(&edge.value) <= MAX_STORED_NODES
+        let is_fit = nodes(&edge.value) <= MAX_MATERIALIZED_NODES
             && match comparison {
                 Comparison::Gt | Comparison::Ge => true,
                 Comparison::Lt | Comparison::Le => !hides_new_rows(&edge),
@@ -135,12 +135,12 @@ impl Planner<'_> {
                 tests: [&mapped.tests[..], tests].concat(),
                 columns: [&columns(0..width), keys].concat(),
             };
-            let stored = self.stored_groups(rows, &group, aggregates)?;
+            let materialized = self.materialized_groups(rows, &group, aggregates)?;
             starts.push(joined.as_ref().map_or(0, Plan::width) + keys.len());
             let on = (0..keys.len()).map(|c| JoinKey { left: c, right: c, null_safe: true });
             joined = Some(match joined {
-                Some(joined) => joined.join(JoinKind::Left, stored, on.collect(), None),
-                None => stored,
+                Some(joined) => joined.join(JoinKind::Left, materialized, on.collect(), None),
+                None => materialized,
             });
         }
         let value = |nth: usize, at: usize| or_of_no_rows(starts[nth] + at, &parts[nth].1[at]);
@@ -153,11 +153,16 @@ impl Planner<'_> {
             }
         });
         let joined = joined?.project(columns(0..keys.len()).into_iter().chain(values).collect());
-        // With the join stored too, a group is one row of a table, which can be ranked and aggregated again.
-        let Some(stored) = self.stored_join(&joined, &(0..joined.width()).collect_vec()) else {
+        // With the join materialized too, a group is one row of a table, which can be ranked and aggregated again.
+        let Some(materialized) =
+            self.materialized_join(&joined, &(0..joined.width()).collect_vec())
+        else {
             return Some(joined);
         };
-        let rows = stored.tests.into_iter().fold(self.stored_rows(stored.table), Plan::filter);
-        Some(rows.project(stored.columns))
+        let rows = materialized
+            .tests
+            .into_iter()
+            .fold(self.materialized_rows(materialized.table), Plan::filter);
+        Some(rows.project(materialized.columns))
     }
 }
