@@ -46,6 +46,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs. **Partly superseded:** the planner's rewrites remain; nothing is stored, built or suspended.
 - [hints](hints.md): a write carries the lookups of its followers, who use several threads, and what did not make following cheaper.
 - [keepers](keepers.md): a heavy key is computed once, a cold ranking in one pass, and what followers' lookups cost without hints.
+- [misses-that-grow](misses-that-grow.md): many-to-many joins and set operations are materialized, and what fans out is built only for long misses.
 - [plans-for-real-views](plans-for-real-views.md): what a corpus of natural SQL showed the planner to lack, and what is built at once or only on evidence.
 - [three-more-applications](three-more-applications.md): the plans, the caches and the waits that failed when whole applications were run under load.
 - [queries-find-their-views](queries-find-their-views.md): planning a query as if it were a view, which scans to cache, and counting statements.
@@ -55,6 +56,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [windows-over-joins](windows-over-joins.md): a window finds its leaving rows in the tables beneath it, and what scanning the join had cost.
 - [the-cost-of-a-fill](the-cost-of-a-fill.md): where a miss's time went, how fills share a thread with hits, and why a site began slowly. **Partly superseded:** rows now go in batches.
 - [batches-of-packed-fields](batches-of-packed-fields.md): cursors pass a page's rows together and still packed, and joins share their rounds of misses.
+- [large-queries](large-queries.md): scans stay packed, partial groups stop when they do not reduce, and a deep page reads each row once.
 - [a-table-to-prefetch](a-table-to-prefetch.md): the caches have a table of our own, in which a batch of lookups waits for memory twice.
 - [work-aside](work-aside.md): costly rows, large plans and long statements move to threads that serve no client.
 - [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics. **Partly superseded:** a statement's last `LIMIT` now breaks its ties too, unless it reads a materialized view.

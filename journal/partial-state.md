@@ -69,5 +69,5 @@ The peaks differ by up to a quarter either way, and so does that of `merge`, whi
 
 The first read of a key costs the rows beneath it, where it used to cost one. For a total, or a ranking of a whole table, that is a scan.
 
-**Not done.** The planner chooses materializations as it did when they were stored. It does not merge the sibling groups of different views, and may still choose a ranking that fans out, which is then evicted whenever it does not pay.
-Aggregates over many-to-many joins have no materialization, so their misses grow with the data.
+**Not done.** The planner does not merge the sibling groups of different views, and may still choose a ranking that fans out, which is then evicted whenever it does not pay.
+[misses-that-grow](misses-that-grow.md) says what merging would save, and how many-to-many joins came to be materialized.
