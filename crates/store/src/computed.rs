@@ -15,8 +15,9 @@ use std::ops::ControlFlow;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{Index, RowOrder, StoredJoin, Table};
-use weir_types::{Error, IndexId, Key, PackedRow, ShardId, SqlState, Value, fuel};
+use weir_types::{Error, IndexId, Key, PackedRow, SqlState, Value, fuel};
 
+use crate::Bucket;
 use crate::engine::{EngineError, Snapshot};
 use crate::keys;
 use crate::layout::Layout;
@@ -163,10 +164,10 @@ impl Failure {
         shard.0..shard.0 + 1
     }
 
-    pub fn key(&self, index: IndexId, shard: ShardId) -> Vec<u8> {
+    pub fn key(&self, index: IndexId, bucket: Bucket) -> Vec<u8> {
         let [known, primary] =
             [&self.known, &self.primary].map(|it| keys::abbreviated(it.as_bytes()));
-        [&keys::failures(index, shard)[..], &known, &[self.cause as u8], &primary].concat()
+        [&keys::failures(index, bucket)[..], &known, &[self.cause as u8], &primary].concat()
     }
 }
 
@@ -175,14 +176,14 @@ impl Layout {
     pub fn failure(
         &self,
         disk: &dyn Snapshot,
-        shard: ShardId,
+        bucket: Bucket,
         key: &Key,
     ) -> Result<Option<Error>, EngineError> {
         if !self.computation.as_ref().is_some_and(|it| it.can_fail) {
             return Ok(None);
         }
         let any_under = |rest: &[&[u8]]| {
-            let prefix = [&keys::failures(self.index, shard), &rest.concat()[..]].concat();
+            let prefix = [&keys::failures(self.index, bucket), &rest.concat()[..]].concat();
             let mut is_found = false;
             disk.scan(&prefix, &prefix, &mut |_, _| {
                 is_found = true;

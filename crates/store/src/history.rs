@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use weir_plan::Target;
 use weir_types::{IndexId, Position, ShardId};
 
+use crate::Bucket;
 use crate::backfill::Debts;
 use crate::engine::Snapshot;
 use crate::layout::Schema;
@@ -50,6 +51,10 @@ pub struct Version {
 }
 
 impl Version {
+    pub fn bucket(&self, shard: ShardId) -> Bucket {
+        Bucket::of(shard, self.shard_count)
+    }
+
     pub fn holds(&self, shard: ShardId) -> bool {
         self.shards.binary_search(&shard).is_ok()
     }
@@ -60,8 +65,10 @@ impl Version {
     }
 
     /// Whether it has every row of one shard of an index. No version is known to have all that a load will stage.
-    pub fn is_complete(&self, storage: IndexId, shard: ShardId) -> bool {
-        self.holds(shard)
+    pub fn is_complete(&self, (storage, bucket): (IndexId, Bucket)) -> bool {
+        let shard = bucket.shard();
+        bucket == self.bucket(shard)
+            && self.holds(shard)
             && self.schema.stored(storage).is_some()
             && !self.debts.lacks(storage, shard)
     }

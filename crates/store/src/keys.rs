@@ -1,6 +1,6 @@
 //! Where each row lives in the engine.
 //!
-//! A row's key is `index, shard, length of the first column, columns`. The columns are the index's
+//! A row's key is `index, bucket, length of the first column, columns`. The columns are the index's
 //! own, then those of the primary key that it lacks, so that every row has a key to itself. The
 //! length lets a bloom filter find the end of the first column without knowing any type. An index
 //! goes by the id of its storage here.
@@ -19,7 +19,9 @@ use std::borrow::Cow;
 
 use sha2::{Digest, Sha256};
 use weir_cluster::MigrationId;
-use weir_types::{IndexId, Key, RowCodec, ShardId};
+use weir_types::{IndexId, Key, RowCodec};
+
+use crate::Bucket;
 
 /// The key of the format's number, which is the same in every format.
 pub const FORMAT: &[u8] = &[0; 5];
@@ -28,7 +30,7 @@ pub const FORMAT: &[u8] = &[0; 5];
 pub const RECORDS: &[u8] = &LAST_ID_BEFORE_LOADS.to_be_bytes();
 const LAST_ID_BEFORE_LOADS: u32 = u32::MAX / 2;
 
-/// The bytes of an index and a shard.
+/// The bytes of an index and a bucket.
 pub const HEADER: usize = 6;
 /// Where the columns of a row's key start.
 pub const COLUMNS_AT: usize = HEADER + 1;
@@ -86,32 +88,32 @@ pub fn index_prefix(index: IndexId) -> [u8; 4] {
 }
 
 /// The start of every key in one shard of an index.
-pub fn shard_prefix(index: IndexId, shard: ShardId) -> [u8; HEADER] {
-    let ([a, b, c, d], [e, f]) = (index_prefix(index), shard.0.to_be_bytes());
+pub fn shard_prefix(index: IndexId, bucket: Bucket) -> [u8; HEADER] {
+    let ([a, b, c, d], [e, f]) = (index_prefix(index), bucket.0.to_be_bytes());
     [a, b, c, d, e, f]
 }
 
 /// The start of the keys of the [failures](crate::computed) in one shard of an index. No first column is empty.
-pub fn failures(index: IndexId, shard: ShardId) -> [u8; COLUMNS_AT] {
-    let [a, b, c, d, e, f] = shard_prefix(index, shard);
+pub fn failures(index: IndexId, bucket: Bucket) -> [u8; COLUMNS_AT] {
+    let [a, b, c, d, e, f] = shard_prefix(index, bucket);
     [a, b, c, d, e, f, 0]
 }
 
-/// Puts a key in another shard.
-pub fn set_shard(key: &mut [u8], shard: ShardId) {
-    key[HEADER - 2..HEADER].copy_from_slice(&shard.0.to_be_bytes());
+/// Puts a key in another bucket.
+pub fn set_bucket(key: &mut [u8], bucket: Bucket) {
+    key[HEADER - 2..HEADER].copy_from_slice(&bucket.0.to_be_bytes());
 }
 
 /// The start of every key of an index whose leading columns are `key`.
-pub fn key_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
+pub fn key_prefix(index: IndexId, bucket: Bucket, key: &Key) -> Vec<u8> {
     let (length, bytes) = stored_form(key);
-    [&shard_prefix(index, shard)[..], &[length], &bytes].concat()
+    [&shard_prefix(index, bucket)[..], &[length], &bytes].concat()
 }
 
 /// Like [`key_prefix`], but of the whole cluster if the last column is long. So the rows before this
 /// are less than `key`, and those [past] it are greater.
-pub fn cluster_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
-    let mut prefix = key_prefix(index, shard, key);
+pub fn cluster_prefix(index: IndexId, bucket: Bucket, key: &Key) -> Vec<u8> {
+    let mut prefix = key_prefix(index, bucket, key);
     if key.columns().last().is_some_and(|column| column.len() > KEPT_BYTES) {
         prefix.truncate(prefix.len() - DIGEST_BYTES);
     }
@@ -141,9 +143,9 @@ pub fn index_of(key: &[u8]) -> IndexId {
     IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key starts with its index")))
 }
 
-/// The index and the shard of a row's key.
-pub fn part_of(key: &[u8]) -> (IndexId, ShardId) {
-    (index_of(key), ShardId(u16::from_be_bytes([key[HEADER - 2], key[HEADER - 1]])))
+/// The index and the bucket of a row's key.
+pub fn part_of(key: &[u8]) -> (IndexId, Bucket) {
+    (index_of(key), Bucket(u16::from_be_bytes([key[HEADER - 2], key[HEADER - 1]])))
 }
 
 /// The first `count` of some `columns` as they are stored, unless one of those is NULL.

@@ -7,6 +7,7 @@ use weir_cluster::ClusterState;
 use weir_plan::{Catalog, Index, RowOrder, SharedMap, Table};
 use weir_types::{Digest, IndexId, Key, PackedRow, RowCodec, ShardId, TableId, Value};
 
+use crate::Bucket;
 use crate::computed::{Computation, Computed, Limit};
 use crate::keys::{self, COLUMNS_AT};
 
@@ -53,7 +54,8 @@ impl Entry {
 
     /// Makes its key the one that it has in `shard`.
     pub fn move_to(&mut self, shard: ShardId) {
-        keys::set_shard(&mut self.key, shard);
+        let count = keys::part_of(&self.key).1.count();
+        keys::set_bucket(&mut self.key, Bucket::of(shard, count));
     }
 }
 
@@ -120,7 +122,8 @@ impl Layout {
                     Computed::Row => PackedRow::append(&entry.values, &mut entry.computed),
                     Computed::Failed(failure) => {
                         entry.shards = failure.shards(shard_count);
-                        entry.key = failure.key(self.index, ShardId(entry.shards.start));
+                        entry.key = failure
+                            .key(self.index, Bucket::of(ShardId(entry.shards.start), shard_count));
                         return true;
                     }
                 }
@@ -138,7 +141,9 @@ impl Layout {
         let shard = Digest::of(first).shard(shard_count);
         entry.shards = shard.0..shard.0 + 1;
         entry.key.clear();
-        entry.key.extend_from_slice(&keys::shard_prefix(self.index, shard));
+        entry
+            .key
+            .extend_from_slice(&keys::shard_prefix(self.index, Bucket::of(shard, shard_count)));
         entry.key.push(first.len().min(u8::MAX.into()) as u8);
         entry.key.extend_from_slice(&keys::abbreviated(key.as_bytes()));
     }

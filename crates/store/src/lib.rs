@@ -7,6 +7,7 @@
 
 mod admission;
 mod backfill;
+mod bucket;
 mod chunks;
 mod client;
 mod computed;
@@ -38,9 +39,10 @@ mod writer;
 
 pub use admission::Priority;
 pub use backfill::Backfills;
+pub use bucket::Bucket;
 pub use client::Shards;
 pub use engine::{Engine, EngineError, MemoryEngine};
-pub use keys::is_record;
+pub use keys::{is_record, part_of};
 pub use read::Page;
 pub use staging::{Breach, Rule, Shipment};
 pub use store::Store;

@@ -40,7 +40,8 @@ impl Version {
                 budget,
             );
         }
-        let (header, mut stretches) = (keys::shard_prefix(layout.index, shard), Vec::new());
+        let (header, mut stretches) =
+            (keys::shard_prefix(layout.index, self.bucket(shard)), Vec::new());
         let mut least = Some(0);
         while let Some(from) = least.take() {
             let mut next = None;
@@ -64,7 +65,7 @@ impl Version {
         budget: &mut Budget,
     ) -> Result<Prefix, EngineError> {
         let (header, key) =
-            (keys::shard_prefix(layout.index, shard), keys::stored_form(&range.key).1);
+            (keys::shard_prefix(layout.index, self.bucket(shard)), keys::stored_form(&range.key).1);
         let stored = [&header[..], &[length], &key].concat();
         let (mut packer, mut is_complete) = (Packer::default(), true);
         let most = range.rows.min(self.rows.rows_per_page()).max(1);

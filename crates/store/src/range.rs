@@ -6,14 +6,15 @@
 
 use weir_expr::{Comparison, Expr};
 use weir_plan::{Lookup, Reduce, Target};
-use weir_types::{Key, ShardId, Value};
+use weir_types::{Key, Value};
 
+use crate::Bucket;
 use crate::keys;
 use crate::layout::Layout;
 
 pub struct Range<'a> {
     layout: &'a Layout,
-    shard: ShardId,
+    bucket: Bucket,
     key: Key,
     /// The engine's key to start at, if not the first.
     pub start: Option<Vec<u8>>,
@@ -34,11 +35,11 @@ struct EachLength {
 
 impl<'a> Range<'a> {
     /// For a lookup that does not give all of the index's columns.
-    pub fn of(lookup: &Lookup, layout: &'a Layout, shard: ShardId) -> Range<'a> {
+    pub fn of(lookup: &Lookup, layout: &'a Layout, bucket: Bucket) -> Range<'a> {
         let key = if let Target::Key(key) = &lookup.target { key.clone() } else { Key::EMPTY };
         let (selection, column) = (&*lookup.selection, layout.columns[key.columns().count()]);
         let mut range =
-            Range { layout, shard, key, start: None, end: None, first: None, each_length: None };
+            Range { layout, bucket, key, start: None, end: None, first: None, each_length: None };
         if layout.order.columns[range.key.columns().count()]
             != weir_expr::SortKey::ascending(column)
         {
@@ -85,7 +86,7 @@ impl<'a> Range<'a> {
     fn prefix_with(&self, value: &Value) -> Vec<u8> {
         let mut key = self.key.clone();
         key.push(value);
-        keys::cluster_prefix(self.layout.index, self.shard, &key)
+        keys::cluster_prefix(self.layout.index, self.bucket, &key)
     }
 
     fn past(&self, value: &Value) -> Vec<u8> {

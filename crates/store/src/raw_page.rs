@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_types::{IndexId, ShardId};
 
+use crate::Bucket;
 use crate::chunks::{self, Chunks};
 use crate::engine::{EngineError, Snapshot};
 use crate::history::Version;
@@ -41,7 +42,7 @@ impl Version {
         }
         let (mut reading, mut lacking) = (Reading::default(), Vec::new());
         for &index in self.schema.ids() {
-            let prefix = &keys::shard_prefix(index, shard)[..];
+            let prefix = &keys::shard_prefix(index, self.bucket(shard))[..];
             if from > prefix && !from.starts_with(prefix) {
                 continue;
             }
@@ -50,7 +51,7 @@ impl Version {
                 continue;
             }
             let start = from.max(prefix);
-            match reading.read(&*self.rows, (index, shard), start) {
+            match reading.read(&*self.rows, (index, self.bucket(shard)), start) {
                 // What comes before the damage may be wanted, and be on no other disk.
                 Err(_) if start > from => reading.resume = Some(Bytes::copy_from_slice(start)),
                 read => read?,
@@ -83,7 +84,7 @@ impl Reading {
             self.resume = Some([&prefix[..], last, &[0]].concat().into());
         }
         self.bytes += chunk.len();
-        self.chunks.push((part.1, part.0, chunk));
+        self.chunks.push((part.1.shard(), part.0, chunk));
         Ok(())
     }
 
@@ -104,8 +105,8 @@ impl RawPage {
     }
 
     /// The page up to the index `end`, where the next one is then to start.
-    pub fn until(mut self, shard: ShardId, end: IndexId) -> Self {
-        let start = keys::shard_prefix(end, shard);
+    pub fn until(mut self, bucket: Bucket, end: IndexId) -> Self {
+        let start = keys::shard_prefix(end, bucket);
         if self.resume.as_deref().is_none_or(|resume| resume > &start[..]) {
             self.chunks.retain(|index| index < end);
             self.lacking.retain(|&index| index < end);

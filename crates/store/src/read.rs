@@ -126,31 +126,32 @@ impl Version {
         if self.falls_short(layout.index, shard) {
             return Err(ReadError::Incomplete(layout.index, shard));
         }
+        let bucket = self.bucket(shard);
         let key = match &lookup.target {
             Target::Key(key) => key,
             Target::Range(_, range) => &range.key,
             Target::Shard(_) => &weir_types::Key::EMPTY,
         };
-        if let Some(error) = layout.failure(&*self.rows, shard, key)? {
+        if let Some(error) = layout.failure(&*self.rows, bucket, key)? {
             let found = Found { errors: vec![(error, 1)], ..Found::default() };
             return Ok(Page { found, ..Page::default() });
         }
         let (prefix, is_whole_key) = match &lookup.target {
-            Target::Shard(_) => (keys::shard_prefix(layout.index, shard).to_vec(), false),
+            Target::Shard(_) => (keys::shard_prefix(layout.index, bucket).to_vec(), false),
             Target::Range(_, range) => {
                 let prefix = Some(self.first_rows(range, layout, shard, budget)?);
                 return Ok(Page { prefix, ..Page::default() });
             }
             Target::Key(key) => {
                 let is_whole = key.columns().count() == layout.columns.len();
-                (keys::key_prefix(layout.index, shard, key), is_whole)
+                (keys::key_prefix(layout.index, bucket, key), is_whole)
             }
         };
 
         let (mut collector, scanned) = (lookup.selection.collector(), budget.scanned);
         let (needs_columns, mut buffer) = (collector.needs_columns(), Vec::new());
         let (mut next, mut room) = (None, self.rows.rows_per_page());
-        let mut range = (!is_whole_key).then(|| Range::of(lookup, layout, shard));
+        let mut range = (!is_whole_key).then(|| Range::of(lookup, layout, bucket));
         let start = range.as_mut().and_then(|range| range.start.take());
         let skip = std::cell::Cell::new(None);
         let mut visit = |key: &[u8], value: &[u8]| {

@@ -17,7 +17,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use weir_net::{Host, ThreadGroup};
 use weir_plan::Target;
-use weir_types::{Account, HashMap, Position, ShardId, fuel};
+use weir_types::{Account, HashMap, Position, fuel};
 
 use crate::admission::Admission;
 use crate::backfill::{PAGE_BYTES, Pull, Rows};
@@ -197,7 +197,7 @@ impl Server {
             let page = version.raw_page(request.shard, &request.from);
             let mut page = page.map_err(|error| server.decline(error))?;
             if let Some(since) = request.since {
-                server.skip_newer_rows(request.shard, (since, request.at), &mut page.resume);
+                server.skip_newer_rows((since, request.at), &mut page.resume);
             }
             server.rows_scanned.inc_by(page.rows());
             match request.max_bytes {
@@ -223,9 +223,8 @@ impl Server {
                 |shard| shared_bytes.is_some() || pull.shards.binary_search(&shard).is_ok();
             let rows = version.rows_for(at, &pull, shared_bytes.unwrap_or(PAGE_BYTES), wanted);
             let mut rows = rows.map_err(|error| server.decline(error))?;
-            rows.baseline = server
-                .skip_newer_rows(pull.source, (pull.since, at), &mut rows.resume)
-                .unwrap_or(at);
+            rows.baseline =
+                server.skip_newer_rows((pull.since, at), &mut rows.resume).unwrap_or(at);
             server.rows_pulled.inc_by(rows.scanned);
             Ok(rows)
         };
@@ -235,16 +234,14 @@ impl Server {
     /// Moves `resume` on to the next row of a [baseline](History::baseline), and gives the position of that, if there is one.
     fn skip_newer_rows(
         &self,
-        shard: ShardId,
         positions: (Position, Position),
         resume: &mut Option<Bytes>,
     ) -> Option<Position> {
         let from = resume.as_mut()?;
-        let (index, part) = (keys::index_of(from), &from[..keys::HEADER]);
-        let (position, baseline) =
-            self.history.baseline(positions, |it| it.is_complete(index, shard))?;
-        let mut next = keys::past_part(part);
-        let scanned = baseline.rows.scan(part, from, &mut |key, _| {
+        let (part, header) = (keys::part_of(from), &from[..keys::HEADER]);
+        let (position, baseline) = self.history.baseline(positions, |it| it.is_complete(part))?;
+        let mut next = keys::past_part(header);
+        let scanned = baseline.rows.scan(header, from, &mut |key, _| {
             next = key.to_vec();
             ControlFlow::Break(())
         });

@@ -10,8 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use weir_types::{IndexId, ShardId};
+use weir_types::IndexId;
 
+use crate::Bucket;
 use crate::chunks::Pair;
 use crate::engine::{Engine, EngineError};
 use crate::spill::{Block, Spill};
@@ -26,7 +27,7 @@ const UNSPILLED_BLOCKS: u64 = 64;
 const MAX_SHARES: usize = 16;
 
 /// One shard of one index.
-pub type Part = (IndexId, ShardId);
+pub type Part = (IndexId, Bucket);
 
 /// Makes sorters that share some memory. One that is sorting a pile takes about twice that pile's size more.
 #[derive(Clone)]
@@ -174,9 +175,9 @@ impl Sorter {
     pub fn next(&mut self) -> Result<Option<Pair<'_>>, EngineError> {
         self.merge.advance(&self.spill)?;
         while self.merge.0.is_empty() {
-            let Some(((index, shard), mut pile)) = self.piles.pop_first() else { return Ok(None) };
+            let Some(((index, bucket), mut pile)) = self.piles.pop_first() else { return Ok(None) };
             pile.runs.push(pile.in_order);
-            self.key = keys::shard_prefix(index, shard).to_vec();
+            self.key = keys::shard_prefix(index, bucket).to_vec();
             let mut rest = Vec::with_capacity(pile.unsorted.len());
             sorted(&pile.unsorted).for_each(|entry| rest.extend_from_slice(entry));
             self.merge = Merge::of(rest, pile.runs, &self.spill)?;
@@ -385,7 +386,7 @@ mod tests {
             let mut sorter = Sorters::new(Arc::new(MemoryEngine::default())).sorter();
             let (mut expected, mut most_runs) = (Vec::new(), 0);
             for _ in 0..count {
-                let part = (IndexId(random.random_range(1..3)), ShardId(random.random_range(0..2)));
+                let part = (IndexId(random.random_range(1..3)), Bucket(random.random_range(0..2)));
                 // Keys tie in their first bytes, and end in the zeros with which those are padded.
                 let length = random.random_range(0..24);
                 let key = Vec::from_iter((0..length).map(|_| u8::from(random.random_bool(0.1))));

@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 use anyhow::{Context, Result, ensure};
 use weir_net::Address;
 use weir_plan::{Catalog, Index, RowOrder, filter_project};
-use weir_store::Engine;
-use weir_types::{IndexId, Row, RowCodec, ShardId};
+use weir_store::{Bucket, Engine};
+use weir_types::{IndexId, Row, RowCodec};
 
 use crate::node::{Disk, Node};
 use crate::world::World;
@@ -59,7 +59,10 @@ pub fn await_equal_replicas(world: &mut World) -> Result<()> {
             for address in replicas.iter().map(|replica| placement.address(replica.worker)) {
                 if let Some(disk) = disks.get_mut(address) {
                     copies
-                        .entry(disk.remove(&shard).unwrap_or_default())
+                        .entry(
+                            disk.remove(&Bucket::of(shard, placement.shard_count()))
+                                .unwrap_or_default(),
+                        )
                         .or_default()
                         .push(address);
                 }
@@ -126,12 +129,14 @@ fn key_columns(index: &Index, catalog: &Catalog) -> Vec<usize> {
     RowOrder::of(index, catalog).columns.iter().map(|by| by.column).collect()
 }
 
-fn shards_on(engine: &impl Engine) -> Result<BTreeMap<ShardId, Rows>> {
+fn shards_on(engine: &impl Engine) -> Result<BTreeMap<Bucket, Rows>> {
     let mut shards = BTreeMap::<_, Rows>::new();
     engine.snapshot().scan(&[], &[], &mut |key, value| {
         if !weir_store::is_record(key) {
-            let shard = ShardId(u16::from_be_bytes([key[INDEX_BYTES], key[INDEX_BYTES + 1]]));
-            shards.entry(shard).or_default().push((key.to_vec(), value.to_vec()));
+            shards
+                .entry(weir_store::part_of(key).1)
+                .or_default()
+                .push((key.to_vec(), value.to_vec()));
         }
         ControlFlow::Continue(())
     })?;

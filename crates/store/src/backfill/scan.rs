@@ -90,7 +90,7 @@ impl Version {
             return Err(ReadError::NotHeld);
         }
         let (prefix, count) =
-            (&keys::shard_prefix(primary.index, pull.source)[..], self.shard_count);
+            (&keys::shard_prefix(primary.index, self.bucket(pull.source))[..], self.shard_count);
         let mut page =
             Rows { at, baseline: at, scanned: 0, resume: None, chunks: Chunks::default() };
         let mut piles = vec![vec![Vec::new(); count.into()]; layouts.len()];

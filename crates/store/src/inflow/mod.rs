@@ -22,6 +22,7 @@ use weir_types::{HashSet, IndexId, Position, ShardId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Backfills;
+use crate::Bucket;
 use crate::backfill::{Pass, Rest};
 use crate::chunks::Chunks;
 use crate::sorter::Sorter;
@@ -228,6 +229,7 @@ impl Inflow {
             }
             Purpose::Copy => {}
         }
+        let count = writer.shard_count();
         drop(writer);
 
         let mut gathered = self.gathered.take().expect("it has been begun");
@@ -237,8 +239,9 @@ impl Inflow {
         };
         let pile = replica.host.blocking(move || {
             let mut chunks = page.chunks.iter();
-            let piled = chunks
-                .try_for_each(|(shard, index, it)| add(&mut gathered.rows, (index, shard), it));
+            let piled = chunks.try_for_each(|(shard, index, it)| {
+                add(&mut gathered.rows, (index, Bucket::of(shard, count)), it)
+            });
             piled.map(|()| gathered)
         });
         match self.rest.after(&backfills, pile).await {

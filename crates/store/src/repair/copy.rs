@@ -20,6 +20,7 @@ use weir_net::Address;
 use weir_types::{Position, ShardId};
 
 use super::{CALL_TIMEOUT, CHECK_INTERVAL, note_damage, peers};
+use crate::Bucket;
 use crate::holdings::Holding;
 use crate::inflow::{Cursor, Inflow, Page};
 use crate::messages::{CopyPage, Declined};
@@ -103,14 +104,16 @@ async fn copy(
                 return;
             }
             let began = Instant::now();
-            let Some((since, at, from)) = next_page(replica, inflow, shard).await else { return };
+            let Some((bucket, since, at, from)) = next_page(replica, inflow, shard).await else {
+                return;
+            };
             let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
             let request = CopyPage { at, shard, from: from.clone(), since: Some(since), max_bytes };
             let reply = replica.endpoint.call(peer, request, CALL_TIMEOUT).await;
             let is_withheld = matches!(reply, Ok(Err(Declined::NeedsRoom(_))));
             let mut page = reply.ok().and_then(Result::ok);
             if failures < peers.len() {
-                page = page.and_then(|page| before_lack(replica, page, shard, &from));
+                page = page.and_then(|page| before_lack(replica, page, bucket, &from));
             }
             if is_withheld {
                 drop(room);
@@ -142,14 +145,15 @@ async fn copy(
     }
 }
 
-/// Since when a shard has been here, and at which position and from which key to read its next page, if one is wanted.
+/// A shard's bucket, since when it has been here, and at which position and from which key to read its next page, if one is wanted.
 async fn next_page(
     replica: &Replica,
     inflow: &Mutex<Inflow>,
     shard: ShardId,
-) -> Option<(Position, Position, Bytes)> {
+) -> Option<(Bucket, Position, Position, Bytes)> {
     let (mut inflow, writer) = (inflow.lock().await, replica.writer.lock().await);
     Some((
+        writer.bucket(shard),
         writer.holdings().since(shard)?,
         writer.written_keys()?.0,
         inflow.next_page(&writer, shard)?,
@@ -157,11 +161,11 @@ async fn next_page(
 }
 
 /// What a page has before the first index that it lacks and reads rely on, if that is anything.
-fn before_lack(replica: &Replica, page: RawPage, shard: ShardId, from: &[u8]) -> Option<RawPage> {
+fn before_lack(replica: &Replica, page: RawPage, bucket: Bucket, from: &[u8]) -> Option<RawPage> {
     let head = replica.stream.head();
     let lacked = page.lacking.iter().find(|&&index| !head.state.is_backfilling(index));
     let Some(&lacked) = lacked else { return Some(page) };
-    (from < &keys::shard_prefix(lacked, shard)[..]).then(|| page.until(shard, lacked))
+    (from < &keys::shard_prefix(lacked, bucket)[..]).then(|| page.until(bucket, lacked))
 }
 
 pub async fn ask(replica: &Replica, peer: &Address, request: CopyPage) -> Option<RawPage> {

@@ -8,6 +8,7 @@ use weir_types::{IndexId, ShardId};
 use super::copy::{ask, yield_to_clients};
 use super::peers;
 use super::vouching::{Holders, Quorum, at_stake, reads_through, vouching};
+use crate::Bucket;
 use crate::engine::EngineError;
 use crate::messages::CopyPage;
 use crate::raw_page::RawPage;
@@ -16,13 +17,13 @@ use crate::writer::Writer;
 use crate::{Backfills, keys};
 
 /// What a rewrite has yet to do: shards of indexes, each with the key that it has reached.
-pub type Rewrite = Vec<((IndexId, ShardId), Bytes)>;
+pub type Rewrite = Vec<((IndexId, Bucket), Bytes)>;
 
 pub async fn begin_rewrite(
     replica: &Replica,
     without: Vec<ShardId>,
 ) -> Result<Option<Rewrite>, EngineError> {
-    let start = |(index, shard)| Bytes::copy_from_slice(&keys::shard_prefix(index, shard));
+    let start = |(index, bucket)| Bytes::copy_from_slice(&keys::shard_prefix(index, bucket));
     let parts = replica.write(move |writer| writer.begin_rewrite(&without)).await?;
     Ok(parts.map(|parts| parts.into_iter().map(|part| (part, start(part))).collect()))
 }
@@ -69,17 +70,17 @@ pub async fn rewrite_in_part(
 /// from a peer. If no replica has some row, it stops there and gives its key.
 pub async fn rewrite_part(
     replica: &Replica,
-    (index, shard): (IndexId, ShardId),
+    (index, bucket): (IndexId, Bucket),
     mut from: Bytes,
     backfills: &Backfills,
 ) -> Result<Option<Bytes>, EngineError> {
-    let prefix = keys::shard_prefix(index, shard);
+    let (prefix, shard) = (keys::shard_prefix(index, bucket), bucket.shard());
     while from.starts_with(&prefix) {
         let began = Instant::now();
-        let begun = replica.writer.lock().await.begin_rewritten_page((index, shard));
+        let begun = replica.writer.lock().await.begin_rewritten_page((index, bucket));
         let Some((at, disk)) = begun else { break };
         let start = from.clone();
-        let read = move || RawPage::of(&*disk, (index, shard), &start).ok();
+        let read = move || RawPage::of(&*disk, (index, bucket), &start).ok();
         let mut page = replica.host.blocking(read).await;
         let mut peers = peers(replica, shard).into_iter();
         while let (None, Some(peer)) = (&page, peers.next()) {

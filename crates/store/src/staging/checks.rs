@@ -74,7 +74,7 @@ impl Checks {
             let too_many = || EngineError::Failed("too many writes came during a check".into());
             return if waiting.len() <= MAX_WAITING { Ok(()) } else { Err(too_many()) };
         }
-        let ruled = keys::key_prefix(slot.layout.index, shard, &key);
+        let ruled = keys::key_prefix(slot.layout.index, self.manifest.bucket(shard), &key);
         if self.has(slot, &ruled)? && self.objects(slot, &ruled, is_stored(disk, slot, &ruled)?)? {
             self.breaches.extend(slot.breach_by(&key).map(|breach| (shard, breach)));
         }
@@ -83,7 +83,7 @@ impl Checks {
 
     /// Whether a record of `slot` has this ruled key.
     fn has(&self, slot: &Slot, ruled: &[u8]) -> Result<bool, EngineError> {
-        let Some(list) = self.lists.get(&(slot.number, keys::part_of(ruled).1)) else {
+        let Some(list) = self.lists.get(&(slot.number, keys::part_of(ruled).1.shard())) else {
             return Ok(false);
         };
         let (wanted, mut block) = (&ruled[keys::HEADER..], Vec::new());
@@ -169,7 +169,7 @@ impl Check {
         };
         if let Some(rule) = slot.rule.filter(|_| objects) {
             let breach = || Breach { rule, row: slot.row_of(key, value) };
-            checks.lock().breaches.entry(keys::part_of(key).1).or_insert_with(breach);
+            checks.lock().breaches.entry(keys::part_of(key).1.shard()).or_insert_with(breach);
         }
         Ok(())
     }

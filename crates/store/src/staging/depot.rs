@@ -10,10 +10,10 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout_at};
 use weir_cluster::MigrationId;
-use weir_types::ShardId;
 
 use super::manifest::chunk_label;
 use super::{Finding, Gather, Inspect, Inspection, Records, Stage, Unstaged};
+use crate::Bucket;
 use crate::backfill::Rest;
 use crate::engine::EngineError;
 use crate::store::Replica;
@@ -68,9 +68,9 @@ impl Depot {
     }
 
     async fn page(self: Arc<Self>, gather: Gather) -> Option<(Records, Option<Bytes>)> {
-        let (Gather { load, shard, from }, disk) = (gather, self.replica.engine.snapshot());
+        let (Gather { load, bucket, from }, disk) = (gather, self.replica.engine.snapshot());
         let read = move || {
-            let prefix = &keys::shard_prefix(keys::staging(load), shard)[..];
+            let prefix = &keys::shard_prefix(keys::staging(load), bucket)[..];
             let (mut chunks, mut bytes, mut resume) = (Vec::new(), 0, None);
             let scanned = disk.scan(prefix, prefix.max(&from), &mut |key, chunk| {
                 if chunks.len() == disk.rows_per_page() || bytes >= PAGE_BYTES {
@@ -78,7 +78,7 @@ impl Depot {
                     return ControlFlow::Break(());
                 }
                 bytes += chunk.len();
-                chunks.push((shard, chunk_label(key), chunk.to_vec()));
+                chunks.push((bucket.shard(), chunk_label(key), chunk.to_vec()));
                 ControlFlow::Continue(())
             });
             scanned.ok().map(|()| (chunks.into_iter().collect(), resume))
@@ -120,13 +120,13 @@ impl Depot {
         let mut number = first.number;
         let passes = async {
             let Some(pass) = self.pass(first).await? else { return Ok(None) };
-            let short = pass.short();
+            let short = Vec::from_iter(pass.short().into_iter().map(|it| pass.manifest.bucket(it)));
             if short.is_empty() {
                 return Ok(Some(pass));
             }
             drop(pass);
-            for shard in short {
-                self.gather(request.load, shard).await;
+            for bucket in short {
+                self.gather(request.load, bucket).await;
             }
             let Some(second) = self.begin_again(number, &request).await else { return Ok(None) };
             number = second.number;
@@ -179,12 +179,15 @@ impl Depot {
     }
 
     /// Adds to a shard's records all that its other replicas have.
-    async fn gather(&self, load: MigrationId, shard: ShardId) {
-        for peer in repair::peers(&self.replica, shard) {
+    async fn gather(&self, load: MigrationId, bucket: Bucket) {
+        for peer in repair::peers(&self.replica, bucket.shard()) {
             let mut next = Some(Bytes::new());
             while let Some(from) = next.take() {
-                let page =
-                    self.replica.endpoint.call(&peer, Gather { load, shard, from }, GATHER_TIMEOUT);
+                let page = self.replica.endpoint.call(
+                    &peer,
+                    Gather { load, bucket, from },
+                    GATHER_TIMEOUT,
+                );
                 if let Ok(Some((records, resume))) = page.await
                     && self.store(load, records).await.is_ok()
                 {

@@ -148,7 +148,11 @@ impl Inspection {
             .then(|| self.checks.lock().begin(slot, shard));
         Part {
             disk: self.engine.snapshot(),
-            unread: Some(chunk_prefix(self.manifest.load, shard, slot.number)),
+            unread: Some(chunk_prefix(
+                self.manifest.load,
+                self.manifest.bucket(shard),
+                slot.number,
+            )),
             records: self.sorters.sorter(),
             check,
             packed: Vec::new(),
@@ -164,7 +168,8 @@ impl Inspection {
     ) -> Result<(), EngineError> {
         let Some(from) = part.unread.take() else { return Ok(()) };
         let missing = self.missing.get_mut(&shard).expect("the shard is here");
-        let (prefix, mut outcome) = (chunk_prefix(self.manifest.load, shard, slot.number), Ok(()));
+        let (prefix, mut outcome) =
+            (chunk_prefix(self.manifest.load, self.manifest.bucket(shard), slot.number), Ok(()));
         part.disk.scan(&prefix, &from, &mut |key, chunk| {
             if *room == 0 {
                 part.unread = Some(key.to_vec());
@@ -176,7 +181,8 @@ impl Inspection {
             *room = room.saturating_sub(1 + chunk.len() / BYTES_PER_RECORD);
             *missing = missing.checked_sub(1).expect("no chunk was made that was not counted");
             if !slot.is_reference() || part.check.is_some() {
-                outcome = part.records.add((slot.layout.index, shard), &chunk);
+                outcome =
+                    part.records.add((slot.layout.index, self.manifest.bucket(shard)), &chunk);
             }
             if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

@@ -14,6 +14,7 @@ use weir_cluster::{ClusterState, Migration, MigrationId};
 use weir_plan::{Index, Table};
 use weir_types::{Change, IndexId, Key, PackedRow, RowCodec, ShardId, Value};
 
+use crate::Bucket;
 use crate::keys;
 use crate::layout::{Entry, Layout, Schema};
 
@@ -62,13 +63,13 @@ pub struct Manifest {
 }
 
 /// The start of the key of every chunk of a load's slot in a shard.
-pub fn chunk_prefix(load: MigrationId, shard: ShardId, slot: u16) -> Vec<u8> {
-    [&keys::shard_prefix(keys::staging(load), shard)[..], &slot.to_be_bytes()].concat()
+pub fn chunk_prefix(load: MigrationId, bucket: Bucket, slot: u16) -> Vec<u8> {
+    [&keys::shard_prefix(keys::staging(load), bucket)[..], &slot.to_be_bytes()].concat()
 }
 
 /// The key of a chunk.
-pub fn chunk_key(load: MigrationId, shard: ShardId, (slot, number): (u16, u64)) -> Vec<u8> {
-    [&chunk_prefix(load, shard, slot)[..], &number.to_be_bytes()].concat()
+pub fn chunk_key(load: MigrationId, bucket: Bucket, (slot, number): (u16, u64)) -> Vec<u8> {
+    [&chunk_prefix(load, bucket, slot)[..], &number.to_be_bytes()].concat()
 }
 
 /// The slot and the number in the key of a chunk.
@@ -169,6 +170,10 @@ impl Manifest {
             });
         }
         Some(Manifest { load, table, is_edit, shard_count: state.placement.shard_count(), slots })
+    }
+
+    pub fn bucket(&self, shard: ShardId) -> Bucket {
+        Bucket::of(shard, self.shard_count)
     }
 
     /// The storage of every index that the load writes, or that its checks read.

@@ -38,6 +38,7 @@ pub use self::inspection::{Inspection, Packed};
 pub use self::manifest::{Breach, Manifest, Rule, chunk_key};
 pub use self::shipment::Shipment;
 pub use self::watch::Inspections;
+use crate::Bucket;
 use crate::chunks::Chunks;
 
 /// Chunks of records, each with its slot and its number.
@@ -69,7 +70,7 @@ pub enum Unstaged {
 #[derive(Serialize, Deserialize)]
 struct Gather {
     load: MigrationId,
-    shard: ShardId,
+    bucket: Bucket,
     from: Bytes,
 }
 

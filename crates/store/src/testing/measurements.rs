@@ -217,7 +217,7 @@ pub fn looking_up(open: Open) {
         let snapshot = bench.engine.snapshot();
         let seeks = rate(|| {
             let key = Key::of([Value::Int(random.random_range(0..ROWS))]);
-            let key = keys::key_prefix(BY_ID, key.shard(32), &key);
+            let key = keys::key_prefix(BY_ID, crate::Bucket::of(key.shard(32), 32), &key);
             snapshot.scan(&key, &key, &mut |_, _| ControlFlow::Break(())).unwrap();
         });
         report(&format!("{memory_mib} MiB, one row by a seek, as versioned keys would"), seeks);

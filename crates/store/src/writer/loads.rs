@@ -26,7 +26,7 @@ impl Writer {
         let (mut batch, mut wanted) = (Batch::default(), true);
         for (shard, label, chunk) in records.iter() {
             wanted &= self.holdings.has(shard);
-            batch.push(Write::Put(&chunk_key(load, shard, label), chunk));
+            batch.push(Write::Put(&chunk_key(load, self.bucket(shard), label), chunk));
         }
         if wanted && self.commit(batch) { Ok(()) } else { Err(Unstaged::Unwanted) }
     }
@@ -92,7 +92,7 @@ impl Writer {
             tracing::warn!(%shard, "a shard missed some of a load, and will be copied again");
             self.copy_again(shard);
             for index in manifest.indexes().filter(|_| manifest.is_edit) {
-                batch.push(Write::DeletePrefix(&keys::shard_prefix(index, shard)));
+                batch.push(Write::DeletePrefix(&keys::shard_prefix(index, self.bucket(shard))));
             }
         }
         // No page that was read before an edit can be told from one that is current.

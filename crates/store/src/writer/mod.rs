@@ -19,6 +19,7 @@ use weir_net::Address;
 use weir_types::{Position, ShardId};
 
 pub use self::written::WrittenKeys;
+use crate::Bucket;
 use crate::backfill::Intake;
 use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
 use crate::history::{History, Version};
@@ -100,6 +101,14 @@ impl Writer {
     /// The position at which the disk was found stale or damaged, if it has been.
     pub fn unsound_since(&self) -> Option<Position> {
         (self.condition != Condition::Sound || self.is_provisional()).then_some(self.unsound_since)
+    }
+
+    pub fn shard_count(&self) -> u16 {
+        self.state.placement.shard_count()
+    }
+
+    pub fn bucket(&self, shard: ShardId) -> Bucket {
+        Bucket::of(shard, self.shard_count())
     }
 
     pub fn holdings(&self) -> &Holdings {
@@ -272,7 +281,7 @@ impl Writer {
             self.written_keys.begin_era(self.position);
             self.intake.drop_shard(shard, self.position);
             for &index in self.schema.ids() {
-                batch.push(Write::DeletePrefix(&keys::shard_prefix(index, shard)));
+                batch.push(Write::DeletePrefix(&keys::shard_prefix(index, self.bucket(shard))));
             }
         }
         // While there is no table there is nothing to copy. That is how shards begin.

@@ -7,6 +7,7 @@
 use weir_types::{HashSet, IndexId, Position, ShardId};
 
 use super::{Condition, Writer};
+use crate::Bucket;
 use crate::engine::{Batch, EngineError, Snapshot, Write};
 use crate::messages::Stock;
 use crate::raw_page::RawPage;
@@ -83,9 +84,9 @@ impl Writer {
     pub fn begin_rewrite(
         &mut self,
         without: &[ShardId],
-    ) -> Result<Option<Vec<(IndexId, ShardId)>>, EngineError> {
+    ) -> Result<Option<Vec<(IndexId, Bucket)>>, EngineError> {
         let kept = || self.holdings.all().keys().filter(|shard| !without.contains(shard));
-        let of_index = |&index| kept().map(move |&shard| (index, shard));
+        let of_index = |&index| kept().map(|&shard| self.bucket(shard)).map(move |it| (index, it));
         let parts = Vec::from_iter(self.schema.ids().iter().flat_map(of_index));
         let has_room = if without.is_empty() {
             self.has_room_for(self.schema.ids().iter().copied())
@@ -100,9 +101,9 @@ impl Writer {
     /// part has been dropped.
     pub fn begin_rewritten_page(
         &mut self,
-        (index, shard): (IndexId, ShardId),
+        (index, bucket): (IndexId, Bucket),
     ) -> Option<(Position, Box<dyn Snapshot>)> {
-        let is_here = self.schema.has(index) && self.holdings.has(shard);
+        let is_here = self.schema.has(index) && self.holdings.has(bucket.shard());
         is_here.then(|| (self.position, self.engine.snapshot()))
     }
 
@@ -120,7 +121,7 @@ impl Writer {
         let (overtaken, mut batch) = (HashSet::from_iter(overtaken), Batch::default());
         for (shard, index, chunk) in page.chunks.iter().filter(|it| self.schema.has(it.1)) {
             for (rest, value) in chunks::entries(chunk) {
-                let key = [&keys::shard_prefix(index, shard), rest].concat();
+                let key = [&keys::shard_prefix(index, self.bucket(shard)), rest].concat();
                 if !overtaken.contains(&key[..]) {
                     batch.push(Write::Put(&key, value));
                 }

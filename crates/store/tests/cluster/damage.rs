@@ -31,7 +31,10 @@ fn keys_under(world: &World, prefix: &[u8]) -> Vec<Vec<u8>> {
 
 /// Makes every third row of the table's first shard unreadable: other rows on each of three workers.
 fn damage(world: &mut World, workers: &[usize]) {
-    let keys = keys_under(world, &[&BY_ID.0.to_be_bytes()[..], &[0, 0]].concat());
+    let keys = keys_under(
+        world,
+        &[&BY_ID.0.to_be_bytes()[..], &crate::model::SHARDS.to_be_bytes()].concat(),
+    );
     assert!(keys.len() > 20);
     for &worker in workers {
         let disk = world.machines[worker].disk.borrow();

@@ -68,7 +68,7 @@ fn rows_by_shard(world: &World, worker: usize) -> [usize; SHARDS as usize] {
     let mut rows = [0; SHARDS as usize];
     let mut count = |key: &[u8], _: &[u8]| {
         if !weir_store::is_record(key) {
-            rows[usize::from(u16::from_be_bytes([key[4], key[5]]))] += 1;
+            rows[usize::from(weir_store::part_of(key).1.shard().0)] += 1;
         }
         ControlFlow::Continue(())
     };
