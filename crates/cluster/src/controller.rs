@@ -293,7 +293,7 @@ impl Controller {
 
     fn revise(&self, placement: &Placement, shard: ShardId, now: Duration) -> Vec<Replica> {
         let mut replicas = placement.replicas(shard).to_vec();
-        let mut durable = 0;
+        let (shard, mut durable) = ((shard, placement.shard_count()), 0);
         for replica in &mut replicas {
             let report = self.reports.recent(placement.address(replica.worker), now);
             let Some(report) = report.filter(|r| r.progress.knows(replica)) else { continue };

@@ -17,6 +17,9 @@ use crate::tree::Tree;
 
 /// Copies of each shard, given enough workers.
 const REPLICATION: usize = 3;
+const MAX_SHARDS: u16 = 1 << 14;
+/// With fewer, one replica more or less would be over a sixth of what a worker holds. A new cluster has twice as many.
+const MIN_SHARDS_PER_WORKER: usize = 2;
 
 /// Names a member. A worker that leaves and joins again gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -91,6 +94,8 @@ pub enum Adjustment {
     Capacity(Address, Option<u64>),
     /// Changes how a member stands towards roll calls.
     Attend(WorkerId, Attendance),
+    /// Doubles the number of shards. Both halves of each have its replicas. No other adjustment comes with it.
+    Split,
 }
 
 /// Members and shards.
@@ -124,10 +129,19 @@ impl Placement {
         Self { version: 1, initial_workers, ..Self::default() }
     }
 
-    /// The number of shards: a power of two, fixed by `weir init`.
+    /// The number of shards: a power of two, which `weir init` chooses and each split doubles.
     pub fn shard_count(&self) -> u16 {
-        let wanted = self.initial_workers.saturating_mul(4).clamp(32, 1 << 14);
+        if self.is_placed() {
+            return self.shards.len() as u16;
+        }
+        let wanted = self.initial_workers.saturating_mul(4).clamp(32, MAX_SHARDS.into());
         wanted.next_power_of_two() as u16
+    }
+
+    /// Whether the workers that are up have outgrown the shards.
+    pub(crate) fn has_too_few_shards(&self) -> bool {
+        let workers = self.staying().filter(|member| member.up).count();
+        self.shards.len() < (workers * MIN_SHARDS_PER_WORKER).min(MAX_SHARDS.into())
     }
 
     /// Whether the shards exist yet. Until they do, there are no tables.
@@ -379,6 +393,7 @@ impl Placement {
                     self.shards = shards.iter().map(|replicas| replicas[..].into()).collect();
                     shards.iter().for_each(|replicas| self.attain(replicas));
                 }
+                Adjustment::Split => self.shards.extend_from_within(..),
                 Adjustment::Assign(shard, replicas) => {
                     self.shards[usize::from(shard.0)] = replicas[..].into();
                     self.attain(replicas);

@@ -89,6 +89,8 @@ pub struct Progress {
     pub durable: Position,
     /// The version of the placement at `applied`.
     pub placement: u64,
+    /// How many shards there are at `applied`, or 0 if it does not say.
+    pub shard_count: u16,
     /// The shards that it holds in full at `applied`, in order.
     pub serving: Vec<ShardId>,
     /// Those of them that it also holds in full at `durable`, in order.
@@ -97,6 +99,8 @@ pub struct Progress {
     pub lacking: Vec<ShardId>,
     /// Its store is damaged, or has missed entries, and is to be replaced.
     pub unsound: bool,
+    /// It has yet to divide the rows of some shard that has split.
+    pub is_dividing: bool,
 }
 
 impl Report {
@@ -108,25 +112,42 @@ impl Report {
     /// Whether this worker could stand in for every other replica of `shard`, even after a power
     /// loss. A flush is a copy only while the log, which may have been dropped up to `cut`, still
     /// reaches back to it.
-    pub(crate) fn can_stand_in(&self, shard: ShardId, replica: &Replica, cut: Position) -> bool {
+    pub(crate) fn can_stand_in(&self, shard: ShardOf, replica: &Replica, cut: Position) -> bool {
         self.progress.has_saved(shard, replica)
             && self.progress.durable >= cut
-            && self.progress.lacking.binary_search(&shard).is_err()
+            && !self.progress.covering(shard).any(|it| self.progress.lacking.contains(&it))
     }
 }
 
+/// A shard, and how many there are.
+pub(crate) type ShardOf = (ShardId, u16);
+
 impl Progress {
+    /// The shards, as this report numbers them, that have the rows of one. A worker that has saved a shard from before a
+    /// split has saved both its halves, since it would apply the split again.
+    fn covering(&self, (shard, count): ShardOf) -> impl Iterator<Item = ShardId> {
+        let own = if self.shard_count == 0 { count } else { self.shard_count };
+        ShardId(shard.0 % own).heirs(count.min(own), own)
+    }
+
+    /// What some of its `shards` have become, once there are `count`.
+    pub fn heirs(&self, shards: &[ShardId], count: u16) -> impl Iterator<Item = ShardId> {
+        let own = if self.shard_count == 0 { count.max(1) } else { self.shard_count };
+        shards.iter().flat_map(move |shard| shard.heirs(own, count))
+    }
+
     /// Whether this speaks of the worker's present turn as a replica, and not an earlier one.
     pub(crate) fn knows(&self, replica: &Replica) -> bool {
         self.placement >= replica.since
     }
 
-    pub(crate) fn serves(&self, shard: ShardId, replica: &Replica) -> bool {
-        self.knows(replica) && self.serving.binary_search(&shard).is_ok()
+    pub(crate) fn serves(&self, shard: ShardOf, replica: &Replica) -> bool {
+        self.knows(replica)
+            && self.covering(shard).all(|it| self.serving.binary_search(&it).is_ok())
     }
 
-    pub(crate) fn has_saved(&self, shard: ShardId, replica: &Replica) -> bool {
-        self.knows(replica) && self.saved.binary_search(&shard).is_ok()
+    pub(crate) fn has_saved(&self, shard: ShardOf, replica: &Replica) -> bool {
+        self.knows(replica) && self.covering(shard).all(|it| self.saved.binary_search(&it).is_ok())
     }
 }
 

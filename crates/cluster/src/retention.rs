@@ -93,7 +93,11 @@ fn sample(placement: &Placement, reports: &Reports, at: Duration) -> Sample {
         for replica in replicas {
             let progress = reports.last(placement.address(replica.worker));
             needed = needed.min(progress.map_or(Position(0), |progress| progress.durable));
-            durable.extend(progress.filter(|p| p.has_saved(shard, replica)).map(|p| p.durable));
+            durable.extend(
+                progress
+                    .filter(|p| p.has_saved((shard, placement.shard_count()), replica))
+                    .map(|p| p.durable),
+            );
         }
         durable.sort_unstable();
         (durable.iter().rev().nth(majority - 1).copied().unwrap_or_default(), needed)

@@ -14,8 +14,8 @@ use weir_plan::{Catalog, Constraint, Edit, Object, ObjectId, Sequence, SequenceS
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
-    Absorption, Backfill, Command, Course, Entry, Lineage, MigrationId, Placement, Roster,
-    RunningMigration, StrongLocks, Subscriptions, abridged,
+    Absorption, Adjustment, Backfill, Command, Course, Entry, Lineage, MigrationId, Placement,
+    Roster, RunningMigration, StrongLocks, Subscriptions, abridged,
 };
 
 /// How many migrations keep their outcome, for the statements that wait on them.
@@ -153,7 +153,11 @@ impl ClusterState {
             Command::Init { .. } => Ok(()),
             Command::Lead(_) => expect(false, "only an election begins a term"),
             _ if self.id.is_none() => Err(not_ready("the cluster has not been created")),
-            Command::Adjust { base, .. } => {
+            Command::Adjust { base, adjustments } => {
+                // Loads, backfills and checks of constraints keep count by shard.
+                let is_in_the_way =
+                    adjustments.contains(&Adjustment::Split) && !self.migrations.is_empty();
+                expect(!is_in_the_way, "a migration is running")?;
                 expect(*base == self.placement.version, "the placement has changed")
             }
             Command::RaiseFormat { base, to } => {

@@ -200,7 +200,8 @@ impl Status {
                 let member = &placement.workers[&replica.worker];
                 replica.serving
                     && reports.recent(&member.address, now).is_some_and(|report| {
-                        keeps_up(member, report) && report.can_stand_in(shard, replica, cut)
+                        keeps_up(member, report)
+                            && report.can_stand_in((shard, placement.shard_count()), replica, cut)
                     })
             });
             *by_copies.entry(sound.count()).or_default() += 1;

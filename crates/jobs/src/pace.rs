@@ -137,7 +137,8 @@ async fn watch(
         let backfilling = [began, ended]
             .iter()
             .map(|step| &step.state)
-            .any(|state| !state.migrations.is_empty() || state.placement.copies() > 0);
+            .any(|state| !state.migrations.is_empty() || state.placement.copies() > 0)
+            || backfills.is_dividing();
         let windows = [&traffic.commits, &traffic.reads, &traffic.threads].map(Delays::take);
         let share = throttle.after(windows, backfilling, others).max(relief.least_share());
         backfills.set_share(share);

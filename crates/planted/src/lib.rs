@@ -59,6 +59,10 @@ pub enum Bug {
     TakeHeadAsItComes,
     /// A shared pass leaves out what half of the workers have found.
     LoseShareOfPass,
+    /// The half of a shard that has split shows the other half's rows too, until they are divided.
+    InheritBothHalves,
+    /// The stream stops writing to a shard that has split, although its halves are still read from there.
+    NeglectParentBucket,
     /// The answer of a home that is behind is taken to be of its gateway's position.
     TakeAnyAnswerOfHome,
 }

@@ -48,6 +48,8 @@ pub struct Version {
     pub debts: Arc<Debts>,
     /// Those of them that the log does not call complete yet, so that no reader expects them to be.
     pub backfilling: Vec<IndexId>,
+    /// Whether some rows are still in the bucket of a shard that has [split](crate::split).
+    pub is_dividing: bool,
 }
 
 impl Version {
@@ -271,6 +273,7 @@ mod tests {
                 shards: Arc::default(),
                 debts: Arc::default(),
                 backfilling: Vec::new(),
+                is_dividing: false,
             };
             history.publish(Position(position), version);
             history.keep(Position(1));

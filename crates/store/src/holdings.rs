@@ -81,6 +81,19 @@ impl Holdings {
         self.saving.remove(&shard);
     }
 
+    /// Puts the heirs of each shard of `count` in its place. Those of one that is being copied begin again.
+    pub fn split(&mut self, (count, later_count): (u16, u16), position: Position) {
+        let old = std::mem::take(self);
+        let heirs = |shard: ShardId| shard.heirs(count, later_count);
+        for (shard, holding) in old.shards {
+            let start =
+                if holding == Holding::Whole { holding } else { Holding::Copying(Bytes::new()) };
+            heirs(shard).for_each(|heir| self.set(heir, start.clone(), position));
+        }
+        [self.saved, self.saving] =
+            [old.saved, old.saving].map(|it| it.into_iter().flat_map(heirs).collect());
+    }
+
     pub fn begin_flush(&mut self) {
         self.saving = self.whole().collect();
     }

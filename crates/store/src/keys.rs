@@ -104,6 +104,11 @@ pub fn set_bucket(key: &mut [u8], bucket: Bucket) {
     key[HEADER - 2..HEADER].copy_from_slice(&bucket.0.to_be_bytes());
 }
 
+/// A copy of a key, in another bucket.
+pub fn in_bucket(key: &[u8], bucket: Bucket) -> Vec<u8> {
+    stored_under(&shard_prefix(index_of(key), bucket), key)
+}
+
 /// The start of every key of an index whose leading columns are `key`.
 pub fn key_prefix(index: IndexId, bucket: Bucket, key: &Key) -> Vec<u8> {
     let (length, bytes) = stored_form(key);
@@ -132,10 +137,9 @@ pub fn past_part(header: &[u8]) -> Vec<u8> {
     past(&[header, &[u8::MAX]].concat())
 }
 
-/// `cursor`, which its maker may have given the id of an index, with that of the index's storage.
-pub fn stored_under(storage: IndexId, cursor: &[u8]) -> Vec<u8> {
-    let prefix = index_prefix(storage);
-    [&prefix, &cursor[prefix.len()..]].concat()
+/// `cursor` with the index and the bucket of `prefix`. Its maker may have given it the id of an index, and not of its storage.
+pub fn stored_under(prefix: &[u8], cursor: &[u8]) -> Vec<u8> {
+    [&prefix[..HEADER], &cursor[HEADER..]].concat()
 }
 
 /// The index of a row's key.
@@ -146,6 +150,23 @@ pub fn index_of(key: &[u8]) -> IndexId {
 /// The index and the bucket of a row's key.
 pub fn part_of(key: &[u8]) -> (IndexId, Bucket) {
     (index_of(key), Bucket(u16::from_be_bytes([key[HEADER - 2], key[HEADER - 1]])))
+}
+
+/// The start of a row's key, up to the end of the column that says which shard it is in, and the digest of that column.
+/// There is none for a [failure](crate::computed) that every shard records.
+pub fn sharded_by(key: &[u8]) -> Option<(&[u8], weir_types::Digest)> {
+    let start = match key[HEADER..] {
+        [0, 0, ..] => return None,
+        // A failure with no known column goes by its primary key, which follows its cause.
+        [0, u8::MAX, ..] => COLUMNS_AT + 1,
+        _ => COLUMNS_AT,
+    };
+    let kept = &key[start..key.len().min(start + KEPT_BYTES)];
+    let digested = match Key::column_length(kept) {
+        Some(length) => start..start + length,
+        None => start + KEPT_BYTES..start + KEPT_BYTES + DIGEST_BYTES,
+    };
+    Some((&key[..digested.end], weir_types::Digest::of(&key[digested])))
 }
 
 /// The first `count` of some `columns` as they are stored, unless one of those is NULL.

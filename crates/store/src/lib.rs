@@ -31,6 +31,7 @@ mod server;
 mod sorter;
 mod space;
 mod spill;
+mod split;
 mod staging;
 mod store;
 #[cfg(any(test, feature = "testing"))]

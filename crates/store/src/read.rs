@@ -29,7 +29,7 @@ pub struct Page {
     /// What the selection made of the rows of this page.
     pub found: Found,
     /// Where the next page starts, if there may be one. It is good on any replica, and at any
-    /// later position. An empty one is the start.
+    /// later position, though that of a whole shard only until a split. An empty one is the start.
     pub resume: Option<Bytes>,
     /// How many rows were read for it.
     pub scanned: u64,
@@ -127,6 +127,10 @@ impl Version {
             return Err(ReadError::Incomplete(layout.index, shard));
         }
         let bucket = self.bucket(shard);
+        let is_of_parent = |cursor: &[u8]| !cursor.is_empty() && keys::part_of(cursor).1 != bucket;
+        if matches!(lookup.target, Target::Shard(_)) && resume.is_some_and(is_of_parent) {
+            return Err(ReadError::Incomplete(layout.index, shard));
+        }
         let key = match &lookup.target {
             Target::Key(key) => key,
             Target::Range(_, range) => &range.key,
@@ -178,7 +182,7 @@ impl Version {
         };
         if !is_whole_key {
             let resume = resume.filter(|cursor| !cursor.is_empty());
-            let from = resume.map(|cursor| keys::stored_under(layout.index, cursor)).or(start);
+            let from = resume.map(|cursor| keys::stored_under(&prefix, cursor)).or(start);
             self.rows.scan(&prefix, from.as_ref().unwrap_or(&prefix), &mut visit)?;
             while let Some(later) = skip.take() {
                 self.rows.scan(&prefix, &later, &mut visit)?;

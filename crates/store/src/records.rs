@@ -14,6 +14,7 @@ use crate::backfill::{Cursors, Debts, Intake};
 use crate::engine::{Batch, EngineError, Snapshot, Write};
 use crate::holdings::Holding;
 use crate::keys;
+use crate::split::Inheritance;
 
 /// The version of the encoding of keys and rows. Each record has a [version](Versioned) of its own.
 const FORMAT: u32 = 18;
@@ -30,6 +31,7 @@ enum Record {
     OtherState,
     Debts,
     Cursors,
+    Inheritance,
 }
 
 impl Record {
@@ -64,6 +66,7 @@ pub struct Records {
     pub state: Arc<ClusterState>,
     pub holdings: BTreeMap<ShardId, Holding>,
     pub debts: Arc<Debts>,
+    pub inheritance: Arc<Inheritance>,
     /// As they were read.
     pub cursors: Cursors,
 }
@@ -89,6 +92,7 @@ impl Records {
             state: Arc::new(state),
             holdings: Record::Holdings.read(snapshot)?,
             debts: Record::Debts.read(snapshot)?,
+            inheritance: Record::Inheritance.read(snapshot)?,
             cursors: Record::Cursors.read(snapshot)?,
         }))
     }
@@ -104,7 +108,7 @@ impl Records {
         (position, time): (Position, i64),
         state: &Arc<ClusterState>,
         holdings: &BTreeMap<ShardId, Holding>,
-        intake: &Intake,
+        (intake, inheritance): (&Intake, &Arc<Inheritance>),
         batch: &mut Batch,
     ) {
         let first = written.is_none();
@@ -122,6 +126,10 @@ impl Records {
             Record::Debts.write(intake.debts(), batch);
             Self::note(intake.cursors(), batch);
             old.debts = intake.debts().clone();
+        }
+        if first || !Arc::ptr_eq(&old.inheritance, inheritance) {
+            Record::Inheritance.write(inheritance, batch);
+            old.inheritance = inheritance.clone();
         }
         if first || !Arc::ptr_eq(&old.state, state) {
             if first || old.state.catalog.version() != state.catalog.version() {

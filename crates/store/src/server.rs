@@ -27,6 +27,7 @@ use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
 use crate::raw_page::RawPage;
 use crate::read::{Budget, Page, ReadError};
+use crate::sorter::Part;
 use crate::{Priority, keys};
 
 /// How long a read waits for the follower to reach its position.
@@ -204,6 +205,24 @@ impl Server {
                 Some(max) if page.bytes() > max => Err(Declined::NeedsRoom(page.bytes())),
                 _ => Ok(page),
             }
+        };
+        self.in_turn((&self.threads, Priority::Backfill), read).await?
+    }
+
+    /// Like [`copy_page`](Self::copy_page), of one `part` alone and for this worker, which has followed it `since`.
+    pub async fn page_of_part(
+        self: &Arc<Self>,
+        part: Part,
+        from: Bytes,
+        (since, at): (Position, Position),
+    ) -> Result<RawPage, Declined> {
+        let version = self.version(at).await?;
+        let read = move |server: &Self| {
+            version.is_complete(part).then_some(()).ok_or(Declined::NotHeld)?;
+            let page = RawPage::of(&*version.rows, part, &from);
+            let mut page = page.map_err(|error| server.decline(error.into()))?;
+            server.skip_newer_rows((since, at), &mut page.resume);
+            Ok(page)
         };
         self.in_turn((&self.threads, Priority::Backfill), read).await?
     }

@@ -22,7 +22,7 @@ use crate::server::Server;
 use crate::space::Promises;
 use crate::staging::Depot;
 use crate::writer::{Condition, Writer};
-use crate::{Backfills, Shards, repair};
+use crate::{Backfills, Shards, repair, split};
 
 /// The history's old schemas may take one part in this many of what reads may lease: about a sixteenth of a worker.
 const SCHEMAS_SHARE: usize = 4;
@@ -123,6 +123,7 @@ impl Store {
         tokio::spawn(replica.clone().scrub(server.clone()));
         let backfills = Backfills::start(replica.clone(), server.clone());
         Depot::start(replica.clone(), backfills.clone());
+        tokio::spawn(split::run(server.clone(), backfills.clone()));
         tokio::spawn(repair::run(replica, server.clone(), backfills.clone()));
         Shards::new(&host, endpoint, stream, server, backfills)
     }

@@ -48,3 +48,10 @@ impl Position {
         Self(self.0 + 1)
     }
 }
+
+impl ShardId {
+    /// The shards that this one of `count` has become, once there are `later_count`.
+    pub fn heirs(self, count: u16, later_count: u16) -> impl Iterator<Item = ShardId> {
+        (self.0..later_count).step_by(count.into()).map(ShardId)
+    }
+}

@@ -54,8 +54,13 @@ pub struct Key(Buffer);
 pub struct Digest(pub u64);
 
 impl Digest {
-    /// The digest of one of [`Key::columns`].
+    /// The digest of one of [`Key::columns`]. That of a long one is of its SHA-256, which the store keeps in its place.
     pub fn of(column: &[u8]) -> Self {
+        if column.len() > crate::RowCodec::MAX_KEY_BYTES {
+            return Self(xxhash_rust::xxh3::xxh3_64(&<sha2::Sha256 as sha2::Digest>::digest(
+                column,
+            )));
+        }
         Self(xxhash_rust::xxh3::xxh3_64(column))
     }
 

@@ -198,6 +198,7 @@ impl Rig {
                 self.events.push(format!("{} leaves", placement.address(*id)))
             }
             Adjustment::DiskFull(..) | Adjustment::Capacity(..) | Adjustment::Attend(..) => {}
+            Adjustment::Split => self.events.push("the shards split".into()),
             Adjustment::Place(shards) => {
                 self.events.push(format!("{} shards are placed", shards.len()))
             }
@@ -221,6 +222,17 @@ impl Rig {
 
 impl Worker {
     fn follow(&mut self, address: &Address, placement: &Placement, committed: Position) {
+        let (before, count) = (self.progress.shard_count, placement.shard_count());
+        if (1..count).contains(&before) {
+            let halves = self
+                .copies
+                .iter()
+                .flat_map(|(it, &left)| it.heirs(before, count).map(move |it| (it, left)));
+            self.copies = halves.collect();
+            self.progress.saved = self.progress.heirs(&self.progress.saved, count).collect();
+            self.progress.saved.sort();
+        }
+        self.progress.shard_count = count;
         let assigned =
             placement.worker_at(address).into_iter().flat_map(|me| placement.shards_of(me));
         let left =

@@ -122,7 +122,7 @@ impl Heads {
         if shards == 0 && !self.was_blank && self.has_just_started(now) {
             return Err("its log has no shards yet, but the workers may know better".into());
         }
-        let covers = |held: BTreeSet<&ShardId>| held.len() >= shards;
+        let covers = |held: BTreeSet<ShardId>| held.len() >= shards;
         let is_saved = |head: &CompareHead| head.progress.durable >= head.head.position;
         let all_spoke = heads().all(|head| head.members <= self.latest.len())
             && placement.workers.values().all(|member| self.latest.contains_key(&member.address));
@@ -138,7 +138,9 @@ impl Heads {
         }
         let is_whole = |at: &&&CompareHead| {
             let level = ahead.iter().filter(|head| head.head == at.head && is_saved(head));
-            covers(level.flat_map(|head| &head.progress.saved).collect())
+            covers(
+                level.flat_map(|it| it.progress.heirs(&it.progress.saved, shards as u16)).collect(),
+            )
         };
         let best = ahead.iter().find(is_whole).or(ahead.first().filter(|_| self.is_forced));
         let given_up = ahead.first().filter(|it| best.is_none_or(|best| best.head < it.head));
@@ -150,7 +152,9 @@ impl Heads {
             return Ok(Start::HeadOf(best.address.clone(), best.head));
         }
         let within = heads().filter(|head| has(head.head));
-        let is_served = covers(within.flat_map(|head| &head.progress.serving).collect());
+        let is_served = covers(
+            within.flat_map(|it| it.progress.heirs(&it.progress.serving, shards as u16)).collect(),
+        );
         let has_all = all_spoke && heads().all(|head| has(head.head));
         if ((has_all || is_served) && has_listened) || self.is_forced {
             return Ok(Start::OwnEnd);

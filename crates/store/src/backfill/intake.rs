@@ -156,6 +156,17 @@ impl Intake {
         }
     }
 
+    /// Has the heirs of each shard of `count` owe what it did. Every pass begins again.
+    pub fn split(&mut self, (count, later_count): (u16, u16), position: Position) {
+        for index in self.debts.clone().indexes() {
+            let debt = self.debt_mut(index);
+            let owing = debt.shards.union(&debt.later);
+            let later = owing.flat_map(|shard| shard.heirs(count, later_count)).collect();
+            *debt = Debt { shards: BTreeSet::new(), later, shard_count: later_count, ..*debt };
+            self.advance(index, position);
+        }
+    }
+
     pub fn is_open(&self, pass: Pass) -> bool {
         self.open.get(&pass.index).is_some_and(|open| open.pass == pass)
     }

@@ -1,6 +1,6 @@
 //! Stores rows that were read at earlier positions beneath what the stream has written since.
 //!
-//! Backfills and copies of shards both end here. Their pages are gathered in a [sorter](crate::sorter), and then
+//! Backfills, and copies and divisions of shards, all end here. Their pages are gathered in a [sorter](crate::sorter), and then
 //! [delivered](delivery) as sorted files, so that a row is written once, and not to a memtable and then to each level.
 //! The same write moves their cursors. Until then a crash, or the loss of a shard, costs only the work.
 //!
@@ -46,6 +46,8 @@ pub enum Purpose {
     /// These passes, which read the same shards of one table.
     Backfill(Arc<[Pass]>),
     Copy,
+    /// The halves of shards that have [split](crate::split), in this index.
+    Division(IndexId),
 }
 
 /// How far some pages have come in one shard.
@@ -227,7 +229,7 @@ impl Inflow {
                 let wait = if is_little { Duration::ZERO } else { MAX_WAIT_OF_SHARD };
                 gathered.due = gathered.due.min(Instant::now() + wait);
             }
-            Purpose::Copy => {}
+            Purpose::Copy | Purpose::Division(_) => {}
         }
         let count = writer.shard_count();
         drop(writer);
@@ -235,7 +237,7 @@ impl Inflow {
         let mut gathered = self.gathered.take().expect("it has been begun");
         let add = match self.purpose {
             Purpose::Backfill(_) => Sorter::add,
-            Purpose::Copy => Sorter::add_in_order,
+            Purpose::Copy | Purpose::Division(_) => Sorter::add_in_order,
         };
         let pile = replica.host.blocking(move || {
             let mut chunks = page.chunks.iter();

@@ -42,12 +42,12 @@ pub async fn rewrite_in_part(
     let vouchers = async |holders| vouching(replica, holders, since, Quorum::AllEvenDamaged).await;
     let mut spare = Holders::new();
     for (shard, peers) in vouchers(holders).await.unwrap_or_default() {
-        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard, backfills));
+        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard.shard(), backfills));
         if !join_all(reads).await.contains(&false) {
             spare.push((shard, peers));
         }
     }
-    let without = Vec::from_iter(spare.iter().map(|(shard, _)| *shard));
+    let without = Vec::from_iter(spare.iter().map(|(bucket, _)| bucket.shard()));
     if without.is_empty() {
         return Ok(false);
     }

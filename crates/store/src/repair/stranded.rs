@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_net::Address;
-use weir_types::ShardId;
 
 use super::vouching::{Holders, inventories};
 use super::{RETRY_AFTER, peers};
+use crate::Bucket;
 use crate::store::Replica;
 
 /// How long a stale store's shard has no source before the worker starts again. That cuts off its clients, and
@@ -49,9 +49,16 @@ async fn is_stranded(replica: &Replica) -> bool {
     let head = replica.stream.head();
     let placement = &head.state.placement;
     let Some(me) = placement.worker_at(replica.endpoint.address()) else { return false };
-    let holders = Holders::from_iter(placement.shards_of(me).map(|it| (it, peers(replica, it))));
+    let count = placement.shard_count();
+    if own.progress.shard_count != count {
+        return false;
+    }
+    let holders = Holders::from_iter(
+        placement.shards_of(me).map(|it| (Bucket::of(it, count), peers(replica, it))),
+    );
     let stocks = inventories(replica, &holders).await;
-    let is_unserved = |(shard, peers): &(ShardId, Vec<Address>)| {
+    let is_unserved = |(bucket, peers): &(Bucket, Vec<Address>)| {
+        let shard = &bucket.shard();
         let may_serve = |peer| match stocks.get(peer) {
             Some(stock) => stock.progress.serving.contains(shard),
             None => placement.worker_at(peer).is_some_and(|it| placement.is_up(it)),

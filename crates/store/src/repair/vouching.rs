@@ -11,11 +11,11 @@ use weir_types::{Position, ShardId};
 
 use super::copy::{ask, yield_to_clients};
 use super::{CALL_TIMEOUT, CHECK_INTERVAL, peers};
-use crate::Backfills;
 use crate::holdings::Holding;
 use crate::messages::{CopyPage, Inventory, Stock};
 use crate::store::Replica;
 use crate::writer::Condition;
+use crate::{Backfills, Bucket};
 
 /// How often a page is asked for again before a peer is taken not to have it.
 const READ_RETRIES: u32 = 5;
@@ -32,7 +32,7 @@ pub async fn at_stake(replica: &Replica) -> Option<(Position, Holders)> {
     // What a provisional store has yet to copy is in the stale one, which would go too.
     let held = writer.holdings().all().iter();
     let held = held.filter(|(_, holding)| **holding == Holding::Whole || writer.is_provisional());
-    let holders = held.map(|(&shard, _)| (shard, peers(replica, shard)));
+    let holders = held.map(|(&shard, _)| (writer.bucket(shard), peers(replica, shard)));
     Some((writer.unsound_since()?, holders.collect()))
 }
 
@@ -55,7 +55,7 @@ pub async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     let quorum = if is_stale { Quorum::AllButUnsound(Some(&own)) } else { Quorum::All };
     let Some(sound) = vouching(replica, holders.clone(), since, quorum).await else { return false };
     for (shard, peers) in &sound {
-        let reads = peers.iter().map(|peer| reads_through(replica, peer, *shard, backfills));
+        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard.shard(), backfills));
         if join_all(reads).await.contains(&false) {
             return false;
         }
@@ -79,13 +79,16 @@ fn goes_before(first: (&Stock, &Address), second: (&Stock, &Address)) -> bool {
 /// they may be waiting for this one, but one must be sound. That is reason to stop following, which destroys nothing.
 /// It does not wait for the writer.
 pub async fn others_are_ahead(replica: &Replica, position: Position) -> bool {
-    let shards = replica.history.latest().1.shards.clone();
-    let holders = Vec::from_iter(shards.iter().map(|&shard| (shard, peers(replica, shard))));
+    let (version, count) =
+        (replica.history.latest().1, replica.stream.head().state.placement.shard_count());
+    let shards = version.shards.iter().flat_map(|shard| shard.heirs(version.shard_count, count));
+    let holders = Vec::from_iter(shards.map(|it| (Bucket::of(it, count), peers(replica, it))));
+    drop(version);
     vouching(replica, holders, position.next(), Quorum::AllButUnsound(None)).await.is_some()
 }
 
 /// Shards, each with some of its other replicas.
-pub type Holders = Vec<(ShardId, Vec<Address>)>;
+pub type Holders = Vec<(Bucket, Vec<Address>)>;
 
 /// How many of a shard's other replicas must be sound. It is never none.
 #[derive(Clone, Copy)]
@@ -109,7 +112,8 @@ pub async fn vouching(
 ) -> Option<Holders> {
     let inventories = inventories(replica, &holders).await;
     let others = replica.stream.head().state.placement.replication() - 1;
-    for (shard, peers) in &mut holders {
+    for (bucket, peers) in &mut holders {
+        let shard = &bucket.shard();
         let is_excused = |peer: &&Address| match (quorum, inventories.get(peer)) {
             (Quorum::AllButUnsound(own), Some(stock)) => {
                 let stays = |own| goes_before((own, replica.endpoint.address()), (stock, peer));
@@ -142,12 +146,16 @@ pub async fn vouching(
     Some(holders)
 }
 
-/// What those of the `holders` that answer say that they have.
+/// What those of the `holders` that answer say that they have. One on the other side of a split means other rows by
+/// the same shards, and so is not heard.
 pub async fn inventories(replica: &Replica, holders: &Holders) -> BTreeMap<Address, Stock> {
     let all: BTreeSet<Address> = holders.iter().flat_map(|(_, peers)| peers).cloned().collect();
     let ask = async |peer: Address| {
         let stock = replica.endpoint.call(&peer, Inventory, CALL_TIMEOUT).await.ok()?;
-        Some((peer, stock))
+        holders
+            .iter()
+            .all(|(it, _)| it.count() == stock.progress.shard_count)
+            .then_some((peer, stock))
     };
     join_all(all.into_iter().map(ask)).await.into_iter().flatten().collect()
 }

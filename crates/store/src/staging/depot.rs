@@ -103,7 +103,9 @@ impl Depot {
         let mut writer = self.replica.writer.lock().await;
         let held = writer.holdings().all().len();
         let (inspections, position) = writer.inspections();
-        if position < at {
+        let must_divide =
+            |load| writer.undivided(&load).next().is_some() && writer.unsound_since().is_none();
+        if position < at || writer.manifest(load).is_some_and(must_divide) {
             return Finding::Pending;
         }
         if let Some(finding) = inspections.finding(load, attempt, held) {

@@ -135,6 +135,7 @@ pub fn compare(engine: &dyn Engine) {
         rows: engine.snapshot(),
         schema: schema.clone(),
         shard_count: SHARDS,
+        is_dividing: false,
         shards: (0..SHARDS).map(ShardId).collect(),
         debts: Arc::default(),
         backfilling: Vec::new(),

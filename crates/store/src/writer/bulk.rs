@@ -16,6 +16,7 @@ impl Writer {
         self.condition == Condition::Damaged
             || self.intake.debts().indexes().next().is_some()
             || !self.is_whole()
+            || !self.inheritance.is_empty()
     }
 
     /// Takes note that the stream is about to write `key`.
@@ -25,6 +26,7 @@ impl Writer {
             self.condition == Condition::Damaged
                 || self.intake.debts().lacks(index, shard)
                 || self.holdings.all().get(&shard) != Some(&Holding::Whole)
+                || self.inheritance.parent(index, shard).is_some()
         };
         if self.written_keys.since() < self.position && is_awaited() {
             self.written_keys.note(self.position, key);
@@ -58,6 +60,7 @@ impl Writer {
             }
             (Purpose::Copy, Some(Holding::Copying(from))) => Some(from.clone()),
             (Purpose::Copy, _) => None,
+            (Purpose::Division(index), _) => self.division_cursor(*index, shard),
         }
     }
 
@@ -67,7 +70,7 @@ impl Writer {
             Purpose::Backfill(passes) => {
                 passes.iter().filter_map(|&it| self.intake.since(it)).max()
             }
-            Purpose::Copy => self.holdings.since(shard),
+            Purpose::Copy | Purpose::Division(_) => self.holdings.since(shard),
         }
     }
 
@@ -86,7 +89,7 @@ impl Writer {
         &mut self,
         purpose: &Purpose,
         cursors: &Cursors,
-        batch: Batch,
+        mut batch: Batch,
         parcel: Option<Box<dyn Parcel>>,
     ) -> bool {
         let mut has_ended = false;
@@ -95,6 +98,9 @@ impl Writer {
                 for &pass in passes.iter() {
                     has_ended |= self.intake.settle(pass, cursors, self.position);
                 }
+            }
+            Purpose::Division(index) => {
+                has_ended = self.settle_division(*index, cursors, &mut batch)
             }
             Purpose::Copy => {
                 for (&shard, cursor) in cursors {

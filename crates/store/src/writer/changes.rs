@@ -5,11 +5,13 @@
 //! takes effect whole or not at all.
 
 use weir_plan::{ChangedRows, Changes};
+use weir_planted::Bug;
 use weir_types::IndexId;
 
 use super::{Condition, Writer};
 use crate::computed::Limit;
 use crate::engine::{Batch, EngineError, Parcel, Write};
+use crate::keys;
 use crate::layout::{Entry, Layout};
 
 /// About what a write takes in a batch and a memtable, besides its row.
@@ -57,7 +59,7 @@ impl Writer {
         let (schema, state, mut parcel) =
             (self.schema.clone(), self.state.clone(), self.engine.parcel());
         let (count, entry) = (state.placement.shard_count(), &mut Entry::default());
-        let mut indexes = Vec::new();
+        let (mut indexes, mut of_parents) = (Vec::new(), self.engine.parcel());
         for rows in changes.by_table(&state.catalog, |_| true) {
             indexes.extend(schema.indexes_of(rows.table.id).iter().map(|layout| (layout, rows)));
         }
@@ -85,20 +87,24 @@ impl Writer {
                     writes.push((entry.key.clone(), number));
                 }
                 writes.sort_unstable();
-                // Rows are numbered in the order of their changes, so a key's last says what it has.
-                for of_key in writes.chunk_by(|a, b| a.0 == b.0) {
-                    let (key, number) = &of_key[of_key.len() - 1];
-                    let (row, 1) = rows.row(*number) else {
-                        parcel.delete(key)?;
-                        continue;
-                    };
-                    layout.locate(row.as_bytes(), count, entry);
-                    layout.encode(row.as_bytes(), entry);
-                    parcel.put(key, &entry.value)?;
+                let mut pack = |writes: &[(Vec<u8>, usize)], parcel: &mut dyn Parcel| {
+                    // Rows are numbered in the order of their changes, so a key's last says what it has.
+                    writes.chunk_by(|a, b| a.0 == b.0).try_for_each(|of_key| {
+                        let (key, number) = &of_key[of_key.len() - 1];
+                        let (row, 1) = rows.row(*number) else { return parcel.delete(key) };
+                        layout.locate(row.as_bytes(), count, entry);
+                        layout.encode(row.as_bytes(), entry);
+                        parcel.put(key, &entry.value)
+                    })
+                };
+                pack(&writes, &mut *parcel)?;
+                if let Some(parent) = self.inheritance.parent(layout.index, of_shard[0].0) {
+                    writes.iter_mut().for_each(|(key, _)| keys::set_bucket(key, parent));
+                    pack(&writes, &mut *of_parents).and_then(|()| of_parents.seal())?;
                 }
             }
         }
-        parcel.seal().map(|()| parcel)
+        parcel.append(of_parents).map(|()| parcel)
     }
 
     /// Adds the writes of `changes` to `batch`.
@@ -135,6 +141,12 @@ impl Writer {
                 let Entry { key, value, .. } = entry;
                 self.note_written(index, shard, key);
                 batch.push(if is_put { Write::Put(key, value) } else { Write::Delete(key) });
+                if let Some(parent) = self.inheritance.parent(index, shard)
+                    && !Bug::NeglectParentBucket.is_planted()
+                {
+                    let key = &keys::in_bucket(key, parent);
+                    batch.push(if is_put { Write::Put(key, value) } else { Write::Delete(key) });
+                }
             }
         }
     }

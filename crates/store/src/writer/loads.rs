@@ -31,6 +31,12 @@ impl Writer {
         if wanted && self.commit(batch) { Ok(()) } else { Err(Unstaged::Unwanted) }
     }
 
+    /// That of a running load, unless the store is stale, and its schema with it.
+    pub fn manifest(&self, load: MigrationId) -> Option<Manifest> {
+        (self.condition != Condition::Stale).then_some(())?;
+        Manifest::of(&self.state, &self.schema, load)
+    }
+
     /// The inspections, and the position up to which they have seen every write.
     pub fn inspections(&self) -> (&Inspections, Position) {
         (&self.inspections, self.position)
@@ -50,7 +56,7 @@ impl Writer {
         self.inspections.end(number, outcome.ok().flatten());
     }
 
-    /// Begins to inspect a load as it is now, unless it is over or this disk is not to be trusted.
+    /// Begins to inspect a load as it is now, unless it is over, this disk is not to be trusted, or a shard is undivided.
     pub fn inspect(
         &mut self,
         load: MigrationId,
@@ -60,7 +66,8 @@ impl Writer {
         if self.unsound_since().is_some() {
             return None;
         }
-        let manifest = Arc::new(Manifest::of(&self.state, &self.schema, load)?);
+        let manifest =
+            Arc::new(self.manifest(load).filter(|it| self.undivided(it).next().is_none())?);
         let has_all = |&shard: &ShardId| {
             manifest.indexes().all(|index| !self.intake.debts().lacks(index, shard))
         };
@@ -88,9 +95,11 @@ impl Writer {
         let packed = inspected.map_or_else(|| self.until_packed(pack), Ok);
         let Packed { parcel, short } =
             packed.inspect_err(|error| self.suffer(error, Condition::Stale)).ok()?;
-        for shard in short {
+        let undivided =
+            self.undivided(&manifest).filter(|it| absorption.chunks[usize::from(it.0)] > 0);
+        for shard in BTreeSet::from_iter(undivided.chain(short)) {
             tracing::warn!(%shard, "a shard missed some of a load, and will be copied again");
-            self.copy_again(shard);
+            self.copy_again(shard, batch);
             for index in manifest.indexes().filter(|_| manifest.is_edit) {
                 batch.push(Write::DeletePrefix(&keys::shard_prefix(index, self.bucket(shard))));
             }

@@ -8,15 +8,16 @@ mod bulk;
 mod changes;
 mod loads;
 mod rewrite;
+mod split;
 mod written;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_cluster::{ClusterState, Command, Entry, Progress};
 use weir_net::Address;
-use weir_types::{Position, ShardId};
+use weir_types::{IndexId, Position, ShardId};
 
 pub use self::written::WrittenKeys;
 use crate::Bucket;
@@ -28,6 +29,7 @@ use crate::keys;
 use crate::layout::Schema;
 use crate::records::Records;
 use crate::sorter::Sorters;
+use crate::split::Inheritance;
 use crate::staging::Inspections;
 
 /// Whether the disk can be trusted.
@@ -51,6 +53,11 @@ pub struct Writer {
     schema: Arc<Schema>,
     holdings: Holdings,
     intake: Intake,
+    inheritance: Arc<Inheritance>,
+    /// How far the heirs that are being given their rows have come.
+    divided: BTreeMap<(IndexId, ShardId), Bytes>,
+    /// How many shards there were when the last rewrite began.
+    rewritten_shard_count: u16,
     inspections: Inspections,
     sorters: Sorters,
     written_keys: WrittenKeys,
@@ -72,7 +79,7 @@ impl Writer {
         address: Address,
         written: Option<Records>,
     ) -> Self {
-        let Records { position, time, state, holdings, debts, cursors } =
+        let Records { position, time, state, holdings, debts, inheritance, cursors } =
             written.clone().unwrap_or_default();
         let writer = Self {
             sorters: Sorters::new(engine.clone()),
@@ -85,6 +92,9 @@ impl Writer {
             state,
             holdings: Holdings::recovered(holdings, position),
             intake: Intake::recovered(debts, cursors, position),
+            inheritance,
+            divided: BTreeMap::new(),
+            rewritten_shard_count: 0,
             inspections: Inspections::default(),
             written_keys: WrittenKeys::after(position),
             written,
@@ -129,6 +139,8 @@ impl Writer {
             saved: self.holdings.saved().filter(|_| sound).collect(),
             lacking: self.lacking().into_iter().collect(),
             unsound: !sound,
+            shard_count: self.shard_count(),
+            is_dividing: !self.inheritance.is_empty(),
         }
     }
 
@@ -141,6 +153,7 @@ impl Writer {
         }
         let old = std::mem::replace(&mut self.state, state.clone());
         let mut batch = Batch::default();
+        self.follow_split(old.placement.shard_count(), &mut batch);
         let parcel = entry.commands.iter().find_map(|command| match command {
             Command::Absorb(absorption) => self.absorb(absorption, &old, &mut batch),
             _ => None,
@@ -188,7 +201,10 @@ impl Writer {
         self.inspections.void_all();
         self.position = self.position.next();
         self.publish();
+        let count = self.shard_count();
         (self.position, self.time, self.state) = (position, time, state.clone());
+        // Nothing is written to a stale store, but peers are told what it has by the present shards.
+        self.follow_split(count, &mut Batch::default());
         self.history.extend(position);
     }
 
@@ -212,7 +228,7 @@ impl Writer {
 
     fn begin_empty(&mut self) {
         self.schema = Arc::new(Schema::of(&self.state));
-        (self.holdings, self.written) = Default::default();
+        (self.holdings, self.inheritance, self.written) = Default::default();
         self.written_keys.begin_era(self.position);
         self.intake.debts().clone().indexes().for_each(|index| self.intake.drop_index(index));
         self.inspections.void_all();
@@ -225,10 +241,11 @@ impl Writer {
     }
 
     /// Stops serving a shard, if it is here, until it has been copied over whatever is left of it.
-    fn copy_again(&mut self, shard: ShardId) {
+    fn copy_again(&mut self, shard: ShardId, batch: &mut Batch) {
         if self.holdings.has(shard) {
             self.inspections.void_all();
             self.written_keys.begin_era(self.position);
+            self.disinherit(shard, batch);
             self.intake.drop_shard(shard, self.position);
             self.holdings.remove(shard);
             self.holdings.set(shard, Holding::Copying(Bytes::new()), self.position);
@@ -256,6 +273,13 @@ impl Writer {
         for &dropped in self.schema.ids().iter().filter(|&&index| !schema.has(index)) {
             batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
             self.intake.drop_index(dropped);
+            if !self.inheritance.is_empty() {
+                Arc::make_mut(&mut self.inheritance).release(
+                    dropped,
+                    |_| true,
+                    &mut Batch::default(),
+                );
+            }
         }
         let declared = schema.ids().iter().filter(|&&index| !self.schema.has(index));
         for &index in declared.filter(|&&index| self.state.is_backfilling(index)) {
@@ -279,6 +303,7 @@ impl Writer {
         for &shard in before.difference(&after) {
             self.holdings.remove(shard);
             self.written_keys.begin_era(self.position);
+            self.disinherit(shard, batch);
             self.intake.drop_shard(shard, self.position);
             for &index in self.schema.ids() {
                 batch.push(Write::DeletePrefix(&keys::shard_prefix(index, self.bucket(shard))));
@@ -313,7 +338,7 @@ impl Writer {
                 (self.position, self.time),
                 &self.state,
                 self.holdings.all(),
-                &self.intake,
+                (&self.intake, &self.inheritance),
                 &mut batch,
             );
             let written = match parcel {
@@ -347,7 +372,8 @@ impl Writer {
                 .filter(|&index| self.state.is_backfilling(index))
                 .collect(),
             debts: debts.clone(),
-            rows: self.engine.snapshot(),
+            rows: self.inheritance.view(self.engine.snapshot()),
+            is_dividing: !self.inheritance.is_empty(),
             schema: self.schema.clone(),
             shard_count: self.state.placement.shard_count(),
             shards: self.serving().collect(),

@@ -85,6 +85,7 @@ impl Writer {
         &mut self,
         without: &[ShardId],
     ) -> Result<Option<Vec<(IndexId, Bucket)>>, EngineError> {
+        self.rewritten_shard_count = self.shard_count();
         let kept = || self.holdings.all().keys().filter(|shard| !without.contains(shard));
         let of_index = |&index| kept().map(|&shard| self.bucket(shard)).map(move |it| (index, it));
         let parts = Vec::from_iter(self.schema.ids().iter().flat_map(of_index));
@@ -104,7 +105,7 @@ impl Writer {
         (index, bucket): (IndexId, Bucket),
     ) -> Option<(Position, Box<dyn Snapshot>)> {
         let is_here = self.schema.has(index) && self.holdings.has(bucket.shard());
-        is_here.then(|| (self.position, self.engine.snapshot()))
+        is_here.then(|| (self.position, self.inheritance.view(self.engine.snapshot())))
     }
 
     /// Ends what that began `at` a position, and says whether a page came and was still of use. A row that the
@@ -124,6 +125,9 @@ impl Writer {
                 let key = [&keys::shard_prefix(index, self.bucket(shard)), rest].concat();
                 if !overtaken.contains(&key[..]) {
                     batch.push(Write::Put(&key, value));
+                    if let Some(parent) = self.inheritance.parent(index, shard) {
+                        batch.push(Write::Put(&keys::in_bucket(&key, parent), value));
+                    }
                 }
             }
         }
@@ -134,14 +138,15 @@ impl Writer {
     /// its predecessor if it has one. Of the shards `without` it has only what has been written since it began,
     /// so those are copied again, and the caller must know of other copies.
     pub fn finish_rewrite(&mut self, without: &[ShardId]) -> Result<(), EngineError> {
+        let mut batch = Batch::default();
         if !without.is_empty() {
             self.check_rewrite()?;
-            without.iter().for_each(|&shard| self.copy_again(shard));
+            without.iter().for_each(|&shard| self.copy_again(shard, &mut batch));
             self.publish();
         }
         // It has only the records that have changed since it began.
         self.written = None;
-        self.commit(Batch::default());
+        self.commit(batch);
         self.check_rewrite()?;
         self.engine.promote_successor()?;
         (self.condition, self.predecessor) = (Condition::Sound, None);
@@ -158,6 +163,10 @@ impl Writer {
     fn check_rewrite(&self) -> Result<(), EngineError> {
         if self.condition != Condition::Damaged {
             return Err(EngineError::Failed("it no longer follows the log".into()));
+        }
+        // The parts that it set out to rewrite are no longer all.
+        if self.rewritten_shard_count != self.shard_count() {
+            return Err(EngineError::Failed("its shards have split".into()));
         }
         match self.engine.has_room_for(&[]) {
             true => Ok(()),
