@@ -117,6 +117,9 @@ impl Controller {
         if adjustments.is_empty() {
             adjustments = self.layout(placement, lost);
         }
+        if adjustments.is_empty() && self.should_split(state, now) {
+            adjustments = vec![Adjustment::Split];
+        }
         (!adjustments.is_empty())
             .then_some(Command::Adjust { base: placement.version, adjustments })
     }
@@ -312,6 +315,23 @@ impl Controller {
             replicas.retain(|replica| !replica.leaving);
         }
         replicas
+    }
+
+    /// A split is safe whenever no migration runs. But it would waste what is being copied or divided, and it needs room.
+    fn should_split(&self, state: &ClusterState, now: Duration) -> bool {
+        let placement = &state.placement;
+        let is_ready = |report: &Report| {
+            let it = &report.progress;
+            let is_busy = it.is_dividing || it.unsound || !it.lacking.is_empty();
+            it.shard_count == placement.shard_count() && !is_busy && !report.room.is_full()
+        };
+        let reports =
+            placement.workers.values().filter_map(|it| self.reports.recent(&it.address, now));
+        placement.is_placed()
+            && placement.has_too_few_shards()
+            && state.migrations.is_empty()
+            && placement.shards().flat_map(|(_, all)| all).all(|it| it.serving && !it.leaving)
+            && reports.into_iter().all(is_ready)
     }
 
     fn layout(&mut self, placement: &Placement, lost: BTreeSet<WorkerId>) -> Vec<Adjustment> {

@@ -268,3 +268,15 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
     rig.controller.observe(late, rig.now);
     assert_eq!(rig.truncation_limit(), Position(0));
 }
+
+#[test]
+fn three_workers_become_two_hundred_with_equal_shares() {
+    let mut rig = Rig::new(&["a", "b", "c"]);
+    (3..16).for_each(|n| rig.start(["a", "b", "c"][n % 3]));
+    rig.settle();
+    assert_eq!(rig.placement().shard_count(), 32);
+    (16..201).for_each(|n| rig.start(["a", "b", "c"][n % 3]));
+    rig.settle();
+    assert_eq!(rig.placement().shard_count(), 512);
+    assert!(rig.loads().iter().all(|load| (7..=8).contains(load)), "{:?}", rig.loads());
+}
