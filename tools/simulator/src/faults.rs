@@ -28,6 +28,7 @@ use crate::world::World;
 
 const STEP: Millis = 10;
 const MAX_WORKERS: usize = 14;
+const MAX_SHARDS: u16 = 128;
 const MAX_INDEXES: u64 = 6;
 /// With fewer, no shard could be fully replicated.
 const MIN_WORKERS: usize = 3;
@@ -68,6 +69,8 @@ pub enum Fault {
     /// No seed draws it by itself, so that each keeps the faults that it had before there was this one.
     #[value(skip)]
     Ail,
+    /// Nor this, which is no fault, and may come at any moment.
+    DoubleTheShards,
 }
 
 pub struct Nemesis {
@@ -90,7 +93,7 @@ pub struct Nemesis {
 impl Nemesis {
     /// One that does only the `chosen` faults, or with none chosen, a random selection.
     pub fn new(world: &mut World, chosen: &[Fault]) -> Self {
-        let all = Fault::value_variants();
+        let (_, all) = Fault::value_variants().split_last().expect("there are many");
         let size = world.random.random_range(2..=all.len());
         let drawn = all
             .choose_multiple(&mut world.random, size)
@@ -244,7 +247,7 @@ impl Nemesis {
 impl Nemesis {
     fn inflict(&mut self, world: &mut World, fault: Fault) {
         self.faults += 1;
-        if !matches!(fault, Fault::BuildAnIndex) {
+        if !matches!(fault, Fault::BuildAnIndex | Fault::DoubleTheShards) {
             world.calm_since.set(None);
         }
         match fault {
@@ -273,6 +276,11 @@ impl Nemesis {
             Fault::OutlastALease => self.outlast_a_lease(world),
             Fault::ElectWithoutAWorker => self.elect_without_a_worker(world),
             Fault::Ail => self.ail(world),
+            Fault::DoubleTheShards => {
+                let name = worker(world);
+                info!("{name} asks for the shards to be split");
+                world.node(name).double_shards(MAX_SHARDS);
+            }
             Fault::OutrunAndRollBack => self.outrun_and_roll_back(world),
         }
     }

@@ -123,6 +123,29 @@ impl Node {
         }))
     }
 
+    /// Has the shards split, as the leader would in a larger cluster, unless there are `most` already. For some seconds
+    /// it looks for a moment with no migration.
+    pub fn double_shards(&self, most: u16) -> Option<JoinHandle<()>> {
+        let stream = self.worker()?.stream().clone();
+        Some(self.life.as_ref()?.process.spawn(async move {
+            for _ in 0..100 {
+                let head = stream.head();
+                let (base, count) =
+                    (head.state.placement.version, head.state.placement.shard_count());
+                let commands = vec![Command::Adjust {
+                    base,
+                    adjustments: vec![weir_cluster::Adjustment::Split],
+                }];
+                let split =
+                    Submission { commands, ..Submission::new(stream.next_id(), head.position) };
+                if count >= most || stream.submit(split).await.is_ok() {
+                    return;
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(30)).await;
+            }
+        }))
+    }
+
     /// Ends a pause of this `duration` as if the machine had been suspended, so that no timer has run out.
     pub fn wake_from_suspension(&mut self, duration: Millis) {
         self.life.iter_mut().for_each(|life| life.process.hold_back(duration));

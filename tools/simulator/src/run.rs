@@ -98,9 +98,10 @@ fn play(
     await_equal_replicas(world)?;
 
     let Counts { reads, writes, transactions, contested, migrations, .. } = report.counts;
+    let shards = world.placement().map_or(0, |placement| placement.shard_count());
     let (shape, seconds, digest) = (&world.shape, world.now() / 1000, world.network.digest());
     Ok(format!(
-        "{} voters, {} workers, {seconds} s, {faults} faults, {reads} reads, {writes} writes, \
+        "{} voters, {} workers, {shards} shards, {seconds} s, {faults} faults, {reads} reads, {writes} writes, \
          {transactions} transactions, {contested} contested, {migrations} migrations, \
          {patched} cells patched, digest {digest:016x}",
         shape.voters, shape.workers

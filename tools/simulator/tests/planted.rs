@@ -58,6 +58,16 @@ fn skipping_a_change_after_a_fill() {
 }
 
 #[test]
+fn showing_both_halves_of_a_shard_that_has_split() {
+    is_caught(Bug::InheritBothHalves, "double-the-shards", LOST_WRITE);
+}
+
+#[test]
+fn neglecting_a_shard_that_has_split() {
+    is_caught(Bug::NeglectParentBucket, "double-the-shards", LOST_WRITE);
+}
+
+#[test]
 fn reading_without_a_proof_of_freshness() {
     is_caught(Bug::ReadWithoutProof, "isolate", &[Stale]);
 }

@@ -26,6 +26,17 @@ fn with_no_fault_nothing_is_refused_beside_migrations() {
 }
 
 #[test]
+fn shards_split_with_nothing_refused_and_among_faults() {
+    let calm = simulate(&["0..2", "--faults", "double-the-shards"]);
+    let faults =
+        "double-the-shards,crash,lose-all-power,swap-a-workers-disk,corrupt-a-store,add-a-worker";
+    let stormy = simulate(&["0..3", "--faults", faults]);
+    let has_split =
+        |summary: &str| summary.contains(" 64 shards") || summary.contains(" 128 shards");
+    assert!(has_split(&calm) || has_split(&stormy), "{calm}{stormy}");
+}
+
+#[test]
 fn a_sample_passes_with_each_way_of_keeping_keys_forced() {
     std::thread::scope(|scope| {
         for (way, _) in &weir_worker::Keeping::ALL[1..] {

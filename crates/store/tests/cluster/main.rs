@@ -3,6 +3,7 @@
 mod damage;
 mod memory;
 mod model;
+mod splits;
 mod world;
 
 use std::num::NonZeroU32;
@@ -291,7 +292,7 @@ fn a_small_table_comes_down_the_tree_or_round_a_dead_parent() {
 }
 
 /// Each round may lose one disk, and overlaps that with a fault that loses none.
-fn random_faults(seed: u64, gathered_bytes: u64) {
+fn random_faults(seed: u64, gathered_bytes: u64, mut between: impl FnMut(&mut World)) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut world = World::new(random.random_range(3..6), seed);
     let mut backups: Vec<MemoryEngine> = Vec::new();
@@ -312,6 +313,7 @@ fn random_faults(seed: u64, gathered_bytes: u64) {
             _ => world.restart(first),
         }
         world.run_for(SECOND.mul_f64(random.random_range(0.0..2.0)));
+        between(&mut world);
         let away = GIVE_UP_AFTER.mul_f64(random.random_range(0.0..1.4f64).powi(2));
         if random.random() {
             world.crash(second);
@@ -335,12 +337,12 @@ fn seeds() -> impl Iterator<Item = u64> {
 
 #[test]
 fn replicas_equal_the_model_after_random_faults() {
-    seeds().for_each(|seed| random_faults(seed, 0));
+    seeds().for_each(|seed| random_faults(seed, 0, |_| {}));
 }
 
 #[test]
 fn so_do_those_that_sort_many_pages_together() {
-    seeds().for_each(|seed| random_faults(seed, 100_000 << (seed % 3 * 2)));
+    seeds().for_each(|seed| random_faults(seed, 100_000 << (seed % 3 * 2), |_| {}));
 }
 
 /// Its threads are slow, so the stream overtakes rows that are in a parcel already.

@@ -28,7 +28,7 @@ pub struct Contents {
     /// The indexes that are ready, each with its one column.
     pub indexes: Vec<(IndexId, usize)>,
     columns: Vec<Column>,
-    shard_count: u16,
+    pub shard_count: u16,
 }
 
 impl Contents {

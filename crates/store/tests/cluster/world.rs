@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use weir_cluster::{Command, Setting, Status, Submission};
+use weir_cluster::{Adjustment, Command, Setting, Status, Submission};
 use weir_log::{SimulatedDisk, Stream, StreamConfig, Voter};
 use weir_net::{Address, Endpoint, Host, sim};
 use weir_plan::{Found, Lookup, Target};
@@ -204,6 +204,22 @@ impl World {
         });
     }
 
+    /// Splits the shards, as soon as no index is being built.
+    pub fn split(&mut self) {
+        self.on(0, async |node| {
+            let placement = || node.stream.head().state.placement.clone();
+            let count = placement().shard_count();
+            while placement().shard_count() == count {
+                let split = Command::Adjust {
+                    base: placement().version,
+                    adjustments: vec![Adjustment::Split],
+                };
+                let blank = Submission::new(node.stream.next_id(), node.stream.head().position);
+                let _ = node.stream.submit(Submission { commands: vec![split], ..blank }).await;
+            }
+        });
+    }
+
     /// Runs `job` on a worker, and everything else meanwhile.
     pub fn on<T: 'static>(
         &mut self,
@@ -281,7 +297,13 @@ impl World {
         self.model.borrow_mut().pause = true;
         self.until("the writer rests", |world| world.model.borrow().paused);
         self.run_for(Duration::from_secs(1));
-        let (_, contents) = self.model.borrow().latest().unwrap();
+        let (_, mut contents) = self.model.borrow().latest().unwrap();
+        contents.shard_count =
+            self.on(0, async |node| node.stream.head().state.placement.shard_count());
+        for worker in 0..self.machines.len() {
+            let is_dividing = async |node: Node| node.shards.backfills().is_dividing();
+            self.until("the shards are divided", |world| !world.on(worker, is_dividing));
+        }
         // A replica that was away may finish an index only now, and has it from there on.
         let indexes = contents.indexes.clone();
         let at = self.on(0, async move |node| {
