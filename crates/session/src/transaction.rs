@@ -5,6 +5,7 @@
 //! [commits](commit) it only if nothing that it read has changed since. It locks the [relations] that it uses, so that
 //! migrations wait for it, and it can [refresh] its snapshot to follow those that did not have to.
 
+mod backup;
 mod commit;
 mod ddl;
 mod isolation;

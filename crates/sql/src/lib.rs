@@ -37,4 +37,4 @@ pub use shape::{shape_of, views_for};
 pub use statement::{Bound, Effect, Isolation, Statement, TransactionModes};
 pub use subscription::{SubscriptionStatement, before_connection_string};
 pub use system::SystemTable;
-pub use viewpoint::{ALL_DATABASES, name_in_cluster};
+pub use viewpoint::{ALL_DATABASES, BACKUP_SHARE, name_in_cluster};

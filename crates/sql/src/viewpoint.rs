@@ -16,6 +16,8 @@ use crate::system::{PG_CATALOG, SYSTEM_SCHEMAS, SystemTable};
 /// The setting by which a superuser's session stands in the database `weir`, and names the relations
 /// of all others. Any server takes such a name, so a backup need not ask which release it talks to.
 pub const ALL_DATABASES: &str = "weir_backup.all_databases";
+/// The setting that has such a session read one share of a backup: the cluster's id, a position and some shards, with spaces between.
+pub const BACKUP_SHARE: &str = "weir_backup.share";
 
 /// A catalog and a search path.
 #[derive(Clone)]

@@ -103,6 +103,12 @@ impl Workspace {
         }
     }
 
+    /// Has a new workspace's scans see only some `shards`, and keeps its snapshot however long they take.
+    pub fn keep_for_backup(&self, shards: Vec<weir_types::ShardId>) {
+        self.snapshot.share.set(shards).expect("it is new");
+        self.snapshot.pin.keep_for_backup();
+    }
+
     /// Has the system tables show the catalog of its next snapshot, whatever they have shown so far.
     pub fn show_latest_schema(&self) {
         self.snapshot.has_shown_schema.store(false, Ordering::Relaxed);
@@ -371,7 +377,9 @@ struct StoreAt {
     has_shown_schema: AtomicBool,
     /// A catalog that the transaction has moved on to, and the older one that the system tables show in its place.
     stand_in: OnceLock<(Arc<Catalog>, Arc<Catalog>)>,
-    _pin: Pin,
+    pin: Pin,
+    /// The only shards that its scans see, if it reads a share of a backup.
+    share: OnceLock<Vec<weir_types::ShardId>>,
 }
 
 impl StoreAt {
@@ -381,7 +389,7 @@ impl StoreAt {
         purpose: Purpose,
         grant: MemoryGrant,
     ) -> Arc<StoreAt> {
-        let (_pin, prefetched) = (worker.pins().pin(step.position), OnceLock::new());
+        let (pin, prefetched) = (worker.pins().pin(step.position), OnceLock::new());
         Arc::new(StoreAt {
             worker: worker.clone(),
             step: step.outline(),
@@ -390,7 +398,8 @@ impl StoreAt {
             prefetched,
             has_shown_schema: AtomicBool::new(false),
             stand_in: OnceLock::new(),
-            _pin,
+            pin,
+            share: OnceLock::new(),
         })
     }
 
@@ -400,6 +409,27 @@ impl StoreAt {
 
     fn sources(&self) -> Sources<'_> {
         Sources { catalog: &self.step.state.catalog, snapshot: self, budget: self.grant.budget() }
+    }
+
+    async fn stored_pages(
+        &self,
+        mut lookups: Vec<(Lookup, Option<Bytes>)>,
+        priority: Priority,
+    ) -> Result<Vec<weir_store::Page>> {
+        let (shards, at) = (self.worker.shards(), self.step.position);
+        let is_hidden = |share: &[_], (lookup, _): &(Lookup, _)| matches!(lookup.target, Target::Shard(it) if !share.contains(&it));
+        let hidden = self.share.get().map(|share| {
+            let hidden = Vec::from_iter(lookups.iter().map(|it| is_hidden(share, it)));
+            lookups.retain(|it| !is_hidden(share, it));
+            hidden
+        });
+        let pages = shards.pages(at, lookups, priority).await?;
+        let Some(hidden) = hidden else { return Ok(pages) };
+        let mut pages = pages.into_iter();
+        Ok(hidden
+            .into_iter()
+            .map(|it| if it { None } else { pages.next() }.unwrap_or_default())
+            .collect())
     }
 
     fn priority(&self, lookup: Option<&Lookup>) -> Priority {
@@ -422,6 +452,7 @@ impl Snapshot for StoreAt {
     }
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
+        self.share.get().is_none().then_some(())?;
         let prefetched = self.prefetched.get().and_then(|rows| rows.answer(range));
         prefetched.or_else(|| self.worker.views().cell(range, self.step.position))
     }
@@ -431,6 +462,11 @@ impl Snapshot for StoreAt {
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        if self.share.get().is_some() {
+            return Err(weir_types::Error::unsupported(
+                "anything but a scan, in a share of a backup",
+            ));
+        }
         let catalog = &self.step.state.catalog;
         let is_computed =
             |it: &Range| catalog.index(it.index).is_some_and(|it| !catalog.is_on_disk(it));
@@ -465,8 +501,7 @@ impl Snapshot for StoreAt {
         self.sources()
             .pages(lookups, |lookups| async move {
                 let priority = self.priority(lookups.first().map(|(lookup, _)| lookup));
-                let pages =
-                    self.worker.shards().pages(self.step.position, lookups, priority).await?;
+                let pages = self.stored_pages(lookups, priority).await?;
                 Ok(pages
                     .into_iter()
                     .map(|page| Page {

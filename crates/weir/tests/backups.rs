@@ -166,8 +166,18 @@ fn fails(output: io::Result<Output>, why: &str) {
 /// Starts a command whose first connection stops once a megabyte has passed either way, and returns
 /// then. It goes on when the sender is dropped.
 fn held_midway(verb: &str, dir: &Path, worker: SocketAddr) -> Result<(Child, mpsc::Sender<()>)> {
+    held_beside(verb, dir, &[], worker)
+}
+
+/// Likewise, if it is first given some `others`, which are not held.
+fn held_beside(
+    verb: &str,
+    dir: &Path,
+    others: &[SocketAddr],
+    worker: SocketAddr,
+) -> Result<(Child, mpsc::Sender<()>)> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
-    let child = weir(verb, dir, &[listener.local_addr()?]).spawn()?;
+    let child = weir(verb, dir, &[others, &[listener.local_addr()?]].concat()).spawn()?;
     let (stopped, stops) = mpsc::channel();
     let relay = move |mut from: TcpStream, mut to: TcpStream, stopped: mpsc::Sender<_>| {
         if let Ok(1_000_000) = io::copy(&mut (&from).take(1_000_000), &mut to) {
@@ -280,6 +290,29 @@ fn a_backup_is_of_one_position_whatever_happens_while_it_is_read() -> Result<()>
 }
 
 #[test]
+fn a_backup_through_several_workers_does_without_a_lost_one_and_a_stranger() -> Result<()> {
+    let (mut source, target, dir) = (cluster(3)?, cluster(1)?, tempfile::tempdir()?);
+    let mut client = source.workers[0].connect()?;
+    run_all(&mut client, &BANK[..4]);
+    add_ballast(&mut client)?;
+    let expected = contents(&mut client)?;
+    let others = [source.workers[0].sql(), target.workers[0].sql()];
+    let (backup, resume) = held_beside("backup", dir.path(), &others, source.workers[1].sql())?;
+    run_all(&mut client, &["TRUNCATE ballast", "UPDATE accounts SET balance = 7"]);
+    source.workers[1].kill()?;
+    drop(resume);
+    let output = backup.wait_with_output()?;
+    let said = String::from_utf8_lossy(&output.stdout).into_owned();
+    succeeds(Ok(output));
+    assert!(
+        said.contains("is of another cluster") && said.contains("will finish for another"),
+        "{said}"
+    );
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    assert_holds(&mut target.workers[0].connect()?, &expected)
+}
+
+#[test]
 fn a_backup_outlasts_a_restart_of_every_other_worker() -> Result<()> {
     let (mut source, dir) = (cluster(5)?, tempfile::tempdir()?);
     let mut client = source.workers[0].connect()?;
@@ -365,7 +398,7 @@ fn a_backup_under_transfers_and_migrations_balances() -> Result<()> {
         let busy = wait_for("transfers", || {
             Some(made.load(SeqCst)).filter(|&n| n >= 50).ok_or(anyhow::anyhow!("too few"))
         });
-        let backup = weir("backup", dir.path(), &addresses(&source)[..1]).output();
+        let backup = weir("backup", dir.path(), &addresses(&source)).arg("--jobs=3").output();
         stop.store(true, SeqCst);
         succeeds(backup);
         busy
@@ -373,7 +406,7 @@ fn a_backup_under_transfers_and_migrations_balances() -> Result<()> {
     drop(source);
 
     let target = cluster(4)?;
-    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    succeeds(weir("restore", dir.path(), &addresses(&target)).arg("--jobs=2").output());
     let client = &mut target.workers[3].connect()?;
     let unbalanced = "SELECT count(*) FROM accounts a
         WHERE balance <> (SELECT count(*) FROM transfers WHERE payee = a.id)

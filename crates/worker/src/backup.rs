@@ -16,7 +16,7 @@ use weir_sql::name_in_cluster;
 use weir_txn::schema::draft::Draft;
 use weir_types::{Result, Row, Value};
 
-/// The position, the schema's image, the tables' names as SQL, and statements for all the rest.
+/// The position, the schema's image, the tables' names as SQL, statements for all the rest, and the cluster's id.
 pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let (draft, state) = (Draft::new(step), &step.state);
     let catalog = draft.catalog();
@@ -29,7 +29,8 @@ pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let statements = sequences.chain(settings(state.settings)).map(Value::from);
     let (position, image) = (step.position.0 as i64, weir_sql::ddl::image(catalog)?);
     let (tables, statements) = (Vec::from_iter(tables), Vec::from_iter(statements));
-    Ok([position.into(), image.into(), tables.into(), statements.into()].into())
+    let cluster = state.id.unwrap_or_default().to_string();
+    Ok([position.into(), image.into(), tables.into(), statements.into(), cluster.into()].into())
 }
 
 /// The statement that makes `sequence` go on from `state`.

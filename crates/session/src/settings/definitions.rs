@@ -97,6 +97,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet(MAX_STALENESS, "1s", Domain::Duration),
     quiet(RESTORE_RUN, "", Domain::Text),
     quiet(ALL_DATABASES, "off", Domain::Bool),
+quiet(weir_sql::BACKUP_SHARE, "", Domain::Text),
     quiet(ROLE, "none", Domain::Text),
 
     quiet("array_nulls", "on", Domain::Only(&["true"])),

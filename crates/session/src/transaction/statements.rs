@@ -21,6 +21,9 @@ impl Session {
         statement: &Prepared,
         params: &[Value],
     ) -> Result<Rows> {
+        if let Some(share) = self.backup_share()? {
+            return Box::pin(self.query_for_backup(share, statement, params)).await;
+        }
         let is_first = self.pinned_catalog().is_none();
         match statement.is_locking() {
             true => self.ensure_snapshot().await?,

@@ -3,6 +3,7 @@
 //! The manifest appears last, by a rename, once all that it names is durable. So a folder is a whole
 //! backup exactly if it has one, and every byte of it is under a checksum.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{BufWriter, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -72,6 +73,7 @@ impl Manifest {
 }
 
 /// The folder of one backup.
+#[derive(Clone)]
 pub struct Archive(PathBuf);
 
 impl Archive {
@@ -109,14 +111,16 @@ impl Archive {
         Ok(PartWriter { part, output, digest: Sha256::new() })
     }
 
-    /// Removes those of the first `count` parts that have been begun.
-    pub fn discard(&self, count: usize) -> Result<()> {
-        let paths = (0..count).map(|number| self.0.join(file_of(number)));
+    /// Removes those of the first `count` parts that have been begun, and are not to be `kept`.
+    pub fn discard(&self, count: usize, kept: &[Part]) -> Result<()> {
+        let kept = BTreeSet::from_iter(kept.iter().map(|part| &part.file));
+        let paths =
+            (0..count).map(file_of).filter(|it| !kept.contains(it)).map(|it| self.0.join(it));
         Ok(paths.filter(|path| path.exists()).try_for_each(fs::remove_file)?)
     }
 
     /// Makes the folder a backup, for good.
-    pub fn seal(self, backup: Manifest) -> Result<()> {
+    pub fn seal(&self, backup: Manifest) -> Result<()> {
         let sealed = Sealed { format: FORMAT, sha256: backup.checksum()?, backup };
         let draft = format!("{MANIFEST}.new");
         let mut file = self.new_file(&draft)?;

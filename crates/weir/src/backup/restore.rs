@@ -22,8 +22,8 @@ use weir_net::Host;
 use weir_sql::ddl::{RESTORE_MARKER, fence_of};
 
 use super::archive::{Archive, Manifest, Part};
-use super::{bar, summary, unless_stopped};
-use crate::client::{Gateway, LOCAL_URL, explain};
+use super::{Workers, bar, summary, unless_stopped};
+use crate::client::explain;
 use crate::migrate::show_progress;
 use crate::output::out;
 
@@ -47,13 +47,8 @@ pub struct Restore {
     /// A folder from `weir backup`.
     #[arg(value_name = "DIR")]
     dir: PathBuf,
-    /// A worker of a new cluster, as a superuser. Repeat it to load through several at once. A
-    /// password is taken from PGPASSWORD.
-    #[arg(long, default_value = LOCAL_URL)]
-    url: Vec<String>,
-    /// An operator's folder from `weir certs`, for a cluster that demands certificates.
-    #[arg(long, value_name = "DIR")]
-    certs: Option<PathBuf>,
+    #[command(flatten)]
+    pub workers: Workers,
     /// Only checks that the backup is complete and undamaged. It needs no cluster.
     #[arg(long)]
     check: bool,
@@ -67,12 +62,8 @@ impl Restore {
         if self.check {
             return Ok(());
         }
-        let mut clients = Vec::new();
-        for url in &self.url {
-            clients
-                .push(Gateway::new(url, self.certs.as_deref())?.connect_to_all_databases().await?);
-        }
-        let watcher = Gateway::new(&self.url[0], self.certs.as_deref())?.connect().await?;
+        let clients = self.workers.connect().await?;
+        let watcher = self.workers.first()?.connect().await?;
         wait_until_idle(&watcher).await?;
         let run = take_over(&clients[0], &manifest).await.context("nothing was restored")?;
         let work = async {
