@@ -206,6 +206,37 @@ fn replicas_that_miss_a_load_or_forget_it_end_up_with_every_row() -> Result<()> 
     Ok(())
 }
 
+#[test]
+fn views_show_all_of_a_load_or_none_whoever_crashes_during_it() -> Result<()> {
+    let (mut cluster, mut expected) = (cluster()?, 1);
+    // A replica, the load's gateway, and everybody; and then everybody once it has been acknowledged.
+    for (nth, victims) in (0..).zip([&[2][..], &[0], &[0, 1, 2], &[0, 1, 2]]) {
+        assert_eq!(rows(&mut connect(&cluster, 1)?)?, expected);
+        let mut client = connect(&cluster, 0)?;
+        client.batch_execute("BEGIN")?;
+        assert_eq!(copy(&mut client, nth * 2000..(nth + 1) * 2000, "")?, "ok");
+        if nth == 3 {
+            client.batch_execute("COMMIT")?;
+        }
+        victims.iter().try_for_each(|&victim| cluster.workers[victim].kill())?;
+        if nth == 0 {
+            client.batch_execute("COMMIT")?;
+        }
+        expected += if matches!(nth, 0 | 3) { 2000 } else { 0 };
+        victims.iter().try_for_each(|&victim| cluster.workers[victim].start())?;
+        victims.iter().try_for_each(|&victim| cluster.workers[victim].wait_ready())?;
+        wait_for("the load to be over", || {
+            ensure!(
+                number(&mut connect(&cluster, 0)?, "SELECT count(*) FROM weir_migrations")? == 0
+            );
+            cluster.wait_healthy()
+        })?;
+    }
+    (0..3).try_for_each(|worker| {
+        rows(&mut connect(&cluster, worker)?).map(|it| assert_eq!(it, expected))
+    })
+}
+
 /// Narrow rows cost a transaction many times their own size.
 #[test]
 fn no_copy_is_too_large_to_hold_and_yet_too_small_to_stage() -> Result<()> {
