@@ -131,21 +131,54 @@ fn forwarded_reads_keep_their_order_while_homes_pause_and_die() {
     });
 }
 
+/// Fails unless all the fills of `work` are at one worker.
+fn fills_at_one_worker(cluster: &Cluster, work: impl FnOnce()) -> anyhow::Result<()> {
+    let misses =
+        || cluster.workers.iter().map(|worker| worker.metrics().unwrap().get(MISSES).unwrap());
+    let before = Vec::from_iter(misses());
+    work();
+    let computing = misses().zip(before).filter(|(now, before)| now > before).count();
+    ensure!(computing == 1, "{computing} workers have computed it");
+    Ok(())
+}
+
 #[test]
 fn a_read_of_all_shards_is_computed_by_one_worker() {
     let cluster = site(5, "fetched");
     let mut clients = Vec::from_iter((0..5).map(|worker| connect(&cluster, worker)));
-    let misses =
-        || cluster.workers.iter().map(|worker| worker.metrics().unwrap().get(MISSES).unwrap());
-    let round = || {
-        let before = Vec::from_iter(misses());
-        for client in &mut clients {
-            let written = rows(&client.ask(TICK));
-            assert_eq!(rows(&client.ask("SELECT tick FROM clocks")), written);
-        }
-        let computing = misses().zip(before).filter(|(now, before)| now > before).count();
-        ensure!(computing == 1, "{computing} workers have computed it");
-        Ok(())
+    let write_and_read = |client: &mut Client| {
+        let written = rows(&client.ask(TICK));
+        assert_eq!(rows(&client.ask("SELECT tick FROM clocks")), written);
     };
+    let round = || fills_at_one_worker(&cluster, || clients.iter_mut().for_each(write_and_read));
     wait_for("one worker to compute it", round).unwrap();
+}
+
+#[test]
+fn a_join_that_is_written_more_than_it_is_read_is_left_to_one_worker() {
+    let cluster = site(4, "usual");
+    let mut clients = Vec::from_iter((0..4).map(|worker| connect(&cluster, worker)));
+    clients[0].must(
+        "CREATE MATERIALIZED VIEW fortunes WITH (key = 'owner') AS
+         SELECT owner, sum(worth) FROM picks p JOIN items i ON i.id = p.item GROUP BY owner",
+    );
+    let mut owners = (1..OWNERS).cycle();
+    let mut write_and_read = |client: &mut Client| {
+        let owner = owners.next().unwrap();
+        let write = format!(
+            "UPDATE items SET worth = worth + 1 FROM picks WHERE owner = {owner} AND id = item RETURNING worth"
+        );
+        client.must(&write);
+        let sum: usize = rows(&client.ask(&write)).concat().iter().sum();
+        let read = client.ask(&format!("SELECT sum FROM fortunes WHERE owner = {owner}"));
+        assert_eq!(rows(&read), [[sum]]);
+    };
+    let round = || {
+        for client in &mut clients {
+            let hits = vec![[call("read", &["0"]), sync()].concat(); 100];
+            (0..8).for_each(|_| _ = client.exchange(&hits, hits.len()));
+        }
+        fills_at_one_worker(&cluster, || clients.iter_mut().for_each(&mut write_and_read))
+    };
+    wait_for("one worker to follow it", round).unwrap();
 }
