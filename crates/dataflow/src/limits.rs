@@ -78,6 +78,8 @@ pub const LIST_PAGE_ROWS: usize = 4096;
 pub const LOOKUP_BATCH: usize = 512;
 pub const LOOKUP_ATTEMPTS: u32 = 10;
 pub const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
+/// A flow for one key or one write has a client waiting, and little to lose.
+pub const PRIVATE_LOOKUP_ATTEMPTS: u32 = 3;
 /// The most groups that become cells because one flow has looked them up.
 pub const MAX_LEARNED_ROWS: usize = 4096;
 

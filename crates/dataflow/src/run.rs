@@ -9,13 +9,16 @@ use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, RowOrder};
-use weir_types::{Digest, Key, PackedRow, Packer, Position, Result, Row, SqlState, TableId};
+use weir_types::{
+    Digest, Key, PackedRow, PackedRows, Packer, Position, Result, Row, SqlState, TableId,
+};
 
 use crate::cells::Cells;
 use crate::hints::Rehearsal;
 use crate::limits::{
-    COST_FUEL, KEPT_LIST_ROWS, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS, LOOKUP_ATTEMPTS,
-    LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE, MAX_LEARNED_ROWS, SLICE_COST, SLICES_PER_ROUND,
+    COST_FUEL, KEPT_LIST_ROWS, LEAST_CARRIED_COST, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS,
+    LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE, MAX_LEARNED_ROWS,
+    PRIVATE_LOOKUP_ATTEMPTS, SLICE_COST, SLICES_PER_ROUND,
 };
 use crate::miss::Source;
 use crate::operators::{Fact, Flow, Kept, Question};
@@ -31,7 +34,7 @@ pub struct Run {
     demand: Demand,
     lookups: FuturesUnordered<BoxFuture<'static, Vec<Answer>>>,
     /// The rows of materializations that have been computed for it, with their costs.
-    learned: Vec<(Range, u64)>,
+    learned: Vec<(Range, PackedRows, u64)>,
     slices: u32,
     quantum: Quantum,
 }
@@ -186,6 +189,8 @@ impl Run {
             };
             kinds.entry(kind).or_default().push(question);
         }
+        let is_shared = !self.demand.is_private() && !self.demand.is_rehearsal();
+        let attempts = if is_shared { LOOKUP_ATTEMPTS } else { PRIVATE_LOOKUP_ATTEMPTS };
         for (kind, questions) in kinds {
             let step = match kind {
                 Kind::Rows(_) | Kind::Stretches => first,
@@ -199,7 +204,8 @@ impl Run {
                 self.lookups.push(unanswered(questions));
                 continue;
             }
-            self.lookups.push(cells.clone().look_up(step.clone(), kind, questions).boxed());
+            self.lookups
+                .push(cells.clone().look_up(step.clone(), kind, questions, attempts).boxed());
         }
     }
 
@@ -216,12 +222,13 @@ impl Run {
                         self.demand.cells.keep(range, prefix, &self.flow.steps()[0], cost);
                     }
                 }
-            } else if let (Question::Row(range), Some(cost)) = (&question, cost)
+            } else if let (Question::Row(range), Fact::Rows(pages), Some(cost)) =
+                (&question, &fact, cost)
                 && self.learned.len() < MAX_LEARNED_ROWS
             {
-                self.learned.push((range.clone(), cost));
+                self.learned.push((range.clone(), pages[0].clone(), cost));
             }
-            if let (Question::List(..), Some(cost)) = (&question, cost) {
+            if let Some(cost @ 1..) = cost.filter(|_| self.demand.rehearsal.is_none()) {
                 self.flow.bill(question.clone(), cost);
             }
             self.flow.answer(question, fact);
@@ -247,7 +254,7 @@ impl Run {
     /// busy one then needs no lookup.
     pub fn keep_learned(self) {
         let (cells, last) = (&self.demand.cells, self.flow.steps().last().expect("it has a step"));
-        for (range, cost) in &self.learned {
+        for (range, first_rows, cost) in &self.learned {
             let table = last.state.catalog.index(range.index).map(|index| index.table);
             let is_same = Arc::ptr_eq(&self.flow.steps()[0].state.catalog, &last.state.catalog);
             if let Some(row) =
@@ -256,6 +263,10 @@ impl Run {
                 let row = row.map(|row| PackedRow::pack(&row));
                 let rows = row.iter().map(PackedRow::as_bytes).collect();
                 cells.keep(range, Prefix { rows, is_complete: true }, last, *cost);
+            } else if is_same && *cost >= LEAST_CARRIED_COST {
+                // Some of its changes may have been dropped, so it has to catch up.
+                let prefix = Prefix { rows: first_rows.clone(), is_complete: true };
+                cells.keep(range, prefix, &self.flow.steps()[0], *cost);
             }
         }
     }
@@ -268,6 +279,7 @@ impl Cells {
         step: Arc<Step>,
         kind: Kind,
         questions: Vec<Question>,
+        max_attempts: u32,
     ) -> Vec<Answer> {
         let (mut answers, mut attempts) = (Vec::with_capacity(questions.len()), 1);
         while answers.len() < questions.len() {
@@ -278,7 +290,7 @@ impl Cells {
             }
             match self.facts(&step, kind, batch).await {
                 Ok(facts) => answers.extend(facts),
-                Err(error) if attempts < LOOKUP_ATTEMPTS && is_passing(error.code) => {
+                Err(error) if attempts < max_attempts && is_passing(error.code) => {
                     attempts += 1;
                     tokio::time::sleep(LOOKUP_PAUSE * (attempts - 1)).await;
                 }

@@ -209,7 +209,7 @@ impl Flow {
             let state = &mut self.states[number];
             let patches = (!state.is_lost).then(|| std::mem::take(&mut state.patches));
             let shared = self.graph.node(number).sources.iter().map(|&it| self.states[it].cost);
-            let cost = self.states[number].cost + shared.sum::<u64>();
+            let cost = self.states[number].cost + self.states[number].paid + shared.sum::<u64>();
             Finished { table: self.graph.nodes.table(number), patches, cost }
         };
         self.finished.drain(..).map(take).collect()

@@ -52,12 +52,20 @@ pub(super) enum Sketch {
     Whole,
 }
 
+/// How to get the digest of one column of an operator's row, without making the row if that can be helped.
+pub(super) enum Digester {
+    /// It is this column of the primary key.
+    Key(usize),
+    /// It is a column of the row that has the same primary key in the node with this number.
+    Column(usize, usize, Sketch),
+}
+
 /// How the changes of one node reach its cells.
 pub struct Output {
     number: usize,
     pub(super) shapes: SmallVec<[Arc<Shape>; 2]>,
-    /// What tells whether a row is in a cell, unless that takes the whole row.
-    pub(super) digests: Option<Sketch>,
+    /// What tells whether a row is in a cell of each shape, unless that takes the whole row.
+    pub(super) digests: Option<Vec<Digester>>,
     /// What tells which cell that is.
     pub(super) keys: Sketch,
     /// For groups, what tells as much of a row of their source.
@@ -155,16 +163,40 @@ impl Nodes {
         packer.finish()
     }
 
+    /// Those for some `columns` of a node, if they spare a lookup.
+    pub(super) fn digesters(&self, number: usize, columns: &[usize]) -> Option<Vec<Digester>> {
+        let is_shorter = match self.get(number).sketch(columns) {
+            Sketch::Key => true,
+            Sketch::Parts(_, parts) => parts.contains(&false),
+            Sketch::Whole => false,
+        };
+        is_shorter.then(|| columns.iter().map(|&column| self.digester(number, column)).collect())
+    }
+
+    fn digester(&self, number: usize, column: usize) -> Digester {
+        let node = self.get(number);
+        match node.table.derivation.as_deref() {
+            Some(_) if column < node.primary.len() => Digester::Key(column),
+            Some(Derivation::Join(join))
+                if let Some(column) =
+                    join.parts[0].columns.get(column).and_then(|it| it.as_column()) =>
+            {
+                self.digester(node.sources[0], column)
+            }
+            _ => Digester::Column(number, column, node.sketch(&[column])),
+        }
+    }
+
     /// The output for some `shapes` of one table.
     pub fn output(&self, shapes: impl IntoIterator<Item = Arc<Shape>>) -> Arc<Output> {
         let shapes = SmallVec::<[Arc<Shape>; 2]>::from_iter(shapes);
         let number = self.number_of(shapes[0].table).expect("it is one of these");
         let (node, firsts) = (self.get(number), shapes.iter().map(|shape| shape.first_column()));
-        let digests = firsts.collect::<Option<Vec<_>>>().and_then(|it| node.shortcut(&it));
+        let digests = firsts.collect::<Option<Vec<_>>>().and_then(|it| self.digesters(number, &it));
         let keys = node.sketch(&Vec::from_iter(shapes.iter().flat_map(|it| it.key_columns())));
         let groups = node.table.derivation.as_deref().and_then(Derivation::as_groups);
         let early =
-            groups.and_then(|it| groups::EarlyTest::of(it, self.get(node.sources[0]), &shapes));
+            groups.and_then(|it| groups::EarlyTest::of(it, (self, node.sources[0]), &shapes));
         Arc::new(Output { number, shapes, digests, keys, early })
     }
 }
@@ -255,14 +287,5 @@ impl Node {
             Some(Derivation::Groups(_) | Derivation::Pairs(_)) => Sketch::Whole,
             Some(Derivation::Join(join)) => join::sketch(join, columns),
         }
-    }
-
-    /// The same, if it spares a lookup.
-    pub fn shortcut(&self, columns: &[usize]) -> Option<Sketch> {
-        Some(self.sketch(columns)).filter(|sketch| match sketch {
-            Sketch::Key => true,
-            Sketch::Parts(_, parts) => parts.contains(&false),
-            Sketch::Whole => false,
-        })
     }
 }

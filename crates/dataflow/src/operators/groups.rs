@@ -13,10 +13,10 @@ use weir_plan::{ChangedRows, Derivation, Groups};
 use weir_planted::Bug;
 use weir_types::{Key, Position, TableId, Value};
 
-use super::graph::{Graph, Node, Nodes, Sketch};
+use super::graph::{Digester, Graph, Node, Nodes, Sketch};
 use super::table::Picker;
 use super::window::Timeline;
-use super::work::{History, Stop, Work, distinct, evaluated, is_same, value_of};
+use super::work::{History, Stop, Work, evaluated, is_same, value_of};
 use super::{Difference, Fact, Kept, Question};
 use crate::limits::ROWS_PER_TASK;
 use crate::shape::{Delta, Patch, Shape};
@@ -35,17 +35,21 @@ pub(super) struct EarlyTest {
     /// For each shape, the source's column that its keys begin with.
     firsts: SmallVec<[usize; 2]>,
     /// What tells those of another operator's row, if that is cheaper than the row.
-    sketch: Option<Sketch>,
+    digests: Option<Vec<Digester>>,
     /// The source, if it is a table.
     table: Option<TableId>,
 }
 
 impl EarlyTest {
-    pub fn of(groups: &Groups, source: &Node, shapes: &[Arc<Shape>]) -> Option<EarlyTest> {
+    pub fn of(
+        groups: &Groups,
+        (nodes, source): (&Nodes, usize),
+        shapes: &[Arc<Shape>],
+    ) -> Option<EarlyTest> {
         let first = |shape: &Arc<Shape>| groups.key.get(shape.first_column()?)?.as_column();
         let firsts = shapes.iter().map(first).collect::<Option<SmallVec<_>>>()?;
-        let table = source.table.derivation.is_none().then_some(groups.source);
-        Some(EarlyTest { sketch: source.shortcut(&firsts), firsts, table })
+        let table = nodes.get(source).sources.is_empty().then_some(groups.source);
+        Some(EarlyTest { digests: nodes.digesters(source, &firsts), firsts, table })
     }
 
     /// Whether one of a table's `rows`, which changed `at` a position, may be in a cell. Every shape is asked.
@@ -134,18 +138,23 @@ impl<'a> Work<'a> {
         (key, positions): (&Key, [Position; 2]),
         at: Position,
     ) -> Result<bool, Stop> {
-        let Some(EarlyTest { firsts, sketch: Some(sketch), .. }) = self.graph.early_test(number)
-        else {
-            return Ok(true);
-        };
-        let source = self.graph.node(number).sources[0];
-        let (sides, mut is_kept) = (self.sketches(source, (key, positions), sketch)?, false);
-        for row in distinct(&sides) {
-            for (shape, &first) in self.graph.shapes(number).iter().zip(firsts) {
-                is_kept |= self.kept.may_have(shape, Key::of([&row[first]]).digest(), at);
+        match self.graph.early_test(number).and_then(|early| early.digests.as_ref()) {
+            Some(digests) => {
+                self.may_be_held(self.graph.shapes(number), digests, (key, positions), at)
             }
+            None => Ok(true),
         }
-        Ok(is_kept)
+    }
+
+    /// Likewise for a whole `row`, if it took that to tell.
+    fn may_count_row(&self, number: usize, row: &[Value], at: Position) -> bool {
+        self.graph.early_test(number).filter(|early| early.digests.is_none()).is_none_or(|early| {
+            let tests = self.graph.shapes(number).iter().zip(&early.firsts);
+            tests
+                .filter(|&(it, &first)| self.kept.may_have(it, Key::of([&row[first]]).digest(), at))
+                .count()
+                > 0
+        })
     }
 
     /// Counts a change to the row of another operator that has `key`.
@@ -171,6 +180,7 @@ impl<'a> Work<'a> {
                 let mut edges = None;
                 for (row, sign) in sides.iter().zip([-1, 1]) {
                     if let Some(row) = row
+                        && self.may_count_row(number, row, at)
                         && self.is_within_window(groups, row, at, &mut edges)?
                     {
                         self.count(number, plan, (row, sign), at)?;

@@ -3,13 +3,41 @@
 //! The key of a row is worked out first, and if that is a hole, the rest of the row never is. A row that cannot be
 //! worked out makes holes of the keys that it may belong to, and of no others.
 
-use weir_types::{Key, PackedRow, Position};
+use std::sync::Arc;
 
-use super::graph::Sketch;
+use weir_types::{Digest, Key, PackedRow, Position};
+
+use super::graph::{Digester, Sketch};
 use super::work::{Stop, Work, distinct, is_same};
 use crate::shape::{Delta, Patch, Shape};
 
 impl Work<'_> {
+    /// Whether the row with `key`, as it is at either of two `positions`, may be in a cell of one of some `shapes`. It has
+    /// changed `at` a position. Every shape is asked.
+    pub(super) fn may_be_held(
+        &mut self,
+        shapes: &[Arc<Shape>],
+        digests: &[Digester],
+        (key, positions): (&Key, [Position; 2]),
+        at: Position,
+    ) -> Result<bool, Stop> {
+        let (kept, mut is_held) = (self.kept, false);
+        for (shape, digester) in shapes.iter().zip(digests) {
+            match digester {
+                Digester::Key(nth) => {
+                    let column = key.columns().nth(*nth).expect("it is a primary key");
+                    is_held |= kept.may_have(shape, Digest::of(column), at);
+                }
+                Digester::Column(node, column, sketch) => {
+                    for row in distinct(&self.sketches(*node, (key, positions), sketch)?) {
+                        is_held |= kept.may_have(shape, Key::of([&row[*column]]).digest(), at);
+                    }
+                }
+            }
+        }
+        Ok(is_held)
+    }
+
     /// Patches the cells that have the row with `key`, of the shapes that are `chosen`.
     pub(super) fn output_row(
         &mut self,
@@ -23,16 +51,10 @@ impl Work<'_> {
         if kept.is_rehearsal() {
             return self.sides(number, (at, key), &Sketch::Whole).map(drop);
         }
-        if let Some(sketch) = &output.digests {
-            let mut is_kept = false;
-            for row in distinct(&self.sides(number, (at, key), sketch)?) {
-                shapes().for_each(|(_, shape)| {
-                    is_kept |= kept.may_have(shape, shape.digest_of(row), at)
-                });
-            }
-            if !is_kept {
-                return Ok(());
-            }
+        if let Some(digests) = &output.digests
+            && !self.may_be_held(&output.shapes, digests, (key, [Position(at.0 - 1), at]), at)?
+        {
+            return Ok(());
         }
         let (sides, is_known) = match self.sides(number, (at, key), &Sketch::Whole) {
             Ok([old, new]) if is_same(&old, &new) || old == new => return Ok(()),

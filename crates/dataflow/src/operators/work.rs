@@ -126,6 +126,8 @@ pub(super) struct State {
     /// What it has cost, and what it may.
     pub cost: u64,
     pub allowance: u64,
+    /// What the upqueries for its questions have cost besides.
+    pub paid: u64,
     /// The memory that its tasks have taken.
     pub bytes: usize,
 }
@@ -176,6 +178,8 @@ pub(super) struct Facts {
     pub known: HashMap<Question, Option<Fact>>,
     /// What some of them have cost, until an operator has paid that.
     pub bills: HashMap<Question, u64>,
+    /// What the task at hand has paid of that.
+    paid: u64,
     pub unasked: Vec<Question>,
     pub is_any_new: bool,
 }
@@ -220,6 +224,7 @@ impl<'a> Work<'a> {
             let state = &mut self.states[number];
             (state.cost, state.bytes) =
                 (state.cost + self.cost - before, state.bytes + self.bytes - held);
+            state.paid += std::mem::take(&mut self.facts.paid);
             let is_full = self.bytes > max_bytes && state.bytes > max_bytes / SPARED_FLOW_SHARE;
             // Trying again is no fault of the operator's.
             self.cost += u64::from(self.cost == before);
@@ -446,7 +451,13 @@ impl<'a> Work<'a> {
     pub(super) fn ask(&mut self, question: Question) -> Result<Fact, Stop> {
         if let Some(fact) = self.facts.known.get(&question) {
             if !self.facts.bills.is_empty() {
-                self.cost += self.facts.bills.remove(&question).unwrap_or(0);
+                let bill = self.facts.bills.remove(&question).unwrap_or(0);
+                // A scan is worth giving up for. Any other answer has been had by now, and only adds to the rent.
+                *if matches!(question, Question::List(..)) {
+                    &mut self.cost
+                } else {
+                    &mut self.facts.paid
+                } += bill;
             }
             return fact.clone().ok_or(Stop::Waiting);
         }

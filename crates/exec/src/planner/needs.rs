@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use weir_expr::SortKey;
+use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Derivation, Driver, Groups, Need, Origin, Route, StoredJoin};
 use weir_types::{IndexId, TableId};
 
@@ -31,6 +31,9 @@ impl Planner<'_> {
             indexes.insert(index);
             read.insert((index, key));
         }
+        let lists =
+            tables.iter().flat_map(|&table| lists_of_referrers(table, &self.catalog)).collect();
+        indexes.extend(self.meet(lists).into_iter().map(|(index, _)| index));
         // An expression gets a computed index first, which the routes then take.
         for (route, is_read) in self.routes(&read, tables) {
             for leaf in route.leaves(false) {
@@ -118,6 +121,25 @@ fn rankings_of(table: TableId, catalog: &Catalog) -> Vec<Need> {
     let Some(Derivation::Groups(groups)) = derivation_of(table, catalog) else { return Vec::new() };
     let extremes = groups.aggregates.iter().positions(Groups::is_extreme);
     extremes.map(|nth| groups.need_of_extreme(nth, catalog)).collect()
+}
+
+/// The indexes of groups in which a join finds the rows that refer to a partner. They take no room, and let a follower
+/// keep such lists, where it would otherwise compute the join's rows for each change.
+fn lists_of_referrers(table: TableId, catalog: &Catalog) -> Vec<Need> {
+    let Some(Derivation::Join(join)) = derivation_of(table, catalog) else { return Vec::new() };
+    let (root, partners) = join.parts.split_first().expect("it has a root");
+    let Some(Derivation::Groups(groups)) = derivation_of(root.table, catalog) else {
+        return Vec::new();
+    };
+    let source = catalog.table(root.table).expect("a source exists");
+    let need = |key: &[usize]| {
+        let is_grouped = |pin: &&Expr| pin.as_column().is_some_and(|it| it < groups.key.len());
+        let pins = key.iter().map(|&column| root.columns.get(column).filter(is_grouped).cloned());
+        let need =
+            Need::new(catalog, source, pins.collect::<Option<_>>()?, &Default::default(), None);
+        (need.key.len() == key.len()).then_some(need)
+    };
+    partners.iter().filter_map(|partner| need(&partner.key)).collect()
 }
 
 /// For a group's old row, the rows that cross the edge of a window, and the rows that refer to a partner.
