@@ -42,7 +42,7 @@ higher layers drop the unchanged columns from a row, so the connection is ours, 
 
 ## Measured
 
-`scripts/follow`, with everything on eight cores of a busy machine. One run each, with `pgbench` at scale 30.
+`scripts/follow`, with everything on eight cores of a busy machine. These are the first runs, one each. [docs/performance.md](../docs/performance.md#following-postgresql) has the latest.
 
 | The upstream | Commits a second | From commit to visible, p50 and p99, ms |
 |---|--:|--:|
@@ -51,7 +51,8 @@ higher layers drop the unchanged columns from a row, so the connection is ours, 
 | `synchronous_commit = off` | 12,803 | 87, 155 |
 
 - The first figure for the lag was a median of 165 ms with no load. The probing read summed 330 rows, so its answer had a grace. It now reads one key.
-- The applier is 11% of Weir's processor time under `pgbench`, or about 3.7 µs a change. So the lag was never work, but pacing. Rounds were spaced by eight times the last probe's duration, and on busy cores that is mostly a wait for one.
+- The applier is 11% of Weir's processor time under `pgbench`, or about 3.7 µs a change. Rounds were spaced by eight times the last probe's duration, which on busy cores is mostly a wait for one. Going by the shortest of the recent ones gained nothing that could be measured.
+- The cutover of 300 tables took 45 to 53 s, half of it in making a catalog for each constraint's check. With one for all it takes 10 s.
 - Rounds are not pipelined: look up, commit, and wait for the store. One `UPDATE` of a million rows took 9.3 s to apply, and 2.6 s at the upstream. Overlapping the next batch's lookups with the commit is the next thing to try.
 
 ## What failed
@@ -60,3 +61,9 @@ Random DDL and writes at the upstream, with four readers comparing whole tables 
 
 - A table that was copied again got its indexes by a migration. That waited for the locks of a transaction, which was waiting for the table's rows. An emptied table is now rebuilt by one entry.
 - A query in an exported snapshot resolves names by today's catalog. A column that was dropped during a copy stopped the table for many seconds. It is now copied again at once.
+
+An audit then found wrong rows by hand, in what those runs never drew:
+
+- `TRUNCATE`, `SET UNLOGGED`, a load and `SET LOGGED` in one transaction left the table empty. The truncation was taken as the whole reason for the new file.
+- A change within a type, such as a composite's new attribute, changes how values print and touches no table.
+- The cutover looked only at tables that Weir had made, so it passed over one that was new or had never been copied.

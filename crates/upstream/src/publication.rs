@@ -6,7 +6,7 @@
 
 use weir_cluster::SubscriptionDefinition;
 use weir_expr::quote_ident;
-use weir_types::{Error, Result};
+use weir_types::{Error, Result, SqlState};
 
 use crate::catalog::literal;
 use crate::is_passing;
@@ -57,11 +57,20 @@ pub async fn extend(
             error.with_hint("Connect as the owner of the database and its tables, or name a publication that exists.")
         })?;
     }
+    add_tables(connection, definition).await
+}
+
+/// The same for a publication that exists. Others may be doing so too.
+pub async fn add_tables(
+    connection: &mut Connection,
+    definition: &SubscriptionDefinition,
+) -> Result<Vec<(String, Error)>> {
     let mut left_out = Vec::new();
     for row in connection.query(&WANTED.replace(":name", &literal(name_of(definition)))).await? {
         let [table, statements] = <[String; 2]>::try_from(row).map_err(|_| malformed())?;
         match connection.query(&statements).await {
             Err(error) if is_passing(&error) => return Err(error),
+            Err(error) if error.code == SqlState::DUPLICATE_OBJECT => {}
             outcome => left_out.extend(outcome.err().map(|error| (table, error))),
         }
     }

@@ -19,7 +19,7 @@ use weir_types::{Error, Notice, Position, Result, SqlState};
 use crate::catalog::{self, Shape};
 use crate::driver::applier_at;
 use crate::editor::Editor;
-use crate::limits::{LOGIN_TIMEOUT, READ_WAITS};
+use crate::limits::{LOGIN_TIMEOUT, READ_WAITS, RETRY_PAUSE};
 use crate::term::{IMPATIENCE, submit, superseded};
 use crate::wire::{Connection, Server};
 use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication, unfit};
@@ -134,6 +134,7 @@ impl Upstreams {
     ) -> Result<Position> {
         let Some(connection) = connection else {
             let refresh = async {
+                self.publish_new_tables(id).await?;
                 let barrier = self
                     .await_readable(
                         (&FollowedTables::default(), id),
@@ -196,6 +197,8 @@ impl Upstreams {
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
         let gateway = &self.0.gateway;
+        let left_out =
+            guard.run(async { Ok(self.publish_new_tables(id).await.unwrap_or_default()) }).await?;
         let (ended, mut notices) = loop {
             let is_drained = guard.run(self.drain(id)).await?;
             let step = gateway.latest().await?.outline();
@@ -203,16 +206,15 @@ impl Upstreams {
             else {
                 break (step.position, Vec::new());
             };
-            let names = step.state.catalog.followed_by(id).map(|(_, mark)| &mark.name);
-            let unreadable = Vec::from_iter(
-                names.filter_map(|name| subscription.unreadable.get_key_value(name)),
-            );
-            let list = unreadable.iter().map(|(name, _)| name).sorted().join(", ");
-            if is_drained
-                && unreadable
-                    .iter()
-                    .any(|(_, state)| matches!(state, Unreadable::CatchingUp { .. }))
-            {
+            let unreadable = &subscription.unreadable;
+            let list = unreadable.keys().sorted().join(", ");
+            let is_coming = |state: &Unreadable| match state {
+                Unreadable::CatchingUp { .. } => true,
+                Unreadable::Copying => !cascade,
+                Unreadable::Stopped(_) => false,
+            };
+            if is_drained && unreadable.values().any(is_coming) {
+                tokio::time::sleep(RETRY_PAUSE).await;
                 continue;
             } else if !unreadable.is_empty() && !cascade {
                 return Err(unfit(format!("cannot drop the subscription, because some tables lack rows: {list}"))
@@ -239,6 +241,9 @@ impl Upstreams {
                 Err(error) => return Err(error),
             }
         };
+        notices.extend(left_out.iter().map(|(table, error)| {
+            warning(format!("table {table} was never followed: {}", error.message))
+        }));
         // It can no longer be undone, so a client that stops waiting is told no more than that.
         let step =
             guard.run(self.until_removed(id, ended)).await.map_err(|_| follow::in_doubt())?;
@@ -256,6 +261,20 @@ impl Upstreams {
         };
         notices.extend(warnings.unwrap_or_else(elsewhere).into_iter().map(warning));
         Ok((step.position, notices))
+    }
+
+    /// Extends a managed publication now, which the applier would do only in a moment.
+    async fn publish_new_tables(&self, id: SubscriptionId) -> Result<Vec<(String, Error)>> {
+        let state = self.0.gateway.stream().head().state.clone();
+        let managed = state
+            .subscriptions
+            .get(id)
+            .filter(|it| it.definition.manages_publication && !it.is_ending);
+        let Some(Subscription { definition, .. }) = managed else { return Ok(Vec::new()) };
+        let mut connection =
+            Server::parse(&definition.connection)?.connect(&self.0.gateway).await?;
+        connection.query(IMPATIENCE).await?;
+        publication::add_tables(&mut connection, definition).await
     }
 
     /// Waits for all that the upstream has committed, as long as the applier gets on. Says whether that has come.

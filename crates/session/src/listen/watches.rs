@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use weir_txn::statement::Binding;
 use weir_types::{Error, Json, Lease, Position, Result, SqlState};
 
 use super::delta::JsonRows;
@@ -17,13 +18,15 @@ pub struct Request {
     topics: Arc<Topics>,
     channel: Arc<str>,
     query: (Arc<Shape>, Arc<str>),
+    /// Has all that its first answer must have of any upstream's commits.
+    least: Position,
     lease: Lease,
 }
 
 impl Request {
     pub fn start(self, mailbox: &Arc<Mailbox>, id: i64, floor: Position) -> Watch {
-        let Request { topics, channel, query, lease } = self;
-        let subscription = topics.subscribe(query, (mailbox.clone(), id), floor);
+        let Request { topics, channel, query, least, lease } = self;
+        let subscription = topics.subscribe(query, (mailbox.clone(), id), floor.max(least));
         Watch { channel, subscription, sent: None, _lease: lease }
     }
 }
@@ -71,13 +74,18 @@ impl Session {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         let lease = self.worker.session_budget().charge(WATCH_BYTES + text.len())?;
-        let query = (self.shape_of(text).await?, text.into());
+        let ((shape, binding), guard) = (self.shape_of(text).await?, self.guard.clone());
+        let (query, mut least) = ((shape, text.into()), self.floor);
+        if let Some(tables) = &binding.followed {
+            least =
+                guard.run(Box::pin(self.await_upstream((&binding, tables), least, false))).await?;
+        }
         let own = self.listening.get_or_insert_default();
         let known = own.channels.get_key_value(channel).map(|(known, _)| known.clone());
         let id =
             own.last_watch + self.transaction.as_ref().map_or(0, |open| open.actions.watches) + 1;
         let (topics, channel) = (self.worker.topics().clone(), known.unwrap_or(channel.into()));
-        self.record(Action::Watch(id, Request { topics, channel, query, lease }), 0)?;
+        self.record(Action::Watch(id, Request { topics, channel, query, least, lease }), 0)?;
         Ok(id)
     }
 
@@ -96,7 +104,7 @@ impl Session {
     }
 
     /// The shape of `text`, with its keys lifted out if that can be done.
-    async fn shape_of(&mut self, text: &str) -> Result<Arc<Shape>> {
+    async fn shape_of(&mut self, text: &str) -> Result<(Arc<Shape>, Arc<Binding>)> {
         if let Some(template) = literals::lift(text)
             && let Ok(shape) = self.shape_with(&template).await
         {
@@ -110,7 +118,10 @@ impl Session {
         })
     }
 
-    async fn shape_with(&mut self, template: &literals::Template<'_>) -> Result<Arc<Shape>> {
+    async fn shape_with(
+        &mut self,
+        template: &literals::Template<'_>,
+    ) -> Result<(Arc<Shape>, Arc<Binding>)> {
         let [source] = &*self.parse(&template.text, &template.types).await? else {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "cannot watch multiple commands"));
         };
@@ -123,7 +134,7 @@ impl Session {
         let (topics, zone) = (self.worker.topics(), self.zone());
         let suits = |shape: &Shape| shape.suits(source, zone, self.path());
         if let Some(shape) = topics.find_shape(source.parsed.text(), suits) {
-            return Ok(shape);
+            return Ok((shape, binding));
         }
         let (settings, budget) = (self.visible_settings(), self.worker.session_budget());
         let shape = Shape::new(source.clone(), &binding, (settings, zone.clone()), budget)?;
@@ -131,6 +142,6 @@ impl Session {
         if suits(&shape) {
             topics.add_shape(&shape);
         }
-        Ok(shape)
+        Ok((shape, binding))
     }
 }

@@ -30,6 +30,10 @@ pub struct Shape {
     pub columns: Vec<ColumnShape>,
     /// Changes whenever any column is altered, even to the type that it had.
     column_versions: u64,
+    /// Changes if it may have been unlogged for a moment, which one that is published by name cannot be. That gives it
+    /// a new TOAST table, as `TRUNCATE` does not. If it has none, the two cannot be told apart.
+    #[serde(default)]
+    logged_since: u32,
     /// The numbers of some columns, or none.
     pub primary_key: Vec<i16>,
     pub primary_key_name: Option<String>,
@@ -49,6 +53,9 @@ pub struct ColumnShape {
     pub name: String,
     type_oid: u32,
     pub type_name: String,
+    /// Changes with any label or attribute within its type.
+    #[serde(default)]
+    type_versions: u64,
     is_ascii: bool,
     pub not_null: bool,
     /// The values of a generated column are not published, so Weir computes them.
@@ -66,6 +73,9 @@ pub struct EnumShape {
     pub name: String,
     /// In their order, each with its oid.
     pub labels: Vec<(u32, String)>,
+    /// Each label's oid, with the transaction that last named it.
+    #[serde(default)]
+    versions: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,8 +192,9 @@ impl Shape {
                 .iter()
                 .find(|it| (it.oid, &it.attached_by) == (was.oid, &was.attached_by))?;
             if part.file != was.file {
-                (!self.is_partitioned && self.column_versions == old.column_versions)
-                    .then_some(())?;
+                let may_be_truncation = (self.column_versions, self.logged_since)
+                    == (old.column_versions, old.logged_since);
+                (may_be_truncation && !self.is_partitioned).then_some(())?;
                 provisos.rewritten_by = Some(part.written_by);
             }
         }
@@ -228,8 +239,8 @@ impl ColumnShape {
         let is_text =
             |it: &ColumnShape| matches!(it.builtin_type(), Some(Type::Text | Type::Varchar(_)));
         let keeps_labels = match (&old.enumeration, &self.enumeration) {
-            (Some(old), Some(new)) => old.labels.iter().all(|label| new.labels.contains(label)),
-            _ => true,
+            (Some(old), Some(new)) => old.versions.iter().all(|it| new.versions.contains(it)),
+            _ => self.type_versions == old.type_versions,
         };
         (self.type_oid == old.type_oid || is_text(self) && is_text(old))
             && self.is_generated == old.is_generated

@@ -28,6 +28,14 @@ WITH RECURSIVE publication AS (
     SELECT d.oid, t.typbasetype, t.typtypmod FROM domain d JOIN pg_type t ON t.oid = d.base WHERE t.typtype = 'd'
 ), base AS (
     SELECT d.* FROM domain d JOIN pg_type t ON t.oid = d.base WHERE t.typtype <> 'd'
+), nested AS (
+    SELECT atttypid AS root, atttypid AS oid FROM pg_attribute WHERE attrelid IN (SELECT oid FROM member) AND atttypid >= 16384
+    UNION
+    SELECT n.root, inside.oid FROM nested n JOIN pg_type t USING (oid), LATERAL (
+        VALUES (t.typelem), (t.typbasetype)
+        UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) inside (oid)
+    WHERE inside.oid >= 16384
 )
 SELECT json_build_object(
     'schema', n.nspname,
@@ -40,12 +48,19 @@ SELECT json_build_object(
     'primary_key', coalesce(k.conkey, '{}'),
     'primary_key_name', k.conname,
     'column_versions', (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = c.oid),
+    'logged_since', CASE WHEN c.oid IN (SELECT prrelid FROM listed) THEN 0
+                         ELSE coalesce(nullif(c.reltoastrelid, 0), c.relfilenode)::int8 END,
     'columns', ARRAY(
         SELECT json_build_object(
             'number', a.attnum,
             'name', a.attname,
             'type_oid', t.oid::int8,
             'type_name', format_type(t.oid, coalesce(b.modifier, a.atttypmod)),
+            'type_versions', (
+                SELECT coalesce(sum(v.xmin::text::int8), 0) FROM nested x JOIN pg_type i USING (oid), LATERAL (
+                    SELECT xmin FROM pg_enum WHERE enumtypid = i.oid
+                    UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = i.typrelid) v
+                WHERE a.atttypid >= 16384 AND x.root = a.atttypid),
             'is_ascii', a.attcollation IN (SELECT oid FROM pg_collation WHERE collname IN ('C', 'POSIX')),
             'not_null', a.attnotnull,
             'is_generated', a.attgenerated <> '',
@@ -57,6 +72,7 @@ SELECT json_build_object(
                 SELECT json_build_object(
                     'schema', en.nspname,
                     'name', e.typname,
+                    'versions', ARRAY(SELECT json_build_array(oid::int8, xmin::text::int8) FROM pg_enum WHERE enumtypid = e.oid ORDER BY oid),
                     'labels', ARRAY(
                         SELECT json_build_array(oid::int8, enumlabel) FROM pg_enum WHERE enumtypid = e.oid ORDER BY enumsortorder))
                 FROM pg_type e JOIN pg_namespace en ON en.oid = e.typnamespace

@@ -61,3 +61,15 @@ fn it_needs_no_upstream_and_leaves_no_table_that_lacks_rows() {
     assert_eq!(pair.here("INSERT INTO orders (total) VALUES (1) RETURNING id"), "31");
     pair.refused("UPDATE orders SET email = 'nobody'", "23503");
 }
+
+#[test]
+fn it_waits_for_a_table_that_was_made_just_before() {
+    for publication in ["PUBLICATION site", "PUBLICATION own WITH (manage_publication)"] {
+        let mut pair =
+            Pair::apart(small(), &format!("{SHOP}; CREATE PUBLICATION site FOR ALL TABLES"));
+        pair.here(&pair.subscription().replace("PUBLICATION site", publication));
+        pair.there("CREATE TABLE late AS SELECT generate_series(1, 1000) AS id");
+        pair.here("DROP SUBSCRIPTION site");
+        assert_eq!(pair.here("SELECT count(*) FROM late"), "1000");
+    }
+}

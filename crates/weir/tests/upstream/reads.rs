@@ -100,3 +100,16 @@ fn a_watch_is_told_only_of_whole_transactions_and_whole_copies() {
         assert_eq!(told["add"][0]["sum"], sum, "{told}");
     }
 }
+
+#[test]
+fn the_first_answer_of_a_watch_has_all_that_the_upstream_had_committed() {
+    let mut pair = Pair::following(small(), "CREATE TABLE marks (id int PRIMARY KEY)");
+    pair.here("LISTEN page");
+    for id in 0..20 {
+        pair.there(&format!("INSERT INTO marks VALUES ({id})"));
+        pair.here(&format!("SELECT weir_watch('page', 'SELECT id FROM marks WHERE id = {id}')"));
+        let told = pair.weir.notifications().timeout_iter(PATIENCE).next().unwrap().unwrap();
+        let told: serde_json::Value = serde_json::from_str(told.payload()).unwrap();
+        assert_eq!(told["add"][0]["id"], id, "{told}");
+    }
+}

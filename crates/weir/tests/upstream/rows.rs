@@ -132,7 +132,7 @@ fn a_partitioned_table_is_one_table_however_it_is_published() {
 fn truncate_takes_effect_in_its_place_in_a_transaction() {
     let mut pair = Pair::following(
         small(),
-        "CREATE TABLE a (id serial PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY REFERENCES a);
+        "CREATE TABLE a (id serial PRIMARY KEY, note text); CREATE TABLE b (id int PRIMARY KEY REFERENCES a, note text);
          INSERT INTO a SELECT generate_series(1, 10); INSERT INTO b TABLE a",
     );
     pair.here("CREATE MATERIALIZED VIEW sizes AS SELECT count(*) FROM a");

@@ -102,12 +102,45 @@ fn a_table_that_cannot_be_followed_stops_alone_until_it_can() {
         assert!(pair.here(&error_of(table)).contains(reason));
     }
     assert_eq!(pair.here("SELECT tables_stopped FROM weir_subscriptions"), "4");
-    assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("public.lists, public.notes"));
+    assert!(
+        pair.refused("DROP SUBSCRIPTION site", "55000")
+            .contains("public.docs, public.lists, public.notes, public.parent")
+    );
 
     pair.here("DROP VIEW numbers");
     pair.there("UPDATE lists SET items = '{1,2}'");
     for table in ["lists", "notes"] {
         pair.await_state(table, "following");
         pair.assert_same(&[table]);
+    }
+}
+
+#[test]
+fn a_load_that_was_not_logged_is_not_taken_for_its_truncation() {
+    let mut pair = Pair::following(small(), NOTES);
+    for (table, row) in [("notes", "1, 'loaded'"), ("other", "1")] {
+        pair.there(&format!(
+            "TRUNCATE {table}; ALTER TABLE {table} SET UNLOGGED; INSERT INTO {table} VALUES ({row}); ALTER TABLE {table} SET LOGGED"
+        ));
+        pair.assert_same(&[table]);
+    }
+}
+
+#[test]
+fn a_change_within_a_type_is_noticed() {
+    let nested = "CREATE TYPE two AS (a int, b mood); CREATE DOMAIN feeling AS mood;
+        CREATE TABLE twos AS SELECT '(1,sad)'::two; CREATE TABLE feelings AS SELECT '{sad}'::feeling[]";
+    let swap =
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'x'; ALTER TYPE mood RENAME VALUE 'glad' TO 'sad';
+        ALTER TYPE mood RENAME VALUE 'x' TO 'glad'";
+    let mut pair = Pair::following(small(), &format!("{NOTES}; {nested}"));
+    for change in [
+        "ALTER TYPE two ADD ATTRIBUTE c int",
+        "ALTER TYPE two DROP ATTRIBUTE a",
+        &format!("{swap}; UPDATE notes SET mood = 'sad' WHERE id = 1; {swap}"),
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
+    ] {
+        pair.there(change);
+        pair.assert_same(&["notes", "twos", "feelings"]);
     }
 }
