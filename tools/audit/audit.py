@@ -6,10 +6,11 @@ and full disks take root.
 import argparse, collections, logging, multiprocessing, os, random, re, shutil, signal, sys, tempfile, threading, time, traceback
 
 sys.dont_write_bytecode = True
-import aimed, check, clients, locks, overlaps, record, schema, selftest, trials
+import aimed, check, clients, listeners, locks, overlaps, record, schema, selftest, trials
 from cluster import Cluster, isolate, run
 from disks import Disk
 from faults import GIVE_UP_AFTER, Faults, metric
+from following import Subscriber
 from lasting import Operator
 from machine import Machine, build_shim
 from record import Client, now, summary
@@ -17,13 +18,15 @@ from releases import Archivist
 from restores import Restore
 from scenes import Scene
 
-TRIALS = trials.CLIENTS + overlaps.CLIENTS + locks.CLIENTS
+TRIALS = trials.CLIENTS + overlaps.CLIENTS + locks.CLIENTS + listeners.CLIENTS
 KINDS = {"reads": [*clients.Reader.FORMS], "views": [*list(schema.VIEWS)[1:], "versioned"],
          "writes": [*clients.Writer.WRITES, *clients.SlowWriter.WRITES, *clients.Loader.WRITES],
          "changes": [*clients.Writer.CHANGES], "races": [*clients.Racer.RACES],
          "migrations": [*clients.Replacer.CHANGES, *clients.Migrator.CHANGES], "faults": [*Faults.KINDS, *aimed.Commit.FORMS, "old-block"],
-         "trials": [form for client in TRIALS for form in client.FORMS], "lasting": Operator.FORMS, "scenes": Scene.FORMS + Archivist.FORMS,
+         "trials": [form for client in TRIALS for form in client.FORMS], "lasting": Operator.FORMS, "subscriptions": Subscriber.FORMS,
+         "scenes": Scene.FORMS + Archivist.FORMS,
          "backups": ["clock-check", *Restore.FORMS]}
+SPLITTING_WORKERS = 18  # A small cluster's 32 shards split at 17.
 WITHOUT_TLS = ["prepared-export", "bound-portal", "undone-portal", "copy-in-batch", *overlaps.Flusher.FORMS]
 CLOCK_CHECK = ["CREATE TABLE fresh (id int PRIMARY KEY, at timestamptz CHECK (at > now() - interval '5 s'))", "INSERT INTO fresh VALUES (1, now())"]
 
@@ -96,6 +99,7 @@ class Audit:
             faults.wait("migrations", lambda: not run(connection, "SELECT * FROM weir_migrations"))
             self.record.add("counter", value=run(connection, "SET weir.consistency = 'strict'", "SELECT n FROM counters")[0][0])
         self.record.add("keeping", **{name: sum(metric(worker, f"weir_{name}_total") for worker in self.cluster.workers) for name in check.KEEPING})
+        self.record.add("forwarding", reads=sum(metric(worker, "weir_view_reads_hosted_total") for worker in self.cluster.workers))
         position = max(metric(voter, "weir_log_position") for voter in self.cluster.voters)
         for account in self.accounts:
             account()
@@ -117,15 +121,18 @@ def record_run(options, folder):
     path, disks, machines = f"{folder}/record.jsonl", {}, {}
 
     def prepare(cluster):
+        while "outgrow" in options.first and len(cluster.workers) < SPLITTING_WORKERS:
+            cluster.add()
         if options.certificates:
             cluster.certify()
         shim = build_shim(cluster.dir)
         machines.update({node: Machine(node, shim) for node in cluster.nodes})
         for place, node in [*enumerate(cluster.voters), *enumerate(cluster.workers)]:
             node.command += ["--zone", f"zone{place % options.zones}"]
-            node.environment.update({"WEIR_TEST_KEEPING": "churned"} if options.churned else {})
+            node.environment.update({"WEIR_TEST_KEEPING": options.keeping} if options.keeping else {})
         if not set(Faults.NEED_DISKS) <= set(options.without):
             disks.update({node: Disk(node) for node in cluster.nodes})
+        cluster.set_aside(options.workers)
 
     with Cluster(options.weir, f"{options.memory}MiB", workers=options.workers, voters=options.voters, threads=options.threads,
                      flags=flags, prepare=prepare) as cluster:
@@ -134,7 +141,7 @@ def record_run(options, folder):
             audit.run()
             for node in cluster.nodes:
                 node.kill()
-            operators = [audit.start(kind(audit, form)) for kind in (Operator, Scene) for form in kind.FORMS if audit.allows(form)]
+            operators = [audit.start(kind(audit, form)) for kind in (Operator, Scene, Subscriber) for form in kind.FORMS if audit.allows(form)]
             backups = [event for event in record.load(path) if event["kind"] == "backup" and os.path.exists(event["folder"])]
             for place, backup in enumerate(backups):
                 Restore(audit, backup, harmed=place > 0).run()
@@ -188,7 +195,8 @@ def main():
                         help="leaves out kinds of request or fault, or whole groups, so that a known bug does not mask others")
     parser.add_argument("--first", nargs="+", default=[], metavar="FAULT", choices=Faults.KINDS, help="the faults that open the first episodes")
     parser.add_argument("--certificates", action="store_true", help="gives the nodes certificates; leaves out the trials that borrow a socket")
-    parser.add_argument("--churned", action="store_true", help="has workers evict and fall behind at random, and take small keys for heavy")
+    parser.add_argument("--keeping", choices=["churned", "forwarded", "learning"],
+                        help="has workers evict at random and take small keys for heavy; forward every miss; or learn from every miss")
     parser.add_argument("--older", nargs="+", default=[], metavar="WEIR", help="older binaries, whose folders, nodes and backups meet this one's")
     parser.add_argument("--self-test", action="store_true", help="damages a good record in many ways, each of which must be caught")
     options = parser.parse_args()

@@ -19,7 +19,7 @@ KEEPING = ["view_keys_computed", "view_cells_patched", "operator_cost"]  # Unles
 WAITS = {"old answers": 22, "unreadiness": 23, "health": 24, "clients": 24, "service": 26, "termination": 28, "drain": 28,
          "replacement": 29, "a migration": 37, "migrations": 37, "old answers in a block": 22,
          "service after a write that does not fit": 6, "a shorter log": 41, "service beside a storm": 42, "replicas in three zones": 59,
-         "a new worker": 28, "a drained worker to leave": 28}
+         "a split": 86, "a new worker": 28, "a drained worker to leave": 28}
 
 
 def overlaps(spans, start, end):
@@ -93,7 +93,7 @@ class Checker:
                 self.violated(14, event, f"succeeded, though rows break it: {event['sql']}")
             if code is None or code in event.get("expected", ()) or (code, kind) == ("23505", "write"):
                 continue
-            if code == "0A000" and "cached plan" in event["message"] and (kind == "read" or event["form"] == "reading-batch"):
+            if code == "0A000" and "cached plan" in event["message"] and (kind == "read" or event["form"] in ("reading-batch", "committed-block")):
                 if overlaps(widenings, event["opened"], span[1]):  # As in PostgreSQL, a prepared read cannot change its types.
                     continue
             if code == "53100" and kind != "read" and overlaps(roomless, *span):  # As in PostgreSQL, when no majority of a shard has room.
@@ -171,6 +171,9 @@ class Checker:
         self.reads = sorted((event for event in self.of["read"] + self.of["write"] if event["code"] is None and event.get("answers")),
                             key=lambda event: event["sent"])
         for read in self.reads:
+            if read.get("form") == "watch":  # Its windows move with the log, which a fault may have stopped.
+                asked = read["sent"] - read["bound"]
+                read["began"] = min([asked, *(begun for begun, ended in self.troubled if begun <= asked <= ended)])
             if overlaps(self.timeless, read.get("began", read["sent"]), read["answered"]):
                 read["answers"] = [answer for answer in read["answers"] if "now" not in sources(answer[0])]
         self.reads = [read for read in self.reads if read["answers"]]
@@ -271,7 +274,7 @@ class Checker:
         if any("now" in sources(sql) for sql, _ in answers):  # Rows fall due only at whole seconds.
             seconds = range(int(read.get("began", sent) - read["bound"] - CLOCK_LAG - older_clock), int(answered) + 1)
             clocks = sorted(seconds, key=lambda second: abs(second + 0.7 - sent))
-        return any(all(any(self.model.answer(sql, cut, edition, clock, read.get("limit")) == rows for clock in times) for sql, rows in answers)
+        return any(all(any(self.model.answer(sql, cut, edition, clock, read) == rows for clock in times) for sql, rows in answers)
                    for cut in self.cuts(least, greatest, start - older_rows, answered, likeliest, own)
                    for edition in editions for times in ([[clock] for clock in clocks] if one_clock else [clocks]))
 
@@ -286,13 +289,15 @@ class Checker:
             return 44 if "folder" in read else 10, f"each answer is right, but at no one position: {str(read['answers'])[:1500]}"
         sql, rows = answer
         cut = [bisect.bisect_left(times, read["sent"]) for times in self.acked]
-        due = self.model.answer(sql, cut, self.editions(read["sent"], read["sent"])[0], int(read["sent"]), read.get("limit"))
+        due = self.model.answer(sql, cut, self.editions(read["sent"], read["sent"])[0], int(read["sent"]), read)
         if isinstance(rows, list) and isinstance(due, list):
             got, wanted = (collections.Counter(map(tuple, each)) for each in (rows, due))
             rows, due = (f"{len(each)} rows, with {list(extra)[:6]}" for each, extra in ((rows, got - wanted), (due, wanted - got)))
         text = f"{sql} gave {rows}. When it was sent, at {cut}, the answer was {due}"
         if "folder" in read or read.get("form") == "final":
             return 44 if "folder" in read else 2 if sql.split()[-1] in schema.TABLES else 32, text
+        if read.get("form") == "watch":
+            return 77, text
         is_committed = read.get("form") == "committed-statement"
         for promise, lifted in [(53 if is_committed else 10 if read["kind"] == "write" else 20 if read["level"] == "strict" else 73 if is_strict(read) else 19, {}),
                                 (33, {"older_edition": 60}), (4, {"refused_edition": True}), (13, {"older_clock": 15}),

@@ -80,6 +80,7 @@ class Cluster:
         self.log = ",".join(f"127.0.0.1:{self.port + 3 * i}" for i in range(voters))
         self.flags = ["--memory", memory, "--threads", str(threads), *flags]
         self.nodes, self.voters, self.workers, self.links_cut = [], [], [], False
+        self.spares = []  # Workers that have been set aside, to join later.
         # If the nodes have certificates: for commands, for connections, for HTTP, and for a role that is to log in.
         self.credentials, self.login, self.tls, self.password_clause = [], {}, None, ""
         try:
@@ -111,6 +112,11 @@ class Cluster:
         peers.append(Node(self, role, len(peers), [*self.flags, *flags]))
         self.nodes.append(peers[-1])
         return peers[-1]
+
+    def set_aside(self, workers):
+        """Makes spares of all but so many workers, before any is started."""
+        self.spares, self.workers = self.workers[workers:], self.workers[:workers]
+        self.nodes = self.voters + self.workers
 
     def certify(self):
         """Gives certificates to the nodes, which have not been started."""

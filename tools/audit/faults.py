@@ -43,7 +43,7 @@ class Faults:
              "suspended-machine": 1, "forced-recovery": 1, "overload": 1, "indexed-write": 0.5, "garbage": 0.5, "init-again": 0.5,
              "broken-link": 1, "broken-links": 2, "reset-links": 1, "lost-large-packets": 1, "cut-off-changes": 1, "waiting-migration": 1,
              "all-disks-full": 1, "write-past-the-disks": 0.5, "damaged-log": 1, "lose-zone": 1, "troubled-replacement": 1,
-             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5, "full-disks-again": 1, "drain-and-restart": 1}
+             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5, "full-disks-again": 1, "drain-and-restart": 1, "outgrow": 0.2}
     NEED_ROOT = ["isolate", "partial-cut", "lost-replies", "split", "packet-loss", "power-loss", "full-disk", "doubtful-commits",
                  "broken-link", "broken-links", "reset-links", "lost-large-packets", "cut-off-changes", "all-disks-full", "write-past-the-disks",
                  "full-disks-again"]
@@ -699,6 +699,19 @@ class Faults:
                 self.start(node)
                 self.rejoin(node)
             drain.kill()
+
+    def outgrow(self):
+        """So many workers join that the shards split. Later faults land on the division of the rows. It needs `--first outgrow`."""
+        if self.cluster.spares:
+            self.record.add("fault", fault="outgrow")
+            with self.lock:
+                while self.cluster.spares:
+                    (node := self.cluster.spares.pop(0)).start()
+                    self.cluster.workers.append(node)
+                    self.cluster.nodes.append(node)
+            yield
+            yield
+            self.wait("a split", lambda: self.succeeds(0, "SELECT 1 / count(*) FROM weir_homes WHERE shards > 32"))
 
     def rejoin(self, node):
         """A worker that is started before the drained member has left the list is that member, and takes no shards until it has left."""

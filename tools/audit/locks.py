@@ -1,4 +1,4 @@
-"""Trials of locks, of READ COMMITTED, of a pool's reads, and of rewrites. Most set several connections on tables of their own.
+"""Trials of locks, of READ COMMITTED, of a pool's reads, of rewrites and of functions. Most set several connections on tables of their own.
 
 None of these clients would get 40001 from PostgreSQL at READ COMMITTED, and none reads before it locks. So only a fault excuses one.
 """
@@ -242,4 +242,25 @@ class Rewriter(Crowd):
         self.account(74, events, seen, *([[n, n, 0]] for n in range(len(events) + 1)))
 
 
-CLIENTS = [Locker, Application, Rewriter]
+class Definer(Crowd):
+    FORMS: ClassVar = {"replaced-function": 1}
+
+    def replaced_function(self) -> None:
+        """Its view, default, check and prepared statement must all have the new body at once, on any worker."""
+        define = self.spell("CREATE OR REPLACE FUNCTION {t}_f(x int) RETURNS int IMMUTABLE RETURN x * ")
+        self.migrate(define + "1")
+        self.create("CREATE TABLE {t} (id int PRIMARY KEY, n int DEFAULT {t}_f(1), CHECK ({t}_f(id) < 50)); "
+                    "CREATE MATERIALIZED VIEW {t}_sum AS SELECT sum({t}_f(id)) AS n FROM {t}", "INSERT INTO {t} VALUES (1), (2)")
+        reader = self.peer()
+        reader.levels = [("bounded", 4)]
+        reader.must(self.spell("PREPARE total AS SELECT n, {t}_f(1) FROM {t}_sum"), "EXECUTE total")
+        self.migrate(define + "10")
+        if reader.connection:
+            self.observe(84, "a view and a call", reader.must("EXECUTE total"), [[30, 10]])
+        self.observe(84, "a default", reader.must(self.spell("INSERT INTO {t} VALUES (3) RETURNING n")), [[10]])
+        refused = reader.send(self.spell("INSERT INTO {t} VALUES (5)"), expected=["23514"])
+        self.observe(84, "whether a check let a row in", refused["code"] is None, False)
+        self.migrate(self.spell("DROP FUNCTION {t}_f CASCADE"))
+
+
+CLIENTS = [Locker, Application, Rewriter, Definer]

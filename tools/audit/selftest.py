@@ -10,7 +10,7 @@ from schema import PROGRESS
 
 # The good record must be short, and pass whatever bugs are known.
 WITHOUT = ["ddl-block", "returning-write", "returning-batch", "pipelined-read", "slow-batch", "reading-batch", "hit", "poison",
-           "staged-copy", "lasting", "scenes", "clock-check", "damaged-backup",
+           "staged-copy", "lasting", "subscriptions", "scenes", "clock-check", "damaged-backup",
            *(form for client in trials.CLIENTS + overlaps.CLIENTS for form in client.FORMS if form not in ("large-value", "pry")),
            *(kind for kind in Faults.KINDS if kind not in ("kill", "pause"))]
 
