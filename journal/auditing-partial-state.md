@@ -1,6 +1,6 @@
 # Auditing partial state, locks and cached queries
 
-An independent audit read the new mechanisms, and tried each suspicion on a real cluster with PostgreSQL 15 as the control. [The promises](../docs/promises.md#the-latest-audit) have the recorded runs.
+An independent audit read the new mechanisms, and tried each suspicion on a real cluster with PostgreSQL 15 as the control. [Past audits](past-audits.md#after-views-were-rebuilt) have the recorded runs.
 
 ## What was found
 

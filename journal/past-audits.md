@@ -1,7 +1,7 @@
 # Past audits and fault runs
 
-What was run, and what it found, up to release 0.1 (`b762a0f`), when views still had stored tables and transactions took no locks. The numbers are those of
-[the list of promises](../docs/promises.md#the-list), which has the latest runs. The text is as it was then, so "latest" and "open" mean at that release.
+What was run, and what it found, up to release 0.1 (`b762a0f`), when views still had stored tables and transactions took no locks, and [once since](#after-views-were-rebuilt). The numbers are those of
+[the list of promises](../docs/promises.md#the-list), which has the latest runs. The text is as it was then, so "latest" and "open" mean at that time.
 
 ## Each promise
 
@@ -420,3 +420,31 @@ Feeds, mergers and copies of whole views belong to the [earlier design](../docs/
 | In the simulator, an `UPDATE` of 200 rows got `53200` (seed 6907). | Other kinds of work had filled the pool, and it gave them only a quarter of a second. | It waits up to 16 s. `a_statement_outwaits_other_work_that_fills_the_pool_but_not_for_ever` |
 | In the simulator, a shard was lost (seed 6530). | The simulator's mistake: judging by a new worker's empty placement, it took the disks of all three replicas. A staged load is not in the log, so nothing could bring it back. `weir status` said so. | It keeps to one replica of each shard, as it was meant to. The change was checked independently. |
 | A restarted worker sometimes never noticed that its store was corrupt. | Its reads went to its peers, and nothing else looked. | A scrub reads the whole store. `a_rotten_store_is_dropped_and_rebuilt` |
+
+## After views were rebuilt
+
+An independent audit ran these on a saturated machine, with nodes of 512 MiB and two threads. **No write was lost or doubled, and no recorded read was wrong or stale.**
+
+| Commit | Seed | Flags | Faults | Reads | Writes | Trials | Promises broken |
+|---|---|---|--:|--:|--:|--:|---|
+| just before `4f3f103` | 1101 | no scenes or backups | 14 | 8,609 | 5,540 | 1,709 | 30. Also 13 and 17, by two mistakes of the checker |
+| the same | 1102 | `--churned` | 20 | 17,507 | 11,397 | 4,081 | 22, 24, 30, 37, 43 |
+| `dfca208` | 1103 | `--view-memory 64KiB`, no scenes | 21 | 26,706 | 19,320 | 4,717 | 30 |
+| `dfca208` | 1104 | five voters; no scenes or staged loads of posts, and few migrations | 23 | 15,015 | 9,568 | 2,564 | 30 |
+| `13bd53c` | 1105 | no faults, scenes or backups | 0 | 6,685 | 4,724 | 1,042 | 30 |
+| `db1ae3d` | 1106 | with scenes | 7 | 2,507 | 3,528 | 1,293 | 22, 24, 30, 34, 40 |
+| `7d7a214` | 1107 | no scenes | 21 | 2,087 | 2,870 | 1,024 | 30 |
+| `dfca208` | 1108 | no faults, scenes or backups | 0 | 5,215 | 4,002 | 1,012 | 30 |
+| `7d7a214` | 1108 | the same | 0 | 578 | 858 | 365 | 21, 30, 34 |
+
+| Promise | What was seen | State |
+|---|---|---|
+| 13 | **A wrong answer,** found by reading: a cached answer over a window of time outlived its rows while nobody wrote | Fixed by `5810d48` |
+| 43 | A query of both a view and a system table stopped its worker | Fixed by `6e5e09c` |
+| 34, 21, 24, 30, 40 | Beside a window of time over a join, heavy keys took tens of seconds, and reads got `53200` or `57P03` | [Fixed](windows-over-joins.md). Seed 1108 now makes 8,332 reads, and none is refused |
+| 30 | A session whose role was dropped gets `42P01`, where PostgreSQL gives `42501` | Fixed |
+| 30 | A block of DDL got `40P01` beside a staged `COPY` and another change of the same table. PostgreSQL would queue them | Open |
+| 37 | With a voter's `fsync` at 300 ms and a dozen clients sending DDL, a small migration took over 30 s. All ended | Open |
+| 22, 24 | A worker that fails with the voters; a voter's crash while another is away | Known issues |
+
+[Another file](auditing-partial-state.md) has what else was tried.

@@ -19,7 +19,7 @@ KEEPING = ["view_keys_computed", "view_cells_patched", "operator_cost"]  # Unles
 WAITS = {"old answers": 22, "unreadiness": 23, "health": 24, "clients": 24, "service": 26, "termination": 28, "drain": 28,
          "replacement": 29, "a migration": 37, "migrations": 37, "old answers in a block": 22,
          "service after a write that does not fit": 6, "a shorter log": 41, "service beside a storm": 42, "replicas in three zones": 59,
-         "a split": 86, "a new worker": 28, "a drained worker to leave": 28}
+         "a split": 85, "a new worker": 28, "a drained worker to leave": 28}
 
 
 def overlaps(spans, start, end):

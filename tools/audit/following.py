@@ -139,7 +139,8 @@ class Subscriber(Operator):
         try:
             return super().look(sql)
         except Abandoned:
-            self.observe(24, f"whether {sql} was answered", False, True)
+            states = self.send("SELECT * FROM weir_subscription_tables WHERE state <> 'following'").get("rows")
+            self.observe(24, f"why {sql} was not answered", states)
             raise
 
     def cut_over(self) -> None:

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+from typing import Self
 
 import psycopg
 from cluster import eventually
@@ -26,7 +27,7 @@ class Postgres:
         assert self.spawn("initdb", *flags).wait() == 0, "initdb failed"
         self.start()
 
-    def __enter__(self) -> "Postgres":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
