@@ -148,7 +148,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [the-simulator](the-simulator.md): the whole cluster on one thread, from a seed.
 - [searching-for-an-order](searching-for-an-order.md): checking what clients saw against the promises.
 - [auditing-partial-state](auditing-partial-state.md): an independent audit of kept keys, locks and cached queries, and of the tests that changed with them.
-- [past-audits](past-audits.md): every audit and fault run up to release 0.1, and what each found.
+- [auditing-subscriptions-and-watches](auditing-subscriptions-and-watches.md): an independent audit of those, of functions and of splits: what held, and how the tests changed.
+- [past-audits](past-audits.md): every earlier audit and fault run, and what each found.
 - [checking-answers-under-load](checking-answers-under-load.md): the benchmark checks every answer as it runs.
 - [three-hundred-views](three-hundred-views.md): checking 300 views without modelling each.
 - [what-the-fuzzer-found](what-the-fuzzer-found.md): random views against PostgreSQL, and the bugs that they showed.
