@@ -7,7 +7,7 @@ An independent audit read each new mechanism, and tried its suspicions on a real
 Reading did, followed by a few statements on both databases. Random load found no wrong row. The worst bugs lay where two features met that had each been tested alone: a backup with a function,
 with a disabled foreign key, or with a subscription. So whatever adds a kind of object, or lets a row break a rule, needs a test that restores it.
 
-A backup through many workers would have sealed duplicates of a followed table, since waiting for the upstream moved each session to a snapshot without its share. That was found before it was merged.
+By reading, a backup through many workers could have sealed duplicates of a followed table, since waiting for the upstream moved each session to a snapshot without its share. That was found before it was merged.
 
 ## What held
 
