@@ -67,3 +67,12 @@ An audit then found wrong rows by hand, in what those runs never drew:
 - `TRUNCATE`, `SET UNLOGGED`, a load and `SET LOGGED` in one transaction left the table empty. The truncation was taken as the whole reason for the new file.
 - A change within a type, such as a composite's new attribute, changes how values print and touches no table.
 - The cutover looked only at tables that Weir had made, so it passed over one that was new or had never been copied.
+
+## An upstream that is put back
+
+A server that is restored from a disk snapshot keeps its identifier, its timeline and the slot. If its log has grown past Weir's position before Weir connects, Weir keeps the lost commits and skips the new ones, with no error.
+This is open. The fixes that were weighed:
+
+- **Copy again if the slot's confirmed position has gone back, or the server has restarted.** PostgreSQL saves that position lazily, so either test is also met by an ordinary crash. Each would then make all tables unreadable for a whole copy.
+- **Record the slot's `restart_lsn`,** which is saved whenever it moves, and copy again if that has gone back. It moves only every 15 s or so, and not at all during a long transaction, so a recent snapshot would pass.
+- **Record the last transaction's position, id and time, and expect it again.** This is exact, and is the one to build. But the slot could then be confirmed only up to that transaction. While the published tables are idle and others are not, the upstream would keep its log until its disk was full. So the applier must first write and receive logical messages as heartbeats, and the log's format must hold the witness.
