@@ -2,9 +2,9 @@
 //!
 //! Otherwise a table would be scanned once for each worker. The workers that pull one shard for the same
 //! indexes form a *convoy*: a page is kept until they have all had their part of it, and the first
-//! of them wait for the last, unless that is down or has stopped. One that is storing what it has gathered has
-//! not stopped, however long that takes. Whoever is left behind gets scans of
-//! its own, and is not waited for again. So a convoy only saves work, and nothing is lost with one.
+//! of them wait for the last, however slow, unless that is down, stuck or done with the shard. To leave it would make the backfill no
+//! shorter, and its scans would slow others until those fell behind too. Whoever is left gets scans of
+//! its own, and is not waited for until it pulls again. So a convoy only saves work, and nothing is lost with one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,8 +20,8 @@ use weir_log::Stream;
 use weir_net::Endpoint;
 use weir_types::{IndexId, ShardId};
 
-use super::IsStoring;
 use super::scan::{PAGE_BYTES, Pull, Rows};
+use super::{Sources, WillPull};
 use crate::messages::Declined;
 use crate::server::Server;
 use crate::store::Replica;
@@ -32,13 +32,12 @@ const PAGES_PER_CONVOY: usize = 3;
 const MIN_PAGES: usize = 12;
 /// A page grows with the cluster, as far as there is memory. Otherwise a backfill's messages would grow with it.
 const PAGE_BYTES_PER_WORKER: usize = 32 << 10;
-const QUESTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a pull is held before it is told to come again.
 const HOLD: Duration = Duration::from_secs(2);
-/// How long the first wait for the last to take a page, in all and for each worker: between two pages
-/// from here, the last stores one from every other source. To leave it makes a backfill no shorter.
+/// How long the first wait for the last to take a page before it is asked whether it will, in all and for each worker: between two pages
+/// from here, the last stores one from every other source.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(100));
-/// A convoy that nobody has pulled from for this long, beyond the patience, is over.
+/// A convoy with no pages that nobody has pulled from for this long, beyond the patience, is over.
 const IDLE: Duration = Duration::from_secs(8);
 const ROOM_POLL: Duration = Duration::from_millis(50);
 
@@ -108,18 +107,18 @@ impl Convoy {
         oldest.into_iter().flat_map(|page| page.awaited.iter().copied()).collect()
     }
 
-    /// `storing` has the answers of those who have been asked whether they are.
+    /// `is_coming` gives the answers of those who have been asked.
     fn leave_stragglers(
         &mut self,
         placement: &Placement,
-        storing: &BTreeMap<WorkerId, bool>,
+        is_coming: impl Fn(WorkerId) -> Option<bool>,
     ) -> Vec<WorkerId> {
         let overdue = self.overdue(placement);
-        if overdue.iter().any(|worker| storing.get(worker) == Some(&true)) {
+        if overdue.iter().any(|&worker| is_coming(worker) == Some(true)) {
             self.advanced = Instant::now();
         }
         let is_left = |w: &WorkerId| {
-            !placement.is_up(*w) || overdue.contains(w) && storing.get(w) == Some(&false)
+            !placement.is_up(*w) || overdue.contains(w) && is_coming(*w) == Some(false)
         };
         let left = self.members.extract_if(.., is_left).collect();
         self.pages.retain_mut(|page| {
@@ -173,6 +172,10 @@ impl Convoys {
             let room = self.room.clone().try_acquire_many_owned(bytes as u32);
             let Some(_room) = room.ok().filter(|_| !is_full) else {
                 if Instant::now() >= deadline {
+                    // The room may be full of later shards' pages, which wait for this very asker.
+                    if convoy.pages.is_empty() && self.has_gone_on_without(&pull) {
+                        break;
+                    }
                     return Err(Declined::Overloaded);
                 }
                 let changed = shared.changed.notified();
@@ -194,37 +197,54 @@ impl Convoys {
         self.alone(pull).await
     }
 
+    /// Whether others are pulling a later shard for the same indexes.
+    fn has_gone_on_without(&self, pull: &Pull) -> bool {
+        self.convoys
+            .lock()
+            .keys()
+            .any(|(indexes, shard)| *indexes == pull.indexes && *shard > pull.source)
+    }
+
     /// Forgets the convoys that are over, and has the others leave their stragglers. One that
     /// nobody is waiting on must too, since its pages take room from the rest.
     pub async fn expire(&self) {
         let state = &self.stream.head().state.clone();
-        let storing = self.ask_the_overdue(&state.placement).await;
+        let answers = self.ask_the_overdue(&state.placement).await;
         let idle = IDLE + patience(&state.placement);
         let (mut convoys, mut stragglers) = (self.convoys.lock(), self.stragglers.lock());
-        convoys.retain(|(indexes, _), (_, used)| {
-            used.elapsed() < idle && is_backfilling(indexes, state)
+        convoys.retain(|(indexes, _), (shared, used)| {
+            let is_empty = || shared.convoy.try_lock().is_ok_and(|it| it.pages.is_empty());
+            (used.elapsed() < idle || !is_empty()) && is_backfilling(indexes, state)
         });
         stragglers.retain(|(index, _)| state.is_backfilling(*index));
-        for ((indexes, _), (shared, _)) in convoys.iter() {
+        for ((indexes, shard), (shared, _)) in convoys.iter() {
             let Ok(mut convoy) = shared.convoy.try_lock() else { continue };
-            let left = convoy.leave_stragglers(&state.placement, &storing);
+            let is_coming = |worker| answers.get(&(worker, (indexes[0], *shard))).copied();
+            let left = convoy.leave_stragglers(&state.placement, is_coming);
             stragglers.extend(left.into_iter().map(|worker| (indexes[0], worker)));
             shared.changed.notify_waiters();
         }
     }
 
-    async fn ask_the_overdue(&self, placement: &Placement) -> BTreeMap<WorkerId, bool> {
-        let overdue = |(shared, _): &InUse| Some(shared.convoy.try_lock().ok()?.overdue(placement));
-        let overdue =
-            BTreeSet::from_iter(self.convoys.lock().values().filter_map(overdue).flatten());
-        let ask = async |worker| {
-            let reply = self.endpoint.call(placement.address(worker), IsStoring, QUESTION_TIMEOUT);
-            (worker, reply.await.unwrap_or(false))
+    /// Whether each worker is still coming for each shard at which it is overdue.
+    async fn ask_the_overdue(
+        &self,
+        placement: &Placement,
+    ) -> BTreeMap<(WorkerId, (IndexId, ShardId)), bool> {
+        let mut overdue = BTreeMap::<WorkerId, Sources>::new();
+        for ((indexes, shard), (shared, _)) in self.convoys.lock().iter() {
+            let Ok(convoy) = shared.convoy.try_lock() else { continue };
+            for worker in convoy.overdue(placement).into_iter().filter(|&it| placement.is_up(it)) {
+                overdue.entry(worker).or_default().insert((indexes[0], *shard));
+            }
+        }
+        let ask = async |(worker, sources): (WorkerId, Sources)| {
+            let (question, timeout) = (WillPull(sources.clone()), patience(placement) / 2);
+            let reply = self.endpoint.call(placement.address(worker), question, timeout);
+            let coming = reply.await.unwrap_or_default();
+            Vec::from_iter(sources.into_iter().map(|it| ((worker, it), coming.contains(&it))))
         };
-        join_all(overdue.into_iter().filter(|&it| placement.is_up(it)).map(ask))
-            .await
-            .into_iter()
-            .collect()
+        join_all(overdue.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// The convoy for a pull. There is none once the log calls the index complete, since only a few
@@ -234,6 +254,7 @@ impl Convoys {
         let home = state.placement.address(state.placement.shard_home(pull.source)?);
         let is_shared = home == self.endpoint.address() && is_backfilling(&pull.indexes, state);
         let asker = state.placement.worker_at(&pull.asker).filter(|_| is_shared)?;
+        self.stragglers.lock().remove(&(pull.indexes[0], asker));
         let new = || {
             let placement = &state.placement;
             let holders = placement.shards().flat_map(|(_, all)| all.iter().map(|r| r.worker));

@@ -31,12 +31,13 @@ mod rest;
 mod scan;
 mod small;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use weir_cluster::Backfill;
@@ -68,17 +69,21 @@ struct Parts {
     share: AtomicU32,
     /// Each piece of work that is waiting for its part of that has a clone.
     turn: Arc<tokio::sync::Mutex<()>>,
-    /// Each parcel that is being made has a clone.
-    storing: Arc<()>,
+    /// The shards that each scan has yet to read, for as long as it runs.
+    unread: Mutex<Vec<Weak<Unread>>>,
 }
 
-/// Asks whether a worker is storing rows that it has gathered, and so pulls no more for now.
-#[derive(Serialize, Deserialize)]
-struct IsStoring;
+/// Indexes, each with a shard of its table.
+type Sources = BTreeSet<(IndexId, ShardId)>;
+type Unread = Mutex<Sources>;
 
-impl Request for IsStoring {
-    const METHOD: &'static str = "store.is_storing";
-    type Reply = bool;
+/// Asks which of these a worker is still going to pull. There are none if its disk has stopped it.
+#[derive(Serialize, Deserialize)]
+struct WillPull(Sources);
+
+impl Request for WillPull {
+    const METHOD: &'static str = "store.will_pull";
+    type Reply = Sources;
 }
 
 /// Asks how far a worker has come with an index that was declared by the position `since`.
@@ -119,7 +124,7 @@ impl Backfills {
             share,
             turn: Default::default(),
             cores: server.cores,
-            storing: Arc::default(),
+            unread: Mutex::default(),
         }));
         this.serve_small_tables(server);
         let (source, surveyed) = (this.clone(), this.clone());
@@ -129,19 +134,24 @@ impl Backfills {
         });
         this.0.replica.endpoint.serve(move |survey| surveyed.clone().account(survey));
         let asked = this.0.clone();
-        this.0.replica.endpoint.serve(move |IsStoring| {
+        this.0.replica.endpoint.serve(move |WillPull(mut sources)| {
             let is_stuck =
                 asked.replica.is_stalled.load(Ordering::Relaxed) || asked.replica.engine.is_full();
-            std::future::ready(Arc::strong_count(&asked.storing) > 1 && !is_stuck)
+            let scans = Vec::from_iter(asked.unread.lock().iter().filter_map(Weak::upgrade));
+            sources.retain(|it| !is_stuck && scans.iter().any(|scan| scan.lock().contains(it)));
+            std::future::ready(sources)
         });
         tokio::spawn(this.clone().run());
         tokio::spawn(this.clone().expire());
         this
     }
 
-    /// Has the convoys of other workers wait for this one, until the result is dropped.
-    pub(crate) fn begin_storing(&self) -> Arc<()> {
-        self.0.storing.clone()
+    /// Has the convoys of `sources` wait for this worker, until they are removed from the result or that is dropped.
+    fn expect_to_pull(&self, sources: Sources) -> Arc<Unread> {
+        let (unread, mut all) = (Arc::new(Mutex::new(sources)), self.0.unread.lock());
+        all.retain(|scan| scan.strong_count() > 0);
+        all.push(Arc::downgrade(&unread));
+        unread
     }
 
     /// Sets the part of its time, up to 1, that this worker may spend storing each backfill.

@@ -19,7 +19,7 @@ use weir_types::{IndexId, Position, ShardId};
 use super::intake::Remainder;
 use super::rest::{MAX_REST, Rest};
 use super::scan::Pull;
-use super::{Backfills, Pass, Rows};
+use super::{Backfills, Pass, Rows, Unread};
 use crate::inflow::{Inflow, Purpose};
 use crate::messages::Declined;
 
@@ -34,6 +34,9 @@ const LOCAL_LANES: u16 = 2;
 
 /// Longer than a convoy holds a pull.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A scan for one worker alone wastes the more, the more workers there are. So a large cluster tries each replica several times.
+const WORKERS_PER_ATTEMPT: usize = 12;
+const MAX_ATTEMPTS: usize = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -49,6 +52,7 @@ pub(super) struct Scan<'a> {
     /// Whether it has no use for other workers' scans.
     is_local: bool,
     pub inflow: &'a Mutex<Inflow>,
+    unread: Arc<Unread>,
 }
 
 /// What to ask a source for next.
@@ -110,7 +114,11 @@ impl Backfills {
             let placement = replica.stream.head().state.placement.clone();
             let is_local =
                 remainder.in_place || placement.shards().count() == remainder.shards.len();
-            let scan = Scan { backfills: &self, passes: &passes, remainder, is_local, inflow };
+            let of_source = |&(source, _)| passes.iter().map(move |pass| (pass.index, source));
+            let unread =
+                self.expect_to_pull(remainder.sources.iter().flat_map(of_source).collect());
+            let scan =
+                Scan { backfills: &self, passes: &passes, remainder, is_local, inflow, unread };
             if !is_local && round == 0 {
                 scan.take_if_small().await;
             }
@@ -184,6 +192,9 @@ impl Scan<'_> {
                     sleep(RETRY_AFTER).await;
                 }
             }
+            self.passes
+                .iter()
+                .for_each(|pass| _ = self.unread.lock().remove(&(pass.index, source)));
         }
     }
 
@@ -194,7 +205,9 @@ impl Scan<'_> {
             return Some(parts.convoys.alone(pull).await);
         }
         let placement = parts.replica.stream.head().state.placement.clone();
-        let address = source_address(&placement, pull.source, failures)?;
+        let attempts = 1 + placement.up_workers().len() / WORKERS_PER_ATTEMPT;
+        let address =
+            source_address(&placement, pull.source, failures / attempts.min(MAX_ATTEMPTS))?;
         if *address == pull.asker {
             return Some(parts.convoys.answer(pull).await);
         }

@@ -38,7 +38,6 @@ pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: 
     if gathered.rows.bytes() <= pace.replica().engine.bulk_limits().batched_bytes {
         return by_batches(gathered, purpose, pace, rest).await;
     }
-    let _storing = pace.begin_storing();
     let outcome = by_parcel(gathered, purpose.clone(), pace, rest).await;
     if let Err(Some(error)) = &outcome {
         tracing::warn!(%error, "could not store some rows");
