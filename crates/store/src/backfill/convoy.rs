@@ -18,10 +18,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_log::Stream;
 use weir_net::Endpoint;
-use weir_types::{IndexId, ShardId};
+use weir_types::IndexId;
 
 use super::scan::{PAGE_BYTES, Pull, Rows};
-use super::{Sources, WillPull};
+use super::{Source, Sources, WillPull};
 use crate::messages::Declined;
 use crate::server::Server;
 use crate::store::Replica;
@@ -45,10 +45,10 @@ pub struct Convoys {
     server: Arc<Server>,
     endpoint: Endpoint,
     stream: Stream,
-    convoys: Mutex<BTreeMap<(Vec<IndexId>, ShardId), InUse>>,
+    convoys: Mutex<BTreeMap<Source, InUse>>,
     /// Those who were left behind. They have finished, or are at other shards, and would otherwise
     /// cost each later convoy its patience too.
-    stragglers: Mutex<BTreeSet<(IndexId, WorkerId)>>,
+    stragglers: Mutex<BTreeSet<(Vec<IndexId>, WorkerId)>>,
     /// In bytes.
     room: Arc<Semaphore>,
     max_page_bytes: usize,
@@ -216,33 +216,32 @@ impl Convoys {
             let is_empty = || shared.convoy.try_lock().is_ok_and(|it| it.pages.is_empty());
             (used.elapsed() < idle || !is_empty()) && is_backfilling(indexes, state)
         });
-        stragglers.retain(|(index, _)| state.is_backfilling(*index));
+        stragglers.retain(|(indexes, _)| is_backfilling(indexes, state));
         for ((indexes, shard), (shared, _)) in convoys.iter() {
             let Ok(mut convoy) = shared.convoy.try_lock() else { continue };
-            let is_coming = |worker| answers.get(&(worker, (indexes[0], *shard))).copied();
+            let is_coming = |worker| answers.get(&(worker, (indexes.clone(), *shard))).copied();
             let left = convoy.leave_stragglers(&state.placement, is_coming);
-            stragglers.extend(left.into_iter().map(|worker| (indexes[0], worker)));
+            stragglers.extend(left.into_iter().map(|worker| (indexes.clone(), worker)));
             shared.changed.notify_waiters();
         }
     }
 
     /// Whether each worker is still coming for each shard at which it is overdue.
-    async fn ask_the_overdue(
-        &self,
-        placement: &Placement,
-    ) -> BTreeMap<(WorkerId, (IndexId, ShardId)), bool> {
+    async fn ask_the_overdue(&self, placement: &Placement) -> BTreeMap<(WorkerId, Source), bool> {
         let mut overdue = BTreeMap::<WorkerId, Sources>::new();
         for ((indexes, shard), (shared, _)) in self.convoys.lock().iter() {
             let Ok(convoy) = shared.convoy.try_lock() else { continue };
             for worker in convoy.overdue(placement).into_iter().filter(|&it| placement.is_up(it)) {
-                overdue.entry(worker).or_default().insert((indexes[0], *shard));
+                overdue.entry(worker).or_default().insert((indexes.clone(), *shard));
             }
         }
         let ask = async |(worker, sources): (WorkerId, Sources)| {
             let (question, timeout) = (WillPull(sources.clone()), patience(placement) / 2);
             let reply = self.endpoint.call(placement.address(worker), question, timeout);
             let coming = reply.await.unwrap_or_default();
-            Vec::from_iter(sources.into_iter().map(|it| ((worker, it), coming.contains(&it))))
+            Vec::from_iter(
+                sources.into_iter().map(|it| ((worker, it.clone()), coming.contains(&it))),
+            )
         };
         join_all(overdue.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
@@ -254,13 +253,13 @@ impl Convoys {
         let home = state.placement.address(state.placement.shard_home(pull.source)?);
         let is_shared = home == self.endpoint.address() && is_backfilling(&pull.indexes, state);
         let asker = state.placement.worker_at(&pull.asker).filter(|_| is_shared)?;
-        self.stragglers.lock().remove(&(pull.indexes[0], asker));
+        self.stragglers.lock().remove(&(pull.indexes.clone(), asker));
         let new = || {
             let placement = &state.placement;
             let holders = placement.shards().flat_map(|(_, all)| all.iter().map(|r| r.worker));
             let stragglers = self.stragglers.lock();
             let keeps_up = |&worker: &WorkerId| {
-                placement.is_up(worker) && !stragglers.contains(&(pull.indexes[0], worker))
+                placement.is_up(worker) && !stragglers.contains(&(pull.indexes.clone(), worker))
             };
             let members = holders.filter(keeps_up).collect();
             let (frontier, advanced) = (Some(Bytes::new()), Instant::now());

@@ -73,8 +73,9 @@ struct Parts {
     unread: Mutex<Vec<Weak<Unread>>>,
 }
 
-/// Indexes, each with a shard of its table.
-type Sources = BTreeSet<(IndexId, ShardId)>;
+/// Some indexes that are pulled together, and a shard of their table. It names a convoy.
+type Source = (Vec<IndexId>, ShardId);
+type Sources = BTreeSet<Source>;
 type Unread = Mutex<Sources>;
 
 /// Asks which of these a worker is still going to pull. There are none if its disk has stopped it.

@@ -68,7 +68,10 @@ impl Backfills {
         let mut open = self.0.replica.writer.lock().await.intake().subscribe();
         let mut tasks: BTreeMap<Arc<[Pass]>, JoinHandle<()>> = BTreeMap::new();
         loop {
+            // An entry's passes begin one by one. A worker that saw only some would group them unlike all others.
+            let writer = self.0.replica.writer.lock().await;
             let mut passes = open.borrow_and_update().clone();
+            drop(writer);
             let is_open = |pass: &Pass| passes.get(&pass.index) == Some(pass);
             let ended = tasks.extract_if(.., |passes, _| !passes.iter().any(is_open));
             ended.for_each(|(_, task)| task.abort());
@@ -114,9 +117,9 @@ impl Backfills {
             let placement = replica.stream.head().state.placement.clone();
             let is_local =
                 remainder.in_place || placement.shards().count() == remainder.shards.len();
-            let of_source = |&(source, _)| passes.iter().map(move |pass| (pass.index, source));
-            let unread =
-                self.expect_to_pull(remainder.sources.iter().flat_map(of_source).collect());
+            let indexes = Vec::from_iter(passes.iter().map(|pass| pass.index));
+            let sources = remainder.sources.iter().map(|&(source, _)| (indexes.clone(), source));
+            let unread = self.expect_to_pull(sources.collect());
             let scan =
                 Scan { backfills: &self, passes: &passes, remainder, is_local, inflow, unread };
             if !is_local && round == 0 {
@@ -140,6 +143,10 @@ impl Scan<'_> {
         let mut inflow = self.inflow.lock().await;
         let writer = self.backfills.0.replica.writer.lock().await;
         let open = self.passes.iter().filter(|&&pass| writer.intake().is_open(pass));
+        if open.clone().count() < self.passes.len() {
+            // What it pulls from now on is in other convoys.
+            self.unread.lock().clear();
+        }
         Some(Wanted {
             from: inflow.next_page(&writer, source)?,
             indexes: open.map(|pass| pass.index).collect(),
@@ -192,9 +199,9 @@ impl Scan<'_> {
                     sleep(RETRY_AFTER).await;
                 }
             }
-            self.passes
-                .iter()
-                .for_each(|pass| _ = self.unread.lock().remove(&(pass.index, source)));
+            self.unread
+                .lock()
+                .remove(&(self.passes.iter().map(|pass| pass.index).collect(), source));
         }
     }
 
