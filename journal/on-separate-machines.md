@@ -45,3 +45,8 @@ A wrong guess: we first blamed the lock in `Keeper::pause` for slow heavy keys. 
 1. Do 40M accounts load and get their views in 30 minutes, when every backfill goes from 50 workers to 50?
 2. What grows with the cluster: the passes, the stream, the leader, the packets for a read?
 3. Can the log take 50,000 writes a second?
+
+## Run 3: the full run
+
+**The questions:** what rate does the full site hold with hints, homes and the mended convoys, and what do a backfill, a cold view, a lost worker and a lost leader do to it?
+Hints changed the log's format, so this needs a new loading. That began on further machines while run 2 was still answering its second and third questions.
