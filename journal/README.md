@@ -131,7 +131,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control. **Partly superseded:** forwarding, lanes and that storm control are gone.
 - [fill-on-the-hit](fill-on-the-hit.md): a miss is computed where it is looked up, and a statement's future was 67 KB.
 - [the-tail-of-the-site](the-tail-of-the-site.md): a wait for windows that no load explained, what a crash costs, and telling a storm from a burst.
-- [what-a-migration-costs-readers](what-a-migration-costs-readers.md): binding again, and the cold worker that was taken for it.
+- [what-a-migration-costs-readers](what-a-migration-costs-readers.md): binding again, compactions, and a cold worker.
 - [replies-together](replies-together.md): a short hit is answered in place, and a crowd of connections sends together.
 - [resident-code](resident-code.md): code that was never run took a third of the smallest node.
 - [huge-pages](huge-pages.md): a node takes them only while it has room to spare.

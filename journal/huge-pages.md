@@ -29,4 +29,4 @@ Two clusters of the hard site then ran at once on the same seven cores, at scale
 | Huge pages for the heap | 166; 162 | 208; 169 |
 | Huge pages for the code too, by copying it at the start | 187; 170 | 175; 154 |
 
-So the heap's gain at least 4%, and stay. In the first run the two did not start together. The code's **lost** 6 to 10%, perhaps because seven processes then have a copy each in the processor's cache. That was a preloaded library, and was not kept.
+Huge pages for the heap gained 4% and 20%, and stay. In the first run the two clusters did not start together. Those for the code **lost** 6 to 10%, perhaps because seven processes then have a copy each in the processor's cache. That was a preloaded library, and was not kept.

@@ -33,3 +33,4 @@ For a lone hit our time in the kernel alone was more than all of Redis's, with t
 
 jemalloc's `rallocx` was 2.2 of 119 µs for a read of the hard site, most of it in looking up a size that Rust had given. A block of up to 4 KiB is now resized by a copy.
 With that, fewer lookups in the catalog for each miss, and earlier prefetching of resident chunks, a read of that site took 208 µs against 227. That is one run of two cold, overloaded clusters on the same cores, so it shows little.
+At scale 5 and 55,000 reads a second, in runs an hour and a half apart, **no gain showed:** 92 µs before, and 93 after. All resizing took 7% less.
