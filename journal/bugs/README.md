@@ -333,4 +333,4 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [dropped-role-loses-public](new-dropped-role-loses-public.md): A session whose role was dropped is told that tables do not exist
 - [changes-of-one-table-deadlock](new-changes-of-one-table-deadlock.md) (**open**): Changes of one table deadlock beside a staged load
 - [held-room-is-given-away](new-held-room-is-given-away.md): Each flush on a tight disk let another program take the room that the store held
-- [upstream-on-an-old-disk](new-upstream-on-an-old-disk.md) (**open**): An upstream that comes back on an old disk is not always noticed
+- [upstream-on-an-old-disk](new-upstream-on-an-old-disk.md): An upstream that comes back on an old disk is not always noticed

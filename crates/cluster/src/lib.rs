@@ -39,6 +39,7 @@ pub use state::{ClusterState, Setting, Settings};
 pub use status::{Status, WorkerStatus};
 pub use subscription::{
     ApplierCommand, ConnectionString, Lsn, ReplicationSlot, Subscription, SubscriptionCommand,
-    SubscriptionDefinition, Subscriptions, Unreadable, UnreadableTables, UpstreamPosition,
+    SubscriptionDefinition, Subscriptions, Unreadable, UnreadableTables, UpstreamCommit,
+    UpstreamPosition,
 };
 pub use tree::FANOUT;

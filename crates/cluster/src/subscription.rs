@@ -81,6 +81,15 @@ pub struct UpstreamPosition {
     pub changes: u64,
 }
 
+/// A transaction of the upstream, as no other history of that server would have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpstreamCommit {
+    /// Where its commit is in the upstream's log.
+    pub lsn: Lsn,
+    /// When that was, on the upstream's clock.
+    pub time: i64,
+}
+
 /// Why a followed table may not be read: its rows are not those of a prefix of the upstream's commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unreadable {
@@ -113,6 +122,8 @@ pub struct Subscription {
     pub slot: Option<Arc<ReplicationSlot>>,
     /// How far it has come.
     pub position: UpstreamPosition,
+    /// The last transaction of its slot of which it has applied anything.
+    pub last_commit: Option<UpstreamCommit>,
     /// Its readable tables have all that the upstream had acknowledged by this time, on the cluster's clock.
     pub as_of: Option<i64>,
     /// Its other tables.
@@ -162,6 +173,8 @@ pub enum ApplierCommand {
         from: UpstreamPosition,
         /// Its new position.
         to: UpstreamPosition,
+        /// Its new [`last_commit`](Subscription::last_commit), if that changes.
+        last_commit: Option<UpstreamCommit>,
         /// Its new [`as_of`](Subscription::as_of).
         as_of: Option<i64>,
         /// Its unreadable tables, if those change.
@@ -253,6 +266,7 @@ impl Subscription {
             term: 0,
             slot: None,
             position: UpstreamPosition::default(),
+            last_commit: None,
             as_of: None,
             unreadable: Arc::default(),
             unreadable_version: 0,
@@ -268,11 +282,12 @@ impl Subscription {
             ApplierCommand::Fence | ApplierCommand::Remove => return,
             ApplierCommand::Copied(rows, expected) => return self.copied_rows = (*rows, *expected),
             ApplierCommand::Restart(slot, lsn, unreadable) => {
-                (self.slot, self.as_of) = (Some(slot.clone()), None);
+                (self.slot, self.as_of, self.last_commit) = (Some(slot.clone()), None, None);
                 self.position = UpstreamPosition { lsn: *lsn, changes: 0 };
                 Some(unreadable)
             }
-            ApplierCommand::Advance { to, as_of, unreadable, .. } => {
+            ApplierCommand::Advance { to, last_commit, as_of, unreadable, .. } => {
+                self.last_commit = last_commit.or(self.last_commit);
                 (self.position, self.as_of) = (*to, *as_of);
                 unreadable.as_ref()
             }
@@ -313,7 +328,10 @@ mod tests {
 
     fn advance(term: u64, lsns: [u64; 2]) -> SubscriptionCommand {
         let [from, to] = lsns.map(|lsn| UpstreamPosition { lsn: Lsn(lsn), changes: 0 });
-        InTerm(term, ApplierCommand::Advance { from, to, as_of: None, unreadable: None })
+        InTerm(
+            term,
+            ApplierCommand::Advance { from, to, last_commit: None, as_of: None, unreadable: None },
+        )
     }
 
     #[test]

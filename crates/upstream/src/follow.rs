@@ -56,7 +56,7 @@ async fn start(
     let (history, end) = slot::identify(&mut replication).await?;
     let name = subscription.slot.as_ref().map(|slot| slot.name.as_str());
     slot::take_over(term, &mut connection, name).await?;
-    let fault = slot::fault(subscription, (history, end), &mut connection).await?;
+    let fault = slot::fault(term, subscription, (history, end), &mut connection).await?;
     if let Some(fault) = fault {
         tracing::warn!(
             subscription = term.definition.name,

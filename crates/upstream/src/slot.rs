@@ -4,10 +4,11 @@
 //! replaced, and does not know it yet, cannot drop its successor's.
 
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Lsn, Subscription};
+use weir_cluster::{Lsn, Subscription, UpstreamPosition};
 use weir_plan::SubscriptionId;
 use weir_types::{Error, Result, SqlState};
 
+use crate::apply::Feed;
 use crate::catalog::literal;
 use crate::limits::{LOGIN_TIMEOUT, RETRY_PAUSE};
 use crate::term::Term;
@@ -90,6 +91,7 @@ pub async fn take_over(term: &Term, connection: &mut Connection, kept: Option<&s
 
 /// Why the subscription's slot cannot give every change after its position, if it has one that cannot.
 pub async fn fault(
+    term: &Term,
     subscription: &Subscription,
     (history, end): ((u64, u32), Lsn),
     connection: &mut Connection,
@@ -111,6 +113,16 @@ pub async fn fault(
         Some(confirmed) if confirmed > subscription.position.lsn => {
             Some("the replication slot has skipped some changes")
         }
-        Some(_) => None,
+        Some(confirmed) => {
+            // A server that is put back from a copy of its disk keeps its timeline, and its slot goes back no more than
+            // a crash might take it. So what has been applied since the slot's position must be found there again.
+            let start = UpstreamPosition { lsn: confirmed, changes: 0 };
+            let replication = term.server.connect_for_replication(&term.gateway).await?;
+            let feed = Feed::start(term, replication, &slot.name, start).await?;
+            let found = feed.find_last_commit(subscription.position).await?;
+            take_over(term, connection, Some(&slot.name)).await?;
+            let applied = subscription.last_commit.filter(|it| it.lsn >= confirmed);
+            (found != applied).then_some("the upstream has gone back in time")
+        }
     })
 }

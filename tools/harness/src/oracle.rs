@@ -82,9 +82,14 @@ impl Postgres {
         self.wait_ready().map(drop)
     }
 
+    /// Where it keeps its files.
+    pub fn data_folder(&self) -> PathBuf {
+        self.root.path().join("data")
+    }
+
     /// Puts a file in its data folder, such as `pg_hba.conf`.
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) -> Result<()> {
-        let path = self.root.path().join("data").join(name);
+        let path = self.data_folder().join(name);
         fs::write(&path, contents)?;
         fs::set_permissions(&path, fs::Permissions::from_mode(0o600))?;
         let owner = geteuid().is_root().then_some(NOBODY);

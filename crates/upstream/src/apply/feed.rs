@@ -11,8 +11,8 @@ use futures::FutureExt;
 use itertools::Itertools;
 use pg_walstream::{LogicalReplicationMessage as Decoded, LogicalReplicationParser, message_types};
 use postgres_protocol::message::frontend::CopyData;
-use tokio::time::Instant;
-use weir_cluster::{Lsn, UpstreamPosition};
+use tokio::time::{Instant, timeout};
+use weir_cluster::{Lsn, UpstreamCommit, UpstreamPosition};
 use weir_types::{HashMap, Result};
 
 use crate::catalog::literal;
@@ -62,6 +62,8 @@ pub struct Feed {
     described: Option<u32>,
     /// The open transaction, and the position of its next change.
     transaction: Option<(u32, UpstreamPosition)>,
+    /// The transactions that have begun to arrive, and that the log has yet to be told of.
+    commits: VecDeque<UpstreamCommit>,
     /// Changes before this were applied in an earlier term.
     start: UpstreamPosition,
     /// That of the last [`Event::Reached`].
@@ -113,6 +115,7 @@ impl Feed {
             relations: HashMap::default(),
             described: None,
             transaction: None,
+            commits: VecDeque::new(),
             start,
             reached: start.lsn,
             heard: Instant::now(),
@@ -131,6 +134,41 @@ impl Feed {
     /// Forgets the first `count` events.
     pub fn consume(&mut self, count: usize) {
         self.bytes -= self.events.drain(..count).map(|event| event.bytes()).sum::<usize>();
+    }
+
+    /// The last transaction that has begun before `position`, unless it has been [forgotten](Self::forget_commits).
+    pub fn last_commit(&self, position: UpstreamPosition) -> Option<UpstreamCommit> {
+        Some(self.commits[self.begun_before(position).checked_sub(1)?])
+    }
+
+    pub fn forget_commits(&mut self, before: UpstreamPosition) {
+        self.commits.drain(..self.begun_before(before));
+    }
+
+    fn begun_before(&self, position: UpstreamPosition) -> usize {
+        self.commits.partition_point(|it| UpstreamPosition { lsn: it.lsn, changes: 0 } < position)
+    }
+
+    /// Reads up to `position`, and gives the last transaction that has begun by then. The slot stays where it is.
+    pub async fn find_last_commit(
+        mut self,
+        position: UpstreamPosition,
+    ) -> Result<Option<UpstreamCommit>> {
+        let (mut last, is_past) = (None, |feed: &Feed| {
+            UpstreamPosition { lsn: feed.reached, changes: 0 } >= position
+                || feed.commits.back().is_some_and(|it| it.lsn >= position.lsn)
+        });
+        loop {
+            timeout(CONFIRM_INTERVAL, self.read_until(is_past)).await.unwrap_or(Ok(()))?;
+            self.read_arrived()?;
+            last = self.last_commit(position).or(last);
+            if is_past(&self) {
+                return Ok(last);
+            }
+            self.forget_commits(position);
+            self.consume(self.events.len());
+            self.confirm(self.start.lsn).await?;
+        }
     }
 
     /// Takes in what has arrived, without waiting.
@@ -199,7 +237,8 @@ impl Feed {
 
     fn take_frame(&mut self, decoded: Decoded) {
         match decoded {
-            Decoded::Begin { final_lsn, xid, .. } => {
+            Decoded::Begin { final_lsn, xid, timestamp } => {
+                self.commits.push_back(UpstreamCommit { lsn: Lsn(final_lsn), time: timestamp });
                 self.transaction =
                     Some((xid, UpstreamPosition { lsn: Lsn(final_lsn), changes: 0 }));
             }

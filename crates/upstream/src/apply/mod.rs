@@ -236,10 +236,18 @@ impl Applier {
                 Scope::Only(_) => ApplierCommand::Fence,
                 Scope::AllBut(_) => {
                     let unreadable = is_news.then(|| Arc::new(unreadable.clone()));
-                    ApplierCommand::Advance { from: self.recorded.position, to, as_of, unreadable }
+                    let last_commit = self.feed.last_commit(to);
+                    ApplierCommand::Advance {
+                        from: self.recorded.position,
+                        to,
+                        last_commit,
+                        as_of,
+                        unreadable,
+                    }
                 }
             };
             let committed = self.term.commit(command, changes, snapshot).await.map_err(retried)?;
+            self.feed.forget_commits(to);
             let changed = if is_visible { committed } else { self.recorded.changed };
             self.recorded = Recorded {
                 position: to,

@@ -167,6 +167,40 @@ fn a_table_that_is_copied_again_rejoins_the_others_exactly() {
 }
 
 #[test]
+fn an_upstream_that_comes_back_on_an_old_disk_is_copied_again() {
+    let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
+    let restart_after = |pair: &mut Pair, script| {
+        pair.postgres.crash();
+        let mut shell = std::process::Command::new("sh");
+        assert!(
+            shell
+                .args(["-ec", script])
+                .arg(pair.postgres.data_folder())
+                .status()
+                .unwrap()
+                .success()
+        );
+        pair.postgres.restart().unwrap();
+        pair.upstream = pair.postgres.connect().unwrap();
+    };
+    pair.there("INSERT INTO t VALUES (1)");
+    pair.assert_same(&["t"]);
+    restart_after(&mut pair, r#"cp -a "$0" "$0.old""#);
+    pair.there("INSERT INTO t VALUES (2)");
+    pair.assert_same(&["t"]);
+    assert!(!pair.cluster.workers[0].log().contains("gone back"), "a crash loses nothing");
+
+    pair.cluster.workers[0].kill().unwrap();
+    restart_after(&mut pair, r#"rm -r "$0"; mv "$0.old" "$0""#);
+    pair.there("INSERT INTO t VALUES (3)");
+    pair.there("SELECT pg_switch_wal()");
+    pair.there("INSERT INTO t VALUES (4)");
+    pair.cluster.workers[0].start().unwrap();
+    pair.weir = wait_for("the worker", || pair.cluster.workers[0].connect()).unwrap();
+    pair.assert_same(&["t"]);
+}
+
+#[test]
 fn everything_is_copied_again_when_the_slot_cannot_be_trusted() {
     let mut pair = Pair::following(small(), BANK);
     let faults: [(_, fn(&mut Pair)); 3] = [
