@@ -1,7 +1,7 @@
 # A cluster of hundreds
 
 The most that had run was 12 workers. Every node now counts its messages by kind, and the first runs at 200, real and
-simulated, showed what grows. [docs/scale.md](../docs/scale.md) has the figures as they stand; this has the decisions.
+simulated, showed what grows. [the-first-design-at-scale](the-first-design-at-scale.md) has the figures; this has the decisions.
 
 ## The tree follows the zones
 

@@ -46,6 +46,29 @@ A wrong guess: we first blamed the lock in `Keeper::pause` for slow heavy keys. 
 2. What grows with the cluster: the passes, the stream, the leader, the packets for a read?
 3. Can the log take 50,000 writes a second?
 
+It had 50 workers of 4 cores, three voters, and six machines for the load. The server was `7df10913` with the first run's repairs: it had homes, and no hints.
+
+**The rows, 3.0 billion, took 307 s,** but for one `COPY`. The load sent the hot story's 10M votes as one message, of over 100 MB, and the worker closed the connection. It now sends short ones, and a load that has failed can be started again.
+
+**The views did not come, at first.** Within 20 s the backfills' convoys fell apart. Each worker scanned 3.6M rows a second while the backfills advanced by 1.2M, so each row was scanned 150 times.
+
+| Attempt | Rows a second in `weir_migrations`, of 7.2 billion |
+|---|--:|
+| As it was | 26M at first, and then 3M |
+| A convoy waits for any worker that says that it will pull (`dc51fc7c`), and is not forgotten while its pages are awaited | **none: a deadlock** |
+| And all workers group an entry's backfills alike | 40M at first, and all in 675 s. Each row was scanned once |
+
+Our first guess was that slow workers were left behind, and that their scans then slowed others. That can happen, but the deadlock showed the real cause. An entry's backfills begin one by one, and the task that groups them by table
+could look between two of them. A worker with other groups is in other convoys. Before, those had left each other after seven seconds; now they waited for ever. The last change was not measured without the one before it.
+
+Half of the 675 s went to the last quarter of the rows. Once only the largest tables are left, all wait whenever one worker stores what it has gathered, and three workers did so ever more often as their disks filled.
+Those had 21 GB where the others had 15. They are presumably the replicas of one shard with a very long key, but we did not find out which. Once reads had taught Weir further indexes, two of those disks were full.
+
+**Heavy keys take minutes.** A first round of `lanternpost warm` found 90 views with a read of over 10 s, and a second round 63 with one of over 15 s. Then 5,000 reads a second were offered, for two minutes. At first 3% were not answered in 10 s,
+and in the end, six minutes after the first read, 0.3%. Most of those were of `topic_liveliest`, `topic_top` and `tag_top`. No answer that we looked at was wrong or stale: one part's 117,807.
+
+Two things spoiled the rest. Two of the load's parts began too late for the trial of writes, so it reached only 31,000 a second. And two workers were gone: one machine was taken away, and we restarted another with a binary of the next format.
+
 ## Run 3: the full run
 
 **The questions:** what rate does the full site hold with hints, homes and the mended convoys, and what do a backfill, a cold view, a lost worker and a lost leader do to it?

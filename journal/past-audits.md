@@ -363,7 +363,7 @@ So no whole hour has been clean on this code. None of these last failures lost a
 
 Promises are broken today: [the list](#each-promise) says which, and the [README](../README.md) has each bug that is open. The full hour was at `b94db58`, before shedding at the gateway and the last changes to writes and memory, which have
 had the two shorter runs above it. No machine has been destroyed and replaced since `47da5bb`, only emptied. On 200 workers with 300 views an overload
-[outlasted its cause](../docs/scale.md#measured-on-separate-machines), though no answer was wrong.
+[outlasted its cause](the-first-design-at-scale.md#measured-on-separate-machines), though no answer was wrong.
 
 ## How long faults hold clients up
 

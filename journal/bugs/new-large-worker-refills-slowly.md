@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** Under load, workers with 259 to 302 MB on disk were healthy [27 to 39 s](../../docs/scale.md#three-failures-on-one-machine) after they came back empty. The goal is 30 s. The others served all along, and nothing was lost.
+**How it showed.** Under load, workers with 259 to 302 MB on disk were healthy [27 to 39 s](../the-first-design-at-scale.md#three-failures-on-one-machine) after they came back empty. The goal is 30 s. The others served all along, and nothing was lost.
 
 **Cause.** There is no fixed wait: the time is that of the copy, and grows with the worker's size. On a busy machine, 279 MB took 27 s and 557 MB took 57 s.
 Every page of the first was timed. Its rows were 470 MB uncompressed, and came two pages at a time, at about 20 MB/s. A page of 2,000 rows took 5 ms to fetch, 2.5 ms to write, and 3 ms of rest.
