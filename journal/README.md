@@ -38,6 +38,9 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [computed-indexes](computed-indexes.md): replicas compute an index's rows, and a row that fails is recorded in its place.
 - [narrow-indexes](narrow-indexes.md): what an index stores, what an account takes on disk, and the settings that were tried.
 - [sorted-files](sorted-files.md): loads, backfills and copies of shards are sorted outside the engine, and written once.
+- [bulk-at-full-size](bulk-at-full-size.md): what loads, backfills and copies would have met on 50 workers, and reads from a real disk.
+- [splitting-shards](splitting-shards.md): the number of shards doubles at one entry, and the rows follow later.
+- [backing-up-in-shares](backing-up-in-shares.md): many sessions read one position, each from some of the shards.
 - [large-updates](large-updates.md): an `UPDATE` or a `DELETE` of millions of rows is staged as a load is.
 - [compaction](compaction.md): why RocksDB rewrote indexes that nobody wrote, and the settings that were tried.
 

@@ -66,7 +66,7 @@ The last sum is slower than the one above it. Scans there spread later (see belo
 A read from the kernel's cache costs less than a hop to another thread, and a read from a disk must not be made on a serving thread. RocksDB can be told to read only its own cache, but
 always doing so would send every block from the kernel's cache through the pool. `preadv2` with `RWF_NOWAIT` would be exact, and cannot be had through RocksDB's C interface.
 So a read that takes over 100 µs asks the kernel whether its thread has read from a disk. If so, serving threads keep to RocksDB's cache for the next second, and the other lookups have 16 threads.
-This has been tested only by its unit test: **no run has had more data than the page cache.**
+That was [measured later](bulk-at-full-size.md#reads-from-a-real-disk).
 
 ## Scans, and requests
 

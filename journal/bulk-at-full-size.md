@@ -1,0 +1,48 @@
+# Work in bulk at full size
+
+[Sorted files](sorted-files.md) had been measured on three workers and 3 million rows. Lanternpost has 50 workers and 3 billion. Most of what follows was found by reading the code with those numbers in mind.
+
+| Found | Done | What that gained by itself |
+|---|---|---|
+| A scan that is slower than the inserts never ends | A page ends at the next row of a *baseline*, an older snapshot of its source. A last key for each shard was the first idea, but a list in the middle of a table can grow too | The simulator's wait went back from 270 s to 90 |
+| RocksDB rewrites each file of its last level that has sequence numbers, and every ingested file has one. So all that was loaded was due to be written again ten minutes later | Only files with several numbers or with tombstones are rewritten | Read in RocksDB's source, and not measured |
+| Writes stop at 36 files in level 0, and one parcel can have more | The limits are raised by a parcel's files | Not measured |
+| Each backfill could spill an eighth of the free disk, and 35 at once filled a real one | All share a quarter | |
+| A lone copy got half of a worker's rate, at worst 8 MB/s | One pace for all its copies, by its cores | |
+| A copy's pages come in order, and were sorted; one thread made each parcel | They are spilled as they come; shards are dealt to all cores | With both, see the refill below |
+| Loads of neighbouring ids overlapped, since each file spanned shards | An idle worker gives each large shard of an index its own files | 69% of the site's ingested files went to the last level. Compaction was still a quarter to a third of the work |
+| Staged chunks were compressed at every flush and compaction, by three replicas | Their gateway compresses them once | Nothing for random digits. With the last change, 7 to 12% of loading the site |
+
+## Measured
+
+Three workers of two threads on eight cores, 3 million rows, no other client, and all the changes together. The old build ran twice, and the new once.
+
+| | Rows for a second of processor, before | After | Seconds, before | After |
+|---|--:|--:|--:|--:|
+| `COPY` | 200,000; 204,000 | 195,000 | 7.4; 7.4 | 6.8 |
+| One index | 226,000; 231,000 | 252,000 | 3.5; 3.6 | 2.7 |
+| Three indexes | 384,000; 393,000 | 436,000 | 6.4; 7.2 | 4.3 |
+| Refilling a worker | 491,000 | 1,032,000 | 16.3 | 7.2 |
+
+The receiver went from 37 MB for a second of its processor to 93. Beside a writer only the refill [gained clearly](../docs/performance.md#loads-indexes-and-the-disk), and one `DELETE` of two took twice as long, for no known reason. A third was cut short by the limit on the run.
+
+**A wrong guess** was that a backfill's convoys would stay together if they waited for a worker that is storing its rows. On 50 real workers they fell apart all the same, since workers could group the indexes of one entry differently.
+
+## Not built
+
+- **Staging outside RocksDB** would spare about 15% of a `COPY`. But a restarted replica would lose all its chunks, and not ten seconds' worth, so a rolling restart would fail a long load.
+- **Senders that build the files.** That would take a receiver past 150 MB/s. But under writes every ingested file lands in level 0, so they must be large, and a sender would have to hold a session for each.
+- **Cutting compactions' files at each index.** A sparse file of small indexes, merged with 32 large ones, is much of the compaction that is left. But every compaction would then write hundreds of files.
+
+## Reads from a real disk
+
+`scripts/beyond-memory`: one worker of two threads, 1.3 GB of rows in lists of ten, Zipf keys and 64 connections. Other programs were using the same disk.
+
+| | Reads a second, in three runs in a row | The worker's processor, s |
+|---|---|--:|
+| 8 GiB | 29,600; 38,000; 39,600 | 44 |
+| 128 MiB, and the kernel's cache | 25,800; 30,400; 25,000 | 35 |
+| 128 MiB, with the files dropped from that ten times a second | 14,500; 15,100; 13,800 | 61 |
+
+That is about 40% of the rate, against a goal of 60%. A read took 175 µs of processor, where it took 52. It read 8 KB from the disk on average, hits included, for a list of 2 KB. The guess is that filters and
+indexes of files do not stay in so small a cache. Nothing was changed. A first run showed no difference at all, because `pgbench`'s own Zipf generator was the limit.
