@@ -106,7 +106,7 @@ class Subscriber(Operator):
         reader.levels, last = [(level, 1)], {}
         while not self.over.wait(0.03):
             sql = reader.rng.choice([BOOKS, "TABLE books"])
-            if (event := reader.send(sql))["code"]:
+            if (event := reader.send(sql, excused=True))["code"]:
                 continue
             [[total, torn, count]] = event["rows"]
             bound = 0 if level == "strict" or (level, sql) == ("auto", BOOKS) else 1
