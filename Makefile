@@ -50,7 +50,7 @@ quick:
 
 # The expected failures: a script for each of the README's known issues. Some need root.
 known-bugs: build
-	@scripts/prerequisites network postgres
+	@scripts/prerequisites network
 	@scripts/python tests/known-bugs/run target/release/weir $(ARGS)
 
 test-drivers: build
