@@ -28,7 +28,9 @@ By reading, a backup through many workers could have sealed duplicates of a foll
 
 - The audit did not allow `0A000` for a prepared read in a writer's `READ COMMITTED` block, after a column was widened. It allowed that for every other prepared read, as PostgreSQL does.
 - Its new check of watches first demanded a recent `now()` while the log could not commit. A watch gives the answer at a position, so its windows then stand still. The manual now says so.
-- The fuzzer's history 7200041 failed because `LOCK ... NOWAIT` got `55P03`. Another session had an open insert into that table, so Weir was right. The fuzzer is unchanged.
+- Its readers of a subscription were at first not excused for the faults of their own cluster.
+- The fuzzer's history 7200041 failed because `LOCK ... NOWAIT` got `55P03`. Another session had an open insert into that table, so Weir was right. That mistake remains.
+- Its history 7500002 failed for a documented refusal, whose words had changed since the fuzzer listed them.
 
 ## The tests that changed
 
@@ -41,4 +43,7 @@ By reading, a backup through many workers could have sealed duplicates of a foll
 | Lanternpost's resumed runs | Stricter: two parts, each refusing three wrong states |
 | The simulator's patience with pages of one row | Stricter: 90 s, from 270 s |
 | The tutorial's least number of steps | 20, from 21. It only guards the parser, and each step is still compared |
+| `shards_split_with_nothing_refused_and_among_faults` | Less strict: three runs, from five, to save time. The four that were dropped passed at `05deece` |
+| The planted bug `TakeAnyAnswerOfHome` | As strict. It must still be caught, but may now show as a wrong answer and no longer as a stale one |
+| Backups, the store and subscriptions | As strict or stricter: more sessions, new keys, and more tables in a refusal |
 | The expected failure `dropped_role_loses_public.py` | Fixed, and now an assertion in `security.rs` |
