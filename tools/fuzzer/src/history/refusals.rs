@@ -22,8 +22,10 @@ const TIMEOUTS: [&str; 7] = [
     "snapshot too old",
 ];
 /// What histories ask that `docs/sql.md` lists as not supported.
-const UNSUPPORTED: [&str; 2] =
-    ["a statement after a COPY too large for memory", "a change that rewrites a table"];
+const UNSUPPORTED: [&str; 2] = [
+    "a statement after a COPY, UPDATE or DELETE too large for memory",
+    "a change that rewrites a table",
+];
 
 impl Record {
     /// Counts the outcomes, and fails each refusal that had no cause. `was_starved` says whether the
