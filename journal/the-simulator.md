@@ -65,3 +65,18 @@ from `log` up. `weir` does not compile with it.
 Races between threads: a node's tasks interleave only where they wait. Anything in RocksDB or in the files
 of the log, which are replaced. Anything that needs volume, such as full queues or a whole view too
 large for the shelf. And whatever the checker's clients never send, such as COPY, sequences and windows of time.
+
+## A planted bug that was caught by luck
+
+`SkipCheckOfRelations` went uncaught in all 40 of its seeds after changes elsewhere. The build before them caught it in 2 seeds of 64, so the test had always been a coin's toss.
+Other seeds would have passed it, and left it so. The bug shows only if a worker is cut off in mid-transaction, a column is copied meanwhile, and its commit then arrives before it has given up.
+
+| What was tried | Seeds that catch it |
+|---|--:|
+| `outlast-a-lease`, as it was | 0 of 40 |
+| The same, with twelve replacements of a column at once. The faults overlap, so the others seldom get on | 1 of 24 |
+| One pause at a time, longer than the lease. That was the first guess | 0 of 40 |
+| One partition at a time, of 3 s; of 5 to 10 s; of over 10 s | 0; 2 or 3; 0 of 40 |
+| One at a time, of 6 to 10 s (`delay-commits`), with twelve replacements | **14 of 40** |
+
+Without the bug, all 40 pass. The other three bugs that use only contests are caught in 14, 16 and 40 of 40.

@@ -183,7 +183,8 @@ impl<C: Connect> Workload<C> {
         self.run.mishaps.take_refusal();
         let stop = || stop() || self.has_failed();
         let rounds = OptionFuture::from((!self.config.only_contests).then(|| self.play(&stop)));
-        let contests = self.contests.play(&self.run, self.config.pause, &stop);
+        let contests =
+            self.contests.play(&self.run, self.config.pause, self.config.only_contests, &stop);
         self.judging(join(rounds, Box::pin(contests)).map(drop)).await;
     }
 

@@ -71,6 +71,8 @@ pub enum Fault {
     Ail,
     /// Nor this, which is no fault, and may come at any moment.
     DoubleTheShards,
+    /// Nor this, which keeps all other faults away.
+    DelayCommits,
 }
 
 pub struct Nemesis {
@@ -93,7 +95,7 @@ pub struct Nemesis {
 impl Nemesis {
     /// One that does only the `chosen` faults, or with none chosen, a random selection.
     pub fn new(world: &mut World, chosen: &[Fault]) -> Self {
-        let (_, all) = Fault::value_variants().split_last().expect("there are many");
+        let (all, _) = Fault::value_variants().split_last_chunk::<2>().expect("there are many");
         let size = world.random.random_range(2..=all.len());
         let drawn = all
             .choose_multiple(&mut world.random, size)
@@ -274,6 +276,7 @@ impl Nemesis {
             Fault::DrainAWorker => self.drain_a_worker(world),
             Fault::BuildAnIndex => self.build_an_index(world),
             Fault::OutlastALease => self.outlast_a_lease(world),
+            Fault::DelayCommits => self.delay_commits(world),
             Fault::ElectWithoutAWorker => self.elect_without_a_worker(world),
             Fault::Ail => self.ail(world),
             Fault::DoubleTheShards => {

@@ -92,7 +92,7 @@ fn taking_any_answer_of_a_home() {
 
 #[test]
 fn skipping_the_check_of_relations() {
-    is_caught(Bug::SkipCheckOfRelations, "outlast-a-lease --only-contests", &[FailedWrite]);
+    is_caught(Bug::SkipCheckOfRelations, "delay-commits --only-contests", &[FailedWrite]);
 }
 
 #[test]

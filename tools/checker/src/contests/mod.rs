@@ -31,6 +31,9 @@ pub const NO_LOCKS: &str =
     "SELECT 1 / (count(*) = 0)::int FROM pg_locks WHERE locktype IN ('tuple', 'advisory')";
 
 const CLIENTS_PER_COUNTER: usize = 3;
+/// How many columns are replaced at once when nothing but contests runs. A replacement tests the leader only
+/// if a fault finds a writer in mid-transaction and spares the migrator, which is rare for any one of them.
+const REPLACEMENTS_WHEN_ALONE: usize = 12;
 
 #[derive(Default)]
 pub struct Contests {
@@ -57,11 +60,20 @@ impl Contests {
     }
 
     /// Holds contests of every kind side by side, until `stop` is true. `pause` sets their pace.
-    pub async fn play<C: Connect>(&self, run: &Run<C>, pause: Duration, stop: &impl Fn() -> bool) {
+    pub async fn play<C: Connect>(
+        &self,
+        run: &Run<C>,
+        pause: Duration,
+        are_alone: bool,
+        stop: &impl Fn() -> bool,
+    ) {
         let arena = Arena { run, pause };
         let until = (arena, stop);
         let counters = counters::ALL.repeat(CLIENTS_PER_COUNTER).into_iter().map(|counter| {
             self.repeat(until, async move |_| self.counters.raise(arena, counter).await)
+        });
+        let replacements = (0..if are_alone { REPLACEMENTS_WHEN_ALONE } else { 1 }).map(|_| {
+            self.repeat(until, async move |number| columns::hold(arena, number, stop).await)
         });
         futures::join!(
             join_all(counters),
@@ -70,7 +82,7 @@ impl Contests {
             self.repeat(until, async |number| keys::hold(arena, number).await),
             self.repeat(until, async |number| bookings::hold(arena, number).await),
             self.repeat(until, async |number| deadlocks::hold(arena, number).await),
-            self.repeat(until, async |number| columns::hold(arena, number, stop).await),
+            join_all(replacements),
         );
     }
 

@@ -17,6 +17,15 @@ impl Nemesis {
         self.wait(world, alone);
     }
 
+    /// Cuts a worker off for most of a lease, with no other fault near. So its clients are in the midst of their
+    /// transactions, the others go on, and its commits arrive late, but before it has given up on them.
+    pub(super) fn delay_commits(&mut self, world: &mut World) {
+        const CALM: Millis = 2000;
+        let (name, duration) = (worker(world), world.random.random_range(LEASE - 4000..LEASE));
+        self.part(world, &[name], duration);
+        self.wait(world, duration + CALM);
+    }
+
     /// Silences a worker through an election or two. It may return during the last one.
     pub(super) fn elect_without_a_worker(&mut self, world: &mut World) {
         let terms = one_of(&mut world.random, &[0, 1]) * world.random.random_range(1500..4000);
