@@ -73,3 +73,32 @@ Two things spoiled the rest. Two of the load's parts began too late for the tria
 
 **The questions:** what rate does the full site hold with hints, homes and the mended convoys, and what do a backfill, a cold view, a lost worker and a lost leader do to it?
 Hints changed the log's format, so this needs a new loading. That began on further machines while run 2 was still answering its second and third questions.
+
+The shape was that of run 2. [docs/scale.md](../docs/scale.md) has the commits, the plots and each node's usage. The rows took 247 s, with two `COPY`s for each worker where run 2 had three, and the views 639 s.
+Three workers again had over 6 GB more than the rest. So that their disks would not fill, we moved 6.4 GB of each one's files to its second volume, behind symbolic links, and restarted it.
+
+| In order | Reads/s offered; answered | Writes/s | Read p50; p99, ms | Write p99, ms | Not answered in 10 s |
+|---|--:|--:|--:|--:|--:|
+| Writes alone, 20 s | 1 | 49,940 | | 153 | none |
+| Cold, 240 s | 5,000; 4,695 | 124 | 23; over 10,000 | 475 | 6% |
+| Still cold, given up after 16 s | 25,000; 22,844 | 618 | 201; over 10,000 | | 5% at first |
+| After three more rounds of `warm`, 50 s | 25,000; 24,897 | 625 | 19; 216 | 268 | 0.3% |
+| 50 s, with a growing queue | 50,000; 49,890 | 1,256 | 3,457; 8,651 | 1,344 | 0.2% |
+| With the backfill, 640 s | 25,000; 25,006 | 624 | 11; 106 | 230 | 0.02% |
+
+No answer in these was wrong or stale.
+
+- **Warming went badly.** We began all views' heavy keys at once, so their passes shared the workers, and `front_page` took seven minutes. A worker made only 38,000 lookups a second on 1.3 cores. The most read views should have gone first.
+  A pass also looks up each story's count, where both indexes are in one order and could be merged.
+- **We did not pipeline,** since a read that waits for a heavy key would hold up all behind it. That costs two of the 30 packets that a worker handles for a read.
+- **At 50,000 the followers' lookups came back.** Hints that were late went from 3 to 17 a second at each worker, operators were evicted more than twice as often, and followers' lookups went from 560 to 6,800 a second.
+- **The backfill was slower than we had planned for:** 560,000 rows a second beside the load, and the last 170M rows in under 30 s without it. So we called off the loss of a worker that was due during it, ended that run, and played the other events in a second one.
+  Two attempts at that began too late, and one dropped the new index. The cold view therefore read the votes' older index.
+- In that second run of 345 s, read p99 was 63 ms at first, 111 beside the cold view, 119 during the rebuild and 135 after the leader's death. 3,094 of 3M cold reads failed; those are never sent again, and we did not find out why.
+  The lost worker was given up after 60 s, and its first shard was whole 80 s later. The leader was killed before the rebuild had ended.
+- Read p99 was 124 ms in the minute before the backfill, and the bare round trip's was 17 ms on the median machine, and 36 on the worst. The probe ran beside the load, at 50 messages a second.
+
+The three runs took about 460 core-hours.
+
+**What we would do next,** in order: keep a medium key at its keeper, so that 50 workers do not each compute it by a hundred lookups; merge a pass's indexes and share it between rankings; split one long key over workers; and write heavy keys to disk.
+The model that predicted 69% hits assumed warm caches. At this rate those would take hours to fill: after twenty minutes a worker had under 1 GB of answers and cells, beside 5.6 GB of rows from the disk.
