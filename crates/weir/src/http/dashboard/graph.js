@@ -60,7 +60,7 @@ function vertex(box, point) {
     sharers > 0 && outline(STACK),
     outline(0),
     svg("text", { class: "title", x: 10, y: box.detail ? 17 : 24 }, shorten(box.title, TITLE_LETTERS)),
-    svg("text", { class: "detail", x: 10, y: 32 }, shorten(withoutKind(box.detail), DETAIL_LETTERS)),
+    svg("text", { class: "detail", x: 10, y: 32 }, shorten(withoutKind(box), DETAIL_LETTERS)),
     sharers > 0 && badge(`+${sharers}`),
   );
   if (!box.isView) {
@@ -81,5 +81,5 @@ function badge(text) {
 }
 
 // A materialization's name begins with what its box's title says, and would leave no room for what it holds.
-const withoutKind = (detail) => detail.replace(/^materialization_/, "");
+const withoutKind = ({ whole, detail }) => (whole ? detail.replace(/^materialization_/, "") : detail);
 const shorten = (text, letters) => (text.length > letters ? `${text.slice(0, letters - 1)}…` : text);
