@@ -548,3 +548,22 @@ The protocol and the session, which are most of a hit, are thus a small part. Th
 forwards, and from 4,100 writes a second on three replicas; the profile does not tell those apart.
 
 Not yet measured: other options for RocksDB's reads and, but for one rough run, link-time optimization alone.
+
+## Beside 0.2.0
+
+`b762a0f` and `420eb678` ran `scripts/reach site` in turn, three times each, at scale 5. The release held 11,000, 9,000 and 12,728 reads a second, and the other 62,020, 50,061 and 57,290.
+That overstates the gain. The release had only two or three trials where the other had four, and its second run often waited for the host's cores.
+Against the lowest rates that it lost, which were 22,000, 12,728 and 18,000, the gains are 2.8, 3.9 and 3.2 times.
+
+Earlier, `6992b5bd` was measured at scale 2. The two scales were not run on one commit, so it is not known how much of the difference is the data's.
+
+| | Goal | Weir | Tuned PostgreSQL behind Redis |
+|---|--:|--:|--:|
+| **The held rate,** reads/s | 100,000 | **70,656; 57,363; 69,587** | 19,675; 15,594; 31,243 |
+| How many times the other's | 5 | 3.6; 3.7; 2.2 | |
+| The lowest rate that was not held | | 84,025; 68,217; 82,753 | 23,397; 18,545; 37,155 |
+| Read p99 at the held rate, ms | 10 | 3.6; 5.5; 3.2 | 4.0; 6.3; 5.6 |
+| The peak, reads/s | | 124,900; 143,405; 146,287 | 58,491; 77,967; 78,106 |
+| Processor time for a read at the peak, µs | 55 | 67; 60; 57 | 161; 117; 119 |
+
+No answer of 51 million was wrong or stale. In the second run the virtual machine often waited for its host's cores. In the other two, the next rate up was lost in the window of the migration, and not in that of the crash.
