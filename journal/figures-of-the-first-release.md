@@ -11,7 +11,7 @@ It misses its goals for feeds, for more data and for more workers. It misses by 
 
 Figures are from 32-core virtual machines (AMD EPYC) that ran only the benchmarks. Unless it says otherwise, each system has 8 cores and there are 40 reads a write.
 Weir's cores run four workers, three voters and all three replicas, and PostgreSQL keeps one copy. Two or three systems run at once on separate cores, and share
-the disk and the caches. [benchmark.md](../docs/benchmark.md#measuring-the-goals) explains the loads. A *peak* is the rate when every connection is kept busy, and a
+the disk and the caches. [benchmark.md](../tools/lanternpost/README.md#measuring-the-goals) explains the loads. A *peak* is the rate when every connection is kept busy, and a
 [*held rate*](../docs/benchmark.md#the-held-rate) is the most that meets targets for latency through a migration and a crash.
 
 **Every run is given,** in order, with semicolons between runs. No answer that was checked was wrong or stale. Three commits were measured, each on a machine of its own:
@@ -456,7 +456,7 @@ With 14 views on 4 cores PostgreSQL is much closer. When the baseline was first 
 
 ### Single costs
 
-`lanternpost rows` ([method](../docs/benchmark.md#single-costs)): `d55d1e9` against `6757dd7` with the changes of `05d9371` and the two commits
+`lanternpost rows` ([method](../tools/lanternpost/README.md#single-costs)): `d55d1e9` against `6757dd7` with the changes of `05d9371` and the two commits
 before it, three alternating runs each. Several rows ran at once, on separate cores. Unpipelined rates varied by up to half from run to
 run, Redis's too.
 

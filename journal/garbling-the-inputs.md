@@ -60,3 +60,12 @@ The client's and SQL's coverage was still growing at the end. The script for the
 the seeds showed; that was mended, and at 0a0f134 each target ran for 90 seconds more (SQL from its new seeds), also without a failure.
 
 Not searched: TLS, HTTP, the schema's image inside a backup, the folder's own small files, and SQL on more than one worker.
+
+A run of 15 minutes on a busy machine, at `18f3b3a`:
+
+| Target | Inputs | Edges reached | Peak memory | Failures |
+|---|---|---|---|---|
+| client | 155,980 | 65,954 | 119 MB | none |
+| node | 2,523,205 | 40,972 | 139 MB | none |
+| sql | 82,768 | 120,844 | 154 MB | none |
+| disk | 120,048 | 37,620 | 115 MB | none |

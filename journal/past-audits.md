@@ -1,7 +1,7 @@
 # Past audits and fault runs
 
 What was run, and what it found, up to release 0.1 (`b762a0f`), when views still had stored tables and transactions took no locks, and [once since](#after-views-were-rebuilt). The numbers are those of
-[the list of promises](../docs/promises.md#the-list), which has the latest runs. The text is as it was then, so "latest" and "open" mean at that time.
+[the list of promises](../tools/audit/promises.md), which has the latest runs. The text is as it was then, so "latest" and "open" mean at that time.
 
 ## Each promise
 
@@ -154,7 +154,7 @@ Of the 173 scripts for the 135 bugs of `22a265a` and before, 172 found theirs go
 
 The run of 128 MiB on `1d40c2a` also gave [`40001` to a short block with no rival](bugs/new-idle-tables-keep-the-history.md). A script that aims at that failed 111 blocks of 800 before the fix, and still 1 of 677 after it, on `3aa6fc4`.
 
-`faults run` found no violation on `d84d0fd` (47 faults, 528,153 reads) or `32dcc72` (42 faults, 530,737 reads), both with `--half-alive`, or on `7e533e2` (two runs, 102 faults, 749,461 reads), but the machine was too busy for any time to count as [calm](../docs/promises.md#make-faults). Nor did it on `d60dde2`, `b05d1e5`, `1d40c2a`, `2834210`, `5e7b904` or `70fb406`.
+`faults run` found no violation on `d84d0fd` (47 faults, 528,153 reads) or `32dcc72` (42 faults, 530,737 reads), both with `--half-alive`, or on `7e533e2` (two runs, 102 faults, 749,461 reads), but the machine was too busy for any time to count as [calm](../tests/README.md#faults). Nor did it on `d60dde2`, `b05d1e5`, `1d40c2a`, `2834210`, `5e7b904` or `70fb406`.
 
 These runs are short, no one of them meets every kind of fault, and the commits after `bcf8c43` are not in the table. On `d84d0fd`, workers of 128 MiB ran for only 150 s, in which gaps in the heap might not show. On `22a265a` the audit did not meet three bugs that it aims at: a staged `COPY` that commits and gets `57P03` (of 2.1), damage to every worker (1.8), and a leader whose clock is far ahead (2.10).
 It has no large catalogs, crowds of statements or slow lookups of names, and it measures no latency.
@@ -266,7 +266,7 @@ Sweeps of about 3,800 seeds just before had failed 14 times, for [three causes](
 | The simulator | `d60dde2` | `SEEDS=100000..101000` | 998 passed. 100398 is [since fixed](bugs/new-drained-workers-hold-up-an-epoch.md), and 100903 is [open](bugs/new-last-reading-outlasts-the-simulator.md) |
 | The simulator | `7e533e2` | `SEEDS=120000..121000` | none failed |
 | The simulator | `01dc8b2` | `SEEDS=130000..131000` | 999 passed. 130997 is [open](bugs/new-outage-fails-an-uncontended-writer.md) |
-| With each of the [six ways of keeping a key](../docs/testing-sql.md) forced in turn: the simulator; random views; `faults run`, with no partitions | `935376b` | for each way: 24 seeds; 3,000 views; 100 s | none failed |
+| With each of the [six ways of keeping a key](../tests/README.md) forced in turn: the simulator; random views; `faults run`, with no partitions | `935376b` | for each way: 24 seeds; 3,000 views; 100 s | none failed |
 | Random histories against PostgreSQL | | [see below](#what-long-runs-of-histories-found) | |
 
 A first run of that seed on the VM ended when a worker could not bind its port: the machine gave outgoing connections ports from the same range. It was repeated with the
@@ -331,7 +331,7 @@ The runs above missed a good deal. A close reading of the code at `f1d689d` foun
 - Errors showed rows that a view hides, and a slow `LIKE` could stall a worker for good.
 
 Over half involved a change of the schema. Two later, independent reviews found **9 and 6 more**.
-Those 38 were fixed in the commits from `f1d689d` to `3a4b18c`. The [test of histories](../docs/testing-sql.md) was written to look for their like. Each review found
+Those 38 were fixed in the commits from `f1d689d` to `3a4b18c`. The [test of histories](../tests/README.md) was written to look for their like. Each review found
 something, and a later one, of `22a265a`, found [over a hundred more](bugs).
 
 **The rebuilt layer** has had eight more such reviews. They found about 35 defects, which are fixed, and none came back empty. The worst:
@@ -401,7 +401,7 @@ A slow worker has been measured only with eight workers, where none relays the s
 
 ## What was found
 
-Feeds, mergers and copies of whole views belong to the [earlier design](../docs/performance.md#the-earlier-design), and are gone.
+Feeds, mergers and copies of whole views belong to the [earlier design](figures-of-the-first-release.md#the-earlier-design), and are gone.
 
 | Finding | Cause | Now |
 |---|---|---|

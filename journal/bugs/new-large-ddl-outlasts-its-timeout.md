@@ -3,7 +3,7 @@
 **Status:** fixed
 
 **How it showed.** With a timeout of 0.2 s, a `CREATE TABLE` with 2,000 unnamed checks succeeded after 8.7 s on a busy machine, and so did one with 10,000 named checks. An `ALTER TABLE` that added 3,000 got `57014` only after 10.6 s.
-A `GRANT` that named one table and one role 15,000 times each succeeded after 1.3 s. This broke [promise 63](../../docs/promises.md#the-list).
+A `GRANT` that named one table and one role 15,000 times each succeeded after 1.3 s. This broke [promise 63](../../tools/audit/promises.md).
 A `TRUNCATE` of a table with 1,500 indexes also ignored its timeout, and held a thread that serves clients for 2 s.
 
 **Cause.** DDL is bound in one piece that cannot pause, and that work grows faster than the text. Nothing looked at the statement's guard from then until the change had been sent to the log.

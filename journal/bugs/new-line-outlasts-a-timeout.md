@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** An independent audit ran quick updates of a row, with timeouts of under a second, beside one of 1.5 s. Some were answered only after 8 s. This broke [promise 63](../../docs/promises.md#the-list).
+**How it showed.** An independent audit ran quick updates of a row, with timeouts of under a second, beside one of 1.5 s. Some were answered only after 8 s. This broke [promise 63](../../tools/audit/promises.md).
 
 **Cause.** A write could leave a line only until the line had gathered it for a turn. It then stayed through every run of a slow write ahead of it.
 And a submission that several sessions shared was never withdrawn, however long a rival's precedence held it back.

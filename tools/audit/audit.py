@@ -1,4 +1,4 @@
-"""Records what clients of a Weir cluster send and get back while its nodes fail, and checks that against docs/promises.md.
+"""Records what clients of a Weir cluster send and get back while its nodes fail, and checks that against promises.md.
 
 Exits with 0 if every promise held, 1 if one was violated, and 2 if the run shows too little to tell. Faults of the network, power loss
 and full disks take root.

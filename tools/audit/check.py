@@ -1,4 +1,4 @@
-"""Judges a record. Each violation is a pair: the number of a promise in docs/promises.md, and what was seen.
+"""Judges a record. Each violation is a pair: the number of a promise in promises.md, and what was seen.
 
 A read is right if its answers are the model's at some cut that real time, the staleness bound and its connection allow.
 If there is none, those bounds are lifted one at a time, and the first that makes room names the promise.

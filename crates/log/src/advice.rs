@@ -17,7 +17,7 @@ pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
         return vec![
             "If those are your workers, `weir init` was run on voters that had lost their log, and the \
              workers' folders have the only copy of the rows. Stop all voters, move their folders aside, \
-             and start them: read docs/operations.md first. Only for a new cluster, empty the workers' folders."
+             and start them: read docs/failures.md first. Only for a new cluster, empty the workers' folders."
                 .into(),
         ];
     }
@@ -81,20 +81,20 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
         ));
         advice.push(format!(
             "Only if nothing can be started there, run `weir force-recovery` on {}. That can lose \
-             acknowledged writes: read docs/operations.md first.",
+             acknowledged writes: read docs/failures.md first.",
             list(&recovering)
         ));
     }
     if status.problems.iter().any(|problem| problem.contains(TWO_HISTORIES)) {
         advice.push(
             "The nodes have two histories. Move aside the folders of those whose history has ended, \
-             and start them empty: read docs/operations.md first."
+             and start them empty: read docs/failures.md first."
                 .into(),
         );
     } else if status.problems.iter().any(|problem| problem.contains(NEEDS_WORKERS)) {
         advice.push(
             "Start the workers, with their folders. Only if some shard has none left, run `weir \
-             force-recovery` on the voters that wait for them: read docs/operations.md first."
+             force-recovery` on the voters that wait for them: read docs/failures.md first."
                 .into(),
         );
     } else if status.problems.iter().any(|problem| problem.contains(LOG_IS_GONE)) {
