@@ -3,7 +3,7 @@
 As root it lives in a network namespace of its own, so several can run at once. Otherwise WEIR_PORT chooses the first of
 about 2,000 ports, and links cannot be cut.
 """
-import contextlib, json, os, shutil, signal, ssl, subprocess, sys, tempfile, time
+import contextlib, json, os, shutil, signal, ssl, subprocess, sys, tempfile, threading, time
 
 import psycopg
 
@@ -66,6 +66,14 @@ class Node:
         self.wipe()
         shutil.copytree(copy, self.dir)
 
+    def resident_mib(self, field="VmRSS"):
+        with open(f"/proc/{self.pid}/status") as status:
+            return next(int(line.split()[1]) >> 10 for line in status if line.startswith(field))
+
+    def peak_mib(self):
+        """The most that it has had resident since it started."""
+        return self.resident_mib("VmHWM")
+
     def logged(self):
         with open(self.log, errors="replace") as log:
             return log.read()
@@ -104,7 +112,10 @@ class Cluster:
         for node in self.nodes:
             node.kill()
         self.heal()
-        shutil.rmtree(self.dir, ignore_errors=True)
+        if os.environ.get("WEIR_KEEP"):
+            print(f"kept {self.dir}", file=sys.stderr)
+        else:
+            shutil.rmtree(self.dir, ignore_errors=True)
 
     def add(self, role="worker", *flags):
         """A node that has not been started."""
@@ -192,6 +203,14 @@ def attempt(connection, *statements):
         if not connection.broken:
             connection.execute("ROLLBACK")
         return error
+
+
+def meanwhile(work):
+    """Starts `work`, and gives a function that waits for its result."""
+    results = []
+    thread = threading.Thread(target=lambda: results.append(work()), daemon=True)
+    thread.start()
+    return lambda: (thread.join(), results[0])[1]
 
 
 def isolate():

@@ -139,8 +139,8 @@ class Faults:
                         self.record.add("exit", node=node.name, status=node.process.returncode, log=node.logged()[-1500:])
                         time.sleep(1)
                         node.start()
-                    with contextlib.suppress(OSError, StopIteration), open(f"/proc/{node.pid}/status") as status:
-                        mib = next(int(line.split()[1]) >> 10 for line in status if line.startswith("VmHWM"))
+                    with contextlib.suppress(OSError, StopIteration):
+                        mib = node.peak_mib()
                         if mib > max(self.audit.options.memory, peaks.get(node.name, 0)):
                             self.record.add("peak", node=node.name, mib=mib)  # To tell what caused it.
                         peaks[node.name] = max(mib, peaks.get(node.name, 0))
