@@ -10,8 +10,9 @@ use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Type, Value, aside, fuel, utf8};
 
 use crate::backend::Signal;
-use crate::connection::{Connection, Ran, Request};
+use crate::connection::Connection;
 use crate::frontend::{BYTE_FUEL, Bind, Message, Target, check_formats, violation};
+use crate::statement::{Ran, Request};
 use crate::tentative::Tentative;
 
 /// A block's Bind of a query, while nothing has followed but Describes. Its answer is held back, since the query may

@@ -12,11 +12,12 @@ use weir_session::{Company, Formats, Outcome, Params, Prepared, Rows};
 use weir_types::{Error, Result, Value};
 
 use crate::backend::Signal;
-use crate::connection::{Connection, Request};
+use crate::connection::Connection;
 use crate::extended::{decode_params, parameter_types, sole_integer};
 use crate::frontend::{Bind, Message, frame_length};
 use crate::interval::is_restyled;
 use crate::reply::Reply;
+use crate::statement::Request;
 
 /// Whole frames, about the unnamed statement and the unnamed portal.
 const DESCRIBE_STATEMENT: &[u8] = b"D\0\0\0\x06S\0";

@@ -14,8 +14,9 @@ use tokio::time::Instant;
 use weir_session::{Formats, Input, Lease, Params, Prepared, Recording, Repetition, Session};
 use weir_types::{Error, Result, SqlState, Value};
 
-use crate::connection::{Connection, Request};
+use crate::connection::Connection;
 use crate::reply::Digest;
+use crate::statement::Request;
 use crate::wire::Wire;
 
 /// A batch is not run again if remembering it takes over one part in this many of what statements have.

@@ -9,6 +9,7 @@
 mod backend;
 mod connection;
 mod copy;
+mod dispatch;
 mod ending;
 mod extended;
 mod frontend;
@@ -20,7 +21,10 @@ mod notification;
 mod pipeline;
 mod reply;
 mod rerun;
+mod results;
+mod simple;
 mod startup;
+mod statement;
 mod task_pool;
 mod tentative;
 mod wire;

@@ -10,9 +10,10 @@ use tokio::time::{Instant, sleep_until};
 use weir_session::{Company, Input, Params, Prepared};
 use weir_types::{Error, Result, SqlState};
 
-use crate::connection::{Connection, Ran, Request};
+use crate::connection::Connection;
 use crate::extended::{decode_params, parameter_types};
 use crate::frontend::{self, Bind, Message, Target};
+use crate::statement::{Ran, Request};
 use crate::wire::UNWATCHED;
 
 /// How many of a pipeline's writes may share a commit.

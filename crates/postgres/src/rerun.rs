@@ -11,9 +11,10 @@ use weir_session::{Input, Outcome, Prepared, Session};
 use weir_types::{HashMap, Result, SqlState};
 
 use crate::backend::Output;
-use crate::connection::{Connection, Request};
+use crate::connection::Connection;
 use crate::implicit::{Mention, Step, Told};
 use crate::reply::{Destination, Digest, Replacements, Reply};
+use crate::statement::Request;
 
 /// How a run differs from the one before.
 #[derive(Default)]

@@ -9,8 +9,9 @@ use weir_session::{Format, Outcome, Portal, Prepared};
 use weir_types::Result;
 
 use crate::backend::Signal;
-use crate::connection::{Connection, MAX_REBINDS, Ran};
+use crate::connection::Connection;
 use crate::frontend::{Bind, Message, Target};
+use crate::statement::{MAX_REBINDS, Ran};
 
 /// The parameters of a longer Bind are not decoded again, and so keep their types.
 const KEPT_BIND_BYTES: usize = 16 << 10;
