@@ -58,6 +58,10 @@ pub const MAX_LESSONS: usize = 1024;
 
 /// The fuel of a round of fills on one thread. A hit waits for about that long.
 pub const ROUND_FUEL: u64 = fuel::SLICE / 4;
+/// A fill of up to the first of these costs little more than its wait would. So while its view has no queue, it may
+/// take a round beyond its fuel, by up to the second.
+pub const MAX_OVERDRAWING_FUEL: u64 = ROUND_FUEL / 3;
+pub const OVERDRAFT_FUEL: u64 = 3 * ROUND_FUEL;
 /// What a fill costs apart from its rows.
 pub const FILL_FUEL: u64 = 3_000;
 /// How many fills may have outlasted their first turn, in all and for one view.

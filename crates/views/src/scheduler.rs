@@ -17,7 +17,8 @@ use tokio::time::{Instant, timeout};
 use weir_types::{HashMap, ReaderId};
 
 use crate::limits::{
-    MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE, ROUND_FUEL, SHORT_QUEUE,
+    MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, MAX_OVERDRAWING_FUEL, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE,
+    OVERDRAFT_FUEL, ROUND_FUEL, SHORT_QUEUE,
 };
 use crate::storm::Storm;
 
@@ -47,8 +48,9 @@ impl Waiter for Task {
 
 /// Start-time fair queueing (Goyal, Vin and Cheng): the queue that has had the least fuel goes next.
 struct FairQueue<W> {
-    /// The fuel that is left of this round.
+    /// The fuel that is left of this round, and of what cheap fills may take beyond it.
     credit: u64,
+    overdraft: u64,
     /// The queues that have waiters, or have had more than the others.
     queues: BTreeMap<Work, Queue<W>>,
     /// What the queue that was last served had had by then. A queue that was idle starts from here.
@@ -68,7 +70,14 @@ struct Queue<W> {
 impl<W: Waiter> FairQueue<W> {
     fn new() -> Self {
         let (queues, virtual_time, flights, all_flights) = Default::default();
-        FairQueue { credit: ROUND_FUEL, queues, virtual_time, flights, all_flights }
+        FairQueue {
+            credit: ROUND_FUEL,
+            overdraft: OVERDRAFT_FUEL,
+            queues,
+            virtual_time,
+            flights,
+            all_flights,
+        }
     }
 
     fn has_room_for(&self, work: Work) -> bool {
@@ -80,9 +89,14 @@ impl<W: Waiter> FairQueue<W> {
 
     /// Lets `work` through, if it fits in what is left of this round and overtakes none of its kind.
     fn try_start(&mut self, work: Work, fuel: u64) -> bool {
-        let fits =
-            fuel <= self.credit && self.has_room_for(work) && !self.queues.contains_key(&work);
-        self.credit -= if fits { fuel } else { 0 };
+        let overdraft = if fuel <= MAX_OVERDRAWING_FUEL { self.overdraft } else { 0 };
+        let fits = fuel <= self.credit + overdraft
+            && self.has_room_for(work)
+            && !self.queues.contains_key(&work);
+        if fits {
+            self.overdraft -= fuel.saturating_sub(self.credit);
+            self.credit = self.credit.saturating_sub(fuel);
+        }
         fits
     }
 
@@ -99,7 +113,7 @@ impl<W: Waiter> FairQueue<W> {
 
     /// Begins a round, and gives the waiters that it lets through.
     fn round(&mut self) -> Vec<W> {
-        self.credit = ROUND_FUEL;
+        (self.credit, self.overdraft) = (ROUND_FUEL, OVERDRAFT_FUEL);
         let is_ready = |(work, queue): &(&Work, &Queue<W>)| {
             !queue.waiters.is_empty() && self.has_room_for(**work)
         };
@@ -338,6 +352,13 @@ mod tests {
         assert_eq!(queue.round(), [0, 1]);
         queue.wait(Work::Fill(QUIET), 1, -1);
         assert_eq!(queue.round(), [-1, 2, 3]);
+    }
+
+    #[test]
+    fn cheap_fills_overdraw_a_round_only_so_far() {
+        let (mut queue, fuel) = (FairQueue::<i32>::new(), ROUND_FUEL / 8);
+        let started = (0..).take_while(|_| queue.try_start(Work::Fill(BUSY), fuel)).count();
+        assert_eq!(started as u64 * fuel, ROUND_FUEL + OVERDRAFT_FUEL);
     }
 
     #[test]
