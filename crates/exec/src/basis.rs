@@ -46,14 +46,8 @@ impl Basis {
         let is_same_view = |&id: &ViewId| {
             old.view(id).zip(new.view(id)).is_some_and(|(old, new)| Arc::ptr_eq(old, new))
         };
-        let is_of_use = |id: TableId, catalog: &Catalog| {
-            let is_stored = |id| catalog.table(id).is_some_and(|table| table.derivation.is_some());
-            catalog.beneath(id).iter().all(|id| is_stored(*id) || self.tables.contains(id))
-        };
-        let matters = |id: TableId| {
-            (is_of_use(id, old) || is_of_use(id, new)) && readable(id, old) != readable(id, new)
-        };
-        self.views.iter().all(is_same_view) && !touched(old, new).into_iter().any(matters)
+        let is_of_use = |sources: &Vec<TableId>| sources.iter().all(|id| self.tables.contains(id));
+        self.views.iter().all(is_same_view) && !changed(old, new).iter().any(is_of_use)
     }
 }
 
@@ -63,19 +57,27 @@ fn readable(id: TableId, catalog: &Catalog) -> Option<(&Arc<Table>, Vec<&Arc<Ind
     (!ready.is_empty()).then_some((catalog.table(id)?, ready))
 }
 
-/// The tables whose definitions or indexes may differ. Hundreds of plans ask about the same two catalogs in a row.
-fn touched(old: &Arc<Catalog>, new: &Arc<Catalog>) -> BTreeSet<TableId> {
-    type Comparison = ([Weak<Catalog>; 2], BTreeSet<TableId>);
+/// For each table that the planner would see differently, the tables of SQL beneath it in either catalog. Hundreds of
+/// plans ask about the same two catalogs in a row.
+fn changed(old: &Arc<Catalog>, new: &Arc<Catalog>) -> Arc<[Vec<TableId>]> {
+    type Comparison = ([Weak<Catalog>; 2], Arc<[Vec<TableId>]>);
     thread_local!(static LAST: RefCell<Comparison> = RefCell::default());
-    LAST.with_borrow_mut(|(compared, tables)| {
+    let sources = |id: TableId, catalog: &Catalog| {
+        Vec::from_iter(catalog.beneath(id).into_iter().filter(|&id| !catalog.is_virtual(id)))
+    };
+    LAST.with_borrow_mut(|(compared, changed)| {
         if compared.each_ref().map(Weak::as_ptr) != [old, new].map(Arc::as_ptr) {
-            (*compared, *tables) = ([old, new].map(Arc::downgrade), compare(old, new));
+            let tables = touched(old, new).into_iter();
+            let tables = tables.filter(|&id| readable(id, old) != readable(id, new));
+            *changed = tables.flat_map(|id| [sources(id, old), sources(id, new)]).collect();
+            *compared = [old, new].map(Arc::downgrade);
         }
-        tables.clone()
+        changed.clone()
     })
 }
 
-fn compare(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
+/// The tables whose definitions or indexes may differ.
+fn touched(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
     // Most objects are shared, which can be told without reading them.
     let by_id = |a: &&Object, b: &&Object| match a.is_shared_with(b) {
         true => Ordering::Equal,

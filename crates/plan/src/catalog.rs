@@ -3,6 +3,8 @@
 //! A catalog changes only by [`Catalog::apply`], which is deterministic, so all nodes that apply the
 //! same edits hold equal catalogs. Ids come from one counter and are never reused.
 
+mod consulted;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -10,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use weir_expr::{AggregateFunction, Comparison, Expr};
 use weir_types::{Enum, EnumId, IndexId, ReaderId, RoutineId, SequenceId, TableId, Type, ViewId};
 
+pub use self::consulted::Consulted;
+use self::consulted::{Noted, Subject};
 use crate::{
     Belonging, Derivation, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Reader, Role,
     RoleId, Roles, Routine, Sequence, SharedMap, Table, View, Window,
@@ -228,10 +232,10 @@ impl Ids {
 /// Every object, at one version. Versions share all that the edits between them left alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    version: u64,
-    greatest_id: u32,
-    objects: SharedMap<ObjectId, Object>,
-    directory: Directory,
+    version: Noted<u64>,
+    greatest_id: Noted<u32>,
+    objects: Noted<SharedMap<ObjectId, Object>>,
+    directory: Noted<Directory>,
     roles: Roles,
     namespaces: Namespaces,
 }
@@ -293,34 +297,34 @@ fn belonging(object: &Object, objects: &SharedMap<ObjectId, Object>) -> Belongin
 impl Catalog {
     /// How many times [`Catalog::apply`] has been called on the way here.
     pub fn version(&self) -> u64 {
-        self.version
+        *self.version
     }
 
     /// Applies `edits` in order, as one new version.
     pub fn apply(&mut self, edits: &[Edit]) {
-        let objects = &mut self.objects;
+        let (objects, greatest_id) = (&mut *self.objects, &mut *self.greatest_id);
         for edit in edits {
             match edit {
                 Edit::Put(object) => {
-                    self.greatest_id = self.greatest_id.max(object.greatest_id());
+                    *greatest_id = object.greatest_id().max(*greatest_id);
                     objects.insert(object.id(), object.clone());
                 }
                 Edit::Remove(id) => drop(objects.remove(id)),
-                Edit::Take(ids) => self.greatest_id = self.greatest_id.max(ids.next - 1),
+                Edit::Take(ids) => *greatest_id = (ids.next - 1).max(*greatest_id),
                 Edit::PutRole(role) => {
-                    self.greatest_id = self.greatest_id.max(role.id.0);
+                    *greatest_id = role.id.0.max(*greatest_id);
                     self.roles.0.insert(role.id, role.clone());
                 }
                 Edit::RemoveRole(id) => drop(self.roles.0.remove(id)),
                 Edit::PutNamespace(namespace) => {
-                    self.greatest_id = self.greatest_id.max(namespace.id.0);
+                    *greatest_id = namespace.id.0.max(*greatest_id);
                     self.namespaces.0.insert(namespace.id, namespace.clone());
                 }
                 Edit::RemoveNamespace(id) => drop(self.namespaces.0.remove(id)),
             }
         }
         self.directory.update(objects);
-        self.version += 1;
+        *self.version += 1;
     }
 
     /// Whether a table is a materialization whose rows are computed by upquery, and are not in the store.
@@ -408,22 +412,31 @@ impl Catalog {
 
     /// A source of ids for edits to this version.
     pub fn ids(&self) -> Ids {
-        Ids { next: FIRST_ID.max(self.greatest_id + 1) }
+        Ids { next: FIRST_ID.max(*self.greatest_id + 1) }
     }
 
     /// The object with this id, ready or not.
     pub fn object(&self, id: ObjectId) -> Option<&Object> {
-        self.objects.get(&id)
+        self.objects.about(|| Subject::Object(id)).get(&id)
+    }
+
+    /// The objects of the same kind as `first`, from that one on.
+    fn all_like(&self, first: ObjectId) -> impl Iterator<Item = &Object> {
+        let later = self.objects.about(|| Subject::AllLike(first)).range(first..);
+        let kind = std::mem::discriminant(&first);
+        later.map_while(move |(id, object)| (std::mem::discriminant(id) == kind).then_some(object))
     }
 
     /// The object that SQL knows by this name. What is not ready has none.
     pub fn named(&self, schema: NamespaceId, name: &str) -> Option<&Object> {
-        self.object(*self.directory.names.get(&(schema, name.into()))?)
+        let name = (schema, Arc::from(name));
+        self.object(*self.directory.about(|| Subject::Name(name.clone())).names.get(&name)?)
     }
 
     /// The indexes of a table, ready or not, oldest first. Its primary key is among them.
     pub fn indexes_of(&self, table: TableId) -> &[Arc<Index>] {
-        self.directory.indexes.get(&table).map_or(&[], Arc::as_ref)
+        let directory = self.directory.about(|| Subject::IndexesOf(table));
+        directory.indexes.get(&table).map_or(&[], Arc::as_ref)
     }
 
     /// The primary key of a table of this catalog.
@@ -522,8 +535,7 @@ macro_rules! accessors {
 
             #[doc = concat!("Every [`", stringify!($kind), "`], oldest first.")]
             pub fn $all(&self) -> impl Iterator<Item = &Arc<$kind>> {
-                let ids = ObjectId::$kind($id(0))..=ObjectId::$kind($id(u32::MAX));
-                self.objects.range(ids).filter_map(|(_, object)| match object {
+                self.all_like(ObjectId::$kind($id(0))).filter_map(|object| match object {
                     Object::$kind(found) => Some(found),
                     _ => None,
                 })

@@ -38,7 +38,7 @@ mod unique;
 mod write;
 
 pub use amendment::{Amendment, Revision};
-pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, SystemRead, is_system_table};
+pub use catalog::{Catalog, Consulted, Edit, Ids, Object, ObjectId, SystemRead, is_system_table};
 pub use changes::{ChangedRows, Changes};
 pub use collector::Collector;
 pub use column::{Column, Generated, Identity};

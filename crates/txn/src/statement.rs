@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use parking_lot::{Mutex, MutexGuard};
 use weir_exec::PlanCache;
 use weir_plan::{
-    Catalog, Delete, Insert, OutputColumn, Plan, Query, Relations, SearchPath, Update,
+    Catalog, Consulted, Delete, Insert, OutputColumn, Plan, Query, Relations, SearchPath, Update,
 };
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
@@ -114,9 +114,18 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Binding> {
-        let Bound { statement, without_ties, params, zone, reads_settings, needs, relations } =
-            weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let path = environment.path();
+        let earlier = self.latest.lock().iter().find(|earlier| earlier.path == path).cloned();
+        if let Some(earlier) = &earlier
+            && earlier.suits(&earlier.catalog, &environment.zone(), &path)
+            && let Some(carried) = earlier.carried_to(&catalog, since)
+        {
+            return Ok(carried);
+        }
+        let (bound, consulted) =
+            Consulted::by(|| weir_sql::bind(&self.parsed, &catalog, &self.declared, environment));
+        let Bound { statement, without_ties, params, zone, reads_settings, needs, relations } =
+            bound?;
         let binding_of =
             |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, relations| {
                 let query = query_of(&statement);
@@ -141,13 +150,13 @@ impl Source {
                     zone: zone.clone(),
                     path: path.clone(),
                     reads_settings,
+                    consulted: consulted.clone(),
                     statement,
                     params,
                     needs,
                     relations,
                 }
             };
-        let earlier = self.latest.lock().iter().find(|earlier| earlier.path == path).cloned();
         let without_ties = without_ties.map(|statement| {
             let earlier = earlier.as_ref().and_then(|earlier| earlier.without_ties.clone());
             Arc::new(binding_of(
@@ -174,6 +183,8 @@ pub struct Binding {
     zone: Option<Zone>,
     path: SearchPath,
     reads_settings: bool,
+    /// What the binder has read of the catalog.
+    consulted: Consulted,
     /// What it does.
     pub statement: Statement,
     /// The types of its parameters.
@@ -231,12 +242,31 @@ impl Binding {
         self.without_ties.as_ref().filter(|_| !is_alone).unwrap_or(self)
     }
 
+    /// The same for another `catalog`, if it is a cached query that would be bound and planned no differently there.
+    /// Most changes of the schema concern few statements, and to bind them all again would hold up every reader.
+    fn carried_to(&self, catalog: &Arc<Catalog>, since: Position) -> Option<Binding> {
+        let read = self.view_read.as_ref()?;
+        self.consulted.is_alike_in(&self.catalog, catalog).then_some(())?;
+        Some(Binding {
+            view_read: Some(Arc::new(read.carried_to(catalog)?)),
+            without_ties: match &self.without_ties {
+                Some(form) => Some(Arc::new(form.carried_to(catalog, since)?)),
+                None => None,
+            },
+            followed: FollowedTables::of(&self.relations, catalog),
+            catalog: catalog.clone(),
+            since,
+            ..self.without_catalog()
+        })
+    }
+
     /// The same statement, which still tells its kind and its columns, but suits no catalog and keeps none.
     fn without_catalog(&self) -> Binding {
         Binding {
             catalog: NO_CATALOG.clone(),
             zone: self.zone.clone(),
             path: self.path.clone(),
+            consulted: self.consulted.clone(),
             statement: self.statement.clone(),
             params: self.params.clone(),
             needs: self.needs.clone(),
@@ -710,5 +740,38 @@ impl ScriptCache {
             drop(generations);
             drop(expired);
         }
+    }
+}
+
+#[test]
+fn a_binding_outlasts_only_the_changes_that_do_not_concern_it() {
+    use crate::testing::{NoSettings, statements};
+
+    let after = |catalog: &Catalog, script: &str| {
+        let apply = |catalog: Catalog, ddl: &weir_sql::ddl::Ddl| {
+            ddl.apply(&catalog, 0, weir_exec::advise).unwrap().catalog
+        };
+        Arc::new(statements(script).iter().fold(catalog.clone(), apply))
+    };
+    let schema =
+        "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE other (id int PRIMARY KEY, n int);
+        CREATE TABLE t (id int PRIMARY KEY, k int, m mood);
+        CREATE MATERIALIZED VIEW v WITH (key = 'k') AS TABLE t";
+    let catalog = after(&Catalog::default(), schema);
+    let read = "SELECT id, abs(k), m FROM v WHERE k = $1 ORDER BY m LIMIT 3";
+    let source = Source::new(weir_sql::parse(read).unwrap().remove(0), Vec::new());
+    let binding = source.bind(catalog.clone(), Position(1), &NoSettings).unwrap();
+    for (change, is_carried) in [
+        ("CREATE INDEX ON other (n)", true),
+        ("ALTER TABLE other ADD COLUMN more text", true),
+        ("CREATE MATERIALIZED VIEW w AS SELECT n, count(*) FROM other GROUP BY n", true),
+        ("CREATE INDEX ON t (k, m)", false),
+        ("ALTER MATERIALIZED VIEW v RENAME TO w", false),
+        ("ALTER TYPE mood RENAME VALUE 'glad' TO 'sad'", false),
+        ("CREATE FUNCTION abs(text) RETURNS int LANGUAGE sql RETURN 1", false),
+        ("CREATE ROLE guest", false),
+    ] {
+        let carried = binding.carried_to(&after(&catalog, change), Position(2));
+        assert_eq!(carried.is_some(), is_carried, "{change}");
     }
 }
