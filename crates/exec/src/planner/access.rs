@@ -188,7 +188,15 @@ impl Planner<'_> {
                 fits.push(self.fit(request, &index));
             }
         }
-        let weight = |fit: &Fit| effort((rows, fit.cost, 1.0), fit.ordered, request.want);
+        // An index is not widened for a small gain over one that has the columns, until a miss has been wasteful.
+        let widening = |fit: &Fit| match &self.advisor {
+            Some(advisor) if advisor.would_widen(fit.index.id, &request.read) => {
+                if advisor.is_thorough { 1.05 } else { LOOKED_UP_ROW_COST }
+            }
+            _ => 1.0,
+        };
+        let weight =
+            |fit: &Fit| effort((rows, fit.cost * widening(fit), 1.0), fit.ordered, request.want);
         let best = fits.into_iter().min_by(|a, b| weight(a).total_cmp(&weight(b)));
         (best.expect("a primary key is complete"), rows)
     }

@@ -30,12 +30,28 @@ pub(super) struct Advisor<'a> {
     /// The new materialized groups that a trial has found the view to need. Those that differ only in their aggregates,
     /// as those of sibling subqueries do, are made as one.
     pub siblings: Vec<Groups>,
+    /// The catalog in which indexes are as narrow as they really are, if it is planned with another.
+    actual: Option<&'a Catalog>,
 }
 
 impl<'a> Advisor<'a> {
     fn new(fresh_id: &'a mut dyn FnMut() -> u32, is_thorough: bool) -> Self {
-        let (made, siblings) = Default::default();
-        Advisor { fresh_id, advises_orders: true, is_thorough, may_fan_out: true, made, siblings }
+        let (made, siblings, actual) = Default::default();
+        Advisor {
+            fresh_id,
+            advises_orders: true,
+            is_thorough,
+            may_fan_out: true,
+            made,
+            siblings,
+            actual,
+        }
+    }
+
+    /// Whether an index that exists would have to be replaced, if these `columns` were read through it.
+    pub fn would_widen(&self, id: IndexId, columns: &BTreeSet<usize>) -> bool {
+        let existing = self.actual.and_then(|catalog| Some((catalog, catalog.index(id)?)));
+        existing.is_some_and(|(catalog, index)| !columns.iter().all(|&it| catalog.holds(index, it)))
     }
 
     pub fn has_made(&self, id: IndexId) -> bool {
@@ -71,8 +87,11 @@ fn advice_for(
             Derivation::Join(_) | Derivation::Pairs(_) => None,
         }
     });
-    planner.advisor =
-        Some(Advisor { siblings: siblings.collect(), ..Advisor::new(fresh_id, false) });
+    planner.advisor = Some(Advisor {
+        siblings: siblings.collect(),
+        actual: Some(catalog),
+        ..Advisor::new(fresh_id, false)
+    });
     let is_keyed_elsewhere =
         reader.key.is_empty() && view.readers.iter().any(|other| !other.key.is_empty());
 
@@ -94,16 +113,6 @@ fn advice_for(
         steps.push(planner.compile(read.pattern.clone(), &[])?.step);
     }
     planner.advisor.as_mut().expect("set above").is_thorough = false;
-    // A read whose materialization proves unfit must still be able to look the key up.
-    planner.advisor.as_mut().expect("set above").advises_orders = false;
-    let mut read = steps.iter().flat_map(Step::all).filter_map(Step::access);
-    let needs_plain = read.any(|it| planner.catalog.can_be_unfit(it.table));
-    drop(read);
-    if !reader.key.is_empty() && needs_plain {
-        planner.uses_materialized = false;
-        steps.push(planner.compile(read_of(view, reader, &[]), &[])?.step);
-    }
-    planner.advisor.as_mut().expect("set above").advises_orders = true;
 
     let used =
         |step: &Step| step.all().filter_map(Step::access).map(|access| access.index).collect_vec();
@@ -112,9 +121,16 @@ fn advice_for(
     let tables =
         indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|index| index.table);
     let mut tables = BTreeSet::from_iter(tables.flat_map(|table| planner.catalog.beneath(table)));
-    let of_upqueries = planner.provide_for_upqueries(&steps, &tables);
-    uses.add_upqueries(&of_upqueries, &tables, &planner.catalog);
-    indexes.extend(of_upqueries);
+    planner.provide_for_upqueries(&steps, &tables, &mut uses);
+    indexes.extend(uses.indexes());
+    // A read whose materialization proves unfit must still be able to look the key up. That is rare, so no index is
+    // widened for it.
+    let mut read = steps.iter().flat_map(Step::all).filter_map(Step::access);
+    if !reader.key.is_empty() && read.any(|it| planner.catalog.can_be_unfit(it.table)) {
+        planner.advisor.as_mut().expect("set above").advises_orders = false;
+        planner.uses_materialized = false;
+        indexes.extend(used(&planner.compile(read_of(view, reader, &[]), &[])?.step));
+    }
     tables.extend(indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|it| it.table));
     indexes.extend(tables.iter().filter_map(|&id| planner.catalog.table(id)).map(|it| it.primary));
     let Advisor { mut made, fresh_id, .. } = planner.advisor.take().expect("set above");

@@ -1,5 +1,7 @@
 //! Plans an aggregate that is not [materialized](super::materialize).
 
+use std::collections::BTreeSet;
+
 use weir_expr::{Aggregate, AggregateFunction, Expr, SortKey};
 use weir_plan::{Groups, Plan};
 use weir_types::Result;
@@ -18,6 +20,16 @@ impl Planner<'_> {
         tests: Vec<Expr>,
         want: &Want,
     ) -> Result<Planned> {
+        let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+        let read = Vec::from_iter(BTreeSet::from_iter(read));
+        let is_unpruned =
+            matches!(input, Plan::Table { .. } | Plan::Filter { .. } | Plan::Join { .. });
+        if is_unpruned && read.len() < input.width() {
+            let place = |column: usize| read.partition_point(|&known| known < column);
+            let group = Vec::from_iter(group.iter().copied().map(place));
+            let aggregates = Vec::from_iter(aggregates.iter().map(|it| it.map_columns(place)));
+            return self.aggregate(&input.clone().select(read), &group, &aggregates, tests, want);
+        }
         // With no group columns there is a row even for no input, so no test may move below.
         let (below, above) = match group {
             [] => (Vec::new(), tests),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use weir_expr::Expr;
 use weir_plan::{Advice, Catalog, Edit, Index, JoinKind, Object, ObjectId, RowOrder, Table};
-use weir_types::{IndexId, TableId, Type};
+use weir_types::{IndexId, Type};
 
 use super::Planner;
 use crate::step::{Access, Join, Method, Scan, Step};
@@ -38,21 +38,12 @@ impl Uses {
         uses
     }
 
-    fn add(&mut self, index: IndexId, columns: impl IntoIterator<Item = usize>) {
+    pub fn add(&mut self, index: IndexId, columns: impl IntoIterator<Item = usize>) {
         self.0.entry(index).or_default().extend(columns);
     }
 
-    /// Adds all that the materializations among `tables` take from the rows of these `indexes`.
-    pub fn add_upqueries(
-        &mut self,
-        indexes: &BTreeSet<IndexId>,
-        tables: &BTreeSet<TableId>,
-        catalog: &Catalog,
-    ) {
-        let derivations = tables.iter().filter_map(|&id| catalog.table(id)?.derivation.as_ref());
-        for index in indexes.iter().filter_map(|&id| catalog.index(id)) {
-            self.add(index.id, derivations.clone().flat_map(|it| it.columns_of(index.table)));
-        }
+    pub fn indexes(&self) -> impl Iterator<Item = IndexId> {
+        self.0.keys().copied()
     }
 
     /// Cuts the indexes that `advice` makes, and replaces those of `catalog` that it needs wider. It was `planned` with

@@ -14,26 +14,23 @@ use weir_plan::{Catalog, Derivation, Driver, Groups, Need, Origin, Route, Stored
 use weir_types::{IndexId, TableId};
 
 use super::Planner;
-use crate::step::Step;
+use super::held::Uses;
+use crate::step::{Access, Step};
 
 impl Planner<'_> {
-    /// The indexes for the `steps` that read materializations, and for following all the `tables` beneath those.
+    /// Adds to `uses` the indexes for the `steps` that read materializations, and for following all the `tables` beneath those.
     pub(super) fn provide_for_upqueries(
         &mut self,
         steps: &[Step],
         tables: &BTreeSet<TableId>,
-    ) -> BTreeSet<IndexId> {
+        uses: &mut Uses,
+    ) {
         let accesses = steps.iter().flat_map(Step::all).filter_map(Step::access);
-        let mut read = BTreeSet::from_iter(accesses.map(|access| (access.index, access.key.len())));
+        let mut read = BTreeSet::from_iter(accesses.map(|it| (it.index, leading_values(it))));
         let rankings = tables.iter().flat_map(|&table| rankings_of(table, &self.catalog)).collect();
-        let mut indexes = BTreeSet::new();
-        for (index, key) in self.meet(rankings) {
-            indexes.insert(index);
-            read.insert((index, key));
-        }
-        let lists =
-            tables.iter().flat_map(|&table| lists_of_referrers(table, &self.catalog)).collect();
-        indexes.extend(self.meet(lists).into_iter().map(|(index, _)| index));
+        read.extend(self.meet(rankings, uses));
+        let lists = tables.iter().flat_map(|&table| lists_of_referrers(table, &self.catalog));
+        self.meet(lists.collect(), uses);
         // An expression gets a computed index first, which the routes then take.
         for (route, is_read) in self.routes(&read, tables) {
             for leaf in route.leaves(false) {
@@ -49,8 +46,7 @@ impl Planner<'_> {
         let of_windows = tables.iter().flat_map(|&table| needs_of_window(table, &self.catalog));
         let needs =
             routes.flat_map(|(route, _)| route.needs(&self.catalog)).chain(of_windows).collect();
-        indexes.extend(self.meet(needs).into_iter().map(|(index, _)| index));
-        indexes
+        self.meet(needs, uses);
     }
 
     /// Those of the keys that are `read`, each an index and a length, and then those that followers take.
@@ -77,19 +73,24 @@ impl Planner<'_> {
     }
 
     /// An index for each need, with how many of its columns will be given.
-    fn meet(&mut self, mut needs: Vec<Need>) -> Vec<(IndexId, usize)> {
+    fn meet(&mut self, mut needs: Vec<Need>, uses: &mut Uses) -> Vec<(IndexId, usize)> {
         needs.sort_by_key(|need| Reverse(need.key.len() + usize::from(need.next.is_some())));
-        let find = |need: &Need, catalog: &Catalog| {
-            let mut indexes = catalog.indexes_of(need.table).iter();
-            indexes.find_map(|index| Some((index.id, need.met_by(index, catalog)?.key.len())))
+        let find = |need: &Need, this: &Self| {
+            let (indexes, columns) =
+                (this.catalog.indexes_of(need.table).iter(), need.columns(&this.catalog));
+            let fitting =
+                indexes.filter_map(|it| Some((it.id, need.met_by(it, &this.catalog)?.key.len())));
+            fitting.min_by_key(|(id, _)| {
+                this.advisor.as_ref().is_some_and(|it| it.would_widen(*id, &columns))
+            })
         };
         let mut met = Vec::new();
         for need in &needs {
-            if find(need, &self.catalog).is_none() {
+            if find(need, self).is_none() {
                 let is_served = |other: &&Need| {
                     other.table == need.table
                         && other.key.iter().all(|column| need.key.contains(column))
-                        && find(other, &self.catalog).is_none()
+                        && find(other, self).is_none()
                 };
                 let served = needs.iter().filter(is_served).collect_vec();
                 let users =
@@ -99,10 +100,18 @@ impl Planner<'_> {
                 let columns = key.chain(need.next).chain(suffix).unique().map(SortKey::ascending);
                 self.add_index(need.table, &columns.collect_vec());
             }
-            met.extend(find(need, &self.catalog));
+            let found = find(need, self);
+            met.extend(found.inspect(|(index, _)| uses.add(*index, need.columns(&self.catalog))));
         }
         met
     }
+}
+
+/// How many columns of its key an upquery should be able to look up. The constants that end a key are the view's own
+/// tests. The rows under the rest can be put to those, with no index of their own.
+fn leading_values(access: &Access) -> usize {
+    let last = access.key.iter().rposition(|(value, _)| value.as_literal().is_none());
+    last.map_or(access.key.len(), |last| last + 1)
 }
 
 /// That of a key with so many columns of `index`, if that is of a materialization.

@@ -1,6 +1,8 @@
 //! Chooses the index at the end of a route, and says which one it would like.
 
-use weir_expr::Expr;
+use std::collections::BTreeSet;
+
+use weir_expr::{Expr, SortKey};
 use weir_types::{IndexId, Key, TableId, Type, Value};
 
 use super::{Route, Way};
@@ -86,6 +88,19 @@ impl Access {
         (!is_computed).then_some(best)
     }
 
+    /// The index of the table that `leaf` reads which has the values of pin `nth` in order, under most of the others.
+    pub(super) fn in_order_of(leaf: &Route, nth: usize, catalog: &Catalog) -> Option<Access> {
+        let (next, mut pins) = (SortKey::ascending(leaf.pins[nth].as_column()?), leaf.pins.clone());
+        pins[nth] = Expr::NULL;
+        let indexes = catalog.indexes_of(leaf.table.id).iter();
+        let fitting = indexes.filter(|it| it.ready && catalog.is_on_disk(it)).filter_map(|index| {
+            let access = Access::of(index, catalog, &pins, &leaf.selection);
+            let order = RowOrder::of(index, catalog);
+            (order.columns.get(access.key.len()) == Some(&next)).then_some(access)
+        });
+        fitting.rev().max_by_key(|access| (access.pins_in_key(), access.key.len()))
+    }
+
     /// What `index` can do for these `pins`.
     fn of(index: &Index, catalog: &Catalog, pins: &[Expr], selection: &Selection) -> Access {
         let given = |&column: &usize| {
@@ -154,6 +169,14 @@ impl Need {
         let grouped = grouped(selection).into_iter().flatten().flatten();
         let suffix = grouped.chain(bounded(selection)).collect();
         Need { table: table.id, key, next, suffix, pins, selection: selection.clone() }
+    }
+
+    /// The columns that it reads.
+    pub fn columns(&self, catalog: &Catalog) -> BTreeSet<usize> {
+        let Selection { filter, project: Some(project), .. } = &self.selection else {
+            return catalog.table(self.table).iter().flat_map(|it| 0..it.columns.len()).collect();
+        };
+        self.pins.iter().chain(filter).chain(project).flat_map(Expr::columns).collect()
     }
 
     /// How it would read `index`, if that meets it.

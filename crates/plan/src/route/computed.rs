@@ -34,7 +34,11 @@ impl Route {
         (is_tested && self.table.derivation.is_none() && !access.is_single_in(catalog))
             .then_some(())?;
         let Selection { filter, project, .. } = &*self.selection;
-        let read = self.pins.iter().chain(filter).chain(project.as_ref()?).flat_map(Expr::columns);
+        let mut keyed = Vec::from_iter(
+            self.pins.iter().filter(|pin| super::selectivity(catalog, &self.table, pin) > 0),
+        );
+        let read = self.pins.iter().chain(filter).chain(project.as_ref()?);
+        let read = read.filter(|expr| !keyed.contains(expr)).flat_map(Expr::columns);
         let primary = catalog.primary_key(&self.table).columns.iter().copied();
         let mut columns = Vec::new();
         let mut place = |expr: Expr| {
@@ -44,9 +48,6 @@ impl Route {
             })
         };
         primary.chain(BTreeSet::from_iter(read)).for_each(|column| _ = place(Expr::Column(column)));
-        let mut keyed = Vec::from_iter(
-            self.pins.iter().filter(|pin| super::selectivity(catalog, &self.table, pin) > 0),
-        );
         keyed.sort_by_key(|pin| pin.as_column().is_none());
         let key = keyed.into_iter().cloned().map(place).collect();
         let tests = Vec::from_iter(steady_tests(&self.selection).cloned());

@@ -198,13 +198,15 @@ impl Route {
         (next == SortKey::ascending(next.column)).then_some(())?;
         let pins = self.pins.iter().cloned().chain([Expr::Column(next.column)]).collect();
         let then = Router(catalog).route(self.table.id, pins, self.selection.clone());
-        let Driver { access, places, is_root: true, .. } = then.driver() else { return None };
+        let Driver { route, access, places, is_root: true } = then.driver() else { return None };
+        let walked = places.iter().position(|&place| place == self.pins.len())?;
+        access.key.contains(&Given::Pin(walked)).then_some(())?;
+        let access = Access::in_order_of(route, walked, catalog)?;
         let outer = |given: &Given| match given {
             Given::Pin(pin) => Given::Pin(places[*pin]),
             literal @ Given::Literal(_) => literal.clone(),
         };
-        let mut key = Vec::from_iter(access.key.iter().map(outer));
-        (key.pop()? == Given::Pin(self.pins.len())).then_some(())?;
+        let key = Vec::from_iter(access.key.iter().map(outer));
         let access = Access { index: access.index, key, untested: Vec::new(), sorted_by: None };
         (access.pins_in_key() >= self.driver().access.pins_in_key()).then_some(())?;
         let order = RowOrder::of(catalog.index(access.index)?, catalog);

@@ -215,6 +215,14 @@ impl Planner<'_> {
             let column = place(&mut mapped.columns, value);
             *extreme = Aggregate::new(extreme.function.clone(), columns([column]));
         }
+        // Its index is on disk, where the length of a text takes less room than the text.
+        for other in aggregates.iter_mut().filter(|of| of.filter.is_none()) {
+            for arg in other.args.iter_mut().filter(|arg| arg.as_column().is_none()) {
+                let value = mapped.compose(arg)?;
+                let held = mapped.columns.iter().position(|known| *known == value);
+                held.inspect(|&column| *arg = Expr::Column(column));
+            }
+        }
         let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
         let mapped = self.materialized_columns(mapped, &read.collect_vec())?;
         self.materialized_groups(mapped, group, &aggregates)
