@@ -144,6 +144,15 @@ impl<'a> Right<'a> {
         left.get(self.arguments[nth].as_column().expect("it is plain"))
     }
 
+    /// Whether it starts from a key that no left row has a part in, and may ask for that while the first is awaited. A
+    /// transaction would have to record the read.
+    pub fn may_start_early(&self, run: &Run) -> bool {
+        self.arguments.is_empty()
+            && run.scope.is_none()
+            && run.has_requests()
+            && first_scan(self.step).is_some_and(|scan| !scan.access.key.is_empty())
+    }
+
     /// Whether any of `exprs` depends on the left row.
     pub fn is_read_by<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> bool {
         let is_argument = |expr: &Expr| matches!(expr, Expr::Param(n) if *n >= self.params.len());

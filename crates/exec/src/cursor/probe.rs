@@ -50,7 +50,19 @@ impl<'a> Probe<'a> {
         if self.left.queued() == 0 {
             let needed = if self.is_narrowing { most } else { left_rows_for(most) };
             let ahead = run.ahead(needed, self.seen);
-            row!(self.left.peek(run, ahead));
+            let left = self.left.peek(run, ahead).map(|left| left.map(drop));
+            if matches!(left, Ok(Next::Pending))
+                && self.seen == 0
+                && self.right.may_start_early(run)
+            {
+                if self.later.is_empty() {
+                    self.later.push_back(super::open(&self.join.right, &self.right.params, run));
+                }
+                if self.later[0].queued() == 0 {
+                    self.later[0].read_ahead(run, if self.is_narrowing { 1 } else { most });
+                }
+            }
+            row!(left);
             if self.left.queued() > 1 {
                 self.right.prefetch((0..self.left.queued()).map(|nth| self.left.get(nth)), run);
             }

@@ -334,12 +334,38 @@ impl<'p> Block<'p> {
         (!matched.is_empty()).then(|| matched.into_iter().unique().collect())
     }
 
-    /// Makes the right side of a semi or an anti join do nothing, since something else does its work.
+    /// Makes source `nth` do nothing, since something else does its work.
     pub fn leave_out(&mut self, nth: usize) {
         let source = &mut self.sources[nth];
         source.plan = Cow::Owned(Plan::Constant { rows: Vec::new(), width: source.columns.len() });
         source.kind = JoinKind::Left;
         self.tests.retain(|test| test.owner != Some(nth));
+    }
+
+    /// Leaves out source `nth`, whose join on its `key` is known to drop and repeat no row, unless something reads a
+    /// column of it. Those that have `copies` in another source are read from there.
+    pub fn leave_out_if_unread(&mut self, nth: usize, key: &[usize], copies: &[(usize, usize)]) {
+        let own = self.sources[nth].columns.clone();
+        let copy = |column| copies.iter().find(|it| it.0 == column).map_or(column, |it| it.1);
+        let tests = self.tests.iter().filter(|test| test.owner != Some(nth)).map(|test| &test.expr);
+        let exprs = tests.chain(&self.outputs).chain(self.order.iter().map(|(expr, _)| expr));
+        let mut equated = self.classes.iter().flat_map(|class| &class.columns);
+        if exprs.flat_map(Expr::columns).any(|column| own.contains(&copy(column)))
+            || equated.any(|column| own.contains(column) && !key.contains(column))
+        {
+            return;
+        }
+        self.leave_out(nth);
+        self.classes.iter_mut().for_each(|class| class.columns.retain(|it| !own.contains(it)));
+        self.classes.retain(|class| class.columns.len() + usize::from(class.value.is_some()) > 1);
+        for expr in self.outputs.iter_mut().chain(self.order.iter_mut().map(|(expr, _)| expr)) {
+            *expr = expr.map_columns(copy);
+        }
+        for mut test in std::mem::take(&mut self.tests) {
+            test.expr = test.expr.map_columns(copy);
+            test.after = test.after & !(1 << nth) | self.sources_of(&test.expr);
+            self.tests.push(test);
+        }
     }
 
     /// The sources that must be joined before source `nth`.

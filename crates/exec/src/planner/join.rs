@@ -254,7 +254,7 @@ impl Planner<'_> {
                 JoinKind::Semi | JoinKind::Anti => FILTER_SHARE,
             };
         let is_lookup = probe.is_single && source.kind.keeps_right() && !due.filters;
-        let is_value = probe.is_single && arguments.is_empty();
+        let is_value = probe.is_single && arguments.is_empty() && block.prerequisites(nth) == 0;
         let mut candidate = Candidate {
             visit: Visit { source: nth, uses: uses & !(1 << nth), is_lookup, is_value },
             method: Method::Probe(arguments.iter().copied().map(Expr::Column).collect()),
@@ -469,7 +469,13 @@ impl Joined {
                 && let Some(value) = block.class_of(theirs).and_then(|class| class.value.clone())
                 && source.columns.contains(&ours)
             {
-                due.known.push(equality(Expr::Column(ours), value, null_safe));
+                let known = equality(Expr::Column(ours), value, null_safe);
+                // The lookup then need not wait for the left row.
+                if self.rows().1 && test.is_leakproof {
+                    due.own.push(known);
+                    continue;
+                }
+                due.known.push(known);
             }
             let is_ready = |sources: Sources| sources != 0 && test.after & !sources == 0;
             let falls_due = is_ready(self.sources | own) && !is_ready(self.sources);

@@ -288,3 +288,40 @@ fn a_probe_stops_at_the_first_rows_of_any_index() {
     let (_, rows) = cost(&mut database, "SELECT 1 FROM stories WHERE score < -250 LIMIT 1");
     assert!(rows <= 100, "{rows}");
 }
+
+#[test]
+fn a_miss_asks_for_every_key_that_it_knows_in_its_first_round() {
+    let mut database = stories();
+    let view = "CREATE MATERIALIZED VIEW page WITH (key = 'id') AS
+        SELECT u.id, u.name, s.score, v.story FROM users u
+        LEFT JOIN stories s ON s.id = u.id LEFT JOIN votes v ON v.voter = u.id";
+    database.run(view).unwrap();
+    let read = bind("SELECT * FROM page WHERE id = 7", database.snapshot.catalog());
+    let Ok(Statement::Query { query, .. }) = read else { panic!("it is a query") };
+    let program = weir_exec::Program::of(&query, database.snapshot.catalog()).unwrap();
+    let (snapshot, room) = (Arc::new(database.snapshot.clone()), Budget::new(usize::MAX));
+    database.snapshot.take_cost();
+    let rows = block_on(program.run(snapshot, (&room, usize::MAX), &Context::default()));
+    assert_eq!((rows.unwrap().unwrap().len(), database.snapshot.take_cost().0), (15, 1));
+}
+
+#[test]
+fn a_cold_page_of_rows_that_lack_partners_reads_only_the_start_of_a_long_key() {
+    let read = "SELECT id FROM unloved WHERE author = 1 ORDER BY id DESC LIMIT 10";
+    let mut database = Database::after(
+        "CREATE TABLE stories (id int PRIMARY KEY, author int);
+         CREATE TABLE votes (id int PRIMARY KEY, story int);
+         INSERT INTO stories SELECT g, 1 FROM generate_series(1, 8000) g;
+         INSERT INTO votes SELECT g, g FROM generate_series(1, 8000) g WHERE g % 10 > 0;
+         CREATE MATERIALIZED VIEW unloved WITH (key = 'author') AS
+           SELECT * FROM stories s WHERE NOT EXISTS (SELECT FROM votes WHERE story = s.id)",
+    );
+    let Ok(Statement::Query { query, .. }) = bind(read, database.snapshot.catalog()) else {
+        panic!("it is a query")
+    };
+    (0..2).for_each(|_| crate::shapes::learn(&mut database, &query.plan));
+    database.snapshot.take_upquery_cost();
+    assert_eq!(database.run(read).unwrap()[..2], ["8000", "7990"]);
+    let (_, rows) = database.snapshot.take_upquery_cost();
+    assert!((100..2000).contains(&rows), "{rows}");
+}

@@ -19,7 +19,7 @@ use self::tested::Tested;
 use self::waiting::{Lack, Partner, Waiting};
 use super::batch::{Field, Rows};
 use super::join::{Keys, Listing, Right};
-use super::{Batch, BoxCursor, Cursor, Input, Next, Run, row};
+use super::{Batch, BoxCursor, Cursor, Input, Next, Run};
 use crate::limits::{
     FEW_ROWS, MAX_COPIED_BYTES, MAX_SIDES, MIN_SIBLINGS, PASSED_ROW_FUEL, PULLED_ROWS,
 };
@@ -234,6 +234,14 @@ impl<'a> Lookup<'a> {
         (rows, lacks)
     }
 
+    /// Asks for the partners whose keys are known already, in the round that brings the first left row.
+    #[cold]
+    fn ask_early(&mut self, run: &mut Run) {
+        if self.waiting.is_none() && self.sides.iter().any(|side| side.right.may_start_early(run)) {
+            self.waiting.get_or_insert_default().ask_early(&self.sides, run);
+        }
+    }
+
     /// Asks for the partners that are missing. It first takes more left rows: up to `most`, and after the first
     /// round as many as it is likely to be asked for later.
     fn ask(&mut self, waiting: &mut Waiting, run: &mut Run, out: &mut Batch, most: usize) {
@@ -280,7 +288,14 @@ impl Cursor for Lookup<'_> {
             let candidates = match self.waiting.as_mut().filter(|it| it.candidates.len() > 0) {
                 Some(waiting) => waiting.resume(&self.sides, run, out, most),
                 None => {
-                    let lefts = row!(self.left.pull(run, out, most));
+                    let lefts = match self.left.pull(run, out, most)? {
+                        Next::Row(lefts) => lefts,
+                        Next::End => return Ok(Next::End),
+                        Next::Pending => {
+                            self.ask_early(run);
+                            return Ok(Next::Pending);
+                        }
+                    };
                     let (rows, lacks) = self.look_up(lefts, out, run);
                     if !lacks.is_empty() {
                         self.waiting.get_or_insert_default().add((out, rows), lacks);

@@ -8,6 +8,7 @@ use weir_types::{Key, fuel};
 
 use super::Side;
 use crate::cursor::batch::{Queue, Rows};
+use crate::cursor::scan::key_of;
 use crate::cursor::{Batch, Run, Ticket};
 use crate::limits::{BATCH_ROWS, FIRST_LOOKAHEAD, PASSED_ROW_FUEL, SELECTIVE_SHARE, SPARE_ROWS};
 
@@ -48,13 +49,32 @@ pub(super) struct Waiting {
     lacks: VecDeque<Lack>,
     /// How many candidates may be asked about together. It is zero until a round has been made.
     pub lookahead: usize,
+    /// The partners that were asked for before there was a candidate, each with its side.
+    early: Vec<(usize, Ticket<Prefix>)>,
 }
 
 impl Waiting {
+    /// Asks for the partner of each side that [may start early](crate::cursor::join::Right::may_start_early).
+    pub fn ask_early(&mut self, sides: &[Side], run: &mut Run) {
+        for (number, Side { right, scan, .. }) in sides.iter().enumerate() {
+            if right.may_start_early(run)
+                && let Ok(Some(key)) = key_of(&scan.access, run, &right.params)
+                && let head = scan.head(key)
+                && run.at_hand(&head).is_none()
+            {
+                self.early.push((number, run.request_range(head)));
+            }
+        }
+    }
+
     /// Has some candidates wait. Their `lacks` number them from zero.
     pub fn add(&mut self, (out, rows): (&Batch, Rows), mut lacks: Vec<Lack>) {
         let first = self.gone + self.candidates.len();
         lacks.sort_unstable_by_key(|lack| (lack.candidate, lack.side));
+        for (side, ticket) in self.early.drain(..) {
+            let answered = lacks.iter_mut().filter(|lack| lack.side == side);
+            answered.for_each(|lack| lack.partner = Partner::Asked(ticket.clone()));
+        }
         self.lacks.extend(
             lacks.into_iter().map(|lack| Lack { candidate: first + lack.candidate, ..lack }),
         );

@@ -4,7 +4,7 @@
 //! The materialized join has a row for each row of a *root* table, with its key, the values to sort by, and the
 //! columns by which it is looked up. Some of those come from *partners*, which are rows that the root's row
 //! refers to by their primary keys. It is added to the block as one more source, joined to the root by
-//! the root's key. The sources that give columns all stay, so the block's rows stay the same.
+//! the root's key. A source stays only if it gives a column that the join lacks.
 //!
 //! A *thorough* ranking also applies the block's tests, and is looked up by its partners' columns. Whether
 //! that is worth its writes depends on the data, so one is made only for a read that has proved wasteful.
@@ -29,8 +29,9 @@ struct Ranking {
     root: usize,
     /// How many columns its primary key has.
     key_columns: usize,
-    /// The sources that are its partners.
+    /// The sources that are its partners, and the block's columns that are the primary key of each.
     partners: Vec<usize>,
+    primary_keys: Vec<Vec<usize>>,
     /// The block's expressions that it is to be sorted or looked up by.
     exprs: Vec<Expr>,
     /// The partners' columns among those, by which it is looked up.
@@ -271,6 +272,7 @@ impl Planner<'_> {
             root,
             key_columns: root_key.len(),
             partners: partners.iter().map(|partner| partner.nth).collect(),
+            primary_keys: partners.into_iter().map(|partner| partner.primary).collect(),
             exprs,
             partner_keys,
             verdict,
@@ -511,6 +513,31 @@ impl Ranking {
         };
         variant.outputs.iter_mut().for_each(|output| *output = output.map_columns(copied));
         variant.settle();
+        self.leave_out_implied(&mut variant, join);
         Some(variant)
+    }
+
+    /// Leaves out the partners and the root from which `block` reads nothing but what its last source has, which is `join`.
+    fn leave_out_implied(&self, block: &mut Block, join: &StoredJoin) {
+        let partners = self.partners.iter().zip(&self.primary_keys).zip(&join.parts[1..]);
+        for ((&nth, key), part) in partners.rev() {
+            if block.sources[nth].kind == JoinKind::Left || !part.null_safe {
+                block.leave_out_if_unread(nth, key, &[]);
+            }
+        }
+        let (root, start) = (
+            &block.sources[self.root].columns,
+            block.sources[block.sources.len() - 1].columns.start,
+        );
+        let copy = |(at, kept): (usize, &Expr)| {
+            Some((root.start + kept.as_column().filter(|&it| it < root.len())?, start + at))
+        };
+        let copies = join.parts[0].columns.iter().enumerate().filter_map(copy).collect_vec();
+        let key = copies.iter().filter(|(_, copy)| *copy < start + self.key_columns);
+        block.leave_out_if_unread(
+            self.root,
+            &key.map(|(column, _)| *column).collect_vec(),
+            &copies,
+        );
     }
 }
