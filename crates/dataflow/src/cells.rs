@@ -92,7 +92,7 @@ impl Cells {
             versions,
             metrics: Metrics::register(host),
             upqueries: Upqueries::default(),
-            keeper: Keeper::new(host),
+            keeper: Keeper::new(host, shards.cores()),
             filter,
             upcoming: Upcoming::default(),
             hints: RwLock::new(Hints::new(bytes)),

@@ -35,5 +35,5 @@ pub use crate::head::Version;
 pub use crate::hole::Hole;
 pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
 pub use crate::pins::Pin;
-pub use crate::upquery::{Outcome, Scan, Upquerier, Upqueries};
+pub use crate::upquery::{Outcome, Upquerier, Upqueries};
 pub use crate::version::{Current, Dependency, Versions};

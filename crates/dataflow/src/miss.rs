@@ -6,8 +6,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
+use weir_cluster::WorkerId;
 use weir_exec::{Page, Snapshot};
 use weir_log::Step;
 use weir_plan::{Heads, Lookup, Prefix, Range, Target, unfit};
@@ -19,28 +22,39 @@ use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::head::Version;
 use crate::limits::{COST_FUEL, LEAST_CARRIED_COST, LEAST_OPERATOR_PATIENCE, LOOKUP_COST};
-use crate::upquery::{Outcome, Upquerier};
+use crate::upquery::{Outcome, Upquerier, by_kind};
 
 /// The database at one step, as an upquery reads it. The rows behind a materialization's are not cached.
 pub struct Source<'a> {
-    cells: &'a Arc<Cells>,
-    step: &'a Arc<Step>,
+    pub cells: &'a Arc<Cells>,
+    pub step: &'a Arc<Step>,
     /// Whether it is for a heavy key, which gives way to other reads.
     is_heavy: bool,
+    /// Its turn, if it is for a portion of another upquery.
+    pub turn: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 impl<'a> Source<'a> {
     pub fn light(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
-        Source { cells, step, is_heavy: false }
+        Source { cells, step, is_heavy: false, turn: Mutex::default() }
     }
 
     pub fn heavy(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
-        Source { cells, step, is_heavy: true }
+        Source { is_heavy: true, ..Source::light(cells, step) }
     }
 
     pub fn upquerier(&self) -> Upquerier<'_> {
-        self.cells.upqueries.over(&self.step.state.catalog, self, &self.cells.budget)
+        self.cells.upqueries.over(&self.step.state.catalog, self, &self.cells.budget).with(self)
     }
+}
+
+/// Where a range that no cell has is to be computed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    /// Unless it costs more than this.
+    Here(Option<u64>),
+    Home(WorkerId),
+    Keepers,
 }
 
 /// How a key of a materialization has been had.
@@ -138,26 +152,35 @@ impl Cells {
         }
         self.metrics.keys_computed.inc_by(ranges.len() as u64);
         let source = Source::light(self, step);
-        // A range with bounds is no key that anyone could keep.
-        let limit = |range: &Range| range.bounds.is_none().then(|| self.max_light_cost());
-        let is_heavy = |range: &Range| {
-            limit(range).is_some()
-                && (self.is_known_heavy(range)
-                    || self.churns(step.position, range.key.digest().0, 8))
-        };
-        let mut outcomes = vec![Outcome::Heavy; ranges.len()];
-        for most in [Some(self.max_light_cost()), None] {
-            let tried = ranges
-                .iter()
-                .zip(&mut outcomes)
-                .filter(|((it, _), _)| limit(it) == most && !is_heavy(it));
-            let (tried, places): (Vec<_>, Vec<_>) =
-                tried.map(|((it, _), place)| (it.clone(), place)).unzip();
-            if !tried.is_empty() {
-                let computed = source.upquerier().heads(&tried, most).await?;
-                places.into_iter().zip(computed).for_each(|(place, outcome)| *place = outcome);
+        let upquerier = &source.upquerier();
+        let place = |(range, least_rows): &(Range, usize)| {
+            // A range with bounds is no key that anyone could keep.
+            if range.bounds.is_some() {
+                return Place::Here(None);
+            } else if self.is_known_heavy(range)
+                || self.churns(step.position, range.key.digest().0, 8)
+            {
+                return Place::Keepers;
             }
-        }
+            // A home sends no reserve.
+            let home =
+                (*least_rows <= range.rows / 2 + 1).then(|| self.home_of(range, step, upquerier));
+            home.flatten().map_or(Place::Here(Some(self.max_light_cost())), Place::Home)
+        };
+        let placed = Vec::from_iter(ranges.iter().map(|it| (place(it), it.0.clone())));
+        let outcomes = by_kind(
+            &placed,
+            |(place, _)| *place,
+            |alike| async move {
+                let ranges = Vec::from_iter(alike.iter().map(|(_, range)| range.clone()));
+                match alike[0].0 {
+                    Place::Here(most) => upquerier.heads(&ranges, most).await,
+                    Place::Home(home) => Box::pin(self.recall_from(home, step, &ranges)).await,
+                    Place::Keepers => Ok(vec![Outcome::Heavy; ranges.len()]),
+                }
+            },
+        )
+        .await?;
         let heavy = ranges.iter().zip(&outcomes).filter(|(_, outcome)| **outcome == Outcome::Heavy);
         let heavy = heavy
             .map(|((range, least_rows), _)| Box::pin(self.fetch_heavy(step, range, *least_rows)));
@@ -207,7 +230,7 @@ impl Cells {
 
     /// The first rows of `range` `at` a position, from a cell that does not have them at hand. Its operator may be
     /// behind, the rows may be in its reserve, or it may have changed since.
-    async fn recall(self: &Arc<Self>, range: &Range, at: Position) -> Option<Version> {
+    pub(crate) async fn recall(self: &Arc<Self>, range: &Range, at: Position) -> Option<Version> {
         let id = CellId::of(range)?;
         let (operator, cost) = {
             let section = self.cache.section(&id);

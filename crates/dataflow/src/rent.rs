@@ -22,7 +22,7 @@ use crate::upquery::Outcome;
 impl Cells {
     /// For each range whose operator is in debt, its first rows, by an upquery of the `snapshot` at `step`. Its key
     /// stays a hole, so it is for the snapshot to note what those rows depend on. Any other should be
-    /// [fetched](Self::fetch), as should one that would pay the whole debt.
+    /// [fetched](Self::fetch), as should one that would pay the whole debt, or that its home has.
     pub async fn rent(
         &self,
         step: &Step,
@@ -35,6 +35,9 @@ impl Cells {
             if let Some(index) =
                 catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
                 && let Some(&debt) = self.live.read().debts.get(&index.table)
+                && self
+                    .home_of(range, step, &self.upqueries.over(catalog, snapshot, &self.budget))
+                    .is_none()
             {
                 owing.entry((index.table, debt)).or_default().push(nth);
             }

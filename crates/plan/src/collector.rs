@@ -105,6 +105,7 @@ impl Selection {
 
 impl Collector<'_> {
     /// Whether it reads any column. If not, any packed row can stand for any other.
+    #[inline]
     pub fn needs_columns(&self) -> bool {
         self.copied.is_some() || self.wanted.as_ref().is_none_or(|wanted| !wanted.is_empty())
     }
@@ -134,6 +135,26 @@ impl Collector<'_> {
             return 0;
         }
         self.begin_run(missing.len())
+    }
+
+    /// Whether any row that equals the latest in these `columns`, as SQL has it, can be taken in by [`repeat`](Self::repeat).
+    pub fn is_decided_by(&self, columns: &[usize]) -> bool {
+        use Value::{Bool, Date, Int, Null, Text, Timestamp, Uuid};
+        // Other types have several spellings of one value.
+        let is_known = |column: &usize| {
+            columns.contains(column)
+                && matches!(
+                    self.row[*column],
+                    Null | Bool(_) | Int(_) | Text(_) | Uuid(_) | Date(_) | Timestamp(_)
+                )
+        };
+        self.repeats.is_some() && self.wanted.as_ref().is_some_and(|it| it.iter().all(is_known))
+    }
+
+    /// Takes in one more row like the latest.
+    #[inline]
+    pub fn repeat(&mut self) {
+        *self.repeats.as_mut().expect("it is within a run") += 1;
     }
 
     /// Takes in a row that has a value for every column.
@@ -231,8 +252,14 @@ impl Collector<'_> {
 
     /// The answer for the rows pushed.
     pub fn finish(mut self) -> Found {
+        self.take()
+    }
+
+    /// Likewise, after which it starts afresh.
+    pub fn take(&mut self) -> Found {
         self.end_run();
-        self.answer.finish()
+        let fresh = Answer::new(self.answer.selection, Found::default());
+        std::mem::replace(&mut self.answer, fresh).finish()
     }
 }
 

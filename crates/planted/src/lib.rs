@@ -57,8 +57,12 @@ pub enum Bug {
     KeepOutdatedHint,
     /// A keeper's head is taken to be of the position that its asker wants.
     TakeHeadAsItComes,
-    /// A shared pass leaves out what half of the workers have found.
-    LoseShareOfPass,
+    /// A portion of an upquery that its worker has not sent back is left out.
+    LosePortion,
+    /// A head goes on past the last row that one of its portions has sent.
+    OverlookEdgeOfPortion,
+    /// A home gives a key as it is now, whatever position was asked for.
+    RecallAtAnyPosition,
     /// The half of a shard that has split shows the other half's rows too, until they are divided.
     InheritBothHalves,
     /// The stream stops writing to a shard that has split, although its halves are still read from there.

@@ -34,6 +34,7 @@ mod spill;
 mod split;
 mod staging;
 mod store;
+mod sweep;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 mod writer;

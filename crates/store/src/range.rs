@@ -83,6 +83,14 @@ impl<'a> Range<'a> {
         range
     }
 
+    /// Whether it leaves out no row.
+    pub fn is_whole(&self) -> bool {
+        self.start.is_none()
+            && self.end.is_none()
+            && self.first.is_none()
+            && self.each_length.is_none()
+    }
+
     fn prefix_with(&self, value: &Value) -> Vec<u8> {
         let mut key = self.key.clone();
         key.push(value);

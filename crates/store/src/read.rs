@@ -7,13 +7,14 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_plan::{Found, Lookup, Prefix, Target};
+use weir_plan::{Collector, Found, Lookup, Prefix, Selection, Target};
 use weir_types::fuel::Meter;
 use weir_types::{IndexId, ShardId};
 
 use crate::engine::EngineError;
 use crate::history::Version;
 use crate::keys;
+use crate::layout::Layout;
 use crate::range::Range;
 
 /// Finding where to start costs about as much as stepping over this many rows.
@@ -92,6 +93,54 @@ impl Budget {
     }
 }
 
+/// Applies a selection to the engine's entries.
+pub struct Selector<'a> {
+    collector: Collector<'a>,
+    layout: &'a Layout,
+    /// The columns that all the rows of a list share.
+    key: &'a [usize],
+    /// Whether the selection reads no others, once that is known. The rest of a list is then only counted.
+    is_counting: Option<bool>,
+    buffer: Vec<u8>,
+}
+
+impl<'a> Selector<'a> {
+    /// For lists whose keys have so many `columns`.
+    pub fn new(selection: &'a Selection, layout: &'a Layout, columns: usize) -> Self {
+        let (collector, key) = (selection.collector(), &layout.columns[..columns]);
+        Selector { collector, layout, key, is_counting: None, buffer: Vec::new() }
+    }
+
+    /// Takes in an entry, and charges for that. Gives its row, if that was needed, and how many are held.
+    #[inline]
+    pub fn push<'r>(
+        &'r mut self,
+        (key, value): (&[u8], &'r [u8]),
+        budget: &mut Budget,
+    ) -> (&'r [u8], usize) {
+        let Selector { collector, layout, .. } = self;
+        let held = collector.held();
+        if self.is_counting == Some(true) {
+            collector.repeat();
+            budget.charge_row(0);
+            return (NO_COLUMNS, held);
+        }
+        let needs_columns = collector.needs_columns();
+        let row = if needs_columns { layout.row(key, value, &mut self.buffer) } else { NO_COLUMNS };
+        let made = budget.metered(|| collector.push_packed(row, &layout.order.missing));
+        let kept = if collector.held() > held { row.len() } else { 0 };
+        budget.charge_row(if made > row.len() + UNPACKING_BYTES { made } else { kept });
+        self.is_counting.get_or_insert_with(|| collector.is_decided_by(self.key));
+        (row, collector.held())
+    }
+
+    /// What it has made of a list. It is then ready for the next.
+    pub fn take(&mut self) -> Found {
+        self.is_counting = None;
+        self.collector.take()
+    }
+}
+
 /// Why a version has no page for a lookup.
 #[derive(Debug)]
 pub enum ReadError {
@@ -152,8 +201,8 @@ impl Version {
             }
         };
 
-        let (mut collector, scanned) = (lookup.selection.collector(), budget.scanned);
-        let (needs_columns, mut buffer) = (collector.needs_columns(), Vec::new());
+        let mut selector = Selector::new(&lookup.selection, layout, key.columns().count());
+        let scanned = budget.scanned;
         let (mut next, mut room) = (None, self.rows.rows_per_page());
         let mut range = (!is_whole_key).then(|| Range::of(lookup, layout, bucket));
         let start = range.as_mut().and_then(|range| range.start.take());
@@ -172,12 +221,8 @@ impl Version {
                 return ControlFlow::Break(());
             }
             room -= 1;
-            let held = collector.held();
-            let row = if needs_columns { layout.row(key, value, &mut buffer) } else { NO_COLUMNS };
-            let made = budget.metered(|| collector.push_packed(row, &layout.order.missing));
-            range.iter_mut().for_each(|range| range.reach(row, collector.held()));
-            let kept = if collector.held() > held { row.len() } else { 0 };
-            budget.charge_row(if made > row.len() + UNPACKING_BYTES { made } else { kept });
+            let (row, held) = selector.push((key, value), budget);
+            range.iter_mut().for_each(|range| range.reach(row, held));
             ControlFlow::Continue(())
         };
         if !is_whole_key {
@@ -192,7 +237,7 @@ impl Version {
         }
         budget.charge_seek();
         Ok(Page {
-            found: collector.finish(),
+            found: selector.take(),
             resume: next,
             scanned: budget.scanned - scanned,
             prefix: None,

@@ -301,14 +301,8 @@ impl Server {
         mut budget: Budget,
         allowance: Allowance,
     ) -> Vec<Result<Page, Declined>> {
-        let mut answers = Vec::with_capacity(questions.len());
-        for (lookup, resume) in questions {
-            if budget.is_spent() {
-                break;
-            }
-            let page = version.page(lookup, resume.as_deref(), &mut budget);
-            answers.push(page.map_err(|error| self.decline(error)));
-        }
+        let pages = version.pages(questions, &mut budget).into_iter();
+        let mut answers = Vec::from_iter(pages.map(|it| it.map_err(|error| self.decline(error))));
         let bytes = answers.iter().flatten().map(Page::heap_size).sum::<usize>();
         if bytes > allowance.bytes || bytes.min(budget.largest_bytes) > allowance.row_bytes {
             // The other questions are asked again with the first.

@@ -6,7 +6,8 @@ use weir_harness::{Cluster, Metrics, Options, text_rows, wait_for};
 
 const WORKERS: usize = 5;
 const COMPUTED: &str = "weir_heavy_keys_computed_total";
-const PASSES: &str = "weir_shared_passes_total";
+const PORTIONS: &str = "weir_upquery_portions_total";
+const SLOW_HOMES: &str = "weir_recalls_hedged_total";
 const ROWS_READ: &str = "weir_store_rows_scanned_total";
 const HEDGES: &str = "weir_store_hedges_total";
 const REMOTE_REQUESTS: &str = "weir_store_remote_requests_total";
@@ -192,9 +193,12 @@ fn a_whole_ranking_is_joined_where_its_shards_are() {
             vec![format!("SELECT * FROM front {BEST}"); WORKERS],
         );
         let read = || assert!(read_together(&cluster, &reads).iter().all(|rows| *rows == expected));
-        let [passes, computed, rows, hedges] =
-            cost(&cluster, [PASSES, COMPUTED, ROWS_READ, HEDGES], read);
-        assert_eq!((passes, computed), (1, 1));
+        let [portions, computed, rows, hedges] =
+            cost(&cluster, [PORTIONS, COMPUTED, ROWS_READ, HEDGES], read);
+        assert!(
+            computed == 1 && portions >= WORKERS as u64,
+            "{computed} times, in {portions} portions"
+        );
         // A story has a vote and a half.
         let most = stories * 5 / 2 + WORKERS as u64 * TRIAL_ROWS + hedges * PAGE_ROWS;
         assert!(rows <= most, "{rows} rows for {stories}");
@@ -202,22 +206,51 @@ fn a_whole_ranking_is_joined_where_its_shards_are() {
 }
 
 #[test]
-fn the_long_keys_of_a_cold_ranking_share_one_pass() {
-    const TOPICS: u64 = 24;
-    let (cluster, mut client) = start((2000 * TOPICS, TOPICS), 0);
-    let reads = Vec::from_iter(
-        (0..TOPICS).map(|it| format!("SELECT * FROM best WHERE topic = {it} {BEST}")),
-    );
-    let (first, later) = reads.split_at(8);
+fn a_long_list_is_joined_where_its_partners_are() {
+    const STORIES: u64 = 60_000;
+    let (cluster, mut client) = start((STORIES, 1), 0);
+    let total = "CREATE MATERIALIZED VIEW total WITH (key = 'topic') AS
+                 SELECT topic, count(*) FROM stories s JOIN votes v ON v.story = s.id GROUP BY topic";
+    client.batch_execute(total).unwrap();
+    for (read, expected) in [
+        (
+            format!("SELECT * FROM best WHERE topic = 0 {BEST}"),
+            expected_best(&mut client, |_| true),
+        ),
+        (
+            "SELECT count FROM total WHERE topic = 0".into(),
+            text_rows(&mut client, "SELECT count(*) FROM votes").unwrap(),
+        ),
+    ] {
+        let [portions, requests, hedges] =
+            cost(&cluster, [PORTIONS, REMOTE_REQUESTS, HEDGES], || {
+                assert_eq!(strict_read(&cluster, 0, &read), expected)
+            });
+        assert!(portions >= STORIES / 4096, "{portions} portions");
+        // From one worker it would take a request for every few hundred stories.
+        assert!(requests < 30 + 2 * hedges, "{requests} requests");
+    }
+}
+
+#[test]
+fn a_medium_key_is_computed_once_for_all_workers() {
+    const TOPICS: u64 = 40;
+    const STORIES: u64 = 100;
+    let (cluster, mut client) = start((STORIES * TOPICS, TOPICS), 0);
     let mut answers = Vec::new();
-    let [passes] = cost(&cluster, [PASSES], || answers = read_together(&cluster, first));
-    assert_eq!(passes, 1);
-    let [computed, requests] = cost(&cluster, [COMPUTED, REMOTE_REQUESTS], || {
-        answers.extend(read_together(&cluster, later))
+    let [rows, hedges, slow_homes] = cost(&cluster, [ROWS_READ, HEDGES, SLOW_HOMES], || {
+        for topic in 0..TOPICS {
+            let read = format!("SELECT * FROM best WHERE topic = {topic} {BEST}");
+            answers.push(Vec::from_iter((0..WORKERS).map(|at| strict_read(&cluster, at, &read))));
+        }
     });
-    assert_eq!(computed, 0, "the pass had those that nobody had asked for");
-    assert!(requests < 20 * later.len() as u64, "{requests} requests");
-    for topic in [0, 7, 8, 23] {
-        assert_eq!(answers[topic], expected_best(&mut client, |it| it == topic as i64));
+    // A story has a vote and a half. Each worker for itself would read five times as much.
+    let once = (TOPICS + hedges + slow_homes) * STORIES * 5 / 2;
+    assert!(rows < 2 * once, "{rows} rows, with {hedges} hedges and {slow_homes} slow homes");
+    for topic in [0, 7, 39] {
+        assert_eq!(
+            answers[topic],
+            vec![expected_best(&mut client, |it| it == topic as i64); WORKERS]
+        );
     }
 }

@@ -133,7 +133,9 @@ fn following_wrongly() {
         Bug::TrustStaleHint,
         Bug::KeepOutdatedHint,
         Bug::TakeHeadAsItComes,
-        Bug::LoseShareOfPass,
+        Bug::LosePortion,
+        Bug::OverlookEdgeOfPortion,
+        Bug::RecallAtAnyPosition,
     ] {
         assert!((0..SEEDS).any(|seed| is_seen(bug, seed)), "{bug:?}");
     }

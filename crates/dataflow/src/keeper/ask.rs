@@ -11,7 +11,6 @@ use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
 use weir_types::{Position, Result};
 
-use super::keepers_of;
 use super::limits::POSITION_PATIENCE;
 use super::messages::{Head, Purpose, Reply, Seek};
 use crate::cells::Cells;
@@ -29,7 +28,7 @@ impl Cells {
     ) -> Result<Option<Version>> {
         let at = step.position;
         let (_pin, hole) = (self.pin(at), self.open(range, step).await);
-        let copied = match self.ask_keepers(range, at, least_rows).await {
+        let copied = match self.ask_keepers(range, step, least_rows).await {
             Reply::Head(head) => {
                 self.move_head(range, &head, at, hole.as_ref()).await.map(|it| (it, head))
             }
@@ -58,14 +57,14 @@ impl Cells {
     async fn ask_keepers(
         self: &Arc<Self>,
         range: &Range,
-        at: Position,
+        step: &Arc<Step>,
         least_rows: usize,
     ) -> Reply {
-        let mut tried = Vec::new();
+        let (at, mut tried) = (step.position, Vec::new());
         loop {
             let head = self.stream.head().outline();
             let placement = &head.state.placement;
-            let mut keepers = keepers_of(range, placement).into_iter();
+            let mut keepers = self.keepers_of(range, step, placement).into_iter();
             let Some(keeper) = keepers.find(|it| !tried.contains(it)) else { return Reply::Absent };
             let (purpose, asker) = (Purpose::Read, self.me(placement));
             let seek = Seek { range: range.clone(), at, least_rows, purpose, asker };

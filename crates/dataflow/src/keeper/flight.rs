@@ -1,11 +1,10 @@
 //! A keeper's side: gives the heads that it has, and gets each that it lacks in one *flight*, whoever else asks.
 //!
 //! A flight is a task of its own, so it goes on when its askers have given up. It first looks for a copy: at the other
-//! keepers, at those who took the key from here, and at the leader of a pass. So a worker that is new or has restarted
-//! computes nothing that another still has. A flight waits only for those that are computing, and those wait for none.
-//! One that is long in computing goes on looking, and takes whichever comes first.
+//! keepers, and at those who took the key from here. So a worker that is new or has restarted computes nothing that another
+//! still has. A flight waits only for those that are computing, and those wait for none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -13,21 +12,17 @@ use std::sync::{Arc, Weak};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use weir_cluster::WorkerId;
+use tokio::time::timeout;
 use weir_log::Step;
 use weir_plan::Range;
-use weir_types::{HashMap, IndexId, Position, Result};
+use weir_types::{HashMap, IndexId, Result};
 
 use super::limits::{
-    BACKUP_FACTOR, COLD_SPELL, COMPUTED_AT_ONCE, FULL_HEAD_BYTES, LONG_FLIGHT, MAX_FLIGHTS,
-    OPERATOR_PATIENCE, POLL,
+    BACKUP_FACTOR, COMPUTED_AT_ONCE, FULL_HEAD_BYTES, MAX_FLIGHTS, OPERATOR_PATIENCE, POLL,
 };
 use super::messages::{Head, Purpose, Reply, Seek};
-use super::{keepers_of, keepers_of_all};
 use crate::cell::CellId;
 use crate::cells::Cells;
-use crate::limits::COST_FUEL;
 use crate::miss::Source;
 
 #[derive(Default)]
@@ -35,8 +30,6 @@ pub struct Flights {
     by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
     /// Each index has its own turns, so a cold ranking does not hold up a count.
     turns: Mutex<BTreeMap<IndexId, Weak<Semaphore>>>,
-    /// What the last key of each index that was computed here has cost.
-    last_costs: Mutex<BTreeMap<IndexId, u64>>,
 }
 
 struct Flight {
@@ -92,7 +85,7 @@ impl Cells {
 
     async fn find_head(self: &Arc<Self>, seek: &Seek) -> Reply {
         let id = CellId::of(&seek.range).expect("it can be kept");
-        let mut purpose = seek.purpose;
+        let purpose = seek.purpose;
         loop {
             if let Some(head) = self.head_from(seek).await {
                 return if purpose == Purpose::BackUp { Reply::Absent } else { Reply::Head(head) };
@@ -102,15 +95,7 @@ impl Cells {
                 Purpose::BackUp => {
                     return self.flight(&id, seek).map_or(Reply::Absent, |_| Reply::Working);
                 }
-                Purpose::Copy | Purpose::CopyFromPass(_) | Purpose::StillCold(_) => {
-                    match std::mem::replace(&mut purpose, Purpose::Copy) {
-                        Purpose::CopyFromPass(cost) => self.note_cold(&seek.range, 1, cost),
-                        Purpose::StillCold(cost) => self.note_cold(&seek.range, 0, cost),
-                        _ => {}
-                    }
-                    if self.keeper.passes.wait_for(&id).await {
-                        continue;
-                    }
+                Purpose::Copy => {
                     let flights = self.keeper.flights.by_key.lock();
                     flights.get(&id).filter(|flight| flight.is_computing.load(Relaxed)).cloned()
                 }
@@ -166,14 +151,10 @@ impl Cells {
         flights.insert(id.clone(), flight.clone());
         let (cells, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
         tokio::spawn(async move {
-            let mut outcome = cells.copy(&seek, None).await.map(Reply::Head);
+            let mut outcome = cells.copy(&seek).await.map(Reply::Head);
             if outcome.is_none() && seek.purpose == Purpose::Read {
                 flown.is_computing.store(true, Relaxed);
-                outcome = tokio::select! {
-                    biased;
-                    computed = cells.compute_and_keep(&seek) => computed,
-                    head = Box::pin(cells.copy_from_later_pass(&seek)) => Some(Reply::Head(head)),
-                };
+                outcome = cells.compute_and_keep(&seek).await;
             }
             cells.keeper.flights.by_key.lock().remove(&id);
             flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
@@ -181,56 +162,31 @@ impl Cells {
         Some(flight)
     }
 
-    /// Tells the leader of passes, again and again, how long a key has been waited for. Ends only if a pass has computed it.
-    async fn copy_from_later_pass(self: &Arc<Self>, seek: &Seek) -> Head {
-        let (mut wait, mut due) = (LONG_FLIGHT, Instant::now() + LONG_FLIGHT);
-        loop {
-            sleep_until(due).await;
-            let cost = wait.as_nanos() as u64 / COST_FUEL;
-            wait = (2 * wait).min(COLD_SPELL / 2);
-            due = Instant::now() + wait;
-            if let Ok(Some(head)) = timeout_at(due, self.copy(seek, Some(cost))).await {
-                return head;
-            }
-        }
-    }
-
-    /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it. Once the key has been
-    /// `waited` for, which is given as a cost, only a pass is likely to.
-    async fn copy(self: &Arc<Self>, seek: &Seek, waited: Option<u64>) -> Option<Head> {
+    /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
+    async fn copy(self: &Arc<Self>, seek: &Seek) -> Option<Head> {
         let (range, hole) = (&seek.range, self.open_ahead(&seek.range)?);
         let step = self.reach(hole.start()).await;
         let (placement, at) = (&step.state.placement, hole.start());
         let me = self.can_keep(range, &step).then(|| self.me(placement))?;
-        let mut peers = BTreeMap::<WorkerId, Purpose>::new();
-        if seek.purpose == Purpose::BackUp {
-            peers.extend(seek.asker.map(|asker| (asker, Purpose::Copy)));
-        } else {
-            let others = keepers_of(range, placement).into_iter().chain(self.keeper.takers(range));
-            peers.extend(
-                others
-                    .filter(|&it| Some(it) != me && waited.is_none())
-                    .map(|it| (it, Purpose::Copy)),
-            );
-            let leader = keepers_of_all(range.index, placement).into_iter().next();
-            let may_share = Source::heavy(self, &step).upquerier().may_share(range);
-            let cost =
-                self.keeper.flights.last_costs.lock().get(&range.index).copied().unwrap_or(0);
-            let purpose = waited.map_or(Purpose::CopyFromPass(cost), Purpose::StillCold);
-            peers.extend(leader.filter(|_| may_share).map(|it| (it, purpose)));
-        }
-        peers.retain(|&peer, _| placement.is_up(peer));
-        let (peer, head) = loop {
-            let ask = async |(&peer, &purpose)| {
-                let seek = Seek { at, purpose, asker: me, ..seek.clone() };
+        let mut peers = match seek.purpose {
+            Purpose::BackUp => BTreeSet::from_iter(seek.asker),
+            _ => self
+                .keepers_of(range, &step, placement)
+                .into_iter()
+                .chain(self.keeper.takers(range))
+                .collect(),
+        };
+        peers.retain(|&peer| Some(peer) != me && placement.is_up(peer));
+        let head = loop {
+            let ask = async |peer| {
+                let seek = Seek { at, purpose: Purpose::Copy, asker: me, ..seek.clone() };
                 (peer, self.seek(peer, placement, seek).await)
             };
-            let (replies, mut head) = (join_all(Vec::from_iter(peers.iter().map(ask))).await, None);
-            peers.clear();
-            for (peer, reply) in replies {
+            let (asked, mut head) = (std::mem::take(&mut peers).into_iter().map(ask), None);
+            for (peer, reply) in join_all(Vec::from_iter(asked)).await {
                 match reply {
-                    Reply::Head(it) => head = Some((peer, it)),
-                    Reply::Working => _ = peers.insert(peer, Purpose::Copy),
+                    Reply::Head(it) => head = Some(it),
+                    Reply::Working => _ = peers.insert(peer),
                     Reply::Absent | Reply::Failed => {}
                 }
             }
@@ -242,9 +198,7 @@ impl Cells {
             true => Head { prefix: self.move_head(range, &head, at, None).await?, at, ..head },
             false => head,
         };
-        if Some(peer) != me {
-            hole.fill(head.prefix.clone(), head.at, head.cost);
-        }
+        hole.fill(head.prefix.clone(), head.at, head.cost);
         self.keeper.backed_up.inc_by((seek.purpose == Purpose::BackUp).into());
         Some(head)
     }
@@ -259,26 +213,20 @@ impl Cells {
         let hole = self.open_ahead(range)?;
         let step = self.reach(hole.start()).await;
         let _pin = self.can_keep(range, &step).then(|| self.pin(step.position))?;
-        let head = match self.compute_by_shares(&step, range).await {
-            Some(head) => Some(head),
-            None => self.compute_here(&step, range).await.ok()?,
-        };
+        let head = self.compute_here(&step, range).await.ok()?;
         let Some(head) = head else { return Some(Reply::Failed) };
         hole.fill(head.prefix.clone(), head.at, head.cost);
-        let mut costs = self.keeper.flights.last_costs.lock();
-        costs.retain(|&index, _| step.state.catalog.index(index).is_some());
-        costs.insert(range.index, head.cost);
         if head.cost > BACKUP_FACTOR * self.max_light_cost() {
-            tokio::spawn(self.clone().back_up(seek.clone(), head.at));
+            tokio::spawn(self.clone().back_up(seek.clone(), step.clone()));
         }
         Some(Reply::Head(head))
     }
 
-    async fn back_up(self: Arc<Self>, seek: Seek, at: Position) {
-        let head = self.stream.head().outline();
+    async fn back_up(self: Arc<Self>, seek: Seek, step: Arc<Step>) {
+        let (at, head) = (step.position, self.stream.head().outline());
         let (placement, asker) = (&head.state.placement, self.me(&head.state.placement));
         if let Some(next) =
-            keepers_of(&seek.range, placement).into_iter().find(|&it| Some(it) != asker)
+            self.keepers_of(&seek.range, &step, placement).into_iter().find(|&it| Some(it) != asker)
         {
             self.seek(next, placement, Seek { at, purpose: Purpose::BackUp, asker, ..seek }).await;
         }

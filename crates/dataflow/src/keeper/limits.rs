@@ -13,6 +13,29 @@ pub const FULL_HEAD_BYTES: usize = 96 << 10;
 /// The most keys that are remembered to be heavy.
 pub const MAX_KNOWN_KEYS: usize = 32 << 10;
 
+/// Keys that usually cost this much are recalled from their homes, which hold those that do.
+pub const LEAST_MEDIUM_COST: u64 = 64;
+/// What a recall costs both workers.
+pub const RECALL_COST: u64 = 192;
+/// The most recalls that a home answers at once, and the most rows that it sends for one, in bytes.
+pub const MAX_RECALLS: usize = 1024;
+pub const MAX_RECALLED_BYTES: usize = 256 << 10;
+/// How long a home waits for its cells to reach the asker's position, before it does without.
+pub const CELLS_PATIENCE: Duration = Duration::from_millis(10);
+/// A recall may take a few round trips, so it is not hedged before this. A home that loses is passed over for so long.
+pub const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(30);
+pub const SUSPICION: Duration = Duration::from_millis(500);
+
+/// How many portions of each kind a worker computes at once, for each of its cores. They also wait for the store.
+pub const PORTIONS_PER_CORE: usize = 2;
+/// How often the worker of a portion is pinged, how long it has to answer, and how long it has for the portion.
+pub const PING_INTERVAL: Duration = Duration::from_millis(500);
+pub const PING_PATIENCE: Duration = Duration::from_millis(1500);
+pub const PORTION_PATIENCE: Duration = Duration::from_secs(600);
+/// The rows in a portion in tests, and the most bytes that come back for one: usually, and at times.
+pub const CHURNED_PORTION_ROWS: usize = 3;
+pub const CHURNED_REDUCED_BYTES: [usize; 2] = [64 << 10, 1];
+
 /// How long a keeper holds a request before it says that it is still at work, and how long its caller waits.
 pub const POLL: Duration = Duration::from_millis(200);
 pub const CALL_PATIENCE: Duration = Duration::from_millis(750);
@@ -24,27 +47,5 @@ pub const POSITION_PATIENCE: Duration = Duration::from_secs(2);
 /// The most keys that a keeper has been asked for and lacks, and how many of one index it computes at once.
 pub const MAX_FLIGHTS: usize = 16 << 10;
 pub const COMPUTED_AT_ONCE: usize = 4;
-
-/// A pass is considered once so many keys of a ranking have been cold within this time, and again whenever its sample may cost twice as much.
-pub const LEAST_COLD_KEYS: u64 = 4;
-pub const COLD_SPELL: Duration = Duration::from_secs(10);
-/// A key that has taken this long asks for a pass again, and so on at each doubling.
-pub const LONG_FLIGHT: Duration = Duration::from_secs(1);
-/// After a pass there is no other for so long.
-pub const PASS_REST: Duration = Duration::from_secs(60);
-/// The sample of one shard may cost this many times what each cold key must have. Or else the whole pass may cost so
-/// many times what those keys are thought to.
-pub const SAMPLE_FACTOR: u64 = 4;
-pub const PASS_FACTOR: u64 = 8;
-/// A pass is made if the cold long keys have one part in so many of all rows. It is for at most so many keys.
-pub const LEAST_LONG_SHARE: u64 = 4;
-pub const MAX_PASS_KEYS: usize = 16 << 10;
-/// Each worker sends twice its part of a head, and so many rows more.
-pub const SPARE_SHARE_ROWS: usize = 8;
-/// The most rows that the leader of a pass is sent. The more workers there are, the fewer keys that is, and each of
-/// the others is computed at its own keeper.
-pub const MAX_PASS_ROWS: usize = 2 << 20;
-/// How long a worker has for its share, after which the leader of the pass scans that itself.
-pub const SHARE_PATIENCE: Duration = Duration::from_secs(600);
 
 const _: () = assert!(3 * POLL.as_millis() < CALL_PATIENCE.as_millis(), "a keeper may wait twice");

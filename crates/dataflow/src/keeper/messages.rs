@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use weir_cluster::WorkerId;
 use weir_net::Request;
 use weir_plan::{Prefix, Range};
-use weir_types::{Position, ShardId};
+use weir_types::Position;
 
-use crate::upquery::Share;
+use crate::upquery::{Outcome, Reduced, Task};
 
 /// Asks for the head of a key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,10 +27,6 @@ pub enum Purpose {
     Read,
     /// Nothing, but wait if it is computing it.
     Copy,
-    /// Likewise, and count it among the cold keys that may call for a pass. The asker's last key of that index had this cost.
-    CopyFromPass(u64),
-    /// Likewise for a key that has been counted, and whose readers have since waited for about this cost.
-    StillCold(u64),
     /// Copy it from the asker, who does not wait.
     BackUp,
 }
@@ -59,17 +55,32 @@ impl Request for Seek {
     type Reply = Reply;
 }
 
-/// Asks for the first rows of some keys of one index, among those that come from some shards.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ScanShare {
+/// Asks their home for the heads of some keys, at exactly one position.
+#[derive(Serialize, Deserialize)]
+pub struct Recall {
     pub at: Position,
-    /// Each with the most rows that are to be sent.
-    pub ranges: Vec<(Range, usize)>,
-    pub shards: Vec<ShardId>,
+    pub ranges: Vec<Range>,
 }
 
-impl Request for ScanShare {
-    const METHOD: &'static str = "keeper.scan_share";
+impl Request for Recall {
+    const METHOD: &'static str = "keeper.recall";
+    /// For the first of them, which may be none.
+    type Reply = Vec<Outcome<Prefix>>;
+
+    fn is_quick(&self) -> bool {
+        true
+    }
+}
+
+/// Asks for a portion of an upquery.
+#[derive(Serialize, Deserialize)]
+pub struct Help {
+    pub at: Position,
+    pub task: Task,
+}
+
+impl Request for Help {
+    const METHOD: &'static str = "keeper.help";
     /// Absent if it could not be had there, for whatever reason.
-    type Reply = Option<Share>;
+    type Reply = Option<Reduced>;
 }

@@ -1,9 +1,9 @@
 //! Keepers: a key that is dear to compute is computed once, for the whole cluster.
 //!
-//! A worker computes a light key itself. One that passes [`MAX_LIGHT_COST`] is *heavy*, and is [asked](ask) of its
-//! *keepers*: the replicas of its shard, in the order in which they are its home. The first that answers computes it in
-//! one [flight], which outlives its askers. It keeps the key as a cell of its own, and has the next keeper copy that.
-//! When many keys of one ranking are cold, or a key draws on every shard, one [pass] over all shards computes them.
+//! A worker computes a light key itself. One that takes several lookups is [recalled](medium) from its home. One that passes
+//! [`MAX_LIGHT_COST`] is *heavy*, and is [asked](ask) of its *keepers*: the replicas of the list that it starts from. The
+//! first that answers computes it in one [flight], which outlives its askers, and with the [help] of all workers if it is
+//! long. It keeps the key as a cell of its own, and has the next keeper copy that.
 //!
 //! A head always travels with the position at which it is true, and whoever gets it takes it to the position that it
 //! wants. So workers need not agree on what is heavy, or on who keeps it. A keeper that is lost, behind or mistaken
@@ -11,57 +11,68 @@
 
 mod ask;
 mod flight;
+mod help;
 mod limits;
+mod medium;
 mod messages;
-mod pass;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tokio::task::JoinSet;
 use weir_cluster::{Placement, WorkerId};
+use weir_log::Step;
 use weir_net::Host;
 use weir_plan::Range;
-use weir_types::{FixedState, HashMap, IndexId, Key, Value};
+use weir_types::{FixedState, HashMap};
 
 use self::flight::Flights;
+use self::help::Turns;
 use self::limits::{CHURNED_LIGHT_COST, MAX_KNOWN_KEYS, MAX_LIGHT_COST};
+use self::medium::Recalls;
 use self::messages::{Reply, Seek};
-use self::pass::Passes;
 use crate::cells::Cells;
+use crate::miss::Source;
 
 /// What a worker has, in order to ask for heavy keys and to keep them.
 pub struct Keeper {
     /// The keys that have proved heavy, by their hashes, each with the last workers that took it from here.
     known: Mutex<HashMap<u64, [Option<WorkerId>; 2]>>,
     flights: Flights,
-    passes: Passes,
+    recalls: Recalls,
+    helping: Turns,
     /// Taken after each slice of a heavy computation, so that all of those together have one slice in a round of tasks.
     turn: tokio::sync::Mutex<()>,
     computed: Counter,
     copied: Counter,
     backed_up: Counter,
-    passes_made: Counter,
+    portions: Counter,
+    recalled: Counter,
+    recalls_hedged: Counter,
 }
 
 impl Keeper {
-    pub fn new(host: &Host) -> Keeper {
+    pub fn new(host: &Host, cores: usize) -> Keeper {
         let counter = |name, help| host.metric(name, help);
         Keeper {
             known: Mutex::default(),
             flights: Flights::default(),
-            passes: Passes::default(),
+            recalls: Recalls::default(),
+            helping: Turns::new(cores),
+            portions: counter(
+                "upquery_portions",
+                "Portions of long upqueries that it has computed",
+            ),
+            recalled: counter("keys_recalled", "Keys that it has had from their homes"),
+            recalls_hedged: counter("recalls_hedged", "Times that a home was slow, or passed over"),
             turn: tokio::sync::Mutex::default(),
             computed: counter("heavy_keys_computed", "Heavy keys that this worker has computed"),
             copied: counter("heavy_keys_copied", "Heavy keys that it has had from another worker"),
             backed_up: counter(
                 "heavy_keys_backed_up",
                 "Heavy keys that it has copied as their second keeper",
-            ),
-            passes_made: counter(
-                "shared_passes",
-                "Scans of all shards that it has led, for heavy keys",
             ),
         }
     }
@@ -94,30 +105,37 @@ impl Keeper {
     }
 }
 
+/// Does the `work` of a request where it holds up no other. Those from one worker share a task, and so a thread.
+async fn on_own_task<T: Send + 'static>(
+    work: impl Future<Output = Option<T>> + Send + 'static,
+) -> Option<T> {
+    JoinSet::from_iter([work]).join_next().await?.ok()?
+}
+
 fn hash_of(range: &Range) -> u64 {
     FixedState::default().hash_one((range.index, &range.key, range.reverse))
-}
-
-/// The keepers of a key that are up, the first of them first.
-fn keepers_of(range: &Range, placement: &Placement) -> Vec<WorkerId> {
-    if range.key.is_empty() {
-        keepers_of_all(range.index, placement)
-    } else {
-        placement.homes(&range.key)
-    }
-}
-
-/// Those of a whole index. The first leads its passes.
-fn keepers_of_all(index: IndexId, placement: &Placement) -> Vec<WorkerId> {
-    placement.homes(&Key::of([Value::Int(index.0.into())]))
 }
 
 impl Cells {
     /// Answers other workers, for the life of the node.
     pub(crate) fn serve_as_keeper(self: &Arc<Self>) {
-        let (keeper, scanner) = (self.clone(), self.clone());
+        let (keeper, home, helper) = (self.clone(), self.clone(), self.clone());
         self.shards.endpoint().serve(move |seek| keeper.clone().answer(seek));
-        self.shards.endpoint().serve(move |share| scanner.clone().scan_share(share));
+        self.shards.endpoint().serve(move |recall| home.clone().answer_recall(recall));
+        self.shards.endpoint().serve(move |help| helper.clone().help(help));
+    }
+
+    /// The keepers of a key at `step` that are up in `placement`, the first of them first. One value may be heavy
+    /// in many indexes, so each index has them in an order of its own.
+    fn keepers_of(
+        self: &Arc<Self>,
+        range: &Range,
+        step: &Arc<Step>,
+        placement: &Placement,
+    ) -> Vec<WorkerId> {
+        let mut keepers = placement.homes(&Source::light(self, step).upquerier().first_key(range));
+        keepers.sort_by_key(|keeper| FixedState::default().hash_one((hash_of(range), keeper)));
+        keepers
     }
 
     /// The most that a key may cost before it is left to its keepers.

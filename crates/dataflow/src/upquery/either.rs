@@ -11,7 +11,7 @@ use weir_plan::{Range, Route, RowOrder};
 use weir_types::Result;
 
 use super::limits::{FIRST_RACED_ROWS, LOOKUP_COST, MAX_RACED_ROWS, RACED_ROWS_PER_ROUND};
-use super::replay::{Piece, Pieces, Probe, Replay};
+use super::replay::{Piece, Pieces, Portion, Probe, Replay};
 
 pub(super) fn open(routes: &[Arc<Route>; 2], probes: Vec<Probe>) -> Box<dyn Pieces> {
     Box::new(Either { routes: routes.clone(), undecided: probes, chosen: Vec::new() })
@@ -38,9 +38,9 @@ impl Either {
                 Range::head(driver.access.index, driver.key_for(&probe.values), FIRST_RACED_ROWS)
             });
             // The shares of all shards add up only if they are of one route.
-            match probe.shard {
-                Some(_) => places[0].push(at),
-                None => running.push_back((at, heads)),
+            match probe.portion {
+                Portion::All => running.push_back((at, heads)),
+                _ => places[0].push(at),
             }
         }
         while let Some((_, [longest, _])) = running.back() {

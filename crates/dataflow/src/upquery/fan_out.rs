@@ -29,9 +29,10 @@ pub(super) fn open(route: Arc<Route>, probes: Vec<Probe>, replay: &Replay) -> Bo
         }
         Way::Each(anchor) => {
             let null = Key::of([Value::Null]).shard(replay.sources.snapshot.shard_count());
-            let nulls = places.iter().filter(|&&at| probes[at].shard.is_none_or(|it| it == null));
+            let nulls = places.iter().filter(|&&at| probes[at].portion.has(null));
             let nulls = nulls.map(|&at| (at, anchored(&probes[at], Value::Null))).collect();
-            let all = probes.iter().map(|probe| Probe { values: Vec::new(), ..*probe }).collect();
+            let all =
+                probes.iter().map(|probe| Probe { values: Vec::new(), ..probe.clone() }).collect();
             (First::Values(Box::new(Merging::new(anchor.values.clone(), all, replay))), nulls, None)
         }
         _ => unreachable!("it has two stages"),

@@ -15,7 +15,7 @@ use weir_plan::{Derivation, Group, Route, Way};
 use weir_types::{Key, Lease, Result, Row, ShardId};
 
 use super::limits::{BATCH_ROWS, LEAST_GROUPS_SHARE};
-use super::replay::{Piece, Pieces, Probe, Replay, Rows};
+use super::replay::{Piece, Pieces, Portion, Probe, Replay, Rows};
 
 const ALL_HASHES: RangeInclusive<u64> = 0..=u64::MAX;
 
@@ -76,10 +76,10 @@ impl Merging {
             std::mem::take(&mut probes)
         } else {
             // A group may have rows in every shard, so all groups are the share of the first.
-            let has_share = |probe: &Probe| probe.shard.is_none_or(|shard| shard == ShardId(0));
+            let has_share = |probe: &Probe| probe.portion.has(ShardId(0));
             places.retain(|&at| has_share(&probes[at]));
             probes.retain(has_share);
-            probes.iter_mut().for_each(|probe| probe.shard = None);
+            probes.iter_mut().for_each(|probe| probe.portion = Portion::All);
             probes.clone()
         };
         let (input, lease) = (Some(replay.open(&source, input)), replay.sources.budget.lease());

@@ -5,16 +5,21 @@
 //! materialized top-k views*). Where an index on disk does have the order, a long key is [walked](Walk) instead.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join_all;
-use weir_plan::{Catalog, Prefix, Range, Route, RowOrder, Walk};
-use weir_types::{IndexId, Key, Lease, PackedRow, Packer, Result, Row};
+use weir_plan::{Catalog, Prefix, Range, Route, RowOrder, Walk, Way};
+use weir_planted::Bug;
+use weir_types::{IndexId, Key, Lease, PackedRow, PackedRows, Packer, Result, Row};
 
 use super::limits::{
-    LEAST_PAGE_ROWS, LOOKUP_COST, MAX_COST_BEFORE_WALK, MAX_HEAD_BYTES, MAX_PAGE_BYTES,
-    MAX_SPARE_ROWS, MAX_WALKED_ROWS, MAX_WHOLE_BYTES, MAX_WHOLE_ROWS, PAGE_SHARE,
+    AVERAGED_KEYS, GUESSED_COST, LEAST_PAGE_ROWS, LEAST_WALKED_COST, LOOKUP_COST,
+    MAX_AVERAGED_COST, MAX_COST_BEFORE_WALK, MAX_HEAD_BYTES, MAX_PAGE_BYTES, MAX_SPARE_ROWS,
+    MAX_WALKED_ROWS, MAX_WHOLE_BYTES, MAX_WHOLE_ROWS, PAGE_SHARE, WALKED_COST_PER_ROW,
 };
 use super::replay::{Probe, Replay};
+use super::scatter::{Gathered, Reduced, Scatter};
 use super::{Outcome, Upquery};
 
 /// How the keys of one length of one index are computed.
@@ -24,6 +29,8 @@ pub(super) struct Heads {
     /// Whether a key has one row at most.
     is_single: bool,
     walk: Option<Walk>,
+    /// A moving sum of what its keys have cost. Absent if a key is one lookup, which brings one row.
+    costs: Option<AtomicU64>,
 }
 
 impl Heads {
@@ -32,7 +39,26 @@ impl Heads {
         let route = Route::new(catalog, index.table, &index.columns[..columns]);
         let order = RowOrder::of(index, catalog);
         let walk = order.columns.get(columns).and_then(|&next| route.walk(next, catalog));
-        Heads { route, is_single: columns == order.columns.len(), order, walk }
+        let (is_single, is_one_list) =
+            (columns == order.columns.len(), route.leaves(false).len() == 1);
+        let is_short = is_one_list || is_single && matches!(route.way, Way::Join(_));
+        let guess = if is_short { 0 } else { GUESSED_COST * AVERAGED_KEYS };
+        let costs = (!is_single || !is_one_list).then(|| guess.into());
+        Heads { route, is_single, order, walk, costs }
+    }
+
+    /// What its keys have lately cost, or nothing if no other worker could give one for less.
+    pub fn usual_cost(&self) -> u64 {
+        self.costs.as_ref().map_or(0, |sum| sum.load(Relaxed) / AVERAGED_KEYS)
+    }
+
+    /// Threads may lose each other's counts.
+    pub fn note_cost(&self, outcome: &Outcome<Prefix>) {
+        let cost = if let Outcome::Done { cost, .. } = outcome { *cost } else { u64::MAX };
+        if let Some(sum) = &self.costs {
+            let old = sum.load(Relaxed);
+            sum.store(old - old / AVERAGED_KEYS + cost.min(MAX_AVERAGED_COST), Relaxed);
+        }
     }
 
     pub async fn compute(
@@ -53,9 +79,20 @@ impl Heads {
         for range in ranges {
             let sorted = may_be_short(range).then(|| sorted.next()).flatten();
             outcomes.push(async move {
-                match sorted {
-                    None | Some(Outcome::Heavy) => self.walk(walk, upquery, range, max_cost).await,
-                    Some(outcome) => Ok(outcome),
+                if let Some(outcome) = sorted.filter(|outcome| *outcome != Outcome::Heavy) {
+                    return Ok(outcome);
+                }
+                // If the rows are rare, all workers find them sooner than one walks to them.
+                let may_scatter =
+                    upquery.helpers.is_some() && max_cost.is_none() && range.bounds.is_none();
+                let patience =
+                    WALKED_COST_PER_ROW.saturating_mul(range.rows as u64).max(LEAST_WALKED_COST);
+                let most = if may_scatter { Some(patience) } else { max_cost };
+                match self.walk(walk, upquery, range, most).await? {
+                    Outcome::Heavy if may_scatter => {
+                        Ok(self.sort(upquery, &[range], None).await?.remove(0))
+                    }
+                    outcome => Ok(outcome),
                 }
             });
         }
@@ -71,9 +108,21 @@ impl Heads {
         let replay = upquery.replay(ranges.len(), max_cost);
         let probes =
             ranges.iter().enumerate().map(|(at, range)| Probe::new(at, range.key.values()));
-        let probes = probes.collect();
+        let probes = Vec::from_iter(probes);
         let mut heads = Vec::from_iter(ranges.iter().map(|range| Best::new(range, &replay)));
-        self.gather((&self.route, probes), &mut heads, &replay).await?;
+        if let Some(mut scatter) = Scatter::new(&self.route, &probes, &replay).map(Box::new) {
+            let (head, order) = (&mut heads[0], &self.order);
+            while let Some(gathered) = Box::pin(scatter.gather(Some(head), &replay)).await? {
+                match gathered {
+                    Gathered::Reduced(reduced) => head.merge(reduced, order)?,
+                    Gathered::Pieces(pieces) => {
+                        pieces.iter().try_for_each(|it| head.offer(&it.found.rows, Some(order)))?
+                    }
+                }
+            }
+        } else {
+            self.gather((&self.route, probes), &mut heads, &replay).await?;
+        }
         Ok(heads
             .into_iter()
             .enumerate()
@@ -180,9 +229,33 @@ impl<'r> Best<'r> {
         Best { range, rows, edge, seen, bytes, max_rows, max_bytes, lease: budget.lease() }
     }
 
-    /// The same, keeping no more than so many `rows`.
-    pub fn at_most(self, rows: usize) -> Best<'r> {
-        Best { max_rows: self.max_rows.min(rows), ..self }
+    /// The same, keeping no row from `edge` on, and about so many bytes at most.
+    pub fn within(self, edge: Option<Key>, max_bytes: usize) -> Best<'r> {
+        Best { edge, max_bytes, ..self }
+    }
+
+    pub fn max_bytes(&self) -> usize {
+        self.max_bytes
+    }
+
+    /// Its range, and the sort key from which it has no use for rows.
+    pub fn wanted(&self) -> (Range, Option<Key>) {
+        (self.range.clone(), self.edge.clone())
+    }
+
+    /// Takes in the first rows of a portion. It can then have none past the first that the portion has left out.
+    fn merge(&mut self, portion: Reduced, order: &RowOrder) -> Result<()> {
+        let precedes = |a: &Key, b: &Key| if self.range.reverse { a > b } else { a < b };
+        if let Some(edge) = portion.edge.filter(|_| !Bug::OverlookEdgeOfPortion.is_planted())
+            && self.edge.as_ref().is_none_or(|own| precedes(&edge, own))
+        {
+            self.rows.retain(|(key, _)| precedes(key, &edge));
+            self.bytes = self.rows.iter().map(|(_, row)| row.as_bytes().len()).sum();
+            self.edge = Some(edge);
+        }
+        let rows = portion.rows.iter().map(|row| PackedRow::values_of(row).collect());
+        self.seen += portion.seen.saturating_sub(portion.rows.len());
+        self.offer(&Vec::from_iter(rows), Some(order))
     }
 
     /// There is no `order` if it can be offered only one row.
@@ -231,7 +304,13 @@ impl<'r> Best<'r> {
     }
 
     /// The head, which may be complete if it `has_all` been offered.
-    pub fn finish(mut self, has_all: bool) -> Prefix {
+    pub fn finish(self, has_all: bool) -> Prefix {
+        let (rows, edge) = self.finish_at_edge();
+        Prefix { rows, is_complete: has_all && edge.is_none() }
+    }
+
+    /// The rows of the head, and the sort key of the first that it leaves out.
+    pub fn finish_at_edge(mut self) -> (PackedRows, Option<Key>) {
         let depth = self.range.rows.saturating_mul(2).saturating_add(self.seen.isqrt());
         self.keep_first(if self.max_rows == usize::MAX {
             usize::MAX
@@ -240,6 +319,6 @@ impl<'r> Best<'r> {
         });
         let mut packer = Packer::with_capacity(self.bytes + 4 * self.rows.len());
         self.rows.iter().for_each(|(_, row)| packer.push(row.as_bytes()));
-        Prefix { rows: packer.finish(), is_complete: has_all && self.edge.is_none() }
+        (packer.finish(), self.edge)
     }
 }

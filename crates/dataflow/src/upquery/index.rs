@@ -12,8 +12,8 @@ use weir_exec::Uncommitted;
 use weir_plan::{Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way};
 use weir_types::{Key, Lease, Result, Row, ShardId, aside};
 
-use super::limits::{FIRST_SHARDS, LOOKUP_COST, MAX_LOOKUPS, ROUND_BYTES};
-use super::replay::{Lane, Piece, Pieces, Probe, Replay, pinned, select, selection_of};
+use super::limits::{FIRST_SHARDS, LEAST_SORTED_LOOKUPS, LOOKUP_COST, MAX_LOOKUPS, ROUND_BYTES};
+use super::replay::{Lane, Piece, Pieces, Portion, Probe, Replay, pinned, select, selection_of};
 
 pub(super) struct Lookups {
     route: Arc<Route>,
@@ -45,7 +45,7 @@ impl Lookups {
         let (access, snapshot) = (access_of(&route), replay.sources.snapshot);
         let (selection, shards) = (selection_of(&route, replay.sources), snapshot.shard_count());
         let (mut cached, mut unread) = (Vec::new(), VecDeque::with_capacity(probes.len()));
-        for (probe, Probe { owner, values, shard }) in probes.into_iter().enumerate() {
+        for (probe, Probe { owner, values, portion }) in probes.into_iter().enumerate() {
             let key = access.key_for(&values);
             replay.transaction.inspect(|transaction| transaction.record(access.index, &key));
             let untested = access.untested.iter().map(|&pin| (&route.pins[pin], &values[pin]));
@@ -58,15 +58,14 @@ impl Lookups {
                 selection: selection.clone(),
                 resume: None,
             };
-            let is_wanted = |other: ShardId| shard.is_none_or(|shard| shard == other);
             if key.is_empty() {
-                for shard in (0..shards).map(ShardId).filter(|&shard| is_wanted(shard)) {
+                for shard in (0..shards).map(ShardId).filter(|&shard| portion.has(shard)) {
                     replay.charge(owner, LOOKUP_COST);
                     unread.push_back(lookup(cached.len() + unread.len(), Target::Shard(shard)));
                 }
                 continue;
             }
-            if shard.is_some() && !is_wanted(key.shard(shards)) {
+            if matches!(portion, Portion::Shard(shard) if shard != key.shard(shards)) {
                 continue;
             }
             let all = Range::head(access.index, key, usize::MAX);
@@ -78,6 +77,13 @@ impl Lookups {
                     .push((lookup, head.rows.iter().map(|row| route.table.unpack(row)).collect())),
                 None => unread.push_back(lookup),
             }
+        }
+        if unread.len() >= LEAST_SORTED_LOOKUPS {
+            // In this order a round goes to few workers, and those read neighbours in one scan.
+            unread.make_contiguous().sort_by_cached_key(|lookup| match &lookup.target {
+                Target::Key(key) => (key.shard(shards), key.stored_order().0, key.abbreviation()),
+                other => (other.shard(shards), 0, 0),
+            });
         }
         let is_written =
             replay.transaction.is_some_and(|it| it.has_written_beneath(route.table.id));
@@ -176,6 +182,7 @@ impl Pieces for Lookups {
         for (mut lookup, page) in round.into_iter().zip(pages) {
             replay.charge(lookup.owner, page.scanned);
             rows += 1 + page.found.rows.len() + page.found.groups.len();
+            rows += page.found.packed.iter().map(|rows| rows.len()).sum::<usize>();
             lookup.resume = page.resume;
             let (mut found, has_ended) = (page.found, lookup.resume.is_none());
             if self.is_written && found.errors.is_empty() {

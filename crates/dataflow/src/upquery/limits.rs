@@ -4,6 +4,9 @@
 pub const LOOKUP_COST: u64 = 16;
 /// A key that has cost this much is walked in order instead, if it can be.
 pub const MAX_COST_BEFORE_WALK: u64 = 1024;
+/// A walk that could be a scatter instead is given up at this cost, in all and for each row that is wanted.
+pub const LEAST_WALKED_COST: u64 = 128 << 10;
+pub const WALKED_COST_PER_ROW: u64 = 256;
 /// A transaction computes a key itself up to this cost, so that it records just what it has read.
 pub const MAX_COST_IN_TRANSACTION: u64 = 16 << 10;
 /// After more writes than this, it does so rather than amend a kept key by all of them.
@@ -16,6 +19,30 @@ pub const MAX_LOOKUPS: usize = 1024;
 pub const FIRST_SHARDS: usize = 8;
 /// A round that brings more than this is followed by a smaller one.
 pub const ROUND_BYTES: usize = 1 << 20;
+
+/// So many lookups are put in the order of the store.
+pub const LEAST_SORTED_LOOKUPS: usize = 16;
+
+/// A list is scattered if it has more rows than this, in all and for each worker. A portion is dearer than a few lookups.
+pub const LEAST_SCATTERED_ROWS: usize = 2048;
+pub const SCATTERED_ROWS_PER_WORKER: usize = 64;
+/// The most rows in a portion, and the bounds on its most bytes.
+pub const PORTION_ROWS: usize = 2048;
+pub const LEAST_PORTION_BYTES: usize = 4 << 10;
+pub const MAX_PORTION_BYTES: usize = MAX_HEAD_BYTES;
+/// The portions that are away may be so many for each worker, and their results one part in so many of the memory.
+pub const PORTIONS_PER_WORKER: usize = 6;
+pub const SCATTER_SHARE: usize = 16;
+/// The groups of a portion may take one part in so many of the memory, within these bounds.
+pub const REDUCED_SHARE: usize = 512;
+pub const LEAST_REDUCED_BYTES: usize = 1 << 20;
+pub const MAX_REDUCED_BYTES: usize = 4 << 20;
+
+/// The usual cost of a kind of key is an average over about so many, each of which counts for at most so much.
+pub const AVERAGED_KEYS: u64 = 32;
+pub const MAX_AVERAGED_COST: u64 = 1024;
+/// Until it is known, a key that joins a list is taken to cost this.
+pub const GUESSED_COST: u64 = 128;
 
 /// What handling a row costs, apart from its expressions, and how many are handled between two pauses.
 pub const ROW_FUEL: u64 = 256;
@@ -44,7 +71,5 @@ pub const MAX_RACED_ROWS: usize = 4096;
 pub const RACED_ROWS_PER_ROUND: usize = 2 * MAX_RACED_ROWS;
 /// The first rows of a ranking in which a `min` or a `max` is looked for.
 pub const EXTREME_ROWS: usize = 16;
-/// The most keys whose rows are counted apart, in a sample.
-pub const MAX_COUNTED_KEYS: usize = 128 << 10;
 /// Routes are kept for so many versions of the catalog.
 pub const MAX_CATALOGS: usize = 4;

@@ -9,6 +9,7 @@
 
 mod either;
 mod fan_out;
+mod feed;
 mod groups;
 mod head;
 mod index;
@@ -17,8 +18,8 @@ mod limits;
 mod pairs;
 mod replay;
 mod routes;
+mod scatter;
 mod select;
-mod share;
 mod transaction;
 mod whole;
 
@@ -29,18 +30,19 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use weir_exec::{Materializations, Page, Snapshot, Sources, Uncommitted};
 use weir_expr::{AggregateFunction, Context};
 use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range, RowOrder, unfit};
-use weir_types::{Budget, Key, Result, Row, ShardId, TableId, Value};
+use weir_types::{Budget, Key, Result, Row, TableId, Value};
 
 use self::limits::{EXTREME_ROWS, LOOKUP_COST, MAX_CATALOGS};
-use self::replay::{Pieces, Probe, Replay};
+use self::replay::{Probe, Replay};
 use self::routes::Routes;
-pub use self::share::Share;
+pub use self::scatter::{Helpers, Reduced, Task};
 
 /// What became of one key.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome<T> {
     /// It was computed.
     Done {
@@ -104,7 +106,7 @@ impl Upqueries {
                 known[0].clone()
             })
         });
-        Upquerier { routes, sources: Sources { catalog, snapshot, budget } }
+        Upquerier { routes, sources: Sources { catalog, snapshot, budget }, helpers: None }
     }
 }
 
@@ -113,6 +115,7 @@ impl Upqueries {
 pub struct Upquerier<'a> {
     routes: Arc<Routes>,
     sources: Sources<'a>,
+    helpers: Option<&'a dyn Helpers>,
 }
 
 /// What the parts of one call share.
@@ -121,24 +124,28 @@ struct Upquery<'a> {
     routes: &'a Routes,
     sources: Sources<'a>,
     transaction: Option<&'a Uncommitted>,
+    helpers: Option<&'a dyn Helpers>,
 }
 
 impl<'a> Upquery<'a> {
     fn replay(self, keys: usize, max_cost: Option<u64>) -> Replay<'a> {
-        Replay::new((self.sources, self.transaction), keys, max_cost)
+        Replay::new(self, keys, max_cost)
     }
 
     async fn heads(self, ranges: &[Range], max_cost: Option<u64>) -> Result<Vec<Outcome<Prefix>>> {
         let kind = |range: &Range| (range.index, range.key.columns().count());
         by_kind(ranges, kind, |ranges| async move {
-            self.routes.heads(ranges[0]).compute(self, ranges, max_cost).await
+            let heads = self.routes.heads(ranges[0]);
+            let outcomes = heads.compute(self, ranges, max_cost).await?;
+            outcomes.iter().for_each(|outcome| heads.note_cost(outcome));
+            Ok(outcomes)
         })
         .await
     }
 }
 
 /// Answers all `questions` at once, those of each kind in one batch.
-async fn by_kind<'q, Q, K: Ord, A, F: Future<Output = Result<Vec<A>>>>(
+pub(crate) async fn by_kind<'q, Q, K: Ord, A, F: Future<Output = Result<Vec<A>>>>(
     questions: &'q [Q],
     kind: impl Fn(&Q) -> K,
     answer: impl Fn(Vec<&'q Q>) -> F,
@@ -160,7 +167,34 @@ async fn by_kind<'q, Q, K: Ord, A, F: Future<Output = Result<Vec<A>>>>(
 
 impl<'a> Upquerier<'a> {
     fn upquery(&self) -> Upquery<'_> {
-        Upquery { routes: &self.routes, sources: self.sources, transaction: None }
+        Upquery {
+            routes: &self.routes,
+            sources: self.sources,
+            transaction: None,
+            helpers: self.helpers,
+        }
+    }
+
+    /// The same, with long keys [scattered](scatter) over `helpers`.
+    pub(crate) fn with(self, helpers: &'a dyn Helpers) -> Upquerier<'a> {
+        Upquerier { helpers: Some(helpers), ..self }
+    }
+
+    /// What keys like that of `range` have lately cost, or nothing if one is a single lookup.
+    pub(crate) fn usual_cost(&self, range: &Range) -> u64 {
+        self.routes.heads(range).usual_cost()
+    }
+
+    /// Counts towards that a key which was computed elsewhere.
+    pub(crate) fn note_cost(&self, range: &Range, outcome: &Outcome<Prefix>) {
+        self.routes.heads(range).note_cost(outcome);
+    }
+
+    /// The key that the upquery of `range` looks up first. If it reads every shard, one that stands for the range.
+    pub(crate) fn first_key(&self, range: &Range) -> Key {
+        let key = self.routes.heads(range).route.driver().key_for(&range.key.values());
+        let name = || Key::of([Value::Int(i64::from(range.index.0) ^ range.key.digest().0 as i64)]);
+        if key.is_empty() { name() } else { key }
     }
 
     fn derivation(&self, table: TableId) -> Option<&'a Derivation> {
@@ -306,28 +340,6 @@ impl<'a> Upquerier<'a> {
                 row.map(|row| row.map_or(Value::Null, |row| row[groups.key.len() + nth].clone()));
         }
         Ok(outcomes)
-    }
-
-    /// Begins to compute the rows of `table` that are one shard's share. The shares of all shards add up to it.
-    pub fn scan(&self, table: TableId, shard: ShardId) -> Scan<'_> {
-        let (replay, route) = (self.upquery().replay(1, None), self.routes.route(table, &[]));
-        let probe = Probe { shard: Some(shard), ..Probe::new(0, Vec::new()) };
-        Scan { found: replay.open_uncached(&route, vec![probe]), replay }
-    }
-}
-
-/// See [`Upquerier::scan`].
-pub struct Scan<'a> {
-    replay: Replay<'a>,
-    found: Box<dyn Pieces>,
-}
-
-impl Scan<'_> {
-    /// Some more rows, in no order, unless all have been given. Fails with [`unfit`] if an expression does.
-    pub async fn next(&mut self) -> Result<Option<Vec<Row>>> {
-        let pieces = self.found.next(&self.replay).await?;
-        let rows = pieces.map(|all| all.into_iter().flat_map(|piece| piece.found.rows).collect());
-        self.replay.outcome(0, rows).into_result()
     }
 }
 

@@ -12,19 +12,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
 use weir_exec::{Sources, Uncommitted};
 use weir_expr::{Context, Expr};
-use weir_plan::{Carried, Found, Route, Selection, Way, in_turn};
-use weir_types::{Result, Row, ShardId, Value, fuel};
+use weir_plan::{Carried, Found, Reduce, Route, Selection, Way, in_turn};
+use weir_types::{PackedRows, Result, Row, ShardId, Value, fuel};
 
 use super::limits::{ROW_FUEL, SLICE_ROWS};
-use super::{Outcome, either, fan_out, groups, index, join, pairs, select};
+use super::scatter::{Helpers, Scatter};
+use super::{Outcome, Upquery, either, fan_out, feed, groups, index, join, pairs, select};
 
 /// What the operators of one batch share.
 pub(super) struct Replay<'a> {
     pub sources: Sources<'a>,
     /// The transaction whose writes are seen, and whose reads are recorded.
     pub transaction: Option<&'a Uncommitted>,
+    /// Present if its keys may be long, and other workers can share the work.
+    pub helpers: Option<&'a dyn Helpers>,
     max_cost: u64,
     owners: Box<[Owner]>,
     rows_since_pause: AtomicUsize,
@@ -42,8 +46,24 @@ struct Owner {
 pub(super) struct Probe {
     pub owner: usize,
     pub values: Vec<Value>,
-    /// The share of the rows that is wanted, if not all. The shares of all shards add up to all rows.
-    pub shard: Option<ShardId>,
+    pub portion: Portion,
+}
+
+/// Which of a probe's rows are wanted.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Portion {
+    All,
+    /// The share of a shard. Those of all shards add up to all rows.
+    Shard(ShardId),
+    /// Those that come from these rows of its [feed]. It is the only probe.
+    Rows(PackedRows),
+}
+
+impl Portion {
+    /// Whether it has the rows that are the share of `shard`.
+    pub fn has(&self, shard: ShardId) -> bool {
+        !matches!(self, Portion::Shard(own) if *own != shard)
+    }
 }
 
 /// What a route's selection has made of some rows of one probe.
@@ -78,24 +98,23 @@ pub(super) trait Rows: Send + Sync {
 
 impl Probe {
     pub fn new(owner: usize, values: Vec<Value>) -> Probe {
-        Probe { owner, values, shard: None }
+        Probe { owner, values, portion: Portion::All }
     }
 
     /// The same for a route to a source.
     pub fn carried(&self, to: &Carried) -> Probe {
-        Probe { values: to.places.iter().map(|&at| self.values[at].clone()).collect(), ..*self }
+        let values = to.places.iter().map(|&at| self.values[at].clone()).collect();
+        Probe { owner: self.owner, values, portion: self.portion.clone() }
     }
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(
-        (sources, transaction): (Sources<'a>, Option<&'a Uncommitted>),
-        owners: usize,
-        max_cost: Option<u64>,
-    ) -> Replay<'a> {
+    pub fn new(upquery: Upquery<'a>, owners: usize, max_cost: Option<u64>) -> Replay<'a> {
+        let Upquery { sources, transaction, helpers, .. } = upquery;
+        let helpers = helpers.filter(|_| max_cost.is_none() && transaction.is_none());
         let owners = (0..owners).map(|_| Owner::default()).collect();
         let max_cost = max_cost.unwrap_or(u64::MAX);
-        Replay { sources, transaction, max_cost, owners, rows_since_pause: 0.into() }
+        Replay { sources, transaction, helpers, max_cost, owners, rows_since_pause: 0.into() }
     }
 
     /// Begins to follow `route`. Rows of a materialization are taken from its cells where those have them.
@@ -109,6 +128,16 @@ impl<'a> Replay<'a> {
     }
 
     fn open_as(&self, route: &Arc<Route>, probes: Vec<Probe>, uses_cells: bool) -> Box<dyn Pieces> {
+        if let [Probe { portion: Portion::Rows(rows), .. }] = &probes[..]
+            && feed::first_input(route).is_none()
+        {
+            return Box::new(feed::Dealt(Some(rows.clone())));
+        }
+        if matches!(route.selection.reduce, Reduce::Aggregate { .. })
+            && let Some(scatter) = Scatter::new(route, &probes, self)
+        {
+            return Box::new(scatter);
+        }
         let operator: select::Open = match &route.way {
             Way::Index(_) => return Box::new(index::Lookups::new(route.clone(), probes, self)),
             Way::Referrers(_) | Way::Each(_) => return fan_out::open(route.clone(), probes, self),
@@ -193,7 +222,17 @@ pub(super) fn pinned<'p>(
 
 /// What `selection` makes of `rows`, here rather than at a replica.
 pub(super) fn select<'r>(selection: &Selection, rows: impl Iterator<Item = &'r Row>) -> Found {
+    let mut rows = rows.peekable();
+    let Some(first) = rows.next() else { return Found::default() };
+    // A partner is one row, which is less work than a collector is to make.
+    if selection.reduce == Reduce::Rows
+        && rows.peek().is_none()
+        && let Ok(row) = selection.select(first)
+    {
+        return Found { rows: row.map_or(Vec::new(), |row| vec![row]), ..Found::default() };
+    }
     let mut collector = selection.collector();
+    collector.push(first);
     rows.for_each(|row| collector.push(row));
     collector.finish()
 }

@@ -10,7 +10,7 @@ use weir_expr::Expr;
 use weir_plan::{Found, Range, Route, Selection};
 use weir_types::{Key, PackedRow, Result, Row, aside};
 
-use super::replay::{Piece, Pieces, Probe, Replay, Rows, pinned, select, selection_of};
+use super::replay::{Piece, Pieces, Portion, Probe, Replay, Rows, pinned, select, selection_of};
 
 /// Opens the operator that computes the rows.
 pub(super) type Open = fn(Arc<Route>, Arc<[Probe]>, &Replay) -> Box<dyn Rows>;
@@ -39,6 +39,7 @@ impl Selecting {
         let (mut missing, mut places, mut cached) = (Vec::new(), Vec::new(), Vec::new());
         for (at, probe) in probes.into_iter().enumerate() {
             let range = || Range::head(primary.id, Key::of(&probe.values[..route.pins.len()]), 1);
+            let uses_cells = uses_cells && matches!(probe.portion, Portion::All);
             let cell = uses_cells.then(|| replay.sources.snapshot.at_hand(&range())).flatten();
             let Some(head) = cell.filter(|head| head.is_complete) else {
                 missing.push(probe);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use weir_expr::{Expr, SortKey};
 use weir_types::{IndexId, Key, TableId, Type, Value};
 
@@ -12,7 +13,7 @@ use crate::{Catalog, Derivation, Groups, Index, Reduce, RowOrder, Selection, Tab
 pub(super) const IDENTIFIER: u8 = 2;
 
 /// How a [`Route`] reads an index.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Access {
     /// The index.
     pub index: IndexId,
@@ -26,7 +27,7 @@ pub struct Access {
 }
 
 /// Where the value of a column comes from.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Given {
     /// The probe's value for this pin.
     Pin(usize),

@@ -13,6 +13,7 @@ mod pairs;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use weir_expr::{Expr, SortKey};
 use weir_types::{IndexId, Key, TableId, Value};
 
@@ -24,7 +25,7 @@ pub use self::pairs::Pairing;
 use crate::{Catalog, Derivation, Groups, Index, Reduce, RowOrder, Selection, StoredJoin, Table};
 
 /// A way to find rows. It is followed for many *probes* at once, each of which has a value for every pin.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Route {
     /// The table, which may be a materialization.
     pub table: Arc<Table>,
@@ -39,7 +40,7 @@ pub struct Route {
 }
 
 /// How a [`Route`] finds its rows.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Way {
     /// They are in an index on disk, whose replicas apply the selection.
     Index(Access),
@@ -58,7 +59,7 @@ pub enum Way {
 }
 
 /// A route to a source.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Carried {
     /// For each of its pins, which of the outer route's that is.
     pub places: Vec<usize>,
@@ -67,7 +68,7 @@ pub struct Carried {
 }
 
 /// See [`Way::Join`].
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Joining {
     /// Gives what is kept of the root.
     pub root: Carried,
@@ -79,7 +80,7 @@ pub struct Joining {
 }
 
 /// See [`Way::Referrers`].
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Referring {
     /// Gives the partner's primary key, and then what is kept of it.
     pub partner: Carried,
@@ -96,7 +97,7 @@ pub struct Referring {
 
 /// A column of a materialization's primary key whose values are, apart from NULL, among those of the first column
 /// of an index on disk. So the shards of that index divide the materialization's rows.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Anchor {
     /// The column.
     pub column: usize,

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 
 use super::{Carried, Route, Router, Way, finished, kept, selectivity};
 use crate::{Pairs, Selection, Table};
 
 /// See [`Way::Pairs`]. Each route gives what is kept of its side.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Pairing {
     /// The side that is read first.
     pub nth: usize,

@@ -2,5 +2,6 @@
 
 pub mod measurements;
 pub mod ordered;
+mod sweeps;
 
 pub use crate::keys::{index_prefix, staging};

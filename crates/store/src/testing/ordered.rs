@@ -173,6 +173,9 @@ pub fn compare(engine: &dyn Engine) {
         found += usize::from(!expected.is_empty());
     }
     assert!(found > 600, "only {found} ranges had any rows");
+    for index in indexes().iter().cycle().take(120) {
+        super::sweeps::compare(&version, index, &all, &mut random);
+    }
 }
 
 #[test]

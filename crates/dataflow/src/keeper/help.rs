@@ -1,0 +1,104 @@
+//! Carries the portions of a long upquery to the workers that compute them.
+//!
+//! A portion may take any time, for as long as its worker is up and answers pings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use weir_cluster::WorkerId;
+use weir_log::Step;
+use weir_net::NewestFormat;
+use weir_types::{Position, ShardId};
+
+use super::limits::{
+    CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, PING_INTERVAL, PING_PATIENCE, PORTION_PATIENCE,
+    PORTIONS_PER_CORE, POSITION_PATIENCE,
+};
+use super::messages::Help;
+use super::on_own_task;
+use crate::cells::Cells;
+use crate::miss::Source;
+use crate::upquery::{Helpers, Reduced, Task};
+
+/// The portions that a worker may compute at once: of lists, which are short, and of shards. Each kind is taken in order,
+/// so that of many cold keys the first is soon done.
+pub struct Turns([Arc<Semaphore>; 2]);
+
+impl Turns {
+    pub fn new(cores: usize) -> Turns {
+        Turns([(); 2].map(|()| Arc::new(Semaphore::new(PORTIONS_PER_CORE * cores))))
+    }
+}
+
+impl Helpers for Source<'_> {
+    fn deal(&self) -> Vec<(Option<WorkerId>, Vec<ShardId>)> {
+        // Portions that kept their turns while they waited for others could wait for each other.
+        self.turn.lock().take();
+        let (head, mut dealt) = (self.cells.stream.head(), BTreeMap::<_, Vec<_>>::new());
+        let is_same = head.state.placement.shard_count() == self.step.state.placement.shard_count();
+        let placement = if is_same { &head.state.placement } else { &self.step.state.placement };
+        for shard in (0..placement.shard_count()).map(ShardId) {
+            let load = |worker: &WorkerId| dealt.get(&Some(*worker)).map_or(0, Vec::len);
+            dealt.entry(placement.live_replicas(shard).min_by_key(load)).or_default().push(shard);
+        }
+        dealt.into_iter().collect()
+    }
+
+    fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Reduced>> {
+        let (cells, step) = (self.cells.clone(), self.step.clone());
+        Box::pin(async move {
+            let (endpoint, at) = (cells.shards.endpoint(), step.position);
+            let address = cells.stream.head().state.placement.workers.get(&worker)?.address.clone();
+            if address == *endpoint.address() {
+                return cells.reduce(&step, task).await;
+            }
+            let is_lost = async {
+                loop {
+                    sleep(PING_INTERVAL).await;
+                    cells.shards.keep(at);
+                    let is_up = cells.stream.head().state.placement.is_up(worker);
+                    if !is_up || endpoint.call(&address, NewestFormat, PING_PATIENCE).await.is_err()
+                    {
+                        return;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                reply = endpoint.call(&address, Help { at, task }, PORTION_PATIENCE) => reply.ok()?,
+                () = is_lost => None,
+            }
+        })
+    }
+
+    fn forced_sizes(&self) -> Option<(usize, usize)> {
+        let is_cramped = self.cells.churns(self.step.position, 0, 3);
+        let bytes = CHURNED_REDUCED_BYTES[usize::from(is_cramped)];
+        self.cells.tuning.is_churned.then_some((CHURNED_PORTION_ROWS, bytes))
+    }
+}
+
+impl Cells {
+    pub(super) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Reduced> {
+        on_own_task(async move { self.reduce(&self.step_for_peer(at).await?, task).await }).await
+    }
+
+    /// The step at which another worker asks for something, unless that is too far from this one's.
+    pub(super) async fn step_for_peer(&self, at: Position) -> Option<Arc<Step>> {
+        timeout(POSITION_PATIENCE, self.stream.wait_for(at)).await.ok()?;
+        let step = self.stream.at(at)?.outline();
+        self.me(&step.state.placement).map(|_| step)
+    }
+
+    async fn reduce(self: &Arc<Self>, step: &Arc<Step>, task: Task) -> Option<Reduced> {
+        let (source, turns) = (Source::heavy(self, step), &self.keeper.helping.0);
+        let turn = turns[usize::from(task.is_scan())].clone().acquire_owned().await;
+        *source.turn.lock() = turn.ok();
+        self.keeper.portions.inc();
+        let upquerier = source.upquerier();
+        Box::pin(upquerier.reduce(task)).await.ok()?
+    }
+}

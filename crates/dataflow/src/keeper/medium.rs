@@ -1,0 +1,207 @@
+//! A key that takes several lookups is computed and held by its home, and other workers *recall* it from there.
+//!
+//! The home has the list that the key starts from, so a recall costs no more than the first of those lookups would. It is
+//! answered at exactly the asker's position, and soon: a key that proves heavy is left to a [flight](super::flight). If the
+//! home is slow or declines, the asker computes the key itself.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+use weir_cluster::WorkerId;
+use weir_log::Step;
+use weir_net::Hedging;
+use weir_plan::{Prefix, Range};
+use weir_planted::Bug;
+use weir_types::{HashMap, Result, aside};
+
+use super::limits::{
+    CALL_PATIENCE, CELLS_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST, MAX_RECALLED_BYTES,
+    MAX_RECALLS, RECALL_COST, SUSPICION,
+};
+use super::messages::Recall;
+use super::on_own_task;
+use crate::cell::CellId;
+use crate::cells::Cells;
+use crate::miss::Source;
+use crate::upquery::{Outcome, Upquerier};
+
+/// What a worker has, in order to recall keys and to answer those who do.
+pub struct Recalls {
+    hedging: Mutex<Hedging>,
+    /// The workers that have lately failed to answer, each with when it is to be asked again.
+    suspects: Mutex<HashMap<WorkerId, Instant>>,
+    places: Semaphore,
+}
+
+impl Default for Recalls {
+    fn default() -> Recalls {
+        let hedging = Hedging::new(LEAST_HEDGE_DELAY).into();
+        Recalls { hedging, suspects: Mutex::default(), places: Semaphore::new(MAX_RECALLS) }
+    }
+}
+
+impl Cells {
+    /// The other worker from which the key of `range` is to be recalled, if keys like it are dear enough for that.
+    pub(crate) fn home_of(
+        &self,
+        range: &Range,
+        step: &Step,
+        upquerier: &Upquerier,
+    ) -> Option<WorkerId> {
+        let placement = &step.state.placement;
+        let is_worth_it = match self.tuning.is_churned {
+            true => self.churns(step.position, range.key.digest().0, 2),
+            false => {
+                placement.up_workers().len() > placement.replication()
+                    && upquerier.usual_cost(range) >= LEAST_MEDIUM_COST
+            }
+        };
+        (is_worth_it && range.bounds.is_none()).then_some(())?;
+        let (me, mut homes) = (self.me(placement)?, placement.homes(&upquerier.first_key(range)));
+        // Where there are few zones, each has a replica and may be far from the others.
+        let is_near =
+            |worker: &WorkerId| placement.workers[worker].zone == placement.workers[&me].zone;
+        let near = || placement.up_workers().iter().filter(|it| is_near(it)).count();
+        if homes.iter().position(is_near).is_some_and(|nth| nth > 0)
+            && near() * (placement.replication() + 1) > placement.up_workers().len()
+        {
+            homes.retain(is_near);
+        }
+        let suspects = &mut *self.keeper.recalls.suspects.lock();
+        suspects.retain(|_, until| Instant::now() < *until);
+        if homes.first().is_some_and(|home| suspects.contains_key(home)) {
+            self.keeper.recalls_hedged.inc();
+        }
+        homes.into_iter().find(|home| !suspects.contains_key(home)).filter(|&home| home != me)
+    }
+
+    /// The outcomes of light upqueries of `ranges` at `step`, from their `home` if that answers in time.
+    pub(crate) async fn recall_from(
+        self: &Arc<Self>,
+        home: WorkerId,
+        step: &Arc<Step>,
+        ranges: &[Range],
+    ) -> Result<Vec<Outcome<Prefix>>> {
+        let (Recalls { hedging, suspects, .. }, sent) = (&self.keeper.recalls, Instant::now());
+        let (source, address) = (Source::light(self, step), step.state.placement.address(home));
+        let (upquerier, most) = (source.upquerier(), Some(self.max_light_cost()));
+        let suspect = || suspects.lock().insert(home, Instant::now() + SUSPICION);
+        let recall = Recall { at: step.position, ranges: ranges.to_vec() };
+        let mut call = pin!(self.shards.endpoint().call(address, recall, CALL_PATIENCE));
+        let reply = loop {
+            let delay = hedging.lock().delay();
+            if let Ok(reply) = timeout(delay, &mut call).await {
+                break reply;
+            }
+            if hedging.lock().is_due(sent.elapsed()) {
+                self.keeper.recalls_hedged.inc();
+                tokio::select! {
+                    biased;
+                    reply = &mut call => break reply,
+                    outcomes = Box::pin(upquerier.heads(ranges, most)) => {
+                        suspect();
+                        return outcomes;
+                    }
+                }
+            }
+        };
+        let mut outcomes = reply.inspect_err(|_| _ = suspect()).unwrap_or_default();
+        outcomes.truncate(ranges.len());
+        hedging.lock().answered(sent.elapsed());
+        self.keeper.recalled.inc_by(outcomes.len() as u64);
+        for (range, outcome) in ranges.iter().zip(&mut outcomes) {
+            upquerier.note_cost(range, outcome);
+            // A copy saves no more than another recall.
+            if let Outcome::Done { cost, .. } = outcome {
+                *cost = RECALL_COST.min(*cost);
+            }
+        }
+        if outcomes.len() < ranges.len() {
+            outcomes.extend(Box::pin(upquerier.heads(&ranges[outcomes.len()..], most)).await?);
+        }
+        Ok(outcomes)
+    }
+
+    pub(super) async fn answer_recall(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Prefix>> {
+        let Ok(_place) = self.keeper.recalls.places.try_acquire() else { return Vec::new() };
+        let (mut outcomes, mut bytes) = (self.hold(recall).await.unwrap_or_default(), 0);
+        let fits = |outcome: &&Outcome<Prefix>| {
+            if let Outcome::Done { value, .. } = outcome {
+                bytes += value.rows.heap_size();
+            }
+            bytes <= MAX_RECALLED_BYTES
+        };
+        outcomes.truncate(outcomes.iter().take_while(fits).count());
+        outcomes
+    }
+
+    /// Takes each key from its cell, or else computes it, and keeps it unless that was cheap.
+    async fn hold(self: &Arc<Self>, Recall { at, ranges }: Recall) -> Option<Vec<Outcome<Prefix>>> {
+        let step = self.step_for_peer(at).await?;
+        ranges.iter().all(|range| self.can_keep(range, &step)).then_some(())?;
+        // The asker may be an operator for which this worker's own are waiting.
+        let _ = timeout(CELLS_PATIENCE, self.reach(at)).await;
+        let (mut outcomes, mut missing) = (Vec::with_capacity(ranges.len()), Vec::new());
+        for range in &ranges {
+            let at = if Bug::RecallAtAnyPosition.is_planted() { self.now().0 } else { at };
+            let id = CellId::of(range).expect("it can be kept");
+            let cost = self.cache.section(&id).peek(&id).map(|cell| cell.cost());
+            if cost.map_or_else(|| self.is_known_heavy(range), |it| it > 2 * self.max_light_cost())
+            {
+                outcomes.push(Outcome::Heavy);
+                continue;
+            }
+            let version = match self.get(range, at) {
+                None if cost.is_some() => Box::pin(self.recall(range, at)).await,
+                version => version,
+            };
+            missing.extend(version.is_none().then_some(outcomes.len()));
+            let done = version.zip(cost).map(|(it, cost)| Outcome::Done { value: it.prefix, cost });
+            outcomes.push(done.unwrap_or(Outcome::Heavy));
+        }
+        if !missing.is_empty() {
+            let cold = Vec::from_iter(missing.iter().map(|&at| ranges[at].clone()));
+            let computed =
+                on_own_task(unless_aside(self.clone().compute_and_hold(step, cold))).await?;
+            missing.into_iter().zip(computed).for_each(|(at, outcome)| outcomes[at] = outcome);
+        }
+        Some(outcomes)
+    }
+
+    async fn compute_and_hold(
+        self: Arc<Self>,
+        step: Arc<Step>,
+        ranges: Vec<Range>,
+    ) -> Option<Vec<Outcome<Prefix>>> {
+        let source = Source::light(&self, &step);
+        let outcomes = source.upquerier().heads(&ranges, Some(self.max_light_cost())).await.ok()?;
+        let hold = |(range, outcome)| match outcome {
+            Outcome::Done { value, cost }
+                if cost >= LEAST_MEDIUM_COST || self.tuning.is_churned =>
+            {
+                Outcome::Done { value: self.keep(range, value, &step, cost).prefix, cost }
+            }
+            Outcome::Heavy => {
+                self.keeper.note(range, true, None);
+                Outcome::Heavy
+            }
+            outcome => outcome,
+        };
+        Some(ranges.iter().zip(outcomes).map(hold).collect())
+    }
+}
+
+/// Gives `work` up if it meets a costly row. That is left to the asker, whose view takes turns at the threads for those.
+async fn unless_aside<T>(work: impl Future<Output = Option<T>>) -> Option<T> {
+    let (mut work, mut requests) = (Box::pin(work), aside::Requests::default());
+    poll_fn(|context| match requests.poll(|| work.as_mut().poll(context)) {
+        Poll::Pending if !requests.is_empty() => Poll::Ready(None),
+        poll => poll,
+    })
+    .await
+}
