@@ -4,6 +4,8 @@
 //! replies and says nothing is pinged and then hung up on, because TCP can take minutes to notice
 //! a lost peer or a healed partition. An idle connection sends nothing, and wakes no timer.
 //!
+//! A call has no timer of its own. The connection has one, which is set for the earliest of their deadlines.
+//!
 //! A name may lead to another node for a while, as when machines have swapped their addresses. That
 //! node answers, so the connection would never fail. It is *retired* instead: its calls end as they
 //! would have, and later ones look the name up again.
@@ -15,11 +17,10 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::sleep;
-use weir_format::Versioned;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::frame::{self, Addressee, Header, MAX_FRAME_BYTES};
-use crate::{CallError, Request, endpoint::method_id, outbox::Outbox, traffic::Traffic};
+use crate::frame::{self, Header};
+use crate::{CallError, MAX_TRANSIT, outbox::Outbox};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// Silent intervals before a ping, and before hanging up. Counting intervals rather than time means
@@ -29,7 +30,7 @@ const HANG_UP_AFTER: u32 = 6;
 /// How long a connection is used after it is found wanting. A wrong name may be only another spelling.
 const RETIRE_AFTER: Duration = Duration::from_secs(2);
 
-type Outcome = Result<Bytes, CallError>;
+pub type Outcome = Result<Bytes, CallError>;
 /// The protocol that uses parts bounds how many bytes they have.
 pub type PartSender = mpsc::UnboundedSender<Bytes>;
 
@@ -38,6 +39,8 @@ pub struct Caller {
     has_dialled: bool,
     calls: Mutex<Calls>,
     called: Notify,
+    has_earlier_deadline: Notify,
+    takes_calls: AtomicBool,
     retired: Notify,
     is_receiving_bulk: AtomicBool,
 }
@@ -51,7 +54,8 @@ struct Calls {
     silent_intervals: u32,
     /// How long large frames have been on their way, in either direction.
     transit: Duration,
-    is_retired: bool,
+    /// No call has an earlier deadline.
+    next_deadline: Option<Instant>,
     closed: bool,
 }
 
@@ -59,23 +63,24 @@ struct Waiter {
     reply: oneshot::Sender<Outcome>,
     /// For the replies that come before the last, if it takes any.
     parts: Option<PartSender>,
-}
-
-/// Forgets a call whose caller has stopped waiting.
-struct Abandon<'a>(&'a Caller, u64);
-
-impl Drop for Abandon<'_> {
-    fn drop(&mut self) {
-        self.0.calls.lock().waiting.remove(&self.1);
-    }
+    deadline: Instant,
+    /// The connection's `transit` when the call began. Any more puts off the deadline.
+    transit: Duration,
 }
 
 impl Caller {
     /// It takes calls at once. They leave when the connection is [carried](crate::connection).
     pub fn new(outbox: Outbox, has_dialled: bool) -> Arc<Self> {
-        let (outbox, (calls, called, retired, is_receiving_bulk)) =
-            (outbox.into(), Default::default());
-        Arc::new(Self { outbox, has_dialled, calls, called, retired, is_receiving_bulk })
+        Arc::new(Self {
+            outbox: outbox.into(),
+            has_dialled,
+            calls: Mutex::default(),
+            called: Notify::new(),
+            has_earlier_deadline: Notify::new(),
+            takes_calls: AtomicBool::new(true),
+            retired: Notify::new(),
+            is_receiving_bulk: AtomicBool::new(false),
+        })
     }
 
     /// Whether it is this end that opened the connection.
@@ -84,48 +89,60 @@ impl Caller {
     }
 
     pub fn takes_calls(&self) -> bool {
-        let calls = self.calls.lock();
-        !calls.closed && !calls.is_retired
-    }
-
-    /// How long large frames have been on their way, since the connection began.
-    pub fn transit(&self) -> Duration {
-        self.calls.lock().transit
+        self.takes_calls.load(Relaxed)
     }
 
     pub fn is_receiving_bulk(&self) -> bool {
         self.is_receiving_bulk.load(Relaxed)
     }
 
-    pub async fn call<R: Request>(
+    /// Gives a new call its number, and the place where its outcome will be.
+    pub fn open(
         &self,
-        to: Addressee,
-        (request, parts): (R, Option<PartSender>),
-        traffic: &Traffic,
-    ) -> Outcome {
+        parts: Option<PartSender>,
+        deadline: Instant,
+    ) -> Result<(u64, oneshot::Receiver<Outcome>), CallError> {
         if self.outbox.is_full() {
             return Err(CallError::Unsent("too much is queued for it".into()));
         }
-        let (sender, reply) = oneshot::channel();
-        let call = self.calls.lock().open(Waiter { reply: sender, parts })?;
-        self.called.notify_one();
-        let _abandon = Abandon(self, call);
-        let header = Header::Request { call, method: method_id::<R>(), to };
-        let frame = frame::encode(&header, &Versioned::of(request));
-        if frame.len() > MAX_FRAME_BYTES {
-            return Err(CallError::Unsent("the request is too large".into()));
+        let ((reply, outcome), calls) = (oneshot::channel(), &mut *self.calls.lock());
+        if calls.closed {
+            return Err(CallError::Unsent("the connection has just ended".into()));
         }
-        traffic.sent(R::METHOD, frame::body_bytes(&frame));
-        self.outbox.push(frame);
-        let body = reply.await.map_err(|_| CallError::Lost("the node is stopping".into()))??;
-        traffic.received(R::METHOD, body.len());
-        Ok(body)
+        if !calls.is_owed() {
+            self.called.notify_one();
+        }
+        if calls.next_deadline.is_none_or(|next| deadline < next) {
+            calls.next_deadline = Some(deadline);
+            self.has_earlier_deadline.notify_one();
+        }
+        (calls.next, calls.unanswered) = (calls.next + 1, true);
+        calls.waiting.insert(calls.next, Waiter { reply, parts, deadline, transit: calls.transit });
+        Ok((calls.next, outcome))
+    }
+
+    /// Forgets a call whose caller has stopped waiting.
+    pub fn abandon(&self, call: u64) {
+        self.calls.lock().waiting.remove(&call);
+    }
+
+    /// Fails each call whose time is up, for ever.
+    pub async fn time_out_calls<T>(&self) -> T {
+        loop {
+            let (next, earlier) = (self.calls.lock().next_deadline, &self.has_earlier_deadline);
+            match next {
+                None => earlier.notified().await,
+                Some(next) if timeout_at(next, earlier.notified()).await.is_ok() => {}
+                Some(_) => self.calls.lock().time_out(Instant::now()),
+            }
+        }
     }
 
     /// Fails the calls that are still waiting, and takes no more. Gives back the `error`.
     pub fn close(&self, error: CallError) -> CallError {
         let mut calls = self.calls.lock();
         calls.closed = true;
+        self.takes_calls.store(false, Relaxed);
         self.note_bulk(false);
         self.outbox.close();
         for waiter in std::mem::take(&mut calls.waiting).into_values() {
@@ -167,7 +184,7 @@ impl Caller {
     pub async fn retirement(&self) {
         self.retired.notified().await;
         sleep(RETIRE_AFTER).await;
-        self.calls.lock().is_retired = true;
+        self.takes_calls.store(false, Relaxed);
         loop {
             sleep(WATCH_INTERVAL).await;
             if self.calls.lock().waiting.is_empty() {
@@ -197,14 +214,15 @@ impl Caller {
 }
 
 impl Calls {
-    fn open(&mut self, waiter: Waiter) -> Result<u64, CallError> {
-        if self.closed {
-            return Err(CallError::Unsent("the connection has just ended".into()));
+    fn time_out(&mut self, now: Instant) {
+        let transit = self.transit;
+        let due = |waiter: &Waiter| waiter.deadline + (transit - waiter.transit).min(MAX_TRANSIT);
+        let late = self.waiting.iter().filter(|(_, waiter)| due(waiter) <= now);
+        for call in Vec::from_iter(late.map(|(&call, _)| call)) {
+            let waiter = self.waiting.remove(&call).expect("it was found");
+            let _ = waiter.reply.send(Err(CallError::TimedOut));
         }
-        self.next += 1;
-        self.unanswered = true;
-        self.waiting.insert(self.next, waiter);
-        Ok(self.next)
+        self.next_deadline = self.waiting.values().map(due).min();
     }
 
     fn is_owed(&self) -> bool {

@@ -34,7 +34,12 @@ pub struct Connection<'a> {
 impl Connection<'_> {
     /// Connects to `peer`, and then [carries](Self::carry) the connection.
     pub async fn dial(&self, host: &Host, peer: &Address) {
-        let error = match connect(host, peer).await {
+        let connected = tokio::select! {
+            biased;
+            connected = connect(host, peer) => connected,
+            never = self.caller.time_out_calls() => never,
+        };
+        let error = match connected {
             Ok(socket) => self.carry(socket).await,
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                 self.caller.close(CallError::NotListening)
@@ -55,6 +60,7 @@ impl Connection<'_> {
                 Err(error) => CallError::Lost(error.to_string()),
             },
             error = caller.outbox.drain(writer, &self.server.traffic, max_stall) => CallError::Lost(error.to_string()),
+            never = caller.time_out_calls() => never,
             () = caller.silence() => CallError::Lost("the peer fell silent".into()),
             () = caller.retirement() => CallError::Lost("the connection was replaced".into()),
         })

@@ -3,7 +3,6 @@
 //! A request is delivered at most once: nothing here retries. A connection is opened by the first
 //! call that needs it, so a node is connected only to the peers that it has business with.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
@@ -20,7 +19,7 @@ use weir_types::{decode, shared};
 use crate::caller::{Caller, PartSender};
 use crate::frame::{self, Addressee, GREETING, Header};
 use crate::{
-    Address, Host, Parts, connection::Connection, links::Lane, outbox::Outbox, server::Server,
+    Address, Call, Host, Parts, connection::Connection, links::Lane, outbox::Outbox, server::Server,
 };
 
 /// The most that large frames add to a call's time. The largest takes this long at about 400 KiB a second.
@@ -223,6 +222,12 @@ impl Endpoint {
         self.0.server.gathers.store(true, Ordering::Relaxed);
     }
 
+    /// Fits its [budget of sends](crate::pacer) to the share of the time that it is `busy`, and to how many `peers` it has.
+    pub fn note_load(&self, busy: f32, peers: usize) {
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        self.0.server.pacer.adapt(busy, threads, peers);
+    }
+
     /// What it serves.
     pub fn methods(&self) -> Vec<Method> {
         self.0.server.methods()
@@ -238,7 +243,14 @@ impl Endpoint {
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        self.call_with(peer, (request, None), timeout).await
+        let call = self.send(peer, &request, timeout);
+        drop(request);
+        call.await
+    }
+
+    /// Like [`call`](Self::call), but the request is on its way before anything is awaited.
+    pub fn send<R: Request>(&self, peer: &Address, request: &R, timeout: Duration) -> Call<'_, R> {
+        self.send_with(peer, (request, None), timeout)
     }
 
     /// Like [`call`](Self::call), for a request that is [served in parts](Self::serve_in_parts). Gives those in order, and
@@ -250,50 +262,38 @@ impl Endpoint {
         timeout: Duration,
     ) -> impl Stream<Item = Result<R::Reply, CallError>> {
         let (sender, mut parts) = mpsc::unbounded_channel();
-        let mut last = Box::pin(maybe_done(self.call_with(peer, (request, Some(sender)), timeout)));
+        let mut last =
+            Box::pin(maybe_done(self.send_with(peer, (&request, Some(sender)), timeout)));
         stream::poll_fn(move |context| {
             if let MaybeDone::Future(_) = *last {
                 let _ = last.as_mut().poll(context);
             }
             // The parts end when the call does, which holds their sender.
             Poll::Ready(match ready!(parts.poll_recv(context)) {
-                Some(body) => Some(self.decode::<R>(&body).inspect(|_| {
-                    self.0.host.traffic().received(R::METHOD, body.len());
-                })),
+                Some(body) => Some(self.decode::<R>(&body)),
                 None if matches!(*last, MaybeDone::Future(_)) => return Poll::Pending,
                 None => last.as_mut().take_output(),
             })
         })
     }
 
-    async fn call_with<R: Request>(
+    fn send_with<R: Request>(
         &self,
         peer: &Address,
-        request: (R, Option<PartSender>),
+        request: (&R, Option<PartSender>),
         timeout: Duration,
-    ) -> Result<R::Reply, CallError> {
-        let lane = Lane::of(&request.0);
+    ) -> Call<'_, R> {
+        let lane = Lane::of(request.0);
         let caller = self.0.server.links.to(peer, lane, || self.dial(peer, lane));
-        let to = self.addressee(peer, R::ANY_NODE);
-        let mut reply = pin!(caller.call(to, request, self.0.host.traffic()));
-        let (before, mut granted, mut left) = (caller.transit(), Duration::ZERO, timeout);
-        let body = loop {
-            if let Ok(body) = tokio::time::timeout(left, &mut reply).await {
-                break body?;
-            }
-            left = (caller.transit() - before).min(MAX_TRANSIT) - granted;
-            if left.is_zero() {
-                return Err(CallError::TimedOut);
-            }
-            granted += left;
-        };
-        if to.epoch.is_some() && to.epoch != self.0.server.epoch.get() {
-            return Err(CallError::Lost("this node has entered another epoch".into()));
-        }
-        self.decode::<R>(&body)
+        Call::begin((self, caller), self.addressee(peer, R::ANY_NODE), request, timeout)
     }
 
-    fn decode<R: Request>(&self, body: &Bytes) -> Result<R::Reply, CallError> {
+    pub(crate) fn epoch(&self) -> Option<u64> {
+        self.0.server.epoch.get()
+    }
+
+    pub(crate) fn decode<R: Request>(&self, body: &Bytes) -> Result<R::Reply, CallError> {
+        self.0.host.traffic().received::<R>(body.len());
         shared::decode(body)
             .map(|reply: Versioned<_>| reply.value)
             .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))

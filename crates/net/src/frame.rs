@@ -24,7 +24,11 @@ pub const GREETING: &[u8; 8] = b"weir/017";
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
 
 const PREFIX_BYTES: usize = 12;
+/// Most frames are encoded without growing their buffers past this.
+const USUAL_FRAME_BYTES: usize = 512;
+/// A buffer for reading has room for so much, and is replaced once it has less than the least.
 const READ_BYTES: usize = 16 << 10;
+const LEAST_READ_BYTES: usize = 4 << 10;
 /// The time that a longer frame takes to arrive says more of the link than of the peer.
 const BULKY_BYTES: u32 = 1 << 20;
 /// A frame's length is believed once one part in this many of it has arrived.
@@ -70,7 +74,7 @@ pub struct Addressee {
 
 /// Encodes one frame.
 pub fn encode(header: &Header, body: &impl Serialize) -> Pieces {
-    let mut prefix = Vec::with_capacity(128);
+    let mut prefix = Vec::with_capacity(USUAL_FRAME_BYTES);
     prefix.resize(PREFIX_BYTES, 0);
     let (mut frame, mut checksum) =
         (Pieces::encode(prefix, &(header, body)), crc32fast::Hasher::new());
@@ -102,8 +106,10 @@ impl Frames {
         // A buffer that doubled all the way would be held twice over while it did.
         let (arrived, length) = (self.buffer.len(), self.awaited_bytes().unwrap_or(0) as usize);
         let is_believed = arrived >= READ_BYTES && arrived >= length / BELIEF_DIVISOR;
-        self.buffer
-            .reserve(READ_BYTES + if is_believed { length.saturating_sub(arrived) } else { 0 });
+        let awaited = if is_believed { length.saturating_sub(arrived) } else { 0 };
+        if self.buffer.capacity() - arrived < LEAST_READ_BYTES + awaited {
+            self.buffer.reserve(READ_BYTES + awaited);
+        }
         let began = self.awaits_bulk().then(Instant::now);
         let read = socket.read_buf(&mut self.buffer).await?;
         self.transit += began.map_or(Duration::ZERO, |began| began.elapsed());

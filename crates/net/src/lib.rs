@@ -7,6 +7,7 @@
 //! This crate knows no message of any protocol: each crate defines its own [`Request`]s.
 
 mod address;
+mod call;
 mod caller;
 mod connection;
 mod endpoint;
@@ -28,6 +29,7 @@ mod tls;
 mod traffic;
 
 pub use address::Address;
+pub use call::Call;
 pub use endpoint::{CallError, Endpoint, MAX_TRANSIT, Method, NewestFormat, Request};
 pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use hedging::{Hedging, RetryBudget};

@@ -38,7 +38,7 @@ impl<R: Request> Parts<R> {
     pub fn send(&self, reply: &R::Reply) -> bool {
         let Some(outbox) = self.outbox.upgrade() else { return false };
         let frame = frame::encode(&Header::Part { call: self.call }, &Versioned::of(reply));
-        self.traffic.sent(R::METHOD, frame::body_bytes(&frame));
+        self.traffic.sent::<R>(frame::body_bytes(&frame));
         outbox.push(frame);
         true
     }

@@ -4,7 +4,8 @@
 //! compared with each other, so an overload that slows them all alike makes no laggard. A peer that
 //! is shunned clears its name by *probes*: copies of real calls, whose answers nobody waits for.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -25,6 +26,8 @@ pub struct Promptness<P>(Arc<Mutex<Peers<P>>>);
 
 struct Peers<P> {
     paces: BTreeMap<P, Pace>,
+    /// Those of them that are failing or lag.
+    shunned: BTreeSet<P>,
     median: Duration,
     reviewed: Instant,
 }
@@ -40,7 +43,7 @@ struct Pace {
 }
 
 /// Times one call, until it is dropped.
-pub struct Stopwatch<P: Ord> {
+pub struct Stopwatch<P: Ord + Clone> {
     peers: Arc<Mutex<Peers<P>>>,
     peer: P,
     started: Instant,
@@ -52,7 +55,8 @@ pub struct Stopwatch<P: Ord> {
 
 impl<P> Default for Promptness<P> {
     fn default() -> Self {
-        let peers = Peers { paces: BTreeMap::new(), median: LONGEST, reviewed: Instant::now() };
+        let (paces, shunned) = Default::default();
+        let peers = Peers { paces, shunned, median: LONGEST, reviewed: Instant::now() };
         Self(Arc::new(Mutex::new(peers)))
     }
 }
@@ -60,7 +64,12 @@ impl<P> Default for Promptness<P> {
 impl<P: Ord + Clone> Promptness<P> {
     /// Whether `peer` is failing or a laggard, so that nobody should have to wait for it.
     pub fn shuns(&self, peer: &P) -> bool {
-        self.0.lock().paces.get(peer).is_some_and(Pace::is_shunned)
+        self.0.lock().shunned.contains(peer)
+    }
+
+    /// All such peers.
+    pub fn shunned<C: FromIterator<P>>(&self) -> C {
+        self.0.lock().shunned.iter().cloned().collect()
     }
 
     /// How long the median peer takes.
@@ -76,8 +85,10 @@ impl<P: Ord + Clone> Promptness<P> {
 
     /// Whether `peer`, which owes an answer, has given none for so `long`. If so it is failing.
     pub fn is_silent(&self, peer: &P, long: Duration) -> bool {
-        self.0.lock().paces.get_mut(peer).is_none_or(|pace| {
+        let Peers { paces, shunned, .. } = &mut *self.0.lock();
+        paces.get_mut(peer).is_none_or(|pace| {
             pace.is_failing |= pace.answered.is_none_or(|at| at.elapsed() >= long);
+            shunned.extend(pace.is_failing.then(|| peer.clone()));
             pace.is_failing
         })
     }
@@ -113,34 +124,39 @@ impl<P: Ord> Peers<P> {
     /// There is at least the peer that has just been called.
     fn review(&mut self, now: Instant) {
         self.paces.retain(|_, pace| now - pace.called < MEMORY);
+        self.shunned.retain(|peer| self.paces.contains_key(peer));
         let mut usual: Vec<Duration> = self.paces.values().map(|pace| pace.usual).collect();
         usual.sort_unstable();
         (self.median, self.reviewed) = (usual[(usual.len() - 1) / 2], now);
     }
 }
 
-impl<P: Ord> Stopwatch<P> {
+impl<P: Ord + Clone> Stopwatch<P> {
     /// Ends the call, with an answer or with a failure.
     pub fn stop(mut self, was_answered: bool) {
         self.was_answered = Some(was_answered);
     }
 }
 
-impl<P: Ord> Drop for Stopwatch<P> {
+impl<P: Ord + Clone> Drop for Stopwatch<P> {
     fn drop(&mut self) {
         let (now, peers) = (Instant::now(), &mut *self.peers.lock());
         let Some(pace) = peers.paces.get_mut(&self.peer) else { return };
         pace.is_failing = self.was_answered.map_or(pace.is_failing, |answered| !answered);
-        match self.was_answered {
-            Some(true) => pace.answered = Some(now),
-            // A refused connection is quick, and says nothing of how long an answer takes.
-            Some(false) => return,
-            None => {}
+        if self.was_answered == Some(true) {
+            pace.answered = Some(now);
         }
-        let took = (now - self.started).min(LONGEST);
-        pace.usual = (pace.usual * (self.parts - 1) + took) / self.parts;
-        let excess = (peers.median + MARGIN) / if pace.lags { 2 } else { 1 };
-        pace.lags = pace.usual > peers.median + excess;
+        // A refused connection is quick, and says nothing of how long an answer takes.
+        if self.was_answered != Some(false) {
+            let took = (now - self.started).min(LONGEST);
+            pace.usual = (pace.usual * (self.parts - 1) + took) / self.parts;
+            let excess = (peers.median + MARGIN) / if pace.lags { 2 } else { 1 };
+            pace.lags = pace.usual > peers.median + excess;
+        }
+        match pace.is_shunned() {
+            true => peers.shunned.insert(self.peer.clone()),
+            false => peers.shunned.remove(&self.peer),
+        };
     }
 }
 

@@ -126,13 +126,13 @@ impl Server {
     {
         let traffic = Arc::new(self.traffic.clone());
         let handler: Handler = Arc::new(move |(call, outbox), body| {
-            traffic.received(R::METHOD, body.len());
+            traffic.received::<R>(body.len());
             let origin = Origin { call, outbox, traffic: &traffic };
             let (reply, traffic) =
                 (handle(decode::<Versioned<R>>(body)?.value, origin), traffic.clone());
             let answer = move |reply| {
                 let frame = reply_frame(call, &reply);
-                traffic.sent(R::METHOD, frame::body_bytes(&frame));
+                traffic.sent::<R>(frame::body_bytes(&frame));
                 frame
             };
             Ok(reply.map(answer).boxed())

@@ -149,6 +149,7 @@ impl Shared {
         if news.last_sent.is_none_or(|sent| sent.elapsed() >= MIN_INTERVAL) {
             news.last_sent = Some(Instant::now());
             let busy = news.meter.read(self.host.busy_time());
+            self.endpoint.note_load(busy, placement.up_workers().len().saturating_sub(1));
             let applied = news.own.progress.applied.min(news.views_applied);
             let (report, has_locks) = (Report::clone(&news.own), self.locks.has_any());
             beats.push(Beat { report, received, applied, busy, has_locks });
