@@ -33,6 +33,11 @@ impl WorkerId {
     pub fn slot(self) -> u32 {
         self.0 % Self::SLOTS + 1
     }
+
+    /// Of the replicas of a key's shard, that with the greatest affinity is its [home](Placement::home).
+    pub fn affinity(self, key: &Key) -> u64 {
+        xxh3_64_with_seed(key.columns().next().unwrap_or_default(), self.0.into())
+    }
 }
 
 impl fmt::Display for WorkerId {
@@ -118,10 +123,6 @@ pub struct Placement {
     next_worker: u32,
     /// The largest submission that each worker and voter can hold, as it last said.
     pub(crate) capacities: Arc<BTreeMap<Address, u64>>,
-}
-
-fn affinity(first_column: &Key, worker: WorkerId) -> u64 {
-    xxh3_64_with_seed(first_column.as_bytes(), u64::from(worker.0))
 }
 
 impl Placement {
@@ -275,16 +276,13 @@ impl Placement {
     /// Rendezvous hashing spreads a shard's keys evenly over its replicas, and moves only the keys
     /// of a replica that comes or goes.
     pub fn home(&self, key: &Key) -> Option<WorkerId> {
-        let first = key.prefix(1);
-        self.live_replicas(key.shard(self.shard_count()))
-            .max_by_key(|&worker| affinity(&first, worker))
+        self.live_replicas(key.shard(self.shard_count())).max_by_key(|worker| worker.affinity(key))
     }
 
     /// All the live replicas of a key's shard, in the order in which they would be its [home](Self::home).
     pub fn homes(&self, key: &Key) -> Vec<WorkerId> {
-        let (first, mut homes) =
-            (key.prefix(1), Vec::from_iter(self.live_replicas(key.shard(self.shard_count()))));
-        homes.sort_by_key(|&worker| std::cmp::Reverse(affinity(&first, worker)));
+        let mut homes = Vec::from_iter(self.live_replicas(key.shard(self.shard_count())));
+        homes.sort_by_key(|worker| std::cmp::Reverse(worker.affinity(key)));
         homes
     }
 

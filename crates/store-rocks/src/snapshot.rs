@@ -125,6 +125,10 @@ impl Snapshot for RocksSnapshot {
         }
     }
 
+    fn is_short_of_memory(&self) -> bool {
+        !self.files.generation().resident.is_within(2)
+    }
+
     fn waits_for_disk(&self) -> bool {
         self.files.generation().disk.is_waiting()
     }

@@ -49,7 +49,7 @@ pub struct Shared {
     pub local: Arc<Server>,
     pub large_pages: LargePages,
     backfills: Backfills,
-    pub routing: Mutex<Routing>,
+    pub routing: Routing,
     /// The stream's head of [`AGE_SECONDS`] ago. A position before it has to be kept if it is in use.
     aged: AtomicU64,
     /// Such positions, each with when it was last kept. Those that the workers have yet to be told of have no time.
@@ -77,7 +77,7 @@ impl Shards {
             large_pages: LargePages::within(local.memory.limit()),
             local,
             backfills,
-            routing: Mutex::default(),
+            routing: Routing::default(),
             aged: AtomicU64::new(0),
             scans: Mutex::default(),
             has_untold_scans: Notify::new(),
@@ -95,7 +95,7 @@ impl Shards {
                 "Batches that had to wait for a replica that was applying a large entry",
             ),
         });
-        tokio::spawn(shared.clone().age_positions());
+        tokio::spawn(shared.clone().review());
         tokio::spawn(shared.clone().tell_of_scans());
         Self(shared)
     }
@@ -245,7 +245,7 @@ fn unless_failed(pages: Vec<Page>) -> Result<Vec<Page>> {
 
 impl Shared {
     async fn fetch(
-        &self,
+        self: &Arc<Self>,
         at: Position,
         questions: Vec<Question>,
         priority: Priority,
@@ -266,13 +266,16 @@ impl Shared {
         Box::pin(Fetch::new(self, at, priority, questions).run(inline)).await
     }
 
-    /// Moves `aged` along behind the stream, for ever.
-    async fn age_positions(self: Arc<Self>) {
+    /// Moves `aged` along behind the stream, and looks how full the store's memory is, for ever.
+    async fn review(self: Arc<Self>) {
         let mut heads = VecDeque::from([Position(0); AGE_SECONDS]);
         loop {
             heads.push_back(self.stream.head().position);
             self.aged.store(heads.pop_front().unwrap_or_default().0, Relaxed);
             sleep(Duration::from_secs(1)).await;
+            if let Ok(version) = self.local.history.at(self.local.history.applied()) {
+                self.routing.is_short_of_memory.store(version.rows.is_short_of_memory(), Relaxed);
+            }
         }
     }
 

@@ -7,6 +7,8 @@
 //! Once lookups prove to be more work than a request may do, the call is *in bulk*. It then keeps each replica's threads
 //! busy, and spreads scans of shards over all their replicas.
 //!
+//! A call has one timer, for whichever comes first of a hedge, a retry and giving up.
+//!
 //! Each unfinished lookup has exactly one live [`Token`], which is ready, resting, queued for a
 //! worker, or in a request that has not been hedged. No replica is asked twice at once for a page.
 //!
@@ -14,7 +16,10 @@
 //! are on a lease. If they are many bytes, or have no room, it ends early if the rest are scans, which are asked for again.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering::Relaxed;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -22,15 +27,16 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
 use weir_cluster::WorkerId;
-use weir_net::{Address, Endpoint, MAX_TRANSIT, Request};
+use weir_net::{Address, MAX_TRANSIT};
 use weir_plan::{Lookup, Target};
 use weir_types::{Error, Lease, Position, Result, SqlState};
 
+use crate::asking::Reply;
 use crate::client::Shared;
-use crate::large_pages::Allowance;
-use crate::messages::{Answers, Ask, Declined, Question, RequestId, Run, Withdraw};
+use crate::large_pages::UnderWay;
+use crate::messages::{Answers, Declined, Question};
 use crate::{Page, Priority};
 
 /// How long a call goes on with no page coming. A write is delayed rather than refused.
@@ -46,6 +52,9 @@ const ARRIVAL_POLL: Duration = Duration::from_secs(1);
 const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 /// A large page is slow by nature, and a second copy would have no room.
 const LARGE_HEDGE_DELAY: Duration = Duration::from_millis(500);
+
+/// How long each question of a request may add to its time, before that counts as slow.
+const TIME_PER_QUESTION: Duration = Duration::from_micros(50);
 
 /// The wait before the replicas of a shard are all tried again. It grows with the time for which no page has come.
 const LEAST_BACKOFF: Duration = Duration::from_millis(50);
@@ -101,30 +110,48 @@ struct Lane {
 
 struct Batch {
     worker: WorkerId,
-    tokens: Vec<Token>,
+    tokens: SmallVec<[Token; 4]>,
     sent: Instant,
-    hedged: bool,
+    /// When to consider a hedge, unless there has been one, and how soon again.
+    hedge_at: Option<Instant>,
+    hedge_delay: Duration,
+    _under_way: UnderWay,
 }
 
-/// `None` means that the worker could not be reached.
-type Reply = BoxFuture<'static, Option<Answers>>;
+/// A batch, until its reply has come.
+struct Flight<'a> {
+    batch: Option<Batch>,
+    reply: Reply<'a>,
+}
+
+impl Future for Flight<'_> {
+    type Output = (Batch, Option<Answers>);
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
+        let answers = ready!(self.reply.poll_unpin(context));
+        Poll::Ready((self.batch.take().expect("a flight ends once"), answers))
+    }
+}
 
 enum Event<'a> {
     /// `None` means that a read has waited too long for it.
     Room(Option<SemaphorePermit<'a>>),
-    Replied(Batch, Option<Answers>),
-    Slow(Batch, Reply),
-    Rested(Vec<Token>),
+    Replied((Batch, Option<Answers>)),
+    Alarm,
 }
 
 pub struct Fetch<'a> {
-    shared: &'a Shared,
+    shared: &'a Arc<Shared>,
     at: Position,
     priority: Priority,
     items: Vec<Item>,
     ready: Vec<Token>,
     lanes: BTreeMap<WorkerId, Lane>,
-    events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
+    flights: FuturesUnordered<Flight<'a>>,
+    /// Tokens whose replicas have all been tried, with when to try again.
+    resting: Vec<(Instant, Vec<Token>)>,
+    /// Nothing is due before this.
+    alarm: Instant,
     unfinished: usize,
     /// If it is in bulk, about how many lookups a request can answer.
     bulk_batch: Option<usize>,
@@ -136,11 +163,12 @@ pub struct Fetch<'a> {
     withheld_bytes: usize,
     room_bytes: usize,
     room: Option<SemaphorePermit<'a>>,
+    awaited_room: Option<BoxFuture<'a, Option<SemaphorePermit<'a>>>>,
 }
 
 impl<'a> Fetch<'a> {
     pub fn new(
-        shared: &'a Shared,
+        shared: &'a Arc<Shared>,
         at: Position,
         priority: Priority,
         questions: Vec<Question>,
@@ -149,6 +177,7 @@ impl<'a> Fetch<'a> {
             let answer = Page { resume, ..Page::default() };
             Item { lookup, answer, is_answered: false, round: Round::default() }
         };
+        let now = Instant::now();
         Self {
             shared,
             bulk_batch: None,
@@ -158,12 +187,15 @@ impl<'a> Fetch<'a> {
             unfinished: questions.len(),
             items: questions.into_iter().map(item).collect(),
             lanes: BTreeMap::new(),
-            events: FuturesUnordered::new(),
-            last_progress: Instant::now(),
+            flights: FuturesUnordered::new(),
+            resting: Vec::new(),
+            alarm: now + READ_PATIENCE,
+            last_progress: now,
             gathered_bytes: 0,
             withheld_bytes: 0,
             room_bytes: 0,
             room: None,
+            awaited_room: None,
             lease: shared.local.memory.lease(),
         }
     }
@@ -174,44 +206,20 @@ impl<'a> Fetch<'a> {
         for (item, answer) in inline.into_iter().enumerate() {
             answer.into_iter().for_each(|page| self.accept(item, page));
         }
-        self.probe();
-        let patience =
-            if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
-        let mut next_look = self.last_progress;
+        let mut timer = pin!(None);
         while self.unfinished > 0 && self.may_gather_more()? {
             self.ask_for_room();
-            let deadline = self.last_progress + patience;
-            let event = if self.awaits_room() {
-                Ok(self.events.next().await)
-            } else {
+            if self.awaited_room.is_none() {
                 self.route()?;
                 self.send();
-                timeout_at(deadline.max(next_look), self.events.next()).await
-            };
-            let Ok(event) = event else {
-                let is_arriving =
-                    |lane: &Lane| self.shared.endpoint.is_receiving_bulk(&lane.address);
-                if !self.lanes.values().any(is_arriving) || deadline.elapsed() > MAX_TRANSIT {
-                    return Err(unavailable());
-                }
-                next_look = Instant::now() + ARRIVAL_POLL;
-                continue;
-            };
-            match event.expect("a live token leads to an event") {
+            }
+            match poll_fn(|context| self.poll_event(timer.as_mut(), context)).await {
                 Event::Room(room) => {
-                    self.room = Some(room.ok_or_else(crowded)?);
+                    (self.room, self.awaited_room) = (Some(room.ok_or_else(crowded)?), None);
                     self.last_progress = Instant::now();
                 }
-                Event::Rested(tokens) => self.ready.extend(tokens),
-                Event::Replied(batch, answers) => self.receive(batch, answers)?,
-                Event::Slow(batch, reply) => {
-                    self.shared.hedges.inc();
-                    self.ready.extend(&batch.tokens);
-                    self.avoid(batch.worker);
-                    self.lane(batch.worker).busy -= 1;
-                    let batch = Batch { hedged: true, ..batch };
-                    self.events.push(reply.map(|answers| Event::Replied(batch, answers)).boxed());
-                }
+                Event::Replied((batch, answers)) => self.receive(batch, answers)?,
+                Event::Alarm => self.do_what_is_due()?,
             }
         }
         for item in self.items.iter_mut().filter(|item| !item.is_answered) {
@@ -220,27 +228,83 @@ impl<'a> Fetch<'a> {
         Ok(self.items.into_iter().map(|item| item.answer).collect())
     }
 
+    fn poll_event(
+        &mut self,
+        mut timer: Pin<&mut Option<Sleep>>,
+        context: &mut Context,
+    ) -> Poll<Event<'a>> {
+        if let Poll::Ready(Some(replied)) = self.flights.poll_next_unpin(context) {
+            return Poll::Ready(Event::Replied(replied));
+        }
+        if let Some(Poll::Ready(room)) = self.awaited_room.as_mut().map(|it| it.poll_unpin(context))
+        {
+            return Poll::Ready(Event::Room(room));
+        }
+        if (*timer).as_ref().is_none_or(|timer| timer.deadline() != self.alarm) {
+            timer.set(Some(sleep_until(self.alarm)));
+        }
+        timer.as_pin_mut().expect("it has been set").poll(context).map(|()| Event::Alarm)
+    }
+
+    /// Gives up, ends rests and hedges slow requests, as the time calls for, and sets the next alarm.
+    fn do_what_is_due(&mut self) -> Result<()> {
+        let (now, routing) = (Instant::now(), &self.shared.routing);
+        let patience =
+            if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
+        let mut alarm = self.last_progress + patience;
+        if alarm <= now {
+            let is_arriving = |lane: &Lane| self.shared.endpoint.is_receiving_bulk(&lane.address);
+            let has_hope = self.lanes.values().any(is_arriving) && now - alarm <= MAX_TRANSIT;
+            if !has_hope && self.awaited_room.is_none() {
+                return Err(unavailable());
+            }
+            alarm = now + ARRIVAL_POLL;
+        }
+        for (_, tokens) in self.resting.extract_if(.., |(until, _)| *until <= now) {
+            self.ready.extend(tokens);
+        }
+        let mut slow = Vec::new();
+        for Flight { batch, reply } in &mut self.flights {
+            let Some(batch) = batch else { continue };
+            if batch.hedge_at.is_some_and(|at| at <= now) {
+                let is_due = routing.hedging(self.priority, |it| it.is_due(now - batch.sent));
+                batch.hedge_at = (!is_due).then_some(now + batch.hedge_delay);
+                if is_due {
+                    self.ready.extend(&batch.tokens);
+                    slow.push((batch.worker, reply.is_timed().then_some(batch.hedge_delay)));
+                }
+            }
+            alarm = batch.hedge_at.map_or(alarm, |at| at.min(alarm));
+        }
+        self.alarm = self.resting.iter().fold(alarm, |alarm, (until, _)| alarm.min(*until));
+        for (worker, timed_for) in slow {
+            self.shared.hedges.inc();
+            self.lane(worker).busy -= 1;
+            // One that answers other requests keeps its keys, which no other replica has in memory.
+            match timed_for {
+                Some(long) => _ = routing.is_silent(worker, long),
+                None => routing.suspect(worker),
+            }
+            self.requeue(worker);
+        }
+        Ok(())
+    }
+
     /// Gets in line for room, if a reply has been withheld for want of it. The call then keeps that for all its pages.
     ///
     /// Its other requests must still be attended to meanwhile. One of them may be handed a thread of this worker's
     /// store, which the calls that have the room are waiting for.
     fn ask_for_room(&mut self) {
-        if self.withheld_bytes <= self.room_bytes || self.awaits_room() {
+        if self.withheld_bytes <= self.room_bytes || self.awaited_room.is_some() {
             return;
         }
         // Calls that kept their room while they waited for more could wait for each other.
         (self.room, self.room_bytes) = (None, self.withheld_bytes);
         let room = self.shared.large_pages.room_for(self.room_bytes);
-        self.events.push(match self.priority {
-            Priority::Write | Priority::Backfill => room.map(Some).map(Event::Room).boxed(),
-            Priority::Miss | Priority::Scan => {
-                timeout(ROOM_PATIENCE, room).map(Result::ok).map(Event::Room).boxed()
-            }
+        self.awaited_room = Some(match self.priority {
+            Priority::Write | Priority::Backfill => room.map(Some).boxed(),
+            Priority::Miss | Priority::Scan => timeout(ROOM_PATIENCE, room).map(Result::ok).boxed(),
         });
-    }
-
-    fn awaits_room(&self) -> bool {
-        self.room_bytes > 0 && self.room.is_none()
     }
 
     /// Whether to go on to the pages that have yet to come. Fails if it must, and has no room.
@@ -267,26 +331,6 @@ impl<'a> Fetch<'a> {
         }
     }
 
-    /// Copies the last lookup to a replica that is passed over, so that it can clear its name.
-    fn probe(&self) {
-        let Some(Item { lookup, .. }) = self.items.last() else { return };
-        let head = self.shared.stream.head();
-        let placement = &head.state.placement;
-        let shard = lookup.target.shard(placement.shard_count());
-        let worker = self.shared.routing.lock().next_probe(placement, shard);
-        if let Some(worker) = worker.filter(|_| self.priority <= Priority::Miss) {
-            let (address, questions) = (placement.address(worker), vec![(lookup.clone(), None)]);
-            tokio::spawn(ask(
-                self.shared,
-                (worker, address),
-                self.at,
-                self.priority,
-                questions,
-                Allowance::NOTHING,
-            ));
-        }
-    }
-
     /// Queues each ready token for a replica, or rests it if all have been tried.
     fn route(&mut self) -> Result<()> {
         if self.ready.is_empty() {
@@ -294,8 +338,18 @@ impl<'a> Fetch<'a> {
         }
         let head = self.shared.stream.head();
         let placement = &head.state.placement;
-        let me = placement.worker_at(self.shared.endpoint.address());
-        let mut routing = self.shared.routing.lock();
+        let (shared, routing) = (self.shared, &self.shared.routing);
+        let mut chooser = routing.chooser(placement, shared.endpoint.address());
+        // A replica that is passed over is sent a copy of the last lookup, so that it can clear its name.
+        if let Some(Item { lookup, .. }) = self.items.last()
+            && self.lanes.is_empty()
+            && self.priority <= Priority::Miss
+            && let Some(worker) =
+                routing.next_probe(&chooser, lookup.target.shard(placement.shard_count()))
+        {
+            let replica = (worker, placement.address(worker).clone());
+            shared.clone().probe(replica, (self.at, self.priority), (lookup.clone(), None));
+        }
         let (mut resting, mut last_choice) = (Vec::new(), None);
         for token in self.ready.drain(..) {
             let Item { lookup, is_answered, round, .. } = &mut self.items[token.item];
@@ -310,10 +364,11 @@ impl<'a> Fetch<'a> {
                     .map_or(0, |lane| lane.queue.len() + usize::from(is_bulk) * lane.busy)
             };
             // A build asks for thousands of rows of one shard, which need only one choice.
-            let is_new = round.tried.is_empty();
+            let is_new = round.tried.is_empty()
+                && (self.priority > Priority::Miss || !chooser.keeps_to_homes());
             let worker = match last_choice {
                 Some((known, worker)) if is_new && known == shard => worker,
-                _ => routing.choose(placement, me, (shard, &round.tried), (is_bulk, queued)),
+                _ => chooser.choose((shard, &lookup.target), &round.tried, (is_bulk, queued)),
             };
             last_choice = (is_new && !is_bulk).then_some((shard, worker));
             if let Some(worker) = worker {
@@ -339,7 +394,9 @@ impl<'a> Fetch<'a> {
         }
         if !resting.is_empty() {
             let backoff = (self.last_progress.elapsed() / 4).clamp(LEAST_BACKOFF, MAX_BACKOFF);
-            self.events.push(sleep(backoff).map(|()| Event::Rested(resting)).boxed());
+            let until = Instant::now() + backoff;
+            self.resting.push((until, resting));
+            self.alarm = self.alarm.min(until);
         }
         Ok(())
     }
@@ -350,64 +407,53 @@ impl<'a> Fetch<'a> {
             Some(lookups) => (self.shared.local.cores + 1, lookups.min(MAX_BATCH)),
             None => (1, MAX_BATCH),
         };
-        while self.room.is_none() || self.lanes.values().all(|lane| lane.busy == 0) {
-            let is_ready = |lane: &Lane| lane.busy < at_once && !lane.queue.is_empty();
-            let Some((&worker, lane)) = self.lanes.iter_mut().find(|(_, lane)| is_ready(lane))
-            else {
-                break;
-            };
-            let queued = std::iter::from_fn(|| lane.queue.pop_front());
-            let live = queued.filter(|token| !self.items[token.item].is_answered);
-            let tokens: Vec<Token> = live.take(most).collect();
-            if !tokens.is_empty() {
+        let (shared, has_room, mut timing) = (self.shared, self.room.is_some(), None);
+        if has_room && self.lanes.values().any(|lane| lane.busy > 0) {
+            return;
+        }
+        for (&worker, lane) in &mut self.lanes {
+            while lane.busy < at_once && !lane.queue.is_empty() {
+                let queued = std::iter::from_fn(|| lane.queue.pop_front());
+                let live = queued.filter(|token| !self.items[token.item].is_answered);
+                let tokens = SmallVec::from_iter(live.take(most));
+                if tokens.is_empty() {
+                    break;
+                }
                 lane.busy += 1;
-                self.send_batch(worker, tokens);
+                let questions = tokens.iter().map(|token: &Token| {
+                    let item = &mut self.items[token.item];
+                    item.round.tried.push(worker);
+                    item.round.awaited.push(worker);
+                    (item.lookup.clone(), item.answer.resume.clone())
+                });
+                let (allowance, _under_way) = shared.large_pages.allow(self.room_bytes);
+                let (replica, when) = ((worker, &lane.address), (self.at, self.priority));
+                let reply = shared.ask(replica, when, questions, allowance);
+                let (sent, usual) = *timing.get_or_insert_with(|| {
+                    (Instant::now(), shared.routing.hedging(self.priority, |it| it.delay()))
+                });
+                let least = if has_room { LARGE_HEDGE_DELAY } else { Duration::ZERO };
+                let hedge_delay = least.max(usual + TIME_PER_QUESTION * tokens.len() as u32);
+                self.alarm = self.alarm.min(sent + hedge_delay);
+                let hedge_at = Some(sent + hedge_delay);
+                let batch = Batch { worker, tokens, sent, hedge_at, hedge_delay, _under_way };
+                self.flights.push(Flight { batch: Some(batch), reply });
+                if has_room {
+                    return;
+                }
             }
         }
     }
 
-    fn send_batch(&mut self, worker: WorkerId, tokens: Vec<Token>) {
-        let question = |token: &Token| {
-            let item = &mut self.items[token.item];
-            item.round.tried.push(worker);
-            item.round.awaited.push(worker);
-            (item.lookup.clone(), item.answer.resume.clone())
-        };
-        let questions = tokens.iter().map(question).collect();
-        let (allowance, under_way) = self.shared.large_pages.allow(self.room_bytes);
-        let reply = ask(
-            self.shared,
-            (worker, &self.lanes[&worker].address),
-            self.at,
-            self.priority,
-            questions,
-            allowance,
-        );
-        let mut reply: Reply = Box::pin(reply.inspect(move |_| drop(under_way)));
-        let delay = self.shared.routing.lock().hedge_delay(self.priority, tokens.len());
-        let delay = if self.room.is_some() { delay.max(LARGE_HEDGE_DELAY) } else { delay };
-        let batch = Batch { worker, tokens, sent: Instant::now(), hedged: false };
-        let (routing, priority) = (&self.shared.routing, self.priority);
-        self.events.push(Box::pin(async move {
-            loop {
-                if let Ok(answers) = timeout(delay, &mut reply).await {
-                    return Event::Replied(batch, answers);
-                }
-                if routing.lock().hedging(priority).is_due(batch.sent.elapsed()) {
-                    return Event::Slow(batch, reply);
-                }
-            }
-        }));
-    }
-
     fn receive(&mut self, batch: Batch, answers: Option<Answers>) -> Result<()> {
-        let Batch { worker, tokens, sent, hedged } = batch;
+        let Batch { worker, tokens, sent, hedge_at, .. } = batch;
+        let (now, hedged) = (Instant::now(), hedge_at.is_none());
         if !hedged {
             self.lane(worker).busy -= 1;
         }
         let (answers, for_all) = match answers {
             Some(Ok(answers)) => {
-                self.shared.routing.lock().hedging(self.priority).answered(sent.elapsed());
+                self.shared.routing.hedging(self.priority, |it| it.answered(now - sent));
                 (answers, None)
             }
             Some(Err(declined)) => (Vec::new(), Some(declined)),
@@ -418,10 +464,11 @@ impl<'a> Fetch<'a> {
             None => (Vec::new(), Some(Declined::NotHeld)),
         };
         if matches!(for_all, Some(Declined::Behind | Declined::Applying | Declined::Overloaded)) {
-            self.avoid(worker);
+            self.shared.routing.suspect(worker);
+            self.requeue(worker);
         }
         if for_all == Some(Declined::Applying) && self.waits_for(worker, &tokens) {
-            self.last_progress = Instant::now();
+            self.last_progress = now;
             self.shared.held_by_writes.inc();
         }
         if self.priority != Priority::Backfill && answers.first().is_some_and(Result::is_ok) {
@@ -438,6 +485,7 @@ impl<'a> Fetch<'a> {
             match answer {
                 Some(Ok(page)) => {
                     self.accept(token.item, page);
+                    self.last_progress = now;
                     continue;
                 }
                 // The budget ran out before its turn.
@@ -498,64 +546,16 @@ impl<'a> Fetch<'a> {
         let item = &mut self.items[number];
         (item.answer, item.is_answered) = (page, true);
         self.unfinished -= 1;
-        self.last_progress = Instant::now();
     }
 
-    /// Sends elsewhere what was queued for `worker`, and other calls' lookups too for a while.
-    fn avoid(&mut self, worker: WorkerId) {
-        self.shared.routing.lock().suspect(worker);
+    /// Chooses again for what was queued for `worker`.
+    fn requeue(&mut self, worker: WorkerId) {
         let queued = std::mem::take(&mut self.lane(worker).queue);
         self.ready.extend(queued);
     }
 
     fn lane(&mut self, worker: WorkerId) -> &mut Lane {
         self.lanes.get_mut(&worker).expect("a worker that was asked has a lane")
-    }
-}
-
-fn ask(
-    shared: &Shared,
-    (worker, address): (WorkerId, &Address),
-    at: Position,
-    priority: Priority,
-    questions: Vec<Question>,
-    allowance: Allowance,
-) -> Reply {
-    if address == shared.endpoint.address() {
-        return shared.local.clone().answer(at, priority, questions, allowance).map(Some).boxed();
-    }
-    shared.remote_requests.inc();
-    let (endpoint, address) = (shared.endpoint.clone(), address.clone());
-    let id = RequestId(shared.next_request.fetch_add(1, Relaxed));
-    let ask = Ask { id, at, priority, runs: Run::pack(questions), allowance };
-    let stopwatch = shared.routing.lock().time(worker, priority);
-    Box::pin(async move {
-        // To withdraw a quick request would be about as much work as to answer it.
-        let mut awaited = Awaited { endpoint, address, id: (!ask.is_quick()).then_some(id) };
-        let reply = awaited.endpoint.call(&awaited.address, ask, WRITE_PATIENCE).await.ok();
-        awaited.id.take_if(|_| reply.is_some());
-        if let Some(stopwatch) = stopwatch {
-            stopwatch.stop(reply.is_some());
-        }
-        reply
-    })
-}
-
-/// A request that has been sent. If it is dropped unanswered, the replica is told not to bother.
-struct Awaited {
-    endpoint: Endpoint,
-    address: Address,
-    id: Option<RequestId>,
-}
-
-impl Drop for Awaited {
-    fn drop(&mut self) {
-        // There is no runtime if the node is stopping.
-        if let (Some(id), Ok(runtime)) = (self.id, tokio::runtime::Handle::try_current()) {
-            let (endpoint, address) = (self.endpoint.clone(), self.address.clone());
-            runtime
-                .spawn(async move { endpoint.call(&address, Withdraw(id), READ_PATIENCE).await });
-        }
     }
 }
 

@@ -6,6 +6,7 @@
 //! positions that it really holds, whatever the placement says.
 
 mod admission;
+mod asking;
 mod backfill;
 mod bucket;
 mod chunks;

@@ -21,7 +21,8 @@ pub type Question = (Lookup, Option<Bytes>);
 /// allows, and at least the first.
 #[derive(Serialize, Deserialize)]
 pub struct Ask {
-    pub id: RequestId,
+    /// Absent if it will not be [withdrawn](Withdraw).
+    pub id: Option<RequestId>,
     pub at: Position,
     pub priority: Priority,
     pub runs: Vec<Run>,
@@ -51,7 +52,7 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn pack(questions: Vec<Question>) -> Vec<Run> {
+    pub fn pack(questions: impl Iterator<Item = Question>) -> Vec<Run> {
         let mut runs: Vec<Run> = Vec::new();
         for (Lookup { index, target, selection }, resume) in questions {
             match runs.last_mut() {

@@ -3,13 +3,21 @@
 //! Every replica gives the same answer, so these are only guesses about speed. The placement takes
 //! over a second to call a worker down; a worker that has just been slow is avoided at once,
 //! and one that is far slower than its peers for as long as it stays so.
+//!
+//! A key is asked of its home, so that only one replica of three reads it from the disk and keeps it in memory. While the
+//! stores have memory to spare, it joins the lookups that another replica is being sent instead, which saves a request.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 use weir_cluster::{Placement, WorkerId};
-use weir_net::{Hedging, Promptness, RetryBudget, Stopwatch};
+use weir_net::{Address, Hedging, Promptness, RetryBudget, Stopwatch};
+use weir_plan::Target;
 use weir_types::ShardId;
 
 use crate::Priority;
@@ -17,14 +25,18 @@ use crate::Priority;
 /// How long a worker that was slow or failed is asked last.
 const SUSPICION: Duration = Duration::from_secs(1);
 
-/// How long each question of a request may add to its time, before that counts as slow.
-const TIME_PER_QUESTION: Duration = Duration::from_micros(50);
-
 /// What this worker has learned of its peers.
 #[derive(Default)]
 pub struct Routing {
-    suspected_until: BTreeMap<WorkerId, Instant>,
     promptness: Promptness<WorkerId>,
+    /// Whether its own store cannot keep all that is read in memory, and so presumably nor can theirs.
+    pub is_short_of_memory: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    suspected_until: BTreeMap<WorkerId, Instant>,
     hedging: [Option<Hedging>; Priority::COUNT],
     /// Among hundreds of peers many may be passed over at once, and each is due a probe many times a second.
     probes: RetryBudget,
@@ -32,64 +44,99 @@ pub struct Routing {
     choices: usize,
 }
 
+/// Chooses replicas for some lookups of one call, with no lock.
+pub struct Chooser<'a> {
+    placement: &'a Placement,
+    /// This worker, and its zone.
+    me: Option<(WorkerId, &'a str)>,
+    avoided: SmallVec<[WorkerId; 8]>,
+    keeps_to_homes: bool,
+    choices: usize,
+}
+
 impl Routing {
-    /// The best replica of `shard` that is not among `tried`. Joining the lookups that are `queued` for a worker
-    /// saves a message, but work in bulk goes where there is least.
-    pub fn choose(
-        &mut self,
-        placement: &Placement,
-        me: Option<WorkerId>,
-        (shard, tried): (ShardId, &[WorkerId]),
-        (is_bulk, queued): (bool, impl Fn(WorkerId) -> usize),
-    ) -> Option<WorkerId> {
-        let now = Instant::now();
-        self.suspected_until.retain(|_, until| *until > now);
-        self.choices = self.choices.wrapping_add(1);
-        let zone = |worker| &placement.workers[&worker].zone;
-        let replicas = placement.replicas(shard);
-        let rotated = replicas.iter().cycle().skip(self.choices % replicas.len().max(1));
-        let untried = rotated.take(replicas.len()).filter(|r| !tried.contains(&r.worker));
-        let best = untried.min_by_key(|replica| {
-            let worker = replica.worker;
-            (
-                !(replica.serving && placement.is_up(worker)),
-                self.suspected_until.contains_key(&worker) || self.promptness.shuns(&worker),
-                if is_bulk { queued(worker) } else { 0 },
-                Some(worker) != me,
-                queued(worker) == 0,
-                me.map(zone) != Some(zone(worker)),
-            )
-        });
-        best.map(|replica| replica.worker)
+    /// For the worker at `address`.
+    pub fn chooser<'a>(&self, placement: &'a Placement, address: &Address) -> Chooser<'a> {
+        let me = placement.worker_at(address).map(|me| (me, &*placement.workers[&me].zone));
+        let (mut avoided, state) =
+            (self.promptness.shunned::<SmallVec<_>>(), &mut *self.state.lock());
+        state.suspected_until.retain(|_, until| *until > Instant::now());
+        avoided.extend(state.suspected_until.keys().copied());
+        state.choices = state.choices.wrapping_add(1);
+        state.probes.earn(1);
+        let keeps_to_homes = self.is_short_of_memory.load(Relaxed);
+        Chooser { placement, me, avoided, keeps_to_homes, choices: state.choices }
     }
 
     /// A replica of `shard` that is being passed over, and is due to be probed.
-    pub fn next_probe(&mut self, placement: &Placement, shard: ShardId) -> Option<WorkerId> {
-        self.probes.earn(1);
-        let due = placement.live_replicas(shard).find(|worker| self.promptness.is_due(worker));
-        due.filter(|_| self.probes.spend())
+    pub fn next_probe(&self, chooser: &Chooser, shard: ShardId) -> Option<WorkerId> {
+        chooser.avoided.first()?;
+        let is_due = |it: &WorkerId| chooser.avoided.contains(it) && self.promptness.is_due(it);
+        let due = chooser.placement.live_replicas(shard).find(is_due);
+        due.filter(|_| self.state.lock().probes.spend())
     }
 
-    pub fn hedging(&mut self, priority: Priority) -> &mut Hedging {
-        self.hedging[priority as usize].get_or_insert_with(|| {
+    pub fn hedging<T>(&self, priority: Priority, ask: impl FnOnce(&mut Hedging) -> T) -> T {
+        ask(self.state.lock().hedging[priority as usize].get_or_insert_with(|| {
             Hedging::new(Duration::from_millis(match priority {
                 Priority::Write | Priority::Miss => 15,
                 Priority::Scan => 150,
                 Priority::Backfill => 500,
             }))
-        })
-    }
-
-    pub fn hedge_delay(&mut self, priority: Priority, questions: usize) -> Duration {
-        self.hedging(priority).delay() + TIME_PER_QUESTION * questions as u32
+        }))
     }
 
     /// Times a request to another worker, if it is of a kind that should be answered at once.
     pub fn time(&self, worker: WorkerId, priority: Priority) -> Option<Stopwatch<WorkerId>> {
-        matches!(priority, Priority::Write | Priority::Miss).then(|| self.promptness.time(worker))
+        (priority <= Priority::Miss).then(|| self.promptness.time(worker))
     }
 
-    pub fn suspect(&mut self, worker: WorkerId) {
-        self.suspected_until.insert(worker, Instant::now() + SUSPICION);
+    /// Whether `worker`, which owes the answer to a timed request, has answered none for so `long`. If so it is passed over
+    /// until it does.
+    pub fn is_silent(&self, worker: WorkerId, long: Duration) -> bool {
+        self.promptness.is_silent(&worker, long)
+    }
+
+    pub fn suspect(&self, worker: WorkerId) {
+        self.state.lock().suspected_until.insert(worker, Instant::now() + SUSPICION);
+    }
+}
+
+impl Chooser<'_> {
+    /// The best replica of `shard` for `target` that is not among `tried`. Work in bulk goes where least is `queued`.
+    pub fn choose(
+        &mut self,
+        (shard, target): (ShardId, &Target),
+        tried: &[WorkerId],
+        (is_bulk, queued): (bool, impl Fn(WorkerId) -> usize),
+    ) -> Option<WorkerId> {
+        let key = match target {
+            Target::Key(key) => Some(key),
+            Target::Range(_, range) => Some(&range.key).filter(|key| !key.is_empty()),
+            Target::Shard(_) => None,
+        };
+        self.choices = self.choices.wrapping_add(1);
+        let (replicas, may_join) =
+            (self.placement.replicas(shard), key.is_none() || !self.keeps_to_homes);
+        let rotated = replicas.iter().cycle().skip(self.choices % replicas.len().max(1));
+        let untried = rotated.take(replicas.len()).filter(|r| !tried.contains(&r.worker));
+        let best = untried.min_by_key(|replica| {
+            let (worker, member) = (replica.worker, &self.placement.workers[&replica.worker]);
+            (
+                !(replica.serving && member.up),
+                self.avoided.contains(&worker),
+                if is_bulk { queued(worker) } else { 0 },
+                self.me.is_none_or(|(me, _)| me != worker),
+                may_join && queued(worker) == 0,
+                self.me.is_none_or(|(_, zone)| zone != member.zone),
+                Reverse(key.map(|key| worker.affinity(key))),
+            )
+        });
+        best.map(|replica| replica.worker)
+    }
+
+    /// Whether the keys of one shard must each have a choice of their own.
+    pub fn keeps_to_homes(&self) -> bool {
+        self.keeps_to_homes
     }
 }

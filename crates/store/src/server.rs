@@ -159,6 +159,8 @@ impl Server {
     pub async fn answer_peer(self: Arc<Self>, ask: Ask) -> Answers {
         let Ask { id, at, priority, runs, allowance } = ask;
         let questions = runs.into_iter().flat_map(Run::unpack).collect();
+        let answers = self.clone().answer(at, priority, questions, allowance);
+        let Some(id) = id else { return answers.await };
         let withdrawn = async {
             let (sender, receiver) = oneshot::channel();
             self.waiting.lock().insert(id, sender);
@@ -168,7 +170,7 @@ impl Server {
         // Most requests are answered when first polled, and so are never listed.
         let answers = tokio::select! {
             biased;
-            answers = self.clone().answer(at, priority, questions, allowance) => answers,
+            answers = Box::pin(answers) => answers,
             _ = async { has_waited = true; withdrawn.await } => Err(Declined::Overloaded),
         };
         if has_waited {
@@ -349,7 +351,7 @@ async fn a_request_that_is_withdrawn_stops_waiting() {
     use futures::FutureExt;
     let server = Arc::new(Server::new(Host::real(), Arc::default(), 1, weir_types::Budget::new(0)));
     let ask = |id| Ask {
-        id,
+        id: Some(id),
         at: Position(9),
         priority: Priority::Scan,
         runs: Vec::new(),

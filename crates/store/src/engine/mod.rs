@@ -198,6 +198,10 @@ pub trait Snapshot: Send + Sync {
     fn waits_for_disk(&self) -> bool {
         false
     }
+    /// Whether the rows that have been read take most of the memory that there is for them.
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
     /// The most rows in a page, whatever its budget. With few, a small simulation turns many pages.
     fn rows_per_page(&self) -> usize {
         usize::MAX
