@@ -42,6 +42,8 @@ pub(super) enum Kind {
     Subquery(Subquery),
     /// One value of the row that its argument, a subquery, gives.
     Field(usize),
+    /// Its first argument. The others, which a routine ignores, are there only for grouping to see.
+    First,
 }
 
 impl Kind {
@@ -255,7 +257,10 @@ impl Binder<'_> {
             return Ok(value.clone());
         }
         let Deferred { mut args, kind } = self.deferred[index].clone();
-        if let Kind::Field(column) = kind {
+        if kind == Kind::First {
+            self.realize_if(stage, &mut args[0], conditions)?;
+            return Ok(args.swap_remove(0));
+        } else if let Kind::Field(column) = kind {
             self.realize_if(stage, &mut args[0], conditions)?;
             let Expr::Array(row) = &args[0] else {
                 unreachable!("a row is realized as its values")
@@ -315,7 +320,7 @@ impl Binder<'_> {
             Kind::Aggregate(_) | Kind::Grouping => {
                 bail!(GROUPING_ERROR, "aggregate functions are not allowed here")
             }
-            Kind::Subquery(_) | Kind::Field(_) => unreachable!("a subquery is guarded first"),
+            Kind::Subquery(_) | Kind::Field(_) | Kind::First => unreachable!("it is guarded first"),
             Kind::SetFunction(kind) => stage.expand(kind, args).map(Expr::Column),
             Kind::Window { partition, function } => {
                 stage.add_window(&partition, function, args)?;

@@ -113,6 +113,8 @@ pub(super) struct Scope {
     pub fields: Vec<Field>,
     /// Whether it belongs to an earlier item of the `FROM` being bound, and so is only for `LATERAL`.
     pub hidden: bool,
+    /// Whether the clause being bound would see groups, if its query had any.
+    pub may_be_grouped: bool,
 }
 
 impl Scope {
@@ -123,7 +125,7 @@ impl Scope {
     }
 
     pub fn of(relation: Relation) -> Scope {
-        Scope { fields: relation.fields.clone(), relations: vec![relation], hidden: false }
+        Scope { fields: relation.fields.clone(), relations: vec![relation], ..Scope::default() }
     }
 
     /// Renumbers every column.

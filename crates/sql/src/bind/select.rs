@@ -111,7 +111,8 @@ impl Binder<'_> {
         let windows = named_windows(&select.window_clause, &self.budget)?;
         let outer = std::mem::replace(&mut self.windows, windows);
         let stage = Stage::ordered(source.plan, source.order);
-        let rows = self.within(source.scope, |binder| binder.clauses(select, stage, &mut locked));
+        let scope = super::scope::Scope { may_be_grouped: true, ..source.scope };
+        let rows = self.within(scope, |binder| binder.clauses(select, stage, &mut locked));
         self.windows = outer;
         Ok((rows?, locked))
     }
@@ -125,7 +126,10 @@ impl Binder<'_> {
         let (targets, read) = self.reading(|binder| binder.target_list(&select.target_list))?;
         let are_ascii = Vec::from_iter(targets.iter().map(|target| target.is_ascii));
         let mut targets = Targets::new(targets.into_iter().map(|it| (it.name, it.value)).collect());
+        let level = self.level().0;
+        self.scopes[level].may_be_grouped = false;
         self.where_clause(&mut stage, select.where_clause.as_deref())?;
+        self.scopes[level].may_be_grouped = true;
         self.steps_read.extend(read);
         let having = select.having_clause.as_deref();
         let having = having.map(|node| self.condition(node, "HAVING")).transpose()?;

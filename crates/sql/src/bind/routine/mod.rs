@@ -47,14 +47,22 @@ impl<'a> Binder<'a> {
                     None => binder.as_subquery(routine, select, args.len()),
                 }
             })?;
+        let parts = self.deferred_in(&value, |_| true);
+        let mut read = value.columns();
+        read.extend(parts.iter().flat_map(|&it| &self.deferred[it].args).flat_map(Expr::columns));
         args.push(Expr::TRUE);
         self.substitute(&mut value, &args)?;
         limits::check_expr(&value)?;
         value.fold();
-        // An aggregate that the body ignores still groups its query.
-        let aggregate = args.into_iter().find(|arg| self.has(arg, Kind::is_aggregate));
-        if let Some(lost) = aggregate.filter(|_| !self.has(&value, Kind::is_aggregate)) {
-            value = Expr::when(lost.is_null(), value.clone(), value);
+        // An aggregate that the body ignores still groups its query, and such a column must still be grouped by.
+        let may_be_grouped = self.scopes.last().is_some_and(|scope| scope.may_be_grouped);
+        let matters = |arg: &Expr| {
+            self.has(arg, Kind::is_aggregate) || may_be_grouped && !arg.columns().is_empty()
+        };
+        let ignored = args.into_iter().enumerate().filter(|(nth, _)| !read.contains(nth));
+        let ignored = Vec::from_iter(ignored.map(|(_, arg)| arg).filter(matters));
+        if !ignored.is_empty() {
+            value = self.defer(Kind::First, [vec![value], ignored].concat())?;
         }
         Ok((value, ty))
     }
@@ -76,7 +84,7 @@ impl<'a> Binder<'a> {
         let parts = self.deferred_in(&value, |_| true);
         let is_movable = |&part: &usize| match &self.deferred[part].kind {
             Kind::Subquery(query) => !self.budget.is_volatile(&query.plan),
-            kind => matches!(kind, Kind::Field(_)),
+            kind => matches!(kind, Kind::Field(_) | Kind::First),
         };
         if !parts.iter().all(is_movable) {
             return Ok(None);
