@@ -3,13 +3,18 @@
 //! Messages borrow from their frame, so decoding allocates nothing. A body that is short, has bytes
 //! left over or is not UTF-8 where it should be is an error, and never a panic or a repaired string.
 
+use bytes::{BufMut, BytesMut};
 use weir_session::{Format, Formats};
 use weir_types::{Error, Result, SqlState, utf8};
 
 /// About what it costs to make values of a byte that a client has sent.
 pub(crate) const BYTE_FUEL: u64 = 32;
 
-/// The longest statement, set of parameters or piece of COPY data.
+/// The longest message of COPY data, as in PostgreSQL.
+const COPY_FRAME_BYTES: usize = (1 << 30) - 2;
+/// A longer one than this is never held whole.
+const WHOLE_COPY_FRAME_BYTES: usize = 1 << 20;
+/// The longest statement or set of parameters.
 const LARGE_FRAME_BYTES: usize = 64 << 20;
 /// The longest message of any other kind.
 const SMALL_FRAME_BYTES: usize = 10_000;
@@ -33,7 +38,8 @@ pub(crate) fn frame_length(input: &[u8]) -> Result<Option<usize>> {
 pub(crate) fn announced_length(input: &[u8]) -> Result<Option<usize>> {
     let Some(&[tag, a, b, c, d]) = input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let limit = match tag {
-        b'Q' | b'P' | b'B' | b'F' | b'd' => LARGE_FRAME_BYTES,
+        b'Q' | b'P' | b'B' | b'F' => LARGE_FRAME_BYTES,
+        b'd' => COPY_FRAME_BYTES,
         b'D' | b'E' | b'C' | b'H' | b'S' | b'X' | b'c' | b'f' => SMALL_FRAME_BYTES,
         _ => return Err(violation(format!("invalid frontend message type {tag}"))),
     };
@@ -44,6 +50,21 @@ pub(crate) fn announced_length(input: &[u8]) -> Result<Option<usize>> {
         )));
     }
     Ok(Some(length + 1))
+}
+
+/// If `input` is the start of a long CopyData, takes it as a frame of its own, and leaves the header of one that has the
+/// rest. Where such messages end means nothing to a COPY.
+pub(crate) fn split_copy_data(input: &mut BytesMut) -> Option<BytesMut> {
+    let length = announced_length(input).ok()??;
+    if input[0] != b'd' || length <= WHOLE_COPY_FRAME_BYTES.max(input.len()) {
+        return None;
+    }
+    let mut piece = input.split();
+    let [own, rest] = [piece.len(), length - piece.len() + HEADER_BYTES].map(|it| it as u32 - 1);
+    piece[1..HEADER_BYTES].copy_from_slice(&own.to_be_bytes());
+    input.put_u8(b'd');
+    input.put_u32(rest);
+    Some(piece)
 }
 
 /// The messages that have arrived whole and sound at the start of `input`.

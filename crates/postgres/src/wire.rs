@@ -28,7 +28,7 @@ use weir_types::{Budget, Error, Result, SqlState};
 
 use crate::backend::Output;
 use crate::ending::EndingSocket;
-use crate::frontend::{announced_length, frame_length, violation};
+use crate::frontend::{announced_length, frame_length, split_copy_data, violation};
 
 /// The least room offered to a read from the socket.
 const READ_BYTES: usize = 4 << 10;
@@ -267,7 +267,12 @@ impl Wire {
     pub(crate) fn take_frame(&mut self) -> Result<Option<BytesMut>> {
         let length = frame_length(&self.input).inspect_err(|_| self.broken = true)?;
         self.admitted &= length.is_none();
-        Ok(length.map(|length| self.input.split_to(length)))
+        Ok(match length {
+            Some(length) => Some(self.input.split_to(length)),
+            // It is split as soon as it would otherwise ask for room.
+            None if self.input.len() >= EARNEST_BYTES => split_copy_data(&mut self.input),
+            None => None,
+        })
     }
 
     /// Drops whole frames that have been handled where they lay.

@@ -92,3 +92,20 @@ fn a_long_statement_is_stopped_by_a_cancel_or_a_timeout() {
     });
     assert_eq!(client.ask("SELECT 1"), "(1); SELECT 1; ready I");
 }
+
+#[test]
+fn one_message_can_hold_a_copy_of_any_length() {
+    const ROWS: usize = 110_000;
+    let cluster = crate::cluster();
+    let mut client = Client::connect(cluster.workers[0].sql());
+    client.must("CREATE TABLE t (id int PRIMARY KEY)");
+    // The spaces make the message long, and leave the rows short.
+    let padding = " ".repeat(1000);
+    let lines = String::from_iter((0..ROWS).map(|id| format!("{id}{padding}\n")));
+    client.begin_copy("COPY t FROM STDIN");
+    assert_eq!(client.end_copy(&format!("x\n{lines}")), "ERROR 22P02; ready I");
+    client.begin_copy("COPY t FROM STDIN");
+    assert_eq!(client.end_copy(&lines), format!("COPY {ROWS}; ready I"));
+    let sum = ROWS * (ROWS - 1) / 2;
+    assert_eq!(client.ask("SELECT sum(id) FROM t"), format!("({sum}); SELECT 1; ready I"));
+}
