@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use weir_cluster::{ApplierCommand, Unreadable, UnreadableTables, abridged};
+use weir_cluster::{ApplierCommand, SubscriptionCommand, Unreadable, UnreadableTables, abridged};
 use weir_expr::quote_ident;
 use weir_jobs::Load;
 use weir_log::Step;
@@ -25,15 +25,15 @@ use weir_txn::size::check_changed_rows;
 use weir_txn::workspace::Observed;
 use weir_types::{Change, Error, Result};
 
-use crate::catalog::{Dependents, Shape, literal, literals};
+use crate::catalog::{Dependents, Shape, literal, literals, qualified};
 use crate::editor::Editor;
 use crate::limits::{
     BATCHES_HELD, CHANGE_BYTES, MIN_STAGED_BYTES, PROGRESS_INTERVAL, RANGE_PAGES, batch_bytes,
     copy_connections,
 };
-use crate::rows::RowMaker;
+use crate::rows::{RowMaker, failed_index};
 use crate::slot::NewSlot;
-use crate::term::{Haste, Term};
+use crate::term::{self, Haste, Term};
 use crate::wire::{Connection, DATA_ROW, Message, READY, malformed, number};
 use crate::{is_passing, mirror};
 
@@ -52,7 +52,7 @@ struct Copier {
 
 /// A table that is empty, and how to read its rows.
 struct Job {
-    name: Arc<str>,
+    shape: Shape,
     table: Arc<Table>,
     /// A step of this term at which it was empty.
     step: Arc<Step>,
@@ -88,7 +88,7 @@ pub async fn copy(term: &Term, slot: &NewSlot, shapes: &[Shape]) -> Result<Unrea
     };
     let mut jobs = Vec::new();
     for shape in shapes {
-        match copier.prepare(shape).await {
+        match copier.prepare(shape, &[]).await {
             Ok(job) => jobs.push(Arc::new(job)),
             Err(error) => note(shape.name(), Err(error))?,
         }
@@ -101,10 +101,9 @@ pub async fn copy(term: &Term, slot: &NewSlot, shapes: &[Shape]) -> Result<Unrea
             && let Some(job) = jobs.pop()
         {
             let copier = copier.clone();
-            term.spawn(
-                &mut running,
-                async move { (job.name.clone(), copier.copy_table(job).await) },
-            );
+            term.spawn(&mut running, async move {
+                (job.shape.name(), copier.copy_past_indexes(job).await)
+            });
         }
         tokio::select! {
             biased;
@@ -160,8 +159,8 @@ impl Copier {
         }
     }
 
-    /// Makes an empty table for `shape`.
-    async fn prepare(&self, shape: &Shape) -> Result<Job> {
+    /// Makes an empty table for `shape`, without the indexes that have `failed`.
+    async fn prepare(&self, shape: &Shape, failed: &[String]) -> Result<Job> {
         shape.obstacle().map_or(Ok(()), Err)?;
         let (term, name, mut connection) = (&self.term, shape.name(), self.connection().await?);
         let dependents = Dependents::fetch(&mut connection, &name).await?;
@@ -171,8 +170,12 @@ impl Copier {
             Ok(())
         };
         term.alter(Haste::MayWait, empty).await?;
-        term.alter(Haste::MayWait, |editor| mirror::rebuild(editor, shape, &dependents, term.id))
-            .await?;
+        let rebuild = |editor: &mut Editor| {
+            mirror::rebuild(editor, shape, &dependents, term.id)?;
+            let mut failed = failed.iter().map(|index| qualified(&shape.schema, index));
+            failed.try_for_each(|index| editor.run(&format!("DROP INDEX IF EXISTS {index}")))
+        };
+        term.alter(Haste::MayWait, rebuild).await?;
 
         let step = term.gateway.stream().head().outline();
         term.check(&step)?;
@@ -182,8 +185,15 @@ impl Copier {
             .map(|it| table.column_named(&it.name))
             .collect::<Option<_>>()
             .ok_or_else(concurrent_change)?;
-        let mut job =
-            Job { name, table, step, columns, queries: Vec::new(), bytes: 0, expected_rows: 0 };
+        let mut job = Job {
+            shape: shape.clone(),
+            table,
+            step,
+            columns,
+            queries: Vec::new(),
+            bytes: 0,
+            expected_rows: 0,
+        };
         self.divide(shape, &mut job, &mut connection).await?;
         self.idle.lock().push(connection);
         Ok(job)
@@ -229,6 +239,22 @@ impl Copier {
             job.expected_rows += number::<u64>(rows)?.min(job.bytes.min(1 << 40));
         }
         Ok(())
+    }
+
+    /// An index changes no answer. So if its expression fails on some row, the copy begins again without it.
+    async fn copy_past_indexes(&self, mut job: Arc<Job>) -> Result<()> {
+        let mut failed = Vec::new();
+        loop {
+            let Err(mut error) = self.copy_table(job.clone()).await else { return Ok(()) };
+            let index = failed_index(&error).map(str::to_owned);
+            let Some(index) = index.filter(|it| !failed.contains(it)) else { return Err(error) };
+            tracing::warn!(table = %job.shape.name(), index, "an index is dropped: see weir_subscriptions");
+            error.message = format!("index \"{index}\" was dropped: {}", error.message);
+            failed.push(index);
+            job = Arc::new(self.prepare(&job.shape, &failed).await?);
+            term::submit(&self.term.gateway, self.term.id, SubscriptionCommand::Fail(error))
+                .await?;
+        }
     }
 
     async fn copy_table(&self, job: Arc<Job>) -> Result<()> {

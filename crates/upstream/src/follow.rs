@@ -69,11 +69,7 @@ async fn start(
     }
     drop(connection);
     let (name, position, unreadable) = match name.filter(|_| fault.is_none()) {
-        Some(name) => (
-            name.to_owned(),
-            subscription.position,
-            UnreadableTables::clone(&subscription.unreadable),
-        ),
+        Some(name) => (name.to_owned(), subscription.position, resumed_states(subscription)),
         None => copy_all(term, &mut replication, history).await?,
     };
     let feed = Feed::start(term, replication, &name, position).await?;
@@ -82,6 +78,21 @@ async fn start(
             .await?;
     applier.as_of = subscription.as_of.filter(|_| fault.is_none());
     Ok(applier)
+}
+
+/// The states that a new term takes the unreadable tables to be in.
+///
+/// The upstream's history has been checked only as far as the subscription's position. A table whose copy is ahead of
+/// that may hold transactions which the upstream has since lost, so it is copied again.
+fn resumed_states(subscription: &Subscription) -> UnreadableTables {
+    let mut states = UnreadableTables::clone(&subscription.unreadable);
+    for state in states.values_mut() {
+        if matches!(state, Unreadable::CatchingUp { from, .. } if *from > subscription.position.lsn)
+        {
+            *state = Unreadable::Copying;
+        }
+    }
+    states
 }
 
 /// Makes a slot and copies every table from its snapshot. Gives its name and its start, and the states of the tables.

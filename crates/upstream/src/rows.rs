@@ -94,6 +94,14 @@ impl RowMaker {
     fn blame(&self, column: usize, mut error: Error) -> Error {
         error.message =
             format!("column \"{}\": {}", self.table.columns[column].label(), error.message);
+        let is_hidden = self.table.columns[column].hidden;
+        let index = self.indexes.iter().find(|it| is_hidden && !it.implicit && it.names(column));
+        error.constraint = index.map(|it| it.name.clone());
         error
     }
+}
+
+/// The name of the index whose expression has failed, if that is what `error` is about.
+pub fn failed_index(error: &Error) -> Option<&str> {
+    error.constraint.as_deref()
 }

@@ -6,9 +6,9 @@
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use weir_cluster::Settings;
+use weir_cluster::{Settings, Unreadable};
 use weir_log::Step;
-use weir_plan::{Catalog, Sequence, SequenceState};
+use weir_plan::{Catalog, Object, Sequence, SequenceState};
 use weir_session::settings::{
     DEFAULT_ISOLATION, GIVE_UP_AFTER, MAX_BACKFILL_RATE, MAX_STALENESS, show_duration,
 };
@@ -16,10 +16,21 @@ use weir_sql::name_in_cluster;
 use weir_txn::schema::draft::Draft;
 use weir_types::{Result, Row, Value};
 
-/// The position, the schema's image, the tables' names as SQL, statements for all the rest, and the cluster's id.
+/// The position, the schema's image, the tables' names as SQL, statements for all the rest, the cluster's id, the
+/// relations that are left out for a followed table that has stopped, and a followed table that is not readable yet.
 pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let (draft, state) = (Draft::new(step), &step.state);
-    let catalog = draft.catalog();
+    let (whole, mut stopped, mut awaited) = (draft.catalog(), Vec::new(), None);
+    for table in whole.tables() {
+        let Some(mark) = &table.followed else { continue };
+        let subscription = state.subscriptions.get(mark.subscription);
+        match subscription.and_then(|it| it.unreadable.get(&mark.name)) {
+            Some(Unreadable::Stopped(_)) => stopped.push(Object::Table(table.clone())),
+            Some(_) => awaited = Some(mark.name.to_string()),
+            None => {}
+        }
+    }
+    let catalog = &weir_sql::ddl::backed_up(whole, &stopped, weir_exec::advise)?;
     let tables = catalog
         .tables()
         .map(|table| Value::from(name_in_cluster(catalog, table.belongs.schema, &table.name)));
@@ -30,7 +41,32 @@ pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let (position, image) = (step.position.0 as i64, weir_sql::ddl::image(catalog)?);
     let (tables, statements) = (Vec::from_iter(tables), Vec::from_iter(statements));
     let cluster = state.id.unwrap_or_default().to_string();
-    Ok([position.into(), image.into(), tables.into(), statements.into(), cluster.into()].into())
+    let left_out = left_out(whole, catalog);
+    Ok([
+        position.into(),
+        image.into(),
+        tables.into(),
+        statements.into(),
+        cluster.into(),
+        left_out.into(),
+        awaited.into(),
+    ]
+    .into())
+}
+
+/// The tables, views and functions of `whole` that are not `kept`.
+fn left_out(whole: &Catalog, kept: &Catalog) -> Vec<Value> {
+    let describe = |object: &Object| {
+        let kind = match object {
+            Object::Table(table) if table.is_visible() => "table",
+            Object::View(_) => "view",
+            Object::Routine(_) => "function",
+            _ => return None,
+        };
+        let schema = kept.namespaces().get(whole.belonging(object).schema)?.id;
+        Some(format!("{kind} {}", name_in_cluster(whole, schema, object.name())).into())
+    };
+    whole.objects().filter(|it| kept.object(it.id()).is_none()).filter_map(describe).collect()
 }
 
 /// The statement that makes `sequence` go on from `state`.

@@ -51,7 +51,9 @@ use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::renew::{OldRows, renew};
-pub use self::restore::{MARKER as RESTORE_MARKER, fence_of, image, restore_object, superseded};
+pub use self::restore::{
+    MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,
+};
 pub use self::size::check_size;
 pub(crate) use self::truncate::with_referrers;
 pub use self::view::learn;

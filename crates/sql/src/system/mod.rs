@@ -131,7 +131,7 @@ static WEIR: &[Declaration] = &[
     Declaration(
         12520,
         "weir_backup",
-        "position:int8 image:text tables:text[] statements:text[] cluster:text",
+        "position:int8 image:text tables:text[] statements:text[] cluster:text left_out:text[] awaited:text",
         Source::Worker,
     ),
 ];

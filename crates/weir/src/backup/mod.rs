@@ -13,12 +13,13 @@ mod workers;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
-use tokio_postgres::Client;
+use tokio_postgres::{Client, Row};
 
 use self::archive::{Archive, Manifest};
 use self::reader::{PositionLost, Reader};
@@ -28,10 +29,12 @@ use crate::client::explain;
 use crate::output::out;
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY";
-const SNAPSHOT: &str =
-    "SELECT position, image, tables, statements, cluster FROM pg_catalog.weir_backup";
+const SNAPSHOT: &str = "SELECT position, image, tables, statements, cluster, left_out, awaited FROM pg_catalog.weir_backup";
 /// How often a backup is begun.
 const MAX_ATTEMPTS: u32 = 10;
+/// How long it waits for a followed table that is being copied or is catching up, and how often it looks.
+const FOLLOWED_WAIT: Duration = Duration::from_mins(10);
+const FOLLOWED_POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -64,8 +67,15 @@ impl Backup {
 
     async fn begin(&self) -> Result<Begun> {
         let clients = Vec::from_iter(self.workers.connect().await?.into_iter().map(Arc::new));
-        try_join_all(clients.iter().map(|it| it.batch_execute(BEGIN))).await.map_err(explain)?;
-        let row = clients[0].query_one(SNAPSHOT, &[]).await.map_err(explain)?;
+        let row = snapshot(&clients[0]).await?;
+        try_join_all(clients[1..].iter().map(|it| it.batch_execute(BEGIN)))
+            .await
+            .map_err(explain)?;
+        for name in row.try_get::<_, Vec<&str>>("left_out")? {
+            out!(
+                "WARNING: {name} is left out, since a followed table has stopped: see weir_subscription_tables"
+            )?;
+        }
         let manifest = Manifest {
             position: row.try_get("position")?,
             made_by: env!("CARGO_PKG_VERSION").to_owned(),
@@ -101,6 +111,25 @@ impl Backup {
                 }
             }
         }
+    }
+}
+
+/// Begins a transaction at a position where the followed tables can be read, and gives its row of `weir_backup`.
+async fn snapshot(client: &Client) -> Result<Row> {
+    let (began, mut announced) = (Instant::now(), None);
+    loop {
+        client.batch_execute(BEGIN).await.map_err(explain)?;
+        let row = client.query_one(SNAPSHOT, &[]).await.map_err(explain)?;
+        let Some(table) = row.try_get::<_, Option<String>>("awaited")? else { return Ok(row) };
+        ensure!(
+            began.elapsed() < FOLLOWED_WAIT,
+            "table {table} has not caught up with its upstream"
+        );
+        if announced.replace(table.clone()).as_ref() != Some(&table) {
+            out!("Waiting for table {table} to catch up with its upstream")?;
+        }
+        client.batch_execute("ROLLBACK").await.map_err(explain)?;
+        tokio::time::sleep(FOLLOWED_POLL).await;
     }
 }
 

@@ -1,12 +1,14 @@
 //! Through any failure, every read is a prefix of the upstream's commits, and the tables are equal in the end.
 
 use std::net::SocketAddr;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use postgres::error::SqlState;
+use rustix::process::{Pid, Signal, kill_process};
 use weir_harness::{Options, connect, text_rows, wait_for};
 
 use crate::{Pair, WEIR, answer, small};
@@ -29,6 +31,11 @@ const BANK: &str = "
 
 const AUDIT: &str = "SELECT n, (SELECT count(*) FROM history), (SELECT coalesce(sum(n), 0) FROM history), total, eras
     FROM clock, (SELECT sum(balance) AS total, sum(era) AS eras FROM accounts) sums";
+
+/// What [`AUDIT`] gives after `n` transactions.
+fn audit_after(n: i64) -> [i64; 5] {
+    [n, n, n * (n + 1) / 2, 0, n / 200 * 5000]
+}
 
 /// A writer at the upstream, and readers of Weir that check every answer.
 #[derive(Default)]
@@ -84,7 +91,7 @@ impl Traffic {
                 rows.concat().into_iter().map(|it| it.unwrap().parse::<i64>().unwrap()),
             );
             let n = found[0];
-            assert_eq!(found, [n, n, n * (n + 1) / 2, 0, n / 200 * 5000], "{sql} is no prefix");
+            assert_eq!(found, audit_after(n), "{sql} is no prefix");
             assert!(consistency != "strict" || n >= before, "{n} is older than {before}");
             self.seen.fetch_max(n, SeqCst);
             std::thread::sleep(Duration::from_millis(2));
@@ -166,37 +173,87 @@ fn a_table_that_is_copied_again_rejoins_the_others_exactly() {
     assert!(pair.recopies() >= 2);
 }
 
-#[test]
-fn an_upstream_that_comes_back_on_an_old_disk_is_copied_again() {
-    let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
-    let restart_after = |pair: &mut Pair, script| {
-        pair.postgres.crash();
-        let mut shell = std::process::Command::new("sh");
-        assert!(
-            shell
-                .args(["-ec", script])
-                .arg(pair.postgres.data_folder())
-                .status()
-                .unwrap()
-                .success()
-        );
-        pair.postgres.restart().unwrap();
-        pair.upstream = pair.postgres.connect().unwrap();
-    };
-    pair.there("INSERT INTO t VALUES (1)");
-    pair.assert_same(&["t"]);
-    restart_after(&mut pair, r#"cp -a "$0" "$0.old""#);
-    pair.there("INSERT INTO t VALUES (2)");
-    pair.assert_same(&["t"]);
-    assert!(!pair.cluster.workers[0].log().contains("gone back"), "a crash loses nothing");
+/// Crashes the upstream, runs a shell `script` on its folder, and starts it again.
+fn restart_after(pair: &mut Pair, script: &str) {
+    pair.postgres.crash();
+    let status = Command::new("sh").args(["-ec", script]).arg(pair.postgres.data_folder()).status();
+    assert!(status.unwrap().success());
+    pair.postgres.restart().unwrap();
+    pair.upstream = pair.postgres.connect().unwrap();
+}
 
-    pair.cluster.workers[0].kill().unwrap();
-    restart_after(&mut pair, r#"rm -r "$0"; mv "$0.old" "$0""#);
+const SAVE_DISK: &str = r#"cp -a "$0" "$0.old""#;
+
+/// Puts the upstream back on its saved disk, has it write more of its log than it has lost, and starts the worker.
+fn resume_on_the_old_disk(pair: &mut Pair) {
+    restart_after(pair, r#"rm -r "$0"; mv "$0.old" "$0""#);
     pair.there("INSERT INTO t VALUES (3)");
     pair.there("SELECT pg_switch_wal()");
     pair.there("INSERT INTO t VALUES (4)");
     pair.cluster.workers[0].start().unwrap();
     pair.weir = wait_for("the worker", || pair.cluster.workers[0].connect()).unwrap();
+}
+
+#[test]
+fn a_copy_that_is_ahead_of_the_other_tables_does_not_outlive_the_upstreams_disk() {
+    let mut pair =
+        Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    pair.cluster.workers[0].kill().unwrap();
+    pair.there("VACUUM FULL t");
+    restart_after(&mut pair, SAVE_DISK);
+
+    // The copy's slot waits for this transaction. The subscription's own slot is kept from sending it.
+    let mut writer = pair.postgres.connect().unwrap();
+    writer.batch_execute("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+    pair.cluster.workers[0].start().unwrap();
+    pair.weir = wait_for("the worker", || pair.cluster.workers[0].connect()).unwrap();
+    let sender = "SELECT active_pid FROM pg_replication_slots
+        WHERE NOT temporary AND EXISTS (SELECT FROM pg_replication_slots WHERE temporary)";
+    let sender = wait_for("the copy's slot", || {
+        Pid::from_raw(pair.there(sender).parse()?).context("it is no pid")
+    })
+    .unwrap();
+    kill_process(sender, Signal::STOP).unwrap();
+    writer.batch_execute("COMMIT").unwrap();
+    // On a slow machine the applier may give up on the silent slot first.
+    let is_over = "SELECT t.state = 'catching up' OR s.last_error IS NOT NULL
+        FROM weir_subscription_tables t, weir_subscriptions s";
+    let copied =
+        wait_for("the copy", || (pair.here(is_over) == "t").then_some(()).context("not yet"));
+    pair.cluster.workers[0].kill().unwrap();
+    kill_process(sender, Signal::CONT).unwrap();
+    copied.unwrap();
+
+    resume_on_the_old_disk(&mut pair);
+    pair.assert_same(&["t"]);
+}
+
+#[test]
+fn a_backup_under_writes_is_a_prefix() {
+    under_traffic(small(), |pair, traffic| {
+        for _ in 0..2 {
+            let seen = traffic.seen.load(SeqCst);
+            let (restored, _) = pair.backed_up_and_restored();
+            let found = answer(&mut restored.workers[0].connect().unwrap(), "TABLE audit").unwrap();
+            let found = Vec::from_iter(found.split('|').map(|it| it.parse::<i64>().unwrap()));
+            assert_eq!(found, audit_after(found[0]));
+            assert!(found[0] >= seen, "{found:?} is older than {seen}");
+        }
+    });
+}
+
+#[test]
+fn an_upstream_that_comes_back_on_an_old_disk_is_copied_again() {
+    let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
+    pair.there("INSERT INTO t VALUES (1)");
+    pair.assert_same(&["t"]);
+    restart_after(&mut pair, SAVE_DISK);
+    pair.there("INSERT INTO t VALUES (2)");
+    pair.assert_same(&["t"]);
+    assert!(!pair.cluster.workers[0].log().contains("gone back"), "a crash loses nothing");
+
+    pair.cluster.workers[0].kill().unwrap();
+    resume_on_the_old_disk(&mut pair);
     pair.assert_same(&["t"]);
 }
 

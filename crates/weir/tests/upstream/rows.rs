@@ -207,3 +207,45 @@ fn the_slot_moves_on_while_only_other_databases_write() {
     })
     .unwrap();
 }
+
+#[test]
+fn a_backup_leaves_out_a_table_that_has_stopped() {
+    let mut pair = Pair::following(
+        small(),
+        "CREATE TABLE good (id int PRIMARY KEY); INSERT INTO good VALUES (1);
+         CREATE TABLE bad (id int PRIMARY KEY, list int[]); INSERT INTO bad VALUES (1, '{1}')",
+    );
+    pair.here("CREATE VIEW lists AS SELECT list FROM bad; CREATE TABLE own AS SELECT 2 AS id");
+    pair.there("INSERT INTO bad VALUES (2, '[0:0]={1}')");
+    pair.await_state("bad", "stopped");
+
+    let (restored, printed) = pair.backed_up_and_restored();
+    assert!(
+        printed.contains("table public.bad") && printed.contains("view public.lists"),
+        "{printed}"
+    );
+    let sql = "TABLE good; TABLE own; SELECT to_regclass('bad'), to_regclass('lists')";
+    assert_eq!(
+        answer(&mut restored.workers[0].connect().unwrap(), sql).unwrap(),
+        "1\n2\nNULL|NULL"
+    );
+}
+
+#[test]
+fn an_index_whose_expression_fails_is_dropped_and_its_table_goes_on() {
+    let mut pair = Pair::following(
+        small(),
+        "CREATE TABLE t (id int PRIMARY KEY, n int, pattern text); INSERT INTO t VALUES (1, 1, 'a');
+         CREATE INDEX theirs ON t (('aa' ~ pattern)); CREATE INDEX sound ON t (lower(pattern))",
+    );
+    pair.here("CREATE INDEX ours ON t ((1 / n))");
+    let indexes = "SELECT indexname FROM pg_indexes WHERE tablename = 't'";
+    assert_eq!(pair.here(indexes), "ours\nsound\nt_pkey\ntheirs");
+    // Weir refuses a backreference.
+    pair.there(r"INSERT INTO t VALUES (2, 0, 'b'), (3, 1, '(a)\1')");
+    pair.assert_same(&["t"]);
+    assert_eq!(pair.here(indexes), "sound\nt_pkey");
+    assert!(pair.here("SELECT last_error FROM weir_subscriptions").contains("was dropped"));
+    pair.there("INSERT INTO t VALUES (4, 0, 'c')");
+    pair.assert_same(&["t"]);
+}

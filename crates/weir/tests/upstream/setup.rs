@@ -1,6 +1,7 @@
 //! Making a subscription: who may, how it logs in, and what becomes of its password.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -137,13 +138,16 @@ fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
         + &pair.cluster.voters[0].log());
     assert!(shown.contains("CREATE SUBSCRIPTION site") && !shown.contains(PASSWORD), "{shown}");
 
+    // The nodes keep it on disk, where only their own user can read it.
+    let mut search = Command::new("grep");
+    let found = search.args(["-rlF", PASSWORD]).args([worker.dir(), pair.cluster.voters[0].dir()]);
+    let files = String::from_utf8(found.output().unwrap().stdout).unwrap();
+    let modes =
+        Vec::from_iter(files.lines().flat_map(std::fs::metadata).map(|it| it.mode() & 0o077));
+    assert!(!files.is_empty() && modes.iter().all(|&mode| mode == 0), "{files}: {modes:?}");
+
     // A backup has the tables, and nothing of the subscription.
-    let (backup, restored) = (dir.path().join("backup"), Cluster::start(small()).unwrap());
-    for (verb, worker) in [("backup", worker), ("restore", &restored.workers[0])] {
-        let url = format!("postgresql://weir@{}/weir", worker.sql());
-        let output = Command::new(WEIR).args([verb, "--url", &url]).arg(&backup).output().unwrap();
-        assert!(output.status.success(), "{output:?}");
-    }
+    let (restored, _) = pair.backed_up_and_restored();
     let sql = "INSERT INTO notes VALUES (3); TABLE notes; TABLE weir_subscriptions";
     assert_eq!(answer(&mut restored.workers[0].connect().unwrap(), sql).unwrap(), "1\n2\n3");
 }

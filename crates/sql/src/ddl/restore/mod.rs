@@ -13,7 +13,7 @@
 
 mod image;
 
-use pg_query::protobuf::CallStmt;
+use pg_query::protobuf::{CallStmt, DropBehavior};
 use weir_expr::Expr;
 use weir_plan::{
     Belonging, Catalog, Column, Edit, ForeignKey, Index, Namespace, NamespaceId, Object, ObjectId,
@@ -23,6 +23,7 @@ use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type, fu
 
 pub use self::image::image;
 use self::image::{Image, Key};
+use super::Advise;
 use super::editor::Editor;
 use crate::ast::{self, bail};
 
@@ -76,6 +77,17 @@ impl Image {
             && catalog.roles().iter().count() == Catalog::default().roles().iter().count()
             && early.all(is_there)
     }
+}
+
+/// What a backup holds of `catalog`, if it cannot have the rows of some `tables`. A restore would show those as empty, so
+/// they are left out, with all that depends on them.
+pub fn backed_up(catalog: &Catalog, tables: &[Object], advise: Advise) -> Result<Catalog> {
+    let mut editor = Editor::new(catalog, 0, advise);
+    if !tables.is_empty() {
+        editor.drop_objects(tables, DropBehavior::DropCascade)?;
+        editor.drop_broken_routines(catalog, DropBehavior::DropCascade)?;
+    }
+    Ok(editor.catalog)
 }
 
 /// Whether `call` is one of the two.
