@@ -48,6 +48,7 @@ fn table(id: TableId, primary: IndexId) -> Table {
         options: vec![],
         is_shadow: false,
         followed: None,
+        drops_at_commit: false,
     }
 }
 

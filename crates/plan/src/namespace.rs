@@ -58,6 +58,14 @@ pub struct DefaultGrant {
 }
 
 impl Namespace {
+    /// Begins the name of each schema that holds one session's temporary relations. No user can choose such a name.
+    pub const TEMPORARY_PREFIX: &str = "pg_temp_";
+
+    /// Whether it is such a schema.
+    pub fn is_temporary(&self) -> bool {
+        self.database.is_some() && self.name.starts_with(Namespace::TEMPORARY_PREFIX)
+    }
+
     /// A schema that only its owner may use.
     pub fn schema(id: NamespaceId, database: NamespaceId, name: &str, owner: RoleId) -> Namespace {
         let (name, (grants, default_grants, extensions, comment)) =
@@ -167,12 +175,21 @@ pub struct SearchPath {
     pub setting: Arc<str>,
     /// Whether it may name relations of other databases, as a backup must.
     pub crosses_databases: bool,
+    /// The name of the schema for its temporary relations, once it has asked for one.
+    #[serde(default)]
+    pub temporary: Option<Arc<str>>,
 }
 
 impl Default for SearchPath {
     fn default() -> SearchPath {
         let (database, setting) = (NamespaceId::WEIR, SearchPath::DEFAULT.into());
-        SearchPath { database, role: RoleId::ROOT, setting, crosses_databases: false }
+        SearchPath {
+            database,
+            role: RoleId::ROOT,
+            setting,
+            crosses_databases: false,
+            temporary: None,
+        }
     }
 }
 

@@ -41,6 +41,9 @@ pub struct Table {
     /// The subscription that writes it, if one does. No statement then may.
     #[serde(default)]
     pub followed: Option<Arc<Followed>>,
+    /// Whether it is temporary, and was made with `ON COMMIT DROP`.
+    #[serde(default)]
+    pub drops_at_commit: bool,
 }
 
 impl Table {
@@ -66,6 +69,7 @@ impl Table {
             options,
             is_shadow,
             followed: None,
+            drops_at_commit: false,
         }
     }
 
@@ -267,9 +271,9 @@ pub struct IndexClauses {
     /// What it said of the constraint that the index enforces.
     #[serde(default)]
     pub constraint_comment: Option<String>,
-    /// `USING brin`.
+    /// `USING` a method other than that and `btree`.
     #[serde(default)]
-    pub is_brin: bool,
+    pub other_method: Option<Box<str>>,
     /// `UNIQUE`, on a view, whose query must see to it.
     #[serde(default)]
     pub is_unique: bool,
@@ -286,12 +290,8 @@ pub struct IndexClauses {
 
 impl IndexClauses {
     /// The name of the access method.
-    pub fn method(&self) -> &'static str {
-        match (self.is_hash, self.is_brin) {
-            (true, _) => "hash",
-            (_, true) => "brin",
-            _ => "btree",
-        }
+    pub fn method(&self) -> &str {
+        self.other_method.as_deref().unwrap_or(if self.is_hash { "hash" } else { "btree" })
     }
 
     /// Every mention of a column.

@@ -45,7 +45,7 @@ pub enum Privilege {
     Trigger,
     /// Making a relation in a schema, or a schema in a database.
     Create,
-    /// Making a temporary table in a database, which nobody can.
+    /// Making a temporary table in a database.
     Temporary,
     /// Connecting to a database.
     Connect,

@@ -47,6 +47,10 @@ impl Session {
                 ("NOTIFY", self.notify(Some(channel), payload))
             }
             Statement::DiscardAll => ("DISCARD ALL", self.discard_all()),
+            Statement::DiscardTemporary => {
+                self.settings.set_temporary(None);
+                ("DISCARD TEMP", Ok(()))
+            }
             Statement::DiscardSequences => {
                 self.last_values.clear();
                 ("DISCARD SEQUENCES", Ok(()))
@@ -151,6 +155,7 @@ impl Session {
         self.close_statements();
         self.portals.close_all();
         self.listening = None;
+        self.settings.set_temporary(None);
         self.last_values.clear();
         self.set(crate::settings::USER, None, false)?;
         self.locks.locker.rewind(&Default::default());

@@ -24,6 +24,7 @@ mod read;
 mod recall;
 mod sending;
 pub mod settings;
+mod temporary;
 mod time;
 mod transaction;
 mod upstream;
@@ -422,6 +423,9 @@ impl Session {
     }
 
     async fn change_schema(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
+        if let Statement::Ddl(ddl) = &statement.last_binding().statement {
+            self.provide_for_temporary(ddl)?;
+        }
         let is_alone = self.transaction.is_none();
         // Its literals are read in the zone that the session has now.
         let binding = match &statement.last_binding().statement {

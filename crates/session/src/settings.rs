@@ -99,6 +99,8 @@ pub(crate) struct Values {
     pub zone: Zone,
     pub has_iso_intervals: bool,
     pub path: SearchPath,
+    /// Keeps the temporary schema that `path` names.
+    temporary: Option<Arc<crate::temporary::Claim>>,
     /// The session user, and the database that it connected to, once it has logged in.
     login: Option<(RoleId, NamespaceId)>,
 }
@@ -263,6 +265,14 @@ impl Settings {
             self.lasting.assume(assignment, role);
         }
         self.current.assume(assignment, role);
+    }
+
+    /// Gives the session a schema for temporary relations, or gives that up. Only a rollback undoes either.
+    pub(crate) fn set_temporary(&mut self, claim: Option<Arc<crate::temporary::Claim>>) {
+        for values in [&mut self.initial, &mut self.lasting, &mut self.current] {
+            values.path.temporary = claim.as_ref().map(|it| it.name.clone());
+            values.temporary.clone_from(&claim);
+        }
     }
 
     /// Makes the present values the ones that `RESET` goes back to.

@@ -9,6 +9,7 @@ use weir_upstream::Upstreams;
 
 use crate::Recalled;
 use crate::listen::{Channels, Topics};
+use crate::temporary::Claims;
 
 /// A node that serves SQL. Clones share everything.
 #[derive(Clone)]
@@ -21,14 +22,24 @@ struct Parts {
     recalled: Recalled,
     channels: Arc<Channels>,
     topics: Arc<Topics>,
+    claims: Arc<Claims>,
 }
 
 impl Worker {
     /// A worker whose sessions commit through `gateway`, change the schema through `migrations`, and subscribe through `upstreams`.
     pub fn new(gateway: Gateway, migrations: Migrations, upstreams: Upstreams) -> Worker {
         let topics = Arc::new(Topics::new(gateway.clone()));
+        let claims = Claims::start(&gateway, &migrations);
         let (recalled, channels) = Default::default();
-        Worker(Arc::new(Parts { gateway, migrations, upstreams, recalled, channels, topics }))
+        Worker(Arc::new(Parts {
+            gateway,
+            migrations,
+            upstreams,
+            recalled,
+            channels,
+            topics,
+            claims,
+        }))
     }
 
     pub(crate) fn migrations(&self) -> &Migrations {
@@ -45,6 +56,10 @@ impl Worker {
 
     pub(crate) fn topics(&self) -> &Arc<Topics> {
         &self.0.topics
+    }
+
+    pub(crate) fn claims(&self) -> &Arc<Claims> {
+        &self.0.claims
     }
 
     pub(crate) fn recalled(&self) -> &Recalled {

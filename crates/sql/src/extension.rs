@@ -16,7 +16,7 @@ pub(crate) const PLPGSQL: &str = "plpgsql";
 /// A dump takes an extension with a low oid to be built in. These are above any that a catalog hands out.
 const FIRST_OID: u32 = 3 << 29;
 
-pub(crate) static EXTENSIONS: [Extension; 3] = [
+pub(crate) static EXTENSIONS: [Extension; 6] = [
     Extension {
         oid: 13500,
         name: PLPGSQL,
@@ -40,7 +40,33 @@ pub(crate) static EXTENSIONS: [Extension; 3] = [
             ["uuid_generate_", "uuid_ns_", "uuid_nil"].iter().any(|it| name.starts_with(it))
         },
     },
+    Extension {
+        oid: FIRST_OID + 2,
+        name: "pg_trgm",
+        version: "1.6",
+        comment: "text similarity measurement and index searching based on trigrams",
+        has: |name| name == "similarity",
+    },
+    Extension {
+        oid: FIRST_OID + 3,
+        name: "btree_gin",
+        version: "1.3",
+        comment: "support for indexing common datatypes in GIN",
+        has: |_| false,
+    },
+    Extension {
+        oid: FIRST_OID + 4,
+        name: "btree_gist",
+        version: "1.7",
+        comment: "support for indexing common datatypes in GiST",
+        has: |_| false,
+    },
 ];
+
+/// The extension that an operator class comes from, if it is not PostgreSQL's own.
+pub(crate) fn of_class(class: &str) -> Option<&'static str> {
+    class.ends_with("_trgm_ops").then_some("pg_trgm")
+}
 
 /// Whether a built-in function may be written with a schema of the user's.
 pub(crate) fn has_function(name: &str) -> bool {

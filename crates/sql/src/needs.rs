@@ -82,6 +82,7 @@ impl Needs {
             SetTransaction(_) | SetSessionCharacteristics(_) | Set { .. } | Reset(_) | Show(_) => {}
             Perform { effect: Effect::SetConfig | Effect::Sleep, .. }
             | DiscardAll
+            | DiscardTemporary
             | DiscardSequences => {}
             Listen(_) | Unlisten(_) | Notify { .. } => {}
             Perform { effect: Effect::Notify | Effect::Watch | Effect::Unwatch, .. } => {}

@@ -62,8 +62,8 @@ pub enum Statement {
         steps: Vec<Statement>,
         /// Which of them is the main statement, whose outcome the client is told.
         main: usize,
-        /// Whether that only computes the `RETURNING` of the one write, after which the outcome is then named.
-        is_returning: bool,
+        /// What that stands for.
+        kind: ChainKind,
     },
     /// `CALL weir_cancel_migration(id)`.
     CancelMigration(u64),
@@ -157,6 +157,8 @@ pub enum Statement {
     },
     /// `DISCARD ALL`.
     DiscardAll,
+    /// `DISCARD TEMP`.
+    DiscardTemporary,
     /// `DISCARD SEQUENCES`.
     DiscardSequences,
     /// A request to tidy or forget something that Weir does not keep. Holds the command tag.
@@ -214,6 +216,17 @@ pub enum Statement {
     ///
     /// With `ANALYZE` it also has the query as it was written, for the session to run.
     Explain(Box<Statement>, Option<Parsed>),
+}
+
+/// What the main step of a [chain](Statement::Chain) stands for, which decides its command tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChainKind {
+    /// The statement as it was written.
+    Written,
+    /// The `RETURNING` of the one write.
+    Returning,
+    /// The rows that a `MERGE` acts on, of which the client is told only the count.
+    Merge,
 }
 
 /// A function that only a session can call.
@@ -334,6 +347,7 @@ impl Statement {
             Statement::Query { query, .. } | Statement::LockRows(LockingQuery { query, .. }) => {
                 Some(&query.columns)
             }
+            Statement::Chain { kind: ChainKind::Merge, .. } => None,
             Statement::Chain { steps, main, .. } => steps[*main].columns(),
             Statement::Perform { columns, .. } => Some(columns),
             Statement::Insert(Insert { returning, .. })

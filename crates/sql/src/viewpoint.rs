@@ -19,6 +19,9 @@ pub const ALL_DATABASES: &str = "weir_backup.all_databases";
 /// The setting that has such a session read one share of a backup: the cluster's id, a position and some shards, with spaces between.
 pub const BACKUP_SHARE: &str = "weir_backup.share";
 
+/// The name by which each session knows the schema of its own temporary relations.
+pub(crate) const PG_TEMP: &str = "pg_temp";
+
 /// A catalog and a search path.
 #[derive(Clone)]
 pub(crate) struct Viewpoint<'a> {
@@ -101,7 +104,12 @@ impl<'a> Viewpoint<'a> {
         self.catalog.namespaces().within(Some(self.path.database)).map(|schema| &**schema)
     }
 
-    /// Whether `schema` is one of those.
+    /// The one that an extension has been created in.
+    pub fn schema_of_extension(&self, name: &str) -> Option<&'a Namespace> {
+        self.schemas().find(|schema| schema.extensions.contains(name))
+    }
+
+    /// Whether `schema` is in the session's database.
     pub fn has(&self, schema: NamespaceId) -> bool {
         self.catalog
             .namespaces()
@@ -110,8 +118,24 @@ impl<'a> Viewpoint<'a> {
     }
 
     pub fn schema_named(&self, name: &str) -> Option<NamespaceId> {
+        let name = if name == PG_TEMP { self.path.temporary.as_deref()? } else { name };
         let system = SYSTEM_SCHEMAS.iter().find(|(_, own)| *own == name).map(|(id, _)| *id);
         system.or_else(|| Some(self.schemas().find(|schema| schema.name == name)?.id))
+    }
+
+    /// The schema of the session's temporary relations, if it has made any.
+    pub fn temporary_schema(&self) -> Option<NamespaceId> {
+        self.schema_named(PG_TEMP)
+    }
+
+    /// Whether `schema` holds the temporary relations of any session.
+    pub fn is_temporary(&self, schema: NamespaceId) -> bool {
+        self.catalog.namespaces().get(schema).is_some_and(|it| it.is_temporary())
+    }
+
+    /// Whether it holds those of another session.
+    pub fn is_others_temporary(&self, schema: NamespaceId) -> bool {
+        self.is_temporary(schema) && self.path.temporary.as_deref() != Some(self.name_of(schema))
     }
 
     /// The name of a database or a schema.
@@ -123,6 +147,7 @@ impl<'a> Viewpoint<'a> {
     /// Whether the session has `privilege` on a database or a schema. The system's can only be used.
     pub fn may(&self, privilege: Privilege, id: NamespaceId) -> bool {
         match self.catalog.namespaces().get(id) {
+            Some(it) if it.is_temporary() => !self.is_others_temporary(id),
             Some(it) => {
                 // A role that has been dropped is still one of everybody.
                 let role = self
@@ -135,7 +160,9 @@ impl<'a> Viewpoint<'a> {
     }
 
     pub fn require(&self, privilege: Privilege, id: NamespaceId) -> Result<NamespaceId> {
-        if !self.may(privilege, id) {
+        if self.is_others_temporary(id) {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions");
+        } else if !self.may(privilege, id) {
             let kind = self.catalog.namespaces().get(id).map_or("schema", |it| it.kind());
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {}", self.name_of(id));
         }
@@ -147,10 +174,10 @@ impl<'a> Viewpoint<'a> {
         &self.listed
     }
 
-    /// Those, after `pg_catalog` unless they include it.
+    /// Those, after the session's temporary schema and `pg_catalog` unless they include them.
     pub fn searched(&self) -> impl Iterator<Item = NamespaceId> {
-        let implicit = (!self.listed.contains(&PG_CATALOG)).then_some(PG_CATALOG);
-        implicit.into_iter().chain(self.listed.iter().copied())
+        let implicit = self.temporary_schema().into_iter().chain([PG_CATALOG]);
+        implicit.filter(|it| !self.listed.contains(it)).chain(self.listed.iter().copied())
     }
 
     /// The schema that is written before a name, if any.
@@ -158,9 +185,6 @@ impl<'a> Viewpoint<'a> {
         let RangeVar { catalogname: database, schemaname: schema, relname, .. } = name;
         let found = match (&**database, &**schema) {
             (_, "") => return Ok(None),
-            (_, "pg_temp") => {
-                return Err(Error::unsupported(format!("the relation pg_temp.{relname}")));
-            }
             _ if database.is_empty() || *database == self.database()?.name => {
                 self.schema_named(schema)
             }

@@ -32,7 +32,7 @@ pub fn path_of(definition: &SubscriptionDefinition, catalog: &Catalog) -> Search
         database: definition.database,
         role: owner.map_or(RoleId::ROOT, |role| role.id),
         setting: "public".into(),
-        crosses_databases: false,
+        ..SearchPath::default()
     }
 }
 

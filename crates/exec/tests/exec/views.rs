@@ -145,7 +145,7 @@ fn a_view_is_never_bound_again_to_a_column_that_has_taken_a_name_over() {
 fn what_cannot_be_done_is_refused() {
     let mut database = tallies();
     for (sql, code) in [
-        ("CREATE TEMP TABLE t (a int PRIMARY KEY)", "0A000"),
+        ("CREATE TABLE t (a int PRIMARY KEY) PARTITION BY HASH (a)", "0A000"),
         ("CREATE TABLE t (a int PRIMARY KEY, b int UNIQUE DEFERRABLE)", "0A000"),
         ("CREATE UNIQUE INDEX ON tally (n)", "0A000"),
         ("CREATE MATERIALIZED VIEW v WITH (key = 'nothing') AS SELECT 1", "42703"),

@@ -29,6 +29,7 @@ mod record;
 mod regexp;
 mod string;
 mod template;
+mod trigram;
 mod uuid;
 mod word_edges;
 mod zoned;
@@ -81,6 +82,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         percentile::TABLE,
         record::TABLE,
         string::TABLE,
+        trigram::TABLE,
         uuid::TABLE,
         zoned::TABLE,
     ];

@@ -25,6 +25,7 @@ const ZONES: [&str; 7] = [
 
 const PROBE: &str = "
     create extension pgcrypto;
+    create extension pg_trgm;
     create extension \"uuid-ossp\";
     create function probe(query text) returns text language plpgsql as $$
     declare answer text;

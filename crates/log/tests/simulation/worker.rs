@@ -189,6 +189,7 @@ fn schema() -> Vec<Edit> {
         options: vec![],
         is_shadow: false,
         followed: None,
+        drops_at_commit: false,
         id: TABLE,
         name: "counters".into(),
         belongs: Default::default(),

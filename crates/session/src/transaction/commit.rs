@@ -56,6 +56,9 @@ impl Session {
         if self.executor().is_some_and(weir_exec::Transaction::has_deferred) {
             Box::pin(self.check_references(Due::AtCommit)).await?;
         }
+        if self.path().temporary.is_some() && self.has_changed_catalog() {
+            Box::pin(self.drop_tables_at_commit()).await?;
+        }
         let data = self.transaction.as_mut().and_then(|open| open.data.take());
         if let Some(Data { provisional, draft, workspace, .. }) = &data {
             provisional.account(draft.as_ref(), &workspace.transaction)?;

@@ -378,8 +378,9 @@ impl Binder<'_> {
             ("pg_client_encoding" | "getdatabaseencoding", []) => {
                 (Expr::literal("UTF8"), Type::Name)
             }
-            ("pg_my_temp_schema", []) => (Expr::literal(0), Type::Oid),
-            ("pg_is_other_temp_schema", [_]) => (Expr::FALSE, Type::Bool),
+            ("pg_my_temp_schema", []) => {
+                (Expr::literal(self.viewpoint.temporary_schema().map_or(0, |it| it.0)), Type::Oid)
+            }
             // Every worker takes writes.
             ("pg_is_in_recovery", []) => (Expr::FALSE, Type::Bool),
             ("pg_backend_pid", []) => (Expr::literal(self.session()?.process_id()), Type::Int4),

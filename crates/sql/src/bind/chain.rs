@@ -15,7 +15,7 @@ use super::Binder;
 use super::expr::MAX_PARAMS;
 use super::order::Order;
 use super::query::{Rows, Ties};
-use crate::{Statement, ast};
+use crate::{ChainKind, Statement, ast};
 
 pub(super) struct Step {
     statement: Statement,
@@ -40,8 +40,8 @@ impl Binder<'_> {
                     && let Some(query) = super::returning::as_query(node) =>
             {
                 let mut chain = self.chain(&query, &[])?;
-                if let Statement::Chain { is_returning, .. } = &mut chain {
-                    *is_returning = true;
+                if let Statement::Chain { kind, .. } = &mut chain {
+                    *kind = ChainKind::Returning;
                 }
                 return Ok(chain);
             }
@@ -64,11 +64,9 @@ impl Binder<'_> {
         if self.steps.is_empty() {
             return main;
         }
-        self.steps.push(Step { statement: main, reads: std::mem::take(&mut self.steps_read) });
-        let (mut steps, main) =
-            schedule(std::mem::take(&mut self.steps), self.resolver.params.len());
+        let (mut steps, main) = self.scheduled(main);
         if steps.iter().any(|step| step.writes() || matches!(step, Statement::LockRows(_))) {
-            return Statement::Chain { steps, main, is_returning: false };
+            return Statement::Chain { steps, main, kind: ChainKind::Written };
         }
         let mut main = steps.remove(main);
         if let Statement::Query { shared, .. } | Statement::CopyOut { shared, .. } = &mut main {
@@ -78,6 +76,12 @@ impl Binder<'_> {
             }));
         }
         main
+    }
+
+    /// All the steps and `main`, in the order in which they run, and the place of `main` among them.
+    pub(super) fn scheduled(&mut self, main: Statement) -> (Vec<Statement>, usize) {
+        self.steps.push(Step { statement: main, reads: std::mem::take(&mut self.steps_read) });
+        schedule(std::mem::take(&mut self.steps), self.resolver.params.len())
     }
 
     /// Runs `bind`, and gives the steps that it names instead of adding them to those that are read.
@@ -111,7 +115,7 @@ impl Binder<'_> {
             NodeEnum::DeleteStmt(delete) => {
                 Statement::Delete(self.with(&delete.with_clause, |binder| binder.delete(delete))?)
             }
-            _ => return Err(Error::unsupported("MERGE")),
+            _ => return Err(Error::unsupported("MERGE within another statement")),
         })
     }
 

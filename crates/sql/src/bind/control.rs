@@ -59,7 +59,7 @@ pub(super) fn bind(node: &NodeEnum, text: &str, viewpoint: &Viewpoint) -> Result
         NodeEnum::DiscardStmt(discard) => match discard.target() {
             DiscardMode::DiscardPlans => Statement::Nothing("DISCARD PLANS"),
             DiscardMode::DiscardSequences => Statement::DiscardSequences,
-            DiscardMode::DiscardTemp => Statement::Nothing("DISCARD TEMP"),
+            DiscardMode::DiscardTemp => Statement::DiscardTemporary,
             _ => Statement::DiscardAll,
         },
         NodeEnum::ClosePortalStmt(close) => {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pg_query::protobuf::{
-    InferClause, InsertStmt, OnConflictAction, OnConflictClause, OverridingKind, SelectStmt,
-    SortByDir, SortByNulls,
+    InferClause, InsertStmt, MergeWhenClause, OnConflictAction, OnConflictClause, OverridingKind,
+    SelectStmt, SortByDir, SortByNulls,
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
@@ -69,20 +69,7 @@ impl Binder<'_> {
         later_rows: &[Arc<str>],
     ) -> Result<Insert> {
         let table = self.target(insert.relation.as_ref(), Some(Privilege::Insert))?;
-        let mut names = Vec::new();
-        for column in &insert.cols {
-            let column = cast!(column, ResTarget);
-            refuse(!column.indirection.is_empty(), "assigning to part of a column")?;
-            self.column_of(table, &column.name)
-                .map_err(|error| self.mark(column.location, error))?;
-            names.push(column.name.as_str());
-        }
-        let destination = Destination {
-            table,
-            columns: self.listed_columns(table, &names)?,
-            listed: !names.is_empty(),
-            overriding: insert.r#override(),
-        };
+        let destination = self.destination(table, &insert.cols, insert.r#override())?;
         let mut source = match insert.select_stmt.as_deref() {
             None => {
                 Plan::Constant { rows: vec![self.defaults(table)?], width: table.columns.len() }
@@ -121,13 +108,42 @@ impl Binder<'_> {
         Ok(Insert { table: table.id, source, on_conflict, returning })
     }
 
+    fn destination<'t>(
+        &self,
+        table: &'t Table,
+        list: &[Node],
+        overriding: OverridingKind,
+    ) -> Result<Destination<'t>> {
+        let mut names = Vec::new();
+        for column in list {
+            let column = cast!(column, ResTarget);
+            refuse(!column.indirection.is_empty(), "assigning to part of a column")?;
+            self.column_of(table, &column.name)
+                .map_err(|error| self.mark(column.location, error))?;
+            names.push(column.name.as_str());
+        }
+        let columns = self.listed_columns(table, &names)?;
+        Ok(Destination { table, columns, listed: !names.is_empty(), overriding })
+    }
+
+    /// The whole row that a clause of a `MERGE` inserts.
+    pub(super) fn merged_row(
+        &mut self,
+        table: &Table,
+        clause: &MergeWhenClause,
+    ) -> Result<Vec<Expr>> {
+        let destination = self.destination(table, &clause.target_list, clause.r#override())?;
+        destination.check_count(clause.values.len())?;
+        self.given_row(&destination, &clause.values, clause.values.len())
+    }
+
     fn given_row(
         &mut self,
         destination: &Destination,
-        list: &Node,
+        items: &[Node],
         length: usize,
     ) -> Result<Vec<Expr>> {
-        let (table, items) = (destination.table, &cast!(list, List).items);
+        let table = destination.table;
         if items.len() != length {
             bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
         }
@@ -154,11 +170,12 @@ impl Binder<'_> {
     ) -> Result<Plan> {
         let length = cast!(lists[0], List).items.len();
         destination.check_count(length)?;
-        let rows = lists.iter().map(|list| self.given_row(destination, list, length));
+        let rows =
+            lists.iter().map(|list| self.given_row(destination, &cast!(list, List).items, length));
         let mut rows = rows.collect::<Result<Vec<_>>>()?;
         for batch in later {
             for list in &crate::parse::query(batch)?.values_lists {
-                rows.push(self.given_row(destination, list, length)?);
+                rows.push(self.given_row(destination, &cast!(list, List).items, length)?);
             }
         }
         let width = destination.table.columns.len();

@@ -88,7 +88,10 @@ impl Binder<'_> {
             ("to_regnamespace", 1) => (&[Text], Type::RegNamespace),
             ("acldefault", 2) => (&[Type::Char, Oid], Type::array(Text)),
             ("to_regtype", 1) => (&[Text], Type::RegType),
-            ("pg_table_is_visible" | "pg_relation_is_publishable", 1) => (&[Oid], Bool),
+            (
+                "pg_table_is_visible" | "pg_relation_is_publishable" | "pg_is_other_temp_schema",
+                1,
+            ) => (&[Oid], Bool),
             ("pg_type_is_visible" | "pg_function_is_visible", 1) => (&[Oid], Bool),
             ("pg_collation_is_visible" | "pg_opclass_is_visible" | "pg_opfamily_is_visible", 1)
             | (
@@ -212,6 +215,10 @@ impl Binder<'_> {
                     .is_null()
             }
             "pg_relation_is_publishable" => Expr::FALSE,
+            "pg_is_other_temp_schema" => {
+                let others = schema_ids(viewpoint).filter(|&it| viewpoint.is_others_temporary(it));
+                !search(first, others.map(|it| (it.0, true))).is_null()
+            }
             _ => self.answer_about_routines(name, first, &is_asked),
         }
     }

@@ -139,6 +139,26 @@ impl Binder<'_> {
         Ok(Source { plan, scope, order })
     }
 
+    /// The join of a `MERGE`, whose `source` cannot see its `target`, and the names of that source alone.
+    pub(super) fn merge_join(
+        &mut self,
+        kind: JoinType,
+        target: Source,
+        source: &Node,
+        on: &Node,
+    ) -> Result<(Source, Scope)> {
+        let (source, width) = (self.item(source, self.scopes.len())?, target.plan.width());
+        let order = source.order.map_columns(|it| width + it).joined(target.order, false);
+        let of_source = source.scope.shifted(width);
+        let scope = target.scope.merged(of_source.clone())?;
+        let spellings = self.spellings(scope.types())?;
+        let test = self.within(scope.clone(), |binder| binder.condition(on, "JOIN/ON"))?;
+        self.require_per_row(&test, "JOIN conditions")?;
+        let on = Condition { test, order: &order };
+        let plan = self.join_plans(kind, target.plan, source.plan, on, &spellings)?;
+        Ok((Source { plan, scope, order }, of_source))
+    }
+
     /// Merges the left and the right column called `name`.
     fn share(&mut self, name: String, mut sides: Vec<Typed>) -> Result<Shared> {
         let (mut converted, ty) = self.resolver.unify("JOIN/USING", sides.clone())?;

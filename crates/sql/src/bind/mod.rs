@@ -24,6 +24,7 @@ mod join;
 mod json_record;
 mod lock;
 mod locking;
+mod merge;
 mod name;
 mod operator;
 mod order;
@@ -315,6 +316,7 @@ impl<'a> Binder<'a> {
             | NodeEnum::InsertStmt(_)
             | NodeEnum::UpdateStmt(_)
             | NodeEnum::DeleteStmt(_) => self.chain(node, &parsed.later_rows)?,
+            NodeEnum::MergeStmt(merge) => self.merge(merge)?,
             NodeEnum::TruncateStmt(truncate) if !truncate.restart_seqs => {
                 Statement::Truncate(self.truncate(truncate)?)
             }

@@ -106,6 +106,7 @@ impl Editor {
         }
         let schema = self.namespace(ObjectType::ObjectSchema, destination)?.id;
         let old = self.catalog.belonging(&object);
+        ast::refuse(self.viewpoint().is_temporary(old.schema), "moving out of a temporary schema")?;
         if self.viewpoint().require(Privilege::Create, schema)? == old.schema {
             return Ok(());
         }

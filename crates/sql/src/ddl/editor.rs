@@ -12,7 +12,7 @@ use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, SqlState, TableId};
 
 use super::Advise;
-use crate::ast::{self, bail, refuse};
+use crate::ast::{self, bail};
 use crate::viewpoint::{Named, Viewpoint, no_such_relation, reader_named};
 
 /// PostgreSQL's longest identifier.
@@ -136,11 +136,21 @@ impl Editor {
     /// The schema, the owner and the name of the relation that the statement makes.
     pub fn new_name<'n>(&self, name: Option<&'n RangeVar>) -> Result<(Belonging, &'n str)> {
         let (relation, viewpoint) = (name.ok_or_else(ast::malformed)?, self.viewpoint());
-        refuse(relation.relpersistence == "t", "TEMPORARY")?;
-        let Some(schema) = viewpoint.qualifier(relation)?.or(viewpoint.listed().first().copied())
-        else {
+        let is_temporary = relation.relpersistence == "t";
+        let usual = if is_temporary {
+            viewpoint.temporary_schema()
+        } else {
+            viewpoint.listed().first().copied()
+        };
+        let Some(schema) = viewpoint.qualifier(relation)?.or(usual) else {
             bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         };
+        if is_temporary && !viewpoint.is_temporary(schema) {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "cannot create temporary relation in non-temporary schema"
+            );
+        }
         viewpoint.require(Privilege::Create, schema)?;
         Ok((Belonging { schema, owner: self.path.role }, &relation.relname))
     }

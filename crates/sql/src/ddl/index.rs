@@ -5,27 +5,23 @@
 
 use std::collections::BTreeSet;
 
+use pg_query::Node;
 use pg_query::protobuf::{IndexElem, IndexStmt, SortByDir, SortByNulls};
-use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Definition, Index, IndexClauses, Object, ObjectId, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
 use super::editor::{Editor, index_name_parts, wrong_kind};
-use super::storage;
-use crate::ast::{self, bail, cast, refuse};
+use super::{method, storage};
+use crate::ast::{cast, refuse};
 use crate::bind::{self, Text, computed};
+use crate::viewpoint::Viewpoint;
 
 impl Editor {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
-        let method = &create.access_method;
-        refuse(
-            !matches!(method.as_str(), "btree" | "hash" | "brin"),
-            &format!("an index USING {method}"),
-        )?;
         refuse(create.nulls_not_distinct, "NULLS NOT DISTINCT")?;
         storage::check_place(&create.table_space, "")?;
-        check_method(create)?;
+        method::check(create)?;
         let relation = self.subject(create.relation.as_ref())?;
         let elements = create.index_params.iter().map(|it| Ok(&**cast!(it, IndexElem)));
         let elements: Vec<&IndexElem> = elements.collect::<Result<_>>()?;
@@ -43,6 +39,7 @@ impl Editor {
         if !self.claim(schema, &name, create.if_not_exists)? {
             return Ok(());
         }
+        self.notices.extend(method::caveat(&name, &create.access_method));
         match relation {
             Object::Table(table) => {
                 let included = numbers(&included, |name| table.column_named(name))?;
@@ -55,7 +52,7 @@ impl Editor {
                 });
                 let predicate = predicate.transpose()?;
                 let typed = keys.iter().map(|&it| (it, &table.columns[it].ty));
-                let clauses = clauses(create, included, typed)?;
+                let clauses = clauses(create, included, typed, &self.viewpoint())?;
                 let mut seen = BTreeSet::new();
                 let columns = keys.into_iter().filter(|&it| seen.insert(it)).collect();
                 self.index_table(&table, name, (columns, clauses), create.unique, predicate)
@@ -190,79 +187,19 @@ pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<Object
         .collect()
 }
 
-/// Whether an index's column is given a direction or a place for NULL.
-fn is_ordered(element: &Node) -> bool {
-    matches!(&element.node, Some(NodeEnum::IndexElem(element))
-        if element.ordering() != SortByDir::SortbyDefault
-            || element.nulls_ordering() != SortByNulls::SortbyNullsDefault)
-}
-
-/// An ordered index does all that a hash index would. What that cannot do is refused all the same.
-fn check_method(create: &IndexStmt) -> Result<()> {
-    if create.index_including_params.iter().any(is_ordered) {
-        bail!(INVALID_OBJECT_DEFINITION, "including column does not support ASC/DESC options");
-    }
-    let method = &create.access_method;
-    let features = [
-        (create.unique, "unique indexes"),
-        (!create.index_including_params.is_empty(), "included columns"),
-        (create.index_params.len() > 1 && method == "hash", "multicolumn indexes"),
-        (create.index_params.iter().any(is_ordered), "ASC/DESC options"),
-    ];
-    match features.iter().find(|(is_used, _)| *is_used && method != "btree") {
-        Some((_, what)) => {
-            bail!(FEATURE_NOT_SUPPORTED, "access method \"{method}\" does not support {what}")
-        }
-        None => Ok(()),
-    }
-}
-
-/// The operator class that an element names, unless that is the default one of its type `ty`.
-fn operator_class(element: &IndexElem, ty: &Type) -> Result<Option<String>> {
-    if element.opclass.is_empty() {
-        return Ok(None);
-    }
-    let class = ast::builtin_name(&element.opclass)?;
-    // Text is ordered by code point, so the classes for patterns order it as the default ones do.
-    let family = class.strip_suffix("_ops").unwrap_or_default();
-    let accepts = match family {
-        "text" | "varchar" | "text_pattern" | "varchar_pattern" => {
-            matches!(ty, Type::Text | Type::Varchar(_))
-        }
-        "bpchar" | "bpchar_pattern" => matches!(ty, Type::Bpchar(_)),
-        "bool" => *ty == Type::Bool,
-        "date" => *ty == Type::Date,
-        "float4" => *ty == Type::Float4,
-        "float8" => *ty == Type::Float8,
-        "int2" => *ty == Type::Int2,
-        "int4" => *ty == Type::Int4,
-        "int8" => *ty == Type::Int8,
-        "numeric" => matches!(ty, Type::Numeric(_)),
-        "timestamp" => *ty == Type::Timestamp,
-        "timestamptz" => *ty == Type::TimestampTz,
-        "uuid" => *ty == Type::Uuid,
-        _ => return Err(Error::unsupported(format!("the operator class {class}"))),
-    };
-    if !accepts {
-        bail!(
-            DATATYPE_MISMATCH,
-            "operator class \"{class}\" does not accept data type {}",
-            ty.base()
-        );
-    }
-    Ok((family.ends_with("_pattern") || family == "varchar").then(|| class.to_owned()))
-}
-
 /// The clauses of an index whose elements stand for these `keys`, each a column and its type.
 pub(super) fn clauses<'a>(
     create: &IndexStmt,
     included: Vec<usize>,
     keys: impl Iterator<Item = (usize, &'a Type)>,
+    at: &Viewpoint,
 ) -> Result<IndexClauses> {
-    let [is_hash, is_brin] = ["hash", "brin"].map(|method| create.access_method == method);
+    let using = create.access_method.as_str();
+    let is_hash = using == "hash";
+    let other_method = (!is_hash && using != "btree").then(|| using.into());
     let options = storage::set(&[], &create.options, storage::OF_INDEX)?;
     let mut clauses =
-        IndexClauses { is_hash, is_brin, included, options, ..IndexClauses::default() };
+        IndexClauses { is_hash, other_method, included, options, ..IndexClauses::default() };
     for (element, (column, ty)) in create.index_params.iter().zip(keys) {
         fuel::check_stop()?;
         let element: &IndexElem = cast!(element, IndexElem);
@@ -276,7 +213,9 @@ pub(super) fn clauses<'a>(
         };
         let order = SortKey { column, descending, nulls_first };
         clauses.orders.extend((descending || nulls_first).then_some(order));
-        clauses.classes.extend(operator_class(element, ty)?.map(|class| (column, class)));
+        clauses
+            .classes
+            .extend(method::operator_class(using, element, ty, at)?.map(|class| (column, class)));
     }
     Ok(clauses)
 }

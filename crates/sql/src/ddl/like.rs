@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pg_query::protobuf::{CreateTableAsStmt, OnCommitAction, TableLikeClause};
+use pg_query::protobuf::{CreateTableAsStmt, TableLikeClause};
 use weir_expr::Expr;
 use weir_plan::{
     Check, Column, Definition, Fill, FillSource, Generated, Index, Object, ObjectId, OutputColumn,
@@ -13,7 +13,7 @@ use weir_types::{IndexId, Result, TableId, fuel};
 use super::editor::{Editor, index_name_parts, name_parts, wrong_kind};
 use super::storage;
 use super::table::{check_column_type, check_width, duplicate_column};
-use crate::ast::{self, bail, refuse};
+use crate::ast::{self, bail};
 
 /// The bits of `INCLUDING`, as the parser sets them.
 const COMMENTS: u32 = 1;
@@ -157,12 +157,12 @@ impl Editor {
         query: &Query,
     ) -> Result<Option<Fill>> {
         let into = ast::required(&create.into)?;
-        refuse(into.on_commit() != OnCommitAction::OncommitNoop, "ON COMMIT")?;
         storage::check_place(&into.table_space_name, &into.access_method)?;
         let Some(id) = self.begin_table(into.rel.as_ref(), &into.options, create.if_not_exists)?
         else {
             return Ok(None);
         };
+        self.set_commit_action(id, into.on_commit())?;
         self.add_outputs(id, &query.columns, &ast::names(&into.col_names)?)?;
         self.add_row_id(id, self.table(id).primary)?;
         let row = (0..query.columns.len()).map(Expr::Column).chain([Expr::NULL]).collect();

@@ -21,6 +21,7 @@ mod hidden;
 mod identity;
 mod index;
 mod like;
+mod method;
 mod namespace;
 mod properties;
 mod renew;
@@ -32,6 +33,7 @@ mod sequence;
 mod size;
 mod storage;
 mod table;
+mod temporary;
 mod truncate;
 mod users;
 mod view;
@@ -301,6 +303,9 @@ impl Ddl {
         // Nothing may come to depend on another database.
         editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
         editor.viewpoint().database()?;
+        if self.is_temporary() {
+            editor.ensure_temporary_schema()?;
+        }
         let mut fill = None;
         match &*self.node {
             node if enums::tag(node).is_some() => editor.change_type(node),
@@ -357,6 +362,7 @@ impl Ddl {
             editor.grant_by_default(catalog);
             editor.drop_broken_routines(catalog, self.behavior())?;
         }
+        editor.check_temporary_uses()?;
         if !self.is_superusers {
             editor.check_new_defaults(catalog)?;
         }

@@ -27,6 +27,9 @@ impl Editor {
     pub(super) fn namespace(&self, kind: ObjectType, name: &str) -> Result<Namespace> {
         let database = (kind == ObjectType::ObjectSchema).then_some(self.path.database);
         match (self.catalog.namespaces().named(database, name), database) {
+            (Some(found), _) if found.is_temporary() => {
+                Err(Error::unsupported("changing a temporary schema"))
+            }
             (Some(found), _) => Ok(Namespace::clone(found)),
             (None, None) => bail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"),
             (None, Some(_)) if is_system(name) => {
@@ -169,7 +172,10 @@ impl Editor {
         let mut doomed = Vec::new();
         for name in ast::names(&drop.objects)? {
             fuel::check_stop()?;
-            let schema = match self.own_namespace(ObjectType::ObjectSchema, name) {
+            let found = self
+                .abandoned_schema(name)
+                .map_or_else(|| self.own_namespace(ObjectType::ObjectSchema, name), Ok);
+            let schema = match found {
                 Ok(schema) => schema,
                 Err(missing) => {
                     self.skip(drop.missing_ok, missing)?;
@@ -193,7 +199,7 @@ impl Editor {
         all.cloned().collect()
     }
 
-    fn remove_schemas(&mut self, schemas: &[NamespaceId]) -> Result<()> {
+    pub(super) fn remove_schemas(&mut self, schemas: &[NamespaceId]) -> Result<()> {
         let mut doomed = self.relations_in(schemas);
         // A column's sequence goes with its table.
         doomed.retain(|object| !matches!(object, Object::Sequence(it) if it.owner.is_some()));
@@ -228,7 +234,7 @@ impl Editor {
 
     /// The schema that an extension was created in.
     fn schema_with(&self, extension: &str) -> Result<Namespace> {
-        match self.viewpoint().schemas().find(|schema| schema.extensions.contains(extension)) {
+        match self.viewpoint().schema_of_extension(extension) {
             Some(schema) => Ok(schema.clone()),
             None => bail!(UNDEFINED_OBJECT, "extension \"{extension}\" does not exist"),
         }

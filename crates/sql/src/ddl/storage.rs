@@ -35,8 +35,15 @@ pub(super) const OF_TABLE: &[&str] = &[
 ];
 
 /// The parameters of an index.
-pub(super) const OF_INDEX: &[&str] =
-    &["autosummarize", "deduplicate_items", "fillfactor", "pages_per_range"];
+pub(super) const OF_INDEX: &[&str] = &[
+    "autosummarize",
+    "buffering",
+    "deduplicate_items",
+    "fastupdate",
+    "fillfactor",
+    "gin_pending_list_limit",
+    "pages_per_range",
+];
 
 /// The parameters `kept`, with those of `WITH (...)` or `SET (...)`, which must be among the `known`.
 pub(super) fn set(kept: &[String], given: &[Node], known: &[&str]) -> Result<Vec<String>> {

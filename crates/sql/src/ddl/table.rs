@@ -1,8 +1,6 @@
 //! `CREATE TABLE`, and the column definitions that it shares with `ALTER TABLE`.
 
-use pg_query::protobuf::{
-    ColumnDef, ConstrType, Constraint, CreateStmt, OnCommitAction, RangeVar, TypeName,
-};
+use pg_query::protobuf::{ColumnDef, ConstrType, Constraint, CreateStmt, RangeVar, TypeName};
 use pg_query::{Node, NodeEnum};
 use weir_plan::{Column, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
@@ -22,13 +20,13 @@ impl Editor {
         refuse(create.partspec.is_some() || create.partbound.is_some(), "table partitioning")?;
         refuse(!create.inh_relations.is_empty(), "INHERITS")?;
         refuse(create.of_typename.is_some(), "a typed table")?;
-        refuse(create.oncommit() != OnCommitAction::OncommitNoop, "ON COMMIT")?;
         storage::check_place(&create.tablespacename, &create.access_method)?;
         let Some(id) =
             self.begin_table(create.relation.as_ref(), &create.options, create.if_not_exists)?
         else {
             return Ok(());
         };
+        self.set_commit_action(id, create.oncommit())?;
         let (mut constraints, mut models) = (Vec::new(), Vec::new());
         for element in &create.table_elts {
             fuel::check_stop()?;

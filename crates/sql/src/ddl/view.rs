@@ -246,7 +246,12 @@ impl Editor {
         let (included, key) = (key_of(view, included)?, key_of(view, columns)?);
         let all = || view.query.columns.iter().enumerate();
         let keys = columns.iter().filter_map(|name| all().find(|(_, it)| it.name == *name));
-        let clauses = clauses(create, included, keys.map(|(number, it)| (number, &it.ty)))?;
+        let clauses = clauses(
+            create,
+            included,
+            keys.map(|(number, it)| (number, &it.ty)),
+            &self.viewpoint(),
+        )?;
         let clauses = IndexClauses { is_unique: create.unique, ..clauses };
         let learned = Vec::from_iter(LearnedRead::declared(view, &key, &clauses.orders));
         let mut view = view.clone();

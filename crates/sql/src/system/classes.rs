@@ -17,6 +17,9 @@ pub(super) static TABLES: &[Declaration] = &[
 
 /// The classes that are no type's default, without their `_ops`.
 const OTHERS: [&str; 4] = ["varchar", "text_pattern", "varchar_pattern", "bpchar_pattern"];
+/// Likewise, those that only one method has.
+const OF_ONE_METHOD: [(&str, &str); 3] =
+    [("gin", "jsonb_path"), ("gin", "gin_trgm"), ("gist", "gist_trgm")];
 
 fn default_of(ty: &Type) -> &str {
     match ty {
@@ -33,15 +36,19 @@ fn all() -> impl Iterator<Item = (u32, (&'static str, String))> {
     let own = Type::scalars().filter(|ty| ty.has_equality() && default_of(ty) == ty.name());
     let mut names = Vec::from_iter(own.map(|ty| ty.name().to_owned()));
     names.extend(["array", "enum"].iter().chain(&OTHERS).map(ToString::to_string));
-    (FIRST_OID..)
-        .zip(METHODS.into_iter().flat_map(move |(_, it)| std::iter::repeat(it).zip(names.clone())))
+    let common =
+        METHODS.into_iter().flat_map(move |(_, it)| std::iter::repeat(it).zip(names.clone()));
+    (FIRST_OID..).zip(common.chain(OF_ONE_METHOD.map(|(method, name)| (method, name.to_owned()))))
 }
 
 fn rows(_: &Viewpoint) -> Rows {
     let rows = all().map(|(oid, (method, name))| {
         let ty = name.split('_').next().and_then(Type::from_name).map_or(0, |ty| ty.oid());
         let suffix = if method == "brin" { "_minmax_ops" } else { "_ops" };
-        row![oid, method_oid(method), format!("{name}{suffix}"), ty, !OTHERS.contains(&&*name)]
+        let is_other = OTHERS.contains(&&*name)
+            || OF_ONE_METHOD.contains(&(method, &name))
+            || (method, &*name) == ("gist", "inet");
+        row![oid, method_oid(method), format!("{name}{suffix}"), ty, !is_other]
     });
     rows.collect()
 }

@@ -157,7 +157,9 @@ pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Opti
     let included = columns.split_off(key.columns.len());
     for (text, &column) in columns.iter_mut().zip(key.columns) {
         let class = key.clauses.classes.iter().find(|(of, _)| *of == column);
-        text.extend(class.map(|(_, class)| format!(" {class}")));
+        text.extend(class.map(|(_, class)| {
+            format!(" {}{class}", extension_prefix(extension::of_class(class), at))
+        }));
         let order = key.order(column);
         *text += match (order.descending, order.nulls_first) {
             (false, false) => "",
@@ -231,14 +233,19 @@ pub(super) fn qualify_calls(mut sql: String, at: &Viewpoint) -> String {
         .rev()
         .filter(|&nth| extension::has_function(word(nth)) && word(nth + 1) == "(")
     {
-        let extension = EXTENSIONS.iter().find(|it| (it.has)(word(nth))).map_or("", |it| it.name);
-        let schema = at.schemas().find(|schema| schema.extensions.contains(extension));
-        let needed = schema.filter(|schema| !at.listed().contains(&schema.id));
+        let extension = EXTENSIONS.iter().find(|it| (it.has)(word(nth))).map(|it| it.name);
         let first = if word(nth.wrapping_sub(1)) == "." { nth - 2 } else { nth };
-        let prefix = needed.map(|schema| quote_ident(&schema.name) + ".").unwrap_or_default();
+        let prefix = extension_prefix(extension, at);
         sql.replace_range(tokens[first].start as usize..tokens[nth].start as usize, &prefix);
     }
     sql
+}
+
+/// What must be written before a name that belongs to an `extension`.
+fn extension_prefix(extension: Option<&str>, at: &Viewpoint) -> String {
+    let schema = extension.and_then(|it| at.schema_of_extension(it));
+    let needed = schema.filter(|schema| !at.listed().contains(&schema.id));
+    needed.map(|schema| quote_ident(&schema.name) + ".").unwrap_or_default()
 }
 
 /// How tightly an expression holds together.

@@ -235,8 +235,10 @@ impl SystemTable {
 
     /// What a reader with this `path` must have its last column equal, if its rows depend on the reader.
     pub(crate) fn argument(&self, path: &SearchPath) -> Option<Value> {
-        self.has_argument()
-            .then(|| format!("{} {} {}", path.database.0, path.role.0, path.setting).into())
+        let temporary = path.temporary.as_deref().unwrap_or_default();
+        self.has_argument().then(|| {
+            format!("{} {} {temporary} {}", path.database.0, path.role.0, path.setting).into()
+        })
     }
 
     /// Whether its rows have the values of sequences.
@@ -311,10 +313,17 @@ impl SystemTable {
 
 /// The path that [`SystemTable::argument`] was given.
 fn path_in(argument: &Value) -> Option<SearchPath> {
-    let mut parts = argument.as_str()?.splitn(3, ' ');
+    let mut parts = argument.as_str()?.splitn(4, ' ');
     let database = NamespaceId(parts.next()?.parse().ok()?);
     let role = RoleId(parts.next()?.parse().ok()?);
-    Some(SearchPath { database, role, setting: parts.next()?.into(), crosses_databases: false })
+    let temporary = Some(parts.next()?).filter(|it| !it.is_empty()).map(From::from);
+    Some(SearchPath {
+        database,
+        role,
+        setting: parts.next()?.into(),
+        crosses_databases: false,
+        temporary,
+    })
 }
 
 /// The oid of a table of `pg_catalog`, by which rows of the others say what kind of thing they are about.

@@ -37,7 +37,7 @@ pub(crate) enum Kind<'a> {
 pub(crate) struct Key<'a> {
     pub on: &'a Object,
     pub columns: &'a [usize],
-    pub clauses: IndexClauses,
+    pub clauses: &'a IndexClauses,
     pub unique: bool,
     pub primary: bool,
     /// The `WHERE` of a partial index, and the table that it tests.
@@ -198,7 +198,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
                     index.partial.as_ref().zip(catalog.table(index.table).map(|it| &**it));
                 let key = Key {
                     on,
-                    clauses: index.clauses.clone(),
+                    clauses: &index.clauses,
                     columns: &index.columns,
                     unique: index.is_exclusive(),
                     primary,
@@ -213,7 +213,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
                     let key = Key {
                         on: object,
                         columns: &reader.key,
-                        clauses: reader.clauses.clone(),
+                        clauses: &reader.clauses,
                         unique: reader.clauses.is_unique,
                         primary: false,
                         partial: None,

@@ -11,7 +11,8 @@ use super::{Declaration, Rows, SequenceValues, Source, access, definitions, row}
 use crate::viewpoint::Viewpoint;
 
 const HEAP: u32 = 2;
-pub(super) const METHODS: [(u32, &str); 3] = [(403, "btree"), (405, "hash"), (3580, "brin")];
+pub(super) const METHODS: [(u32, &str); 6] =
+    [(403, "btree"), (405, "hash"), (3580, "brin"), (2742, "gin"), (783, "gist"), (4000, "spgist")];
 const DEFAULT_COLLATION: u32 = 100;
 const C_COLLATION: u32 = 950;
 
@@ -19,7 +20,7 @@ const C_COLLATION: u32 = 950;
 pub(super) static TABLES: &[Declaration] = &[
     Declaration(1259, "pg_class", "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid=0
         relowner:oid relam:oid relfilenode:oid=0 reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1
-        reltoastrelid:oid=0 relhasindex:bool relisshared:bool=f relpersistence:char=p relkind:char relnatts:int2
+        reltoastrelid:oid=0 relhasindex:bool relisshared:bool=f relpersistence:char relkind:char relnatts:int2
         relchecks:int2 relhasrules:bool relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f
         relforcerowsecurity:bool=f relispopulated:bool relreplident:char=d relispartition:bool=f
         relfrozenxid:oid=0 relminmxid:oid=0 relacl:text[] reloptions:text[] relpartbound:text=NULL
@@ -134,7 +135,16 @@ fn classes(at: &Viewpoint) -> Rows {
         // Tools tell what has rows by its having a type. `pg_type` does not list those.
         let ty = if matches!(relation.kind, Kind::Index(_) | Kind::Sequence(_)) { 0 } else { oid };
         let mut row = row![oid, name, belongs.schema.0, ty, at.shown_role(belongs.owner).0, method];
-        row.extend(row![indexed, relation.letter(), width, checks, view.is_some(), triggers]);
+        let persistence = if at.is_temporary(belongs.schema) { "t" } else { "p" };
+        row.extend(row![
+            indexed,
+            persistence,
+            relation.letter(),
+            width,
+            checks,
+            view.is_some(),
+            triggers
+        ]);
         row.extend(row![view.is_none_or(|view| !view.is_unpopulated), list, options]);
         rows.push(row);
     }
@@ -213,7 +223,7 @@ fn indexes(at: &Viewpoint) -> Rows {
             .columns
             .iter()
             .zip(key.described())
-            .map(|(&number, it)| super::classes::oid_of(&key.clauses, number, &it.ty).into());
+            .map(|(&number, it)| super::classes::oid_of(key.clauses, number, &it.ty).into());
         let own = key.described().into_iter().take(key.columns.len());
         let collations = own.map(|column| collation_of(&column).into());
         let options = key.columns.iter().map(|&column| key.order(column)).map(|order| {

@@ -108,6 +108,8 @@ fn grants(at: &Viewpoint) -> Rows {
 fn tables(at: &Viewpoint) -> Rows {
     let rows = relations(at).into_iter().filter_map(|relation| {
         let kind = match relation.letter() {
+            _ if at.is_others_temporary(relation.belongs.schema) => return None,
+            "r" if at.is_temporary(relation.belongs.schema) => "LOCAL TEMPORARY",
             "r" => "BASE TABLE",
             "v" => "VIEW",
             _ => return None,
@@ -127,7 +129,10 @@ fn views(at: &Viewpoint) -> Rows {
 
 fn columns(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
-    for table in relations(at).iter().filter(|table| matches!(table.letter(), "r" | "v")) {
+    for table in relations(at)
+        .iter()
+        .filter(|it| matches!(it.letter(), "r" | "v") && !at.is_others_temporary(it.belongs.schema))
+    {
         rows.extend(table.columns().map(|(number, column)| {
             let mut row = row![at.name_of(table.belongs.schema), table.name, &*column.name, number];
             row.extend(row![definitions::default(&column, at), yes_no(!column.not_null)]);

@@ -50,6 +50,7 @@ fn state() -> ClusterState {
         options: vec![],
         is_shadow: false,
         followed: None,
+        drops_at_commit: false,
     };
     let edits = indexes().into_iter().map(Into::into).chain([table.into()]).collect();
     let mut state = ClusterState::default();

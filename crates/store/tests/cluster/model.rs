@@ -223,6 +223,7 @@ impl Writer {
             options: vec![],
             is_shadow: false,
             followed: None,
+            drops_at_commit: false,
         }
         .into()
     }

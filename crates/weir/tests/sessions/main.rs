@@ -20,6 +20,7 @@ mod reruns;
 mod sequences;
 mod serializability;
 mod sharing;
+mod temporary;
 mod transactions;
 mod transcripts;
 mod unnamed;

@@ -98,6 +98,8 @@ files!(
     idioms,
     joins,
     keyless,
+    merge,
+    methods,
     order,
     planner,
     reads,

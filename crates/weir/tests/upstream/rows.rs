@@ -240,7 +240,7 @@ fn an_index_whose_expression_fails_is_dropped_and_its_table_goes_on() {
     );
     pair.here("CREATE INDEX ours ON t ((1 / n))");
     let indexes = "SELECT indexname FROM pg_indexes WHERE tablename = 't'";
-    assert_eq!(pair.here(indexes), "ours\nsound\nt_pkey\ntheirs");
+    pair.await_answer(indexes, "ours\nsound\nt_pkey\ntheirs");
     // Weir refuses a backreference.
     pair.there(r"INSERT INTO t VALUES (2, 0, 'b'), (3, 1, '(a)\1')");
     pair.assert_same(&["t"]);

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
-use weir_harness::{Cluster, Ports, connect, http_get, wait_for};
+use weir_harness::{Ports, connect, http_get, wait_for};
 use weir_net::Tls;
 
 use crate::{Pair, WEIR, answer, small, start_postgres};

@@ -22,6 +22,12 @@ CREATE TABLE stories (
     extra jsonb,
     price numeric(8, 2)
 ) WITH (fillfactor = 80);
+CREATE EXTENSION pg_trgm;
+CREATE INDEX ON stories USING gin (extra jsonb_path_ops);
+CREATE INDEX ON stories USING gin (title gin_trgm_ops);
+CREATE INDEX ON stories USING gist (title gist_trgm_ops);
+CREATE INDEX ON stories USING hash (title);
+CREATE INDEX ON stories USING brin (id);
 CREATE INDEX ON stories (author, id DESC) INCLUDE (title) WHERE price IS NULL;
 CREATE TABLE "Comments" (id int PRIMARY KEY, story int NOT NULL REFERENCES stories, parent int REFERENCES "Comments", body text);
 CREATE TABLE audit.visits (address inet, stay interval, day date, page bytea, weight float8);

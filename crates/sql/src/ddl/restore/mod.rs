@@ -80,10 +80,14 @@ impl Image {
 }
 
 /// What a backup holds of `catalog`, if it cannot have the rows of some `tables`. A restore would show those as empty, so
-/// they are left out, with all that depends on them.
+/// they are left out, with all that depends on them. So are temporary relations.
 pub fn backed_up(catalog: &Catalog, tables: &[Object], advise: Advise) -> Result<Catalog> {
     let mut editor = Editor::new(catalog, 0, advise);
-    if !tables.is_empty() {
+    let all = catalog.namespaces();
+    let schemas = all.within(None).flat_map(|database| all.within(Some(database.id)));
+    let temporary = Vec::from_iter(schemas.filter(|it| it.is_temporary()).map(|it| it.id));
+    if !tables.is_empty() || !temporary.is_empty() {
+        editor.remove_schemas(&temporary)?;
         editor.drop_objects(tables, DropBehavior::DropCascade)?;
         editor.drop_broken_routines(catalog, DropBehavior::DropCascade)?;
     }

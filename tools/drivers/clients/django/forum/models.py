@@ -5,7 +5,7 @@ import uuid
 
 from django.contrib.auth.models import User
 from django.contrib.postgres.fields import ArrayField
-from django.contrib.postgres.indexes import HashIndex
+from django.contrib.postgres.indexes import GinIndex, HashIndex
 from django.db import models
 from django.db.models.functions import Length, Lower, Now
 
@@ -31,7 +31,12 @@ class Story(models.Model):
 
     class Meta:
         if LATER:
-            indexes = (models.Index(fields=["author", "-posted"]), HashIndex(fields=["title"]))
+            indexes = (
+                models.Index(fields=["author", "-posted"]),
+                HashIndex(fields=["title"]),
+                GinIndex(fields=["extra"]),
+                GinIndex(fields=["words"]),
+            )
             constraints = (
                 models.UniqueConstraint(Lower("title"), name="one_title"),
                 models.CheckConstraint(condition=models.Q(score__gte=0), name="no_debt"),

@@ -1,0 +1,117 @@
+//! Temporary relations, which are ordinary ones in a schema that only one session can name.
+//!
+//! No lasting table or view may depend on one, so dropping that schema takes nothing from anybody else.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::{OnCommitAction, RangeVar};
+use weir_plan::{Namespace, NamespaceId, Object, ObjectId, Privilege, RoleId};
+use weir_types::{Error, Result, TableId};
+
+use super::Ddl;
+use super::editor::{Editor, describe};
+use crate::ast::{bail, refuse};
+use crate::viewpoint::PG_TEMP;
+
+impl Ddl {
+    /// The relation that it makes, if any, and what is to become of that at a commit.
+    fn made(&self) -> Option<(&RangeVar, OnCommitAction)> {
+        let (name, action) = match &*self.node {
+            NodeEnum::CreateStmt(it) => (&it.relation, it.oncommit()),
+            NodeEnum::CreateTableAsStmt(it) => {
+                it.into.as_ref().map(|it| (&it.rel, it.on_commit()))?
+            }
+            NodeEnum::ViewStmt(it) => (&it.view, OnCommitAction::OncommitNoop),
+            NodeEnum::CreateSeqStmt(it) => (&it.sequence, OnCommitAction::OncommitNoop),
+            _ => return None,
+        };
+        Some((name.as_ref()?, action))
+    }
+
+    /// Whether it makes a temporary relation, and so must be bound for a path that has a schema for those.
+    pub fn is_temporary(&self) -> bool {
+        self.made()
+            .is_some_and(|(name, _)| name.relpersistence == "t" || name.schemaname == PG_TEMP)
+    }
+
+    /// Whether it says `ON COMMIT DROP`, and so must run in a transaction.
+    pub fn drops_at_commit(&self) -> bool {
+        matches!(self.made(), Some((_, OnCommitAction::OncommitDrop)))
+    }
+}
+
+impl Editor {
+    pub(super) fn ensure_temporary_schema(&mut self) -> Result<()> {
+        let database = self.viewpoint().require(Privilege::Temporary, self.path.database)?;
+        let Some(name) = self.path.temporary.clone() else {
+            return Err(Error::unsupported("TEMPORARY in this place"));
+        };
+        if self.viewpoint().temporary_schema().is_none() {
+            // The session may take on other roles.
+            let grants =
+                [Privilege::Usage, Privilege::Create].map(|it| (RoleId::PUBLIC, it)).into();
+            let id = NamespaceId(self.fresh_id());
+            self.put_namespace(Namespace {
+                grants,
+                ..Namespace::schema(id, database, &name, RoleId::ROOT)
+            });
+        }
+        Ok(())
+    }
+
+    /// The temporary schema with this name, if a superuser asks. That is how one goes when its session has ended.
+    pub(super) fn abandoned_schema(&self, name: &str) -> Option<Namespace> {
+        let found = self.catalog.namespaces().named(Some(self.path.database), name)?;
+        (found.is_temporary() && self.viewpoint().is_superuser()).then(|| Namespace::clone(found))
+    }
+
+    /// The `ON COMMIT` of a new table.
+    pub(super) fn set_commit_action(&mut self, id: TableId, action: OnCommitAction) -> Result<()> {
+        if action == OnCommitAction::OncommitNoop || action == OnCommitAction::Undefined {
+            return Ok(());
+        } else if !self.viewpoint().is_temporary(self.table(id).belongs.schema) {
+            bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+        }
+        refuse(action == OnCommitAction::OncommitDeleteRows, "ON COMMIT DELETE ROWS")?;
+        self.edit_table(id, |it| it.drops_at_commit = action == OnCommitAction::OncommitDrop);
+        Ok(())
+    }
+
+    /// Fails if anything that is to outlast the session depends on its temporary schema.
+    pub(super) fn check_temporary_uses(&self) -> Result<()> {
+        let (catalog, Some(own)) = (&self.catalog, self.viewpoint().temporary_schema()) else {
+            return Ok(());
+        };
+        let is_temporary =
+            |id: ObjectId| catalog.object(id).is_some_and(|it| catalog.belonging(it).schema == own);
+        for table in catalog.tables() {
+            let is_own = table.belongs.schema == own;
+            if table
+                .foreign_keys
+                .iter()
+                .any(|it| is_temporary(ObjectId::Index(it.references)) != is_own)
+            {
+                let kind = if is_own { "temporary" } else { "permanent" };
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "constraints on {kind} tables may reference only {kind} tables"
+                );
+            }
+        }
+        for object in catalog.objects() {
+            let is_own = catalog.belonging(object).schema == own;
+            match object {
+                Object::View(view) if !is_own && view.uses.iter().any(|&it| is_temporary(it)) => {
+                    return Err(Error::unsupported("a lasting view of a temporary relation")
+                        .with_hint("Use CREATE TEMPORARY VIEW."));
+                }
+                Object::View(view) if !view.materialized => {}
+                Object::Table(_) | Object::Index(_) | Object::Sequence(_) => {}
+                _ if is_own => {
+                    return Err(Error::unsupported(format!("the temporary {}", describe(object))));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

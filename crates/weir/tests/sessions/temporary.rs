@@ -1,0 +1,91 @@
+//! Temporary relations belong to one session, and go with it.
+
+use std::net::SocketAddr;
+
+use anyhow::ensure;
+use weir_harness::{Postgres, wait_for};
+
+use crate::client::*;
+
+#[test]
+fn temporary_relations_behave_as_in_postgres() {
+    // Each statement is for the first session, or after a `>` for the second.
+    const SCRIPT: &str = "
+        CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)
+        SELECT * FROM t
+        DROP TABLE IF EXISTS pg_temp.t
+        CREATE TEMP TABLE t (id serial PRIMARY KEY, note text)
+        INSERT INTO t (note) VALUES ('mine')
+        SELECT * FROM t
+        >SELECT * FROM t
+        >CREATE TEMP TABLE t AS SELECT id + 1 AS other FROM t
+        >SELECT * FROM t
+        SELECT * FROM pg_temp.t a, public.t b
+        SELECT relpersistence, relnamespace = pg_my_temp_schema(), pg_is_other_temp_schema(relnamespace), pg_table_is_visible(oid) FROM pg_class WHERE relname = 't' ORDER BY 1, 2
+        SELECT table_type::text FROM information_schema.tables WHERE table_name = 't' ORDER BY 1
+        CREATE INDEX ON t (lower(note))
+        CREATE TEMP VIEW v AS SELECT note FROM t
+        RESET ALL
+        TABLE v
+        CREATE TABLE child (id int REFERENCES t)
+        CREATE TEMP TABLE child (id int REFERENCES public.t)
+        CREATE TEMP TABLE public.u (id int)
+        CREATE TABLE u (id int) ON COMMIT DROP
+        CREATE MATERIALIZED VIEW m AS TABLE t
+        ALTER TABLE v SET SCHEMA public
+        BEGIN; DISCARD TEMP; TABLE t; ROLLBACK; TABLE t
+        DISCARD ALL
+        SELECT * FROM t
+        BEGIN; CREATE TABLE pg_temp.u (id int); ROLLBACK
+        TABLE u
+        BEGIN
+        CREATE TEMP TABLE u (id int) ON COMMIT DROP
+        INSERT INTO u VALUES (5)
+        INSERT INTO t TABLE u
+        COMMIT
+        TABLE u
+        CREATE TEMP TABLE u (id int) ON COMMIT DROP
+        CREATE TEMP TABLE u ON COMMIT DROP AS TABLE t; SELECT sum(id) FROM u
+        SELECT id INTO TEMP u FROM t
+        CREATE ROLE guest; SET ROLE guest
+        CREATE TEMP TABLE w (id int) ON COMMIT DROP; INSERT INTO w VALUES (1)
+        CREATE TEMP TABLE w (id int)
+        TABLE u
+        RESET ROLE; REVOKE TEMP ON DATABASE weir FROM PUBLIC; SET ROLE guest
+        CREATE TEMP TABLE x (id int)";
+    let (cluster, postgres) = (crate::cluster(), Postgres::start().unwrap());
+    let mut servers =
+        [cluster.workers[0].sql(), postgres.sql()].map(|it| [it; 2].map(Client::connect));
+    for line in SCRIPT.trim().lines().map(str::trim) {
+        let (session, sql) = line.strip_prefix('>').map_or((0, line), |rest| (1, rest));
+        let [ours, theirs] = servers.each_mut().map(|it| it[session].ask(sql));
+        assert_eq!(ours, theirs, "{line}");
+    }
+}
+
+#[test]
+fn temporary_tables_go_with_their_session_or_their_worker() {
+    let mut cluster = crate::cluster();
+    let session = |address: SocketAddr, name: &str| {
+        let mut client = Client::connect(address);
+        client.must(&format!("CREATE TEMP TABLE {name} AS SELECT 1 AS id"));
+        client
+    };
+    let [here, there] = [0, 1].map(|it| cluster.workers[it].sql());
+    let (mut stays, leaves, _crashes) =
+        (session(here, "stays"), session(here, "leaves"), session(there, "crashes"));
+    let mut await_tables = |names: &str| {
+        let sql = "SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relpersistence = 't'";
+        wait_for(names, || {
+            let found = stays.ask(sql);
+            ensure!(found.starts_with(&format!("({names})")), "{found}");
+            Ok(())
+        })
+        .unwrap();
+    };
+    drop(leaves);
+    await_tables("crashes stays");
+    cluster.workers[1].kill().unwrap();
+    cluster.workers[1].start().unwrap();
+    await_tables("stays");
+}
