@@ -11,6 +11,7 @@ an ordinary crash, since PostgreSQL saves a slot's position only now and then. A
 **Fix.** The log records the last transaction that was applied, by its position and its time. At each connection Weir reads again from the slot's position up to its own, and copies all tables unless
 the last transaction there is that one. To copy whenever the slot has gone back would have done so after most restarts.
 
-It does not cover a table that was being copied again at that very moment, and had lost transactions which the subscription as a whole had yet to reach. That is by reading, and was not reproduced.
+That check ends at the subscription's position, but a table that has just been copied again is ahead of it. With the subscription's sender stopped at that moment, the table kept a row that the upstream then lost.
+So a new term copies any such table again. The cost is a second copy, if a failure falls between the first and the subscription's catching up with it.
 
-**Test.** `an_upstream_that_comes_back_on_an_old_disk_is_copied_again`, in `crates/weir/tests/upstream/`.
+**Tests.** `an_upstream_that_comes_back_on_an_old_disk_is_copied_again` and `a_copy_that_is_ahead_of_the_other_tables_does_not_outlive_the_upstreams_disk`, in `crates/weir/tests/upstream/`.
