@@ -13,6 +13,13 @@ That also closes a hole of [2.21](2.21-migration-through-new-worker.md): a gatew
 **What remains, and why.** Take workers A, B and C, and two runs. In the first, C and the voters die together. In the second they are only cut off from A and B, and a client replaces a view through C.
 A and B see the same in both. C and the voters see the same as if A and B had died, when the migration must complete. So A and B must refuse in the second run, and therefore in the first.
 
+Each way out breaks another promise:
+
+- *A migration needs most workers.* The last worker of three could no longer change the schema, though it serves reads and writes.
+- *A migration waits out the silent workers' bound.* Any session may set that to an hour or more, and the migration cannot ask.
+- *A refused connection counts as death.* It shows that C is not running now. C may have acknowledged the view a moment before it died, with A and B cut off for just over a second.
+- *The voters' refusals date their death.* If every voter refused within a second of A's last proof, no migration can have passed A over. But a firewall that rejects gives the same refusals while all of them run.
+
 **Test.** The scenes in `tools/simulator/src/scene/outages.rs`, run by `a_raised_bound_serves_with_a_worker_away_and_misses_no_migration`; `crates/cluster/tests/controller/roll.rs`.
 Expected to fail: `tests/known-bugs/outage_takes_a_worker_too.py`.
 

@@ -32,7 +32,7 @@ use crate::Migrations;
 use crate::wait::{Wait, awaits_load, unless, waiting};
 
 /// The time that a migration which has stepped back leaves to the transaction that it gave way to.
-const HEAD_START: std::time::Duration = std::time::Duration::from_millis(500);
+pub(crate) const HEAD_START: std::time::Duration = std::time::Duration::from_millis(500);
 
 /// How an attempt to declare a change ended, unless it failed.
 enum Attempt {
@@ -253,11 +253,11 @@ impl Migrations {
         &self,
         staged: &Draft,
         transaction: &mut Committing,
-        (mut locks, contention): (RelationLocks, &mut Contention),
+        (locks, contention): (&mut RelationLocks, &mut Contention),
         guard: &Guard,
     ) -> Result<Position> {
         transaction.will_publish(staged, guard);
-        let mut wait = Wait::new(self, &mut locks);
+        let mut wait = Wait::new(self, locks);
         let ended = async {
             let (attempt, draft) = self
                 .declare_transaction(staged, transaction, (&mut wait, contention), guard)
@@ -268,7 +268,10 @@ impl Migrations {
             Ok::<_, Error>((Attempt::Done(published.await?), draft))
         };
         let ended = ended.await;
-        wait.locks.release();
+        // After a deadlock it may be staged again.
+        if !ended.as_ref().is_err_and(|error| error.code == SqlState::DEADLOCK_DETECTED) {
+            wait.locks.release();
+        }
         wait.end().await;
         let (attempt, draft) = ended?;
         let position = match attempt {

@@ -20,6 +20,7 @@ mod load;
 mod pace;
 mod progress;
 mod renewal;
+mod restage;
 mod staging;
 mod wait;
 
@@ -122,18 +123,25 @@ impl Migrations {
     /// Commits a transaction that has changed the schema. All of it appears at one position.
     pub async fn commit(
         &self,
-        draft: Draft,
+        mut draft: Draft,
         mut transaction: Committing,
-        locks: RelationLocks,
+        mut locks: RelationLocks,
         guard: Guard,
     ) -> Result<Position> {
         let this = self.clone();
         self.detached(async move {
             let contention = &mut transaction.contention();
-            let outcome =
-                this.run_transaction(&draft, &mut transaction, (locks, contention), &guard).await;
-            contention.release();
-            outcome
+            let mut steps_back = 0;
+            loop {
+                let held = (&mut locks, &mut *contention);
+                let outcome = this.run_transaction(&draft, &mut transaction, held, &guard).await;
+                contention.release();
+                let Err(error) = outcome else { return outcome };
+                let staged = (&draft, &transaction);
+                let again = this.restage_after((error, steps_back), staged, &mut locks, &guard);
+                draft = Box::pin(again).await?;
+                steps_back += 1;
+            }
         })
         .await
     }

@@ -122,6 +122,11 @@ impl Relations {
         self.iter().filter(|&(id, mode)| other.bits(id) & mode.bit() != 0).collect()
     }
 
+    /// The relations and modes that `other` lacks.
+    pub fn without(&self, other: &Relations) -> Relations {
+        self.iter().filter(|&(id, mode)| other.bits(id) & mode.bit() == 0).collect()
+    }
+
     /// Those in the modes of everyday reads and writes.
     pub fn weak(&self) -> Relations {
         self.masked(WEAK)

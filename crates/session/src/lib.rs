@@ -389,7 +389,7 @@ impl Session {
         match &mut self.transaction {
             Some(transaction) if transaction.explicit => {
                 transaction.failed = true;
-                self.locks.locker.roll_back_to(transaction.last_lock_mark());
+                self.release_since_savepoint();
             }
             _ => {
                 self.portals.give_up_holding();

@@ -117,7 +117,8 @@ impl Session {
             // some meanwhile, as long as the columns stay.
             let step = self.guard.run(self.worker.latest()).await?;
             if let Some(id) = Load::blocker(copy.table, &step) {
-                self.relation_locks.stop_writing();
+                let downgrade = self.relation_locks.stop_writing();
+                self.stop_using(&downgrade);
                 self.guard.wait(since, self.relation_locks.outlast(id)).await?;
                 continue;
             }

@@ -98,6 +98,16 @@ impl Committing {
             || self.draft.as_deref().is_some_and(|(draft, _)| !draft.is_shown_by_its_edits())
     }
 
+    /// Whether it has read the system tables.
+    pub fn has_seen_schema(&self) -> bool {
+        self.workspace.shown().is_some()
+    }
+
+    /// The value of `now()`.
+    pub fn now(&self) -> i64 {
+        self.now
+    }
+
     /// Commits a transaction that has not changed the schema, and took `run` to make.
     pub async fn commit(
         mut self,

@@ -28,7 +28,12 @@ impl Workspace {
         let (known, latest) = (&self.step().state.catalog, &step.state.catalog);
         let is_changed = known.version() != latest.version()
             && Relations::changed(known, latest).conflicts_with(&self.relations());
-        if is_changed { Err(concurrent_change()) } else { Ok(()) }
+        match self.overwritten.get() {
+            _ if !is_changed => Ok(()),
+            // It would have followed the change, but for that write.
+            Some(&at) => Err(Refusal::Conflict { at }.into()),
+            None => Err(concurrent_change()),
+        }
     }
 
     /// Fails with `40001` unless the transaction would have done and seen the same at the committed `step`.
@@ -52,6 +57,7 @@ impl Workspace {
         let verdict = self.worker().validate_at(validation, step).await;
         // A client that tried again at once could get a snapshot from before its rival.
         if let Err(Refusal::Conflict { at }) = verdict {
+            self.overwritten.get_or_init(|| at);
             self.worker().catch_up(at).await;
         }
         verdict.map(|_| amendments).map_err(Into::into)

@@ -25,6 +25,7 @@ use crate::locks::{LockMark, Locker};
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
 use crate::prefetch::{Prefetched, Prefetcher};
+use crate::relation_locks::Downgrade;
 use crate::schema::footprint::Footprint;
 use crate::schema::phases::{difference, written};
 use crate::statement::Binding;
@@ -44,11 +45,13 @@ pub struct Workspace {
     /// What has been read and written.
     pub transaction: Transaction,
     snapshot: Arc<StoreAt>,
-    /// What its statements have used. As with reads, no rollback undoes that.
+    /// What its statements have used.
     relations: Mutex<Relations>,
     /// Whose locks its submissions come with.
     pub locker: Option<Locker>,
     locked: Locked,
+    /// Where a write to its reads was found, which keeps it at its snapshot.
+    pub(crate) overwritten: OnceLock<Position>,
 }
 
 /// What a transaction at `READ COMMITTED` relies on in place of its reads.
@@ -67,7 +70,8 @@ impl Workspace {
         let snapshot = StoreAt::new(worker, step, purpose, grant);
         let locked = Locked { reads: Vec::new(), indexes: BTreeSet::new(), lease: budget.lease() };
         let transaction = Transaction::new(snapshot.clone(), catalog, budget);
-        Workspace { transaction, snapshot, relations: Mutex::default(), locker: None, locked }
+        let (relations, overwritten) = Default::default();
+        Workspace { transaction, snapshot, relations, locker: None, locked, overwritten }
     }
 
     /// Moves on to `catalog`, and to a later `step`, up to which nothing that was read has changed but
@@ -82,6 +86,7 @@ impl Workspace {
         let (StoreAt { worker, purpose, grant, .. }, stored) =
             (&*self.snapshot, step.state.catalog.clone());
         let shown = self.shown();
+        self.overwritten.take();
         self.snapshot = StoreAt::new(worker, step, *purpose, grant.clone());
         self.snapshot.has_shown_schema.store(shown.is_some(), Ordering::Relaxed);
         if let Some(shown) = shown {
@@ -95,7 +100,7 @@ impl Workspace {
     }
 
     /// The catalog that the system tables have shown it. As in PostgreSQL, they go on showing that after a refresh.
-    fn shown(&self) -> Option<Arc<Catalog>> {
+    pub(crate) fn shown(&self) -> Option<Arc<Catalog>> {
         let catalog = self.transaction.catalog();
         match self.snapshot.stand_in.get() {
             Some((moved, shown)) => Some(shown_for(catalog, moved, shown)),
@@ -140,6 +145,17 @@ impl Workspace {
     /// Notes that it has used `relations`.
     pub fn uses(&self, relations: &Relations) {
         self.relations.lock().extend(relations.iter());
+    }
+
+    /// Stops relying on the locks of `downgrade`, whose statements have left no write.
+    pub fn stop_using(&mut self, downgrade: &Downgrade) {
+        let used = std::mem::take(self.relations.get_mut());
+        let (left, catalog) = (downgrade.apply(&used), &self.snapshot.step.state.catalog);
+        self.locked.indexes.retain(|&index| {
+            let table = catalog.index(index).map(|index| ObjectId::Table(index.table));
+            table.is_none_or(|table| left.names(table) || !used.names(table))
+        });
+        *self.relations.get_mut() = left;
     }
 
     /// Notes that it runs `binding`, unless that uses a followed table which is unreadable at its snapshot.

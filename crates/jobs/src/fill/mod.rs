@@ -195,7 +195,7 @@ impl Migrations {
             let mut committing = Committing::new(workspace, context.now, Retry::Ours);
             let contention = &mut Contention::default();
             return self
-                .run_transaction(&draft, &mut committing, (locks, contention), guard)
+                .run_transaction(&draft, &mut committing, (&mut locks, contention), guard)
                 .await
                 .map(drop);
         }

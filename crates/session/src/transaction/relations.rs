@@ -14,7 +14,7 @@ use weir_plan::Relations;
 use weir_sql::Statement;
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::Outcome;
-use weir_txn::relation_locks::Patience;
+use weir_txn::relation_locks::{Downgrade, Patience};
 use weir_txn::schema::phases::difference;
 use weir_txn::statement::{Binding, Prepared};
 use weir_types::{Error, Result};
@@ -129,6 +129,13 @@ impl Session {
             self.start_running("").await?;
         }
         Ok(())
+    }
+
+    /// Has the transaction stop relying on the locks that it has given up.
+    pub(crate) fn stop_using(&mut self, downgrade: &Downgrade) {
+        if let Some(data) = self.transaction.as_mut().and_then(|open| open.data.as_mut()) {
+            data.workspace.stop_using(downgrade);
+        }
     }
 
     /// `LOCK`. It takes no snapshot, so a transaction that begins with it sees all that the last holder wrote.

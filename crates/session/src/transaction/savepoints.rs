@@ -1,7 +1,8 @@
-//! Savepoints. A rollback to one undoes writes, DDL, settings, notifications, row locks and strong locks, but no read and no weak lock.
+//! Savepoints. A rollback to one undoes writes, DDL, settings, notifications and locks. What a serializable transaction
+//! has read stays read, so it keeps a reader's lock on those relations.
 
 use weir_txn::locks::LockMark;
-use weir_txn::relation_locks::StrongHoldings;
+use weir_txn::relation_locks::Holdings;
 use weir_txn::schema::draft::Draft;
 use weir_types::{Error, Result, SqlState};
 
@@ -20,7 +21,7 @@ pub(super) struct Savepoint {
     pub rows: Option<weir_exec::Savepoint>,
     pub draft: Option<Draft>,
     loaded: bool,
-    locks: StrongHoldings,
+    locks: Holdings,
     row_locks: LockMark,
     actions: usize,
     _lease: Option<weir_types::Lease>,
@@ -80,22 +81,24 @@ impl Session {
         }
         open.actions.roll_back_to(savepoint.actions);
         (open.failed, open.read_only) = (false, savepoint.read_only);
-        let locks = savepoint.locks.clone();
-        let row_locks = savepoint.row_locks;
         self.settings = savepoint.settings.clone();
-        self.locks.locker.roll_back_to(row_locks);
-        self.relation_locks.roll_back(&locks);
+        self.release_since_savepoint();
         self.portals.close_from(index + 1);
         Ok(())
+    }
+
+    /// Gives up the locks that the block has taken since its last savepoint, or else all its row locks.
+    pub(crate) fn release_since_savepoint(&mut self) {
+        let last = self.transaction.as_ref().and_then(|open| open.savepoints.last());
+        self.locks.locker.roll_back_to(last.map(|it| it.row_locks).unwrap_or_default());
+        if let Some(Savepoint { locks, .. }) = last {
+            let downgrade = self.relation_locks.roll_back(locks, !self.is_read_committed());
+            self.stop_using(&downgrade);
+        }
     }
 }
 
 impl Transaction {
-    /// The row locks that it keeps when a statement fails.
-    pub(crate) fn last_lock_mark(&self) -> LockMark {
-        self.savepoints.last().map(|savepoint| savepoint.row_locks).unwrap_or_default()
-    }
-
     /// How many savepoints there are.
     pub(crate) fn depth(&self) -> usize {
         self.savepoints.len()

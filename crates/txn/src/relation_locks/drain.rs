@@ -184,7 +184,7 @@ impl Drain<'_> {
         let can_yield = !self.is_explicit && !self.locks.strong().is_empty();
         if can_yield {
             self.wanted = self.all();
-            self.locks.roll_back(&StrongHoldings::default());
+            self.locks.keep_strong(&StrongHoldings::default());
         }
         can_yield
     }

@@ -55,10 +55,17 @@ pub struct RelationLocks {
 
 /// The strong locks that a transaction has been granted.
 #[derive(Clone, Default)]
-pub struct StrongHoldings {
+struct StrongHoldings {
     relations: Relations,
     /// Whether its client has asked for any of them.
     is_explicit: bool,
+}
+
+/// The locks that a transaction had at a savepoint.
+#[derive(Clone)]
+pub struct Holdings {
+    weak: Relations,
+    strong: StrongHoldings,
 }
 
 impl RelationLocks {
@@ -164,6 +171,11 @@ impl RelationLocks {
         self.publishes = Some(id);
     }
 
+    /// Takes that note back, and says whether there was one.
+    pub fn stop_publishing(&mut self) -> bool {
+        self.publishes.take().is_some()
+    }
+
     /// Takes note if the cluster has taken its strong locks away, as it does when their worker is down.
     /// That fails a transaction whose client had asked for them.
     pub fn check_held(&mut self) -> Result<()> {
@@ -174,7 +186,7 @@ impl RelationLocks {
             let message = "the transaction lost its locks while its worker was down";
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
         }
-        self.roll_back(&StrongHoldings::default());
+        self.keep_strong(&StrongHoldings::default());
         Ok(())
     }
 
@@ -184,13 +196,19 @@ impl RelationLocks {
         has_any.then_some(Command::Unlock(self.id))
     }
 
-    /// Its strong locks, for a savepoint.
-    pub fn savepoint(&self) -> StrongHoldings {
-        self.strong.clone()
+    /// Its locks, for a savepoint.
+    pub fn savepoint(&self) -> Holdings {
+        Holdings { weak: self.weak.clone(), strong: self.strong.clone() }
     }
 
-    /// Gives up the strong locks that it has taken since `savepoint`.
-    pub fn roll_back(&mut self, savepoint: &StrongHoldings) {
+    /// Gives up the locks that it has taken since `savepoint`. If its transaction `keeps_reads`, it keeps a reader's
+    /// lock on each relation.
+    pub fn roll_back(&mut self, savepoint: &Holdings, keeps_reads: bool) -> Downgrade {
+        self.keep_strong(&savepoint.strong);
+        self.keep_weak(&savepoint.weak, keeps_reads)
+    }
+
+    fn keep_strong(&mut self, savepoint: &StrongHoldings) {
         let kept = self.strong.relations.intersection(&savepoint.relations);
         if kept != self.strong.relations {
             self.table().set_strong(self.id, &kept);
@@ -199,9 +217,17 @@ impl RelationLocks {
     }
 
     /// Keeps only a reader's lock on each of its relations. The transaction must have written no rows.
-    pub fn stop_writing(&mut self) {
-        self.weak = self.weak.ids().map(|id| (id, LockMode::AccessShare)).collect();
-        self.table().set_weak(self.id, &self.weak);
+    pub fn stop_writing(&mut self) -> Downgrade {
+        self.keep_weak(&Relations::default(), true)
+    }
+
+    fn keep_weak(&mut self, kept: &Relations, keeps_reads: bool) -> Downgrade {
+        let downgrade = Downgrade { released: self.weak.without(kept), keeps_reads };
+        if !downgrade.released.is_empty() {
+            self.weak = downgrade.apply(&self.weak);
+            self.table().set_weak(self.id, &self.weak);
+        }
+        downgrade
     }
 
     /// Releases every lock. Other workers learn a moment later that the strong ones are free.
@@ -229,6 +255,23 @@ impl RelationLocks {
 
     fn table(&self) -> &LockTable {
         self.gateway.lock_table()
+    }
+}
+
+/// Weak locks that a transaction has given up.
+#[must_use = "its workspace must stop relying on them, or a migration that then goes ahead would fail it"]
+pub struct Downgrade {
+    released: Relations,
+    keeps_reads: bool,
+}
+
+impl Downgrade {
+    /// What is left of `relations`.
+    pub(crate) fn apply(&self, relations: &Relations) -> Relations {
+        let (mut left, lost) =
+            (relations.without(&self.released), relations.intersection(&self.released));
+        left.extend(lost.ids().filter(|_| self.keeps_reads).map(|id| (id, LockMode::AccessShare)));
+        left
     }
 }
 

@@ -248,6 +248,11 @@ impl Draft {
         self.requests.push(request);
     }
 
+    /// Its transaction's statements.
+    pub fn requests(&self) -> &[Request] {
+        &self.requests
+    }
+
     /// Whether its edits show all that its statements relied on. They do not if one was skipped, or did
     /// something that a later one undid.
     pub(crate) fn is_shown_by_its_edits(&self) -> bool {

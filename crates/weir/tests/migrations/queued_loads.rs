@@ -1,8 +1,10 @@
 //! A staged `COPY` cannot run beside a migration of its table, and neither fails for that.
 
 use std::io::Write;
+use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use weir_harness::wait_for;
 
 use crate::locks::until_blocked;
 use crate::transactions::{codes, rows};
@@ -18,14 +20,21 @@ fn a_load_queues_behind_a_running_migration_unless_that_must_wait_for_it() -> Re
     let checked = "ALTER TABLE u ADD CHECK (n > 2); CREATE INDEX i ON t (a)";
     let rival = "SELECT count(*) FROM u; CREATE OR REPLACE VIEW v AS SELECT 2 AS n; DROP INDEX old;
         CREATE INDEX i ON t (a)";
+    let block = "BEGIN; ALTER TABLE u ADD c int DEFAULT 7; CREATE INDEX i ON t (a); COMMIT";
+    let writing_block = "BEGIN; ALTER TABLE u ADD c int DEFAULT 7; CREATE INDEX i ON t (a);
+        INSERT INTO versions VALUES (1); COMMIT";
+    admin.batch_execute("CREATE TABLE versions (id int PRIMARY KEY)")?;
     for (begin, change, outcome, expected) in [
         ("", narrower, "ok", "1,2"),
         ("", added, "ok", "1,2,7"),
         ("", checked, "23514", ""),
         ("BEGIN; TABLE v", checked, "23514", ""),
+        ("BEGIN; UPDATE u SET n = 0", checked, "23514", ""),
         // These have used what the migration changes, which therefore steps back and is run again.
         ("BEGIN; TABLE u", added, "ok", "1,2,7"),
         ("BEGIN; TABLE v", rival, "ok", "1,2"),
+        ("BEGIN; TABLE u", block, "ok", "1,2,7"),
+        ("BEGIN; TABLE u", writing_block, "ok", "1,2,7"),
     ] {
         let case = format!("{begin}, behind {change}");
         admin.batch_execute(
@@ -47,5 +56,44 @@ fn a_load_queues_behind_a_running_migration_unless_that_must_wait_for_it() -> Re
         assert_eq!(outcomes, ["ok", &format!("{outcome} ok")], "{case}");
         assert_eq!(rows(&mut admin, "TABLE u")?, expected, "{case}");
     }
+    assert_eq!(rows(&mut admin, "TABLE versions")?, "1");
+    Ok(())
+}
+
+#[test]
+fn blocks_of_ddl_and_loads_of_one_table_all_succeed() -> Result<()> {
+    let cluster = &cluster()?;
+    let mut loader = connect(cluster, 2)?;
+    loader.batch_execute("CREATE TABLE u (id int PRIMARY KEY, n int); SET weir.copy = 'staged'")?;
+    let migrate = |worker: usize| {
+        let (mut client, x) = (connect(cluster, worker)?, format!("x{worker}"));
+        for _ in 0..2 {
+            client.batch_execute(&format!(
+                "BEGIN; ALTER TABLE u ADD {x} text DEFAULT 'new'; CREATE INDEX ON u ({x}, n);
+                 CREATE MATERIALIZED VIEW {x} WITH (key = '{x}') AS SELECT {x}, count(*) FROM u GROUP BY {x}; COMMIT"
+            ))?;
+            client.batch_execute(&format!("ALTER TABLE u DROP {x} CASCADE"))?;
+        }
+        anyhow::Ok(())
+    };
+    let loaded = thread::scope(|scope| {
+        let mut first = loader.copy_in("COPY u (id) FROM STDIN")?;
+        let migrators = [0, 1].map(|worker| scope.spawn(move || migrate(worker)));
+        // It has been told its columns, and begins to stage rows only once a migration of them is running.
+        let mut observer = connect(cluster, 2)?;
+        wait_for("a migration", || {
+            ensure!(rows(&mut observer, "SELECT count(*) FROM weir_migrations")? != "0");
+            Ok(())
+        })?;
+        writeln!(first, "0")?;
+        let mut loaded = first.finish()?;
+        while !migrators.iter().all(|it| it.is_finished()) {
+            let mut copy = loader.copy_in("COPY u (id) FROM STDIN")?;
+            writeln!(copy, "{loaded}")?;
+            loaded += copy.finish()?;
+        }
+        migrators.into_iter().try_for_each(|it| it.join().unwrap()).map(|()| loaded)
+    })?;
+    assert_eq!(rows(&mut loader, "SELECT count(*) FROM u")?, loaded.to_string());
     Ok(())
 }

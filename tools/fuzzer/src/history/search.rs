@@ -152,6 +152,15 @@ fn is_late_error(all: &[Transaction], transaction: &Transaction, at: usize) -> b
     is_unbound && transaction.undoing(at).is_some() && all.iter().any(migrates)
 }
 
+/// Whether `ON CONFLICT DO NOTHING` has left out one of its `VALUES`. Weir does so without waiting for a transaction
+/// that is changing the row in its way, as `docs/transactions.md` says.
+fn skips_a_row(ours: &Exchange) -> bool {
+    let Reply::Done { count, .. } = ours.reply else { return false };
+    ours.sql.contains(" VALUES ")
+        && ours.sql.contains(" DO NOTHING")
+        && count as usize <= ours.sql.matches("), (").count()
+}
+
 /// The kind of the failure, if PostgreSQL replies `theirs`.
 fn kind_of(ours: &Exchange, theirs: &Reply) -> String {
     let verb = ours.sql.split(' ').next().unwrap_or_default();
@@ -327,6 +336,11 @@ impl Search<'_> {
         {
             let why = message.replace(char::is_numeric, "");
             *tally.undecided.entry(format!("PostgreSQL {why}")).or_default() += 1;
+            return;
+        }
+        if theirs.code() == Some(WOULD_WAIT) && skips_a_row(ours) {
+            let why = "DO NOTHING skipped a row where PostgreSQL waits";
+            *tally.undecided.entry(why.into()).or_default() += 1;
             return;
         }
         // One that has waited read its rows before the holder ended, and got its locks after. No one place has both.

@@ -158,3 +158,50 @@ fn a_level_is_chosen_by_the_transaction_the_session_or_the_cluster() {
          b: SHOW transaction_isolation          => (serializable)",
     );
 }
+
+#[test]
+fn a_rollback_to_a_savepoint_or_an_error_after_it_frees_the_tables_written_since() {
+    at_both_levels(
+        "a: BEGIN; SAVEPOINT s; INSERT INTO t VALUES (4, 0)
+         b: ALTER TABLE t ADD CHECK (n = 0)  => waits
+         a: ROLLBACK TO s
+         b: => ALTER TABLE
+         a: INSERT INTO t VALUES (4, 1)  => 23514
+         b: BEGIN; LOCK t IN SHARE MODE NOWAIT; COMMIT
+         a: ROLLBACK TO s; INSERT INTO t VALUES (4, 0); COMMIT  => COMMIT
+
+         a: BEGIN; INSERT INTO t VALUES (4, 0); SAVEPOINT s; INSERT INTO t VALUES (5, 0); ROLLBACK TO s
+         b: BEGIN; LOCK t IN SHARE MODE NOWAIT  => 55P03",
+    );
+}
+
+#[test]
+fn at_read_committed_a_migration_passes_what_was_rolled_back_or_only_prepared() {
+    like_postgresql(
+        &[READ_COMMITTED],
+        "a: BEGIN; SAVEPOINT s; INSERT INTO child VALUES (1, 1); ROLLBACK TO s
+         a: INSERT INTO t VALUES (4, 0)
+         b: TRUNCATE child
+         b: ALTER TABLE child ADD c int
+         a: COMMIT  => COMMIT
+
+         a: PREPARE p AS SELECT n FROM t WHERE id = 1
+         a: BEGIN
+         b: ALTER TABLE t ALTER n TYPE bigint
+         a: EXECUTE p  => 0A000",
+    );
+}
+
+#[test]
+fn a_transaction_that_cannot_follow_a_migration_blames_the_row_that_holds_it_back() {
+    let cluster = crate::cluster();
+    let [mut a, mut b] = [0, 1].map(|at| cluster.workers[at].connect().unwrap());
+    b.batch_execute(&format!("{TABLES}; CREATE TABLE other (id int PRIMARY KEY)")).unwrap();
+    a.batch_execute("BEGIN; SELECT n FROM t WHERE id = 1").unwrap();
+    b.batch_execute("UPDATE t SET n = 1").unwrap();
+    b.batch_execute("ALTER TABLE other ADD c int").unwrap();
+    a.batch_execute("TABLE other").unwrap();
+    let error = a.batch_execute("INSERT INTO other VALUES (1); COMMIT").unwrap_err();
+    let message = error.as_db_error().unwrap().message();
+    assert!(message.starts_with("could not serialize") && !message.contains("schema"), "{message}");
+}
