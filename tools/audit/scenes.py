@@ -122,7 +122,8 @@ class Scene(Operator):
             self.must(f"INSERT INTO t (id) VALUES ({id})")
         cluster.voters[0].kill()
         segment = max(glob.glob(f"{cluster.voters[0].dir}/log/*.log"))
-        os.truncate(segment, os.path.getsize(segment) * 2 // 3)
+        with open(segment, "r+b") as file:
+            file.truncate(len(file.read().rstrip(b"\0")) * 2 // 3)
         cluster.voters[0].start()
         if cluster.becomes_healthy(40):
             self.observe(7, "the rows after a lone voter's log was cut short", self.look("SELECT count(*) FROM t"), [[50]])

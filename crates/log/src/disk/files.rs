@@ -1,4 +1,7 @@
 //! A [`LogDisk`] on a directory of real files.
+//!
+//! An fsync that must save a new length takes a second write, or a commit of the file system's journal. So small appends
+//! mostly go over zeros that an earlier one has left. Those end at [`SEGMENT_BYTES`], so a closed segment has none.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -12,6 +15,11 @@ use weir_net::Host;
 use super::LogDisk;
 
 const SEGMENT_BYTES: u64 = 16 << 20;
+/// A small append that passes a multiple of this leaves zeros up to the next.
+const STRIDE_BYTES: u64 = 128 << 10;
+const _: () = assert!(SEGMENT_BYTES.is_multiple_of(STRIDE_BYTES));
+/// Zeros are written a page at a time. The kernel would keep more as one unit, and go through all of it at each fsync.
+const PAGE_BYTES: u64 = 4 << 10;
 const SUFFIX: &str = ".log";
 /// The machine, or the process, has too many open files. These have no `io::ErrorKind`.
 const ENFILE: i32 = 23;
@@ -86,6 +94,10 @@ impl LogDisk for FileDisk {
                 file.write_all_at(&piece, offset)?;
                 offset += piece.len() as u64;
             }
+            if is_due_for_zeros(end..offset) {
+                // They only save time. If the disk has failed, the fsync says so.
+                let _ = write_zeros(&file, offset..offset.next_multiple_of(STRIDE_BYTES));
+            }
             file.sync_data().map_err(failed_sync)?;
             if end == 0 { sync_directory(directory) } else { Ok(()) }
         })
@@ -119,6 +131,21 @@ impl LogDisk for FileDisk {
         })
         .await
     }
+}
+
+fn is_due_for_zeros(Range { start, end }: Range<u64>) -> bool {
+    end - start <= STRIDE_BYTES / 4
+        && start / STRIDE_BYTES < end / STRIDE_BYTES
+        && end < SEGMENT_BYTES
+}
+
+fn write_zeros(file: &File, Range { mut start, end }: Range<u64>) -> io::Result<()> {
+    while start < end {
+        let length = PAGE_BYTES - start % PAGE_BYTES;
+        file.write_all_at(&[0; PAGE_BYTES as usize][..length as usize], start)?;
+        start += length;
+    }
+    Ok(())
 }
 
 /// Creates `directory` if need be, and makes the names in it and the path to it durable.
@@ -161,4 +188,21 @@ fn sync_directory(directory: &Path) -> io::Result<()> {
 /// Hides the error's kind: the kernel may have dropped the pages, so it must never be retried.
 fn failed_sync(error: io::Error) -> io::Error {
     io::Error::other(format!("fsync failed: {error}"))
+}
+
+#[tokio::test]
+async fn small_appends_seldom_lengthen_a_segment_and_a_closed_one_has_no_zeros() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(Host::real(), directory.path()).unwrap();
+    let mut written = vec![1; (SEGMENT_BYTES - 2 * STRIDE_BYTES - 1) as usize];
+    disk.append(0, 0, vec![written.clone().into()]).await.unwrap();
+    let mut lengths = std::collections::BTreeSet::new();
+    while written.len() < SEGMENT_BYTES as usize {
+        let piece = vec![2 + lengths.len() as u8; 9_000];
+        disk.append(0, written.len() as u64, vec![piece.clone().into()]).await.unwrap();
+        written.extend(piece);
+        lengths.insert(disk.list().await.unwrap()[0].1);
+    }
+    assert_eq!(lengths.len(), 3);
+    assert!(disk.read(0, 0..*lengths.last().unwrap()).await.unwrap() == written);
 }

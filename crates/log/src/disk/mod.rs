@@ -17,13 +17,13 @@ pub trait LogDisk: Send + Sync + 'static {
     /// The size at which a segment should be closed, and the next begun.
     fn segment_bytes(&self) -> u64;
 
-    /// Each segment's number and length, in order.
+    /// Each segment's number and length, in order. One that is not yet to be closed may end in zeros that nobody appended.
     async fn list(&self) -> io::Result<Vec<(u64, u64)>>;
 
     /// Exactly these bytes of a segment.
     async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Vec<u8>>;
 
-    /// Writes `pieces` at `end`, the segment's length, creating it if that is zero.
+    /// Writes `pieces` at `end`, where the last append ended, creating the segment if that is zero.
     ///
     /// After [`io::ErrorKind::StorageFull`] the same call may be made again. After any other
     /// error nothing is known about the disk.

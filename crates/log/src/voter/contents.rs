@@ -73,7 +73,7 @@ impl Contents {
                 return Err(damaged(segment));
             } else if !contents.has_peers() && was_synced(&bytes, intact as usize) {
                 return Err(irreplaceable(segment, intact));
-            } else if intact < length {
+            } else if bytes[intact as usize..].iter().any(|&byte| byte != 0) {
                 tracing::warn!("cutting {} torn bytes from the end of the log", length - intact);
             }
             if is_last {
