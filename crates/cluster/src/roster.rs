@@ -60,6 +60,11 @@ impl Roster {
         (0..self.seats.len()).find(|&seat| self.holder(seat) == Some(voter))
     }
 
+    /// How many entries have changed it.
+    pub fn version(&self) -> usize {
+        2 * self.retired.len() + usize::from(self.vacancy.is_some())
+    }
+
     /// Who waits to be seated.
     pub fn heir(&self) -> Option<&Address> {
         self.vacancy.as_ref().map(|(_, heir)| heir)

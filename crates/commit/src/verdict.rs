@@ -86,6 +86,8 @@ pub struct Envelope {
     /// Whether it is to be refused, unless an earlier copy has been judged. The refusal is recorded like
     /// any other, so that no copy which is still on its way can take effect afterwards.
     pub is_withdrawn: bool,
+    /// Whether it ends a transaction that has locks.
+    pub releases_locks: bool,
     /// The [`Submission`].
     pub submission: Encoded,
 }
@@ -94,7 +96,17 @@ impl Envelope {
     /// Encodes a submission that is first sent after `born` was committed.
     pub fn new(submission: &Submission, born: Position) -> Self {
         let has_commands = submission.commands.iter().any(Command::comes_alone);
+        let releases_locks = submission.holder.is_some_and(|it| it.has_locks && it.ends);
         let (id, submission) = (submission.id, Encoded::of(submission));
-        Self { id, born, unjudged: born, head: None, has_commands, is_withdrawn: false, submission }
+        Self {
+            id,
+            born,
+            unjudged: born,
+            head: None,
+            has_commands,
+            is_withdrawn: false,
+            releases_locks,
+            submission,
+        }
     }
 }

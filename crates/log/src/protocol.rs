@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp, WorkerId};
+use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp, Term, WorkerId};
 use weir_commit::Encoded;
 use weir_commit::locks::{LockCall, LockReply};
 pub use weir_commit::{Envelope, Refusal, Verdict};
@@ -124,6 +124,31 @@ impl Request for Confirm {
     const ANY_NODE: bool = true;
     const CONTROL: bool = true;
     type Reply = Confirmed;
+}
+
+/// Asks the leader of a term for its half of a proof. That counts only once enough followers to make a majority have
+/// answered [`AskTerm`] with the same term.
+#[derive(Serialize, Deserialize)]
+pub struct ReadIndex {
+    pub term: Term,
+    /// The version of the roster by which the sender chooses those followers.
+    pub roster: usize,
+}
+
+impl Request for ReadIndex {
+    const METHOD: &'static str = "log.read_index";
+    const CONTROL: bool = true;
+    type Reply = Option<Confirmed>;
+}
+
+/// Asks a voter that takes part for the latest term that it has voted in or followed.
+#[derive(Serialize, Deserialize)]
+pub struct AskTerm;
+
+impl Request for AskTerm {
+    const METHOD: &'static str = "log.ask_term";
+    const CONTROL: bool = true;
+    type Reply = Option<Term>;
 }
 
 /// Tells a voter how far a worker has come that gets no proofs. A voter that is recovering learns from

@@ -333,7 +333,13 @@ impl Gateway {
     }
 
     /// Leaves a claim to a task of its own, so that no client waits for those behind it.
-    fn pass_on(&self, rows: Vec<RowId>, line: VecDeque<Waiter>, committed: Position) {
+    fn pass_on(&self, rows: Vec<RowId>, mut line: VecDeque<Waiter>, committed: Position) {
+        if line.is_empty() && self.stream().head().position >= committed {
+            self.claims().gather(&rows, &mut line);
+            if line.is_empty() {
+                return;
+            }
+        }
         let serve = Box::pin(self.clone().serve_line(rows, line, committed));
         tokio::spawn(self.aside().movable(None, serve));
     }

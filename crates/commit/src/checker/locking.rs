@@ -34,6 +34,11 @@ impl Checker {
         self.locks.take_news()
     }
 
+    /// Whether any transaction is waiting for a lock.
+    pub fn has_lock_waiters(&self) -> bool {
+        self.locks.table.has_waiters()
+    }
+
     /// Says which workers may still have locks to reclaim. It asks only while writes are waiting for those.
     pub fn await_claims(&mut self, workers: impl FnOnce() -> Vec<Address>) {
         if self.locks.is_in_grace() {

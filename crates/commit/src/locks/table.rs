@@ -96,6 +96,10 @@ impl LockTable {
         self.holders.len()
     }
 
+    pub fn has_waiters(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
     pub fn has_read_locks(&self) -> bool {
         self.read_locks > 0
     }

@@ -9,6 +9,7 @@ mod lock_calls;
 mod lock_lease;
 mod parting;
 mod probes;
+mod quorum;
 mod roll_call;
 mod route;
 mod uplink;
@@ -342,6 +343,8 @@ impl Stream {
         let spread = async {
             while self.0.proofs.begun_later(true).await.everywhere < position {
                 sleep(SPREAD_POLL).await;
+                // A request with a report has the leader look at all the reports again.
+                self.0.news.lock().last_sent = None;
             }
         };
         let _ = timeout(SPREAD, spread).await;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use weir_cluster::Report;
 use weir_net::{Address, CallError};
 
+use super::quorum::Quorum;
 use super::{IN_TOUCH, Shared};
 use crate::freshness::{Moment, Proof};
 use crate::pace;
@@ -89,9 +90,13 @@ impl Shared {
     }
 
     pub(super) async fn confirm_on_demand(self: Arc<Self>) {
+        let mut quorum = Quorum::default();
         loop {
             self.proofs.demanded().await;
             self.urgent_proofs.inc();
+            if !self.has_reports_waiting() && self.prove_by_quorum(&mut quorum).await {
+                continue;
+            }
             let call = async |parent| self.confirm(&parent, true, HOLD + MAX_SLACK).await;
             // After any other failure, those who wait are served by the next periodic proof.
             if let Some(Ok(Confirmed::Pending)) = self.with_parent(call).await {
@@ -116,9 +121,15 @@ impl Shared {
         let request = Confirm { from, is_to_parent, urgent, beats: self.take_beats(), unreachable };
         let sent = Moment::now(&self.host);
         let reply = self.endpoint.call(peer, request, timeout).await?;
+        self.accept_proof(sent, &reply);
+        Ok(reply)
+    }
+
+    /// Takes in the `reply` to a request that was `sent` then, if it is a proof.
+    pub(super) fn accept_proof(&self, sent: Moment, reply: &Confirmed) {
         let _same_epoch_throughout = self.moving_head.lock();
         // A node of another epoch may still be the parent whose entries lead there.
-        if let Confirmed::Proof { epoch, position, waited, everywhere, time } = reply
+        if let Confirmed::Proof { epoch, position, waited, everywhere, time } = *reply
             && epoch == self.epoch()
         {
             self.first_proof.lock().get_or_insert(position);
@@ -127,7 +138,12 @@ impl Shared {
             // Voters listen for longer than this before they go on without a worker.
             self.endpoint.prove_epoch(as_of.uptime.min(arrival) + IN_TOUCH);
         }
-        Ok(reply)
+    }
+
+    /// Whether a change of the schema may be waiting for reports that have yet to go up.
+    fn has_reports_waiting(&self) -> bool {
+        let news = self.news.lock();
+        news.last_sent.is_none() || !news.from_below.is_empty()
     }
 
     fn height(&self) -> u32 {

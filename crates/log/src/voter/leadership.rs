@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use weir_cluster::{Controller, Room, Roster, Status, Submission, SubmissionId};
 use weir_commit::Rooms;
@@ -28,7 +28,8 @@ use crate::fan_out::FanOut;
 use crate::freshness::{Moment, Proof, Proofs, SPREAD};
 use crate::pace;
 use crate::protocol::{
-    CallLocks, CompareHead, Confirm, Confirmed, Envelope, HOLD, Parting, Submit, Ticket, Verdict,
+    CallLocks, CompareHead, Confirm, Confirmed, Envelope, HOLD, Parting, ReadIndex, Submit, Ticket,
+    Verdict,
 };
 
 const PROOF_INTERVAL: Duration = Duration::from_millis(100);
@@ -95,6 +96,8 @@ pub struct Leadership {
     placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
     pub blocks: Blocks,
+    /// Tells of a queued commit that holds locks.
+    pub holder_queued: Notify,
     intake: Intake,
     max_unwritten_bytes: u64,
     /// The count of this voter's bytes at which most disks have only their reserve left.
@@ -128,6 +131,7 @@ impl Leadership {
             placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
             blocks: Blocks::default(),
+            holder_queued: Notify::new(),
             intake: Intake::new(intake_bytes),
             max_unwritten_bytes: intake_bytes as u64,
             last_byte,
@@ -228,6 +232,9 @@ impl Leadership {
 
     pub async fn submit(&self, request: Submit) -> Vec<Option<Verdict>> {
         let Some(_stay) = self.intake.admit(&request) else { return Vec::new() };
+        if request.0.iter().any(|envelope| envelope.releases_locks) {
+            self.holder_queued.notify_one();
+        }
         request
             .answer(|envelope| if envelope.has_commands { &self.commands } else { &self.writes })
             .await
@@ -264,6 +271,21 @@ impl Leadership {
             Some(relay) => Confirmed::Refer(relay),
             None => self.proofs.answer(request.urgent, || term(self.id).epoch()).await,
         }
+    }
+
+    /// Its half of a proof: see [`ReadIndex`]. It must not have voted in a later term.
+    pub fn read_index(&self, request: ReadIndex) -> Option<Confirmed> {
+        let (applied, newest) = (self.member.ledger.applied().id, self.proofs.newest()?);
+        let roster = self.member.storage.contents().voters()?.version();
+        (applied.leader_id == self.id && (request.term, request.roster) == (term(self.id), roster))
+            .then(|| Confirmed::Proof {
+                epoch: request.term.epoch(),
+                // A follower may have applied more than this voter, and have shown it to a worker.
+                position: Position(applied.index.max(self.member.followers.told_committed())),
+                waited: Duration::ZERO,
+                everywhere: newest.everywhere,
+                time: self.now(),
+            })
     }
 
     /// Whether a worker has entries that the log has lost, or can no longer tell from such.

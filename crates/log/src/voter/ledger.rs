@@ -78,6 +78,11 @@ impl Ledger {
         self.0.applied.borrow().clone()
     }
 
+    /// Waits until an entry after `index` has been applied.
+    pub async fn until_past(&self, index: u64) {
+        let _ = self.0.applied.subscribe().wait_for(|applied| applied.id.index > index).await;
+    }
+
     /// The last position that has been dropped.
     pub fn truncated(&self) -> Position {
         Position(self.0.storage.contents().purged.map_or(0, |purged| purged.index))

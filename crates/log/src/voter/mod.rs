@@ -9,6 +9,7 @@ mod contents;
 mod draws;
 mod farewell;
 mod fitness;
+mod followers;
 mod headroom;
 pub(crate) mod intake;
 mod leadership;
@@ -32,6 +33,7 @@ use std::sync::{Arc, OnceLock};
 use std::{io, time::Duration};
 
 use farewell::Tokens;
+use followers::Followers;
 use intake::Intake;
 use leadership::Leadership;
 use ledger::Ledger;
@@ -45,7 +47,7 @@ use storage::Storage;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use types::{LeaderId, Raft, Runtime};
-use weir_cluster::{Roster, Stamp};
+use weir_cluster::{Roster, Stamp, Term};
 use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
@@ -53,7 +55,8 @@ use crate::LogDisk;
 use crate::draws::Draw;
 use crate::fan_out::FanOut;
 use crate::protocol::{
-    CallLocks, Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict,
+    AskTerm, CallLocks, Confirm, Confirmed, Fetch, Fetched, HOLD, ReadIndex, SUBMIT_TIMEOUT,
+    Submit, Verdict,
 };
 
 /// Workers are sent to a leader only if it was heard from this lately, about two heartbeats.
@@ -119,6 +122,7 @@ struct Member {
     raft: Raft,
     storage: Storage,
     ledger: Ledger,
+    followers: Arc<Followers>,
     metrics: Metrics,
 }
 
@@ -240,11 +244,13 @@ impl Shared {
         let storage = self.storage.clone();
         let ledger =
             Ledger::new(self.host.clone(), storage.clone(), memory_bytes / HISTORY_DIVISOR);
-        let peers = Peers::new(self.endpoint.clone(), storage.clone());
+        let followers = Arc::new(Followers::new(storage.clone(), ledger.clone()));
+        let peers = Peers::new(self.endpoint.clone(), storage.clone(), followers.clone());
         let raft = Raft::new(seat, types::config(), peers, storage.clone(), ledger.clone()).await;
         let raft = raft.unwrap_or_else(|error| panic!("the log cannot start: {error}"));
         tracing::info!("this voter has caught up");
-        let member = self.member.get_or_init(|| Member { seat, raft, storage, ledger, metrics });
+        let member =
+            self.member.get_or_init(|| Member { seat, raft, storage, ledger, followers, metrics });
         let intake_bytes = (memory_bytes / INTAKE_DIVISOR) as usize;
         tokio::select! {
             biased;
@@ -288,6 +294,12 @@ impl Shared {
     /// Its parts, while it takes part.
     fn member(&self) -> Option<&Member> {
         self.member.get().filter(|_| !self.has_parted())
+    }
+
+    /// The latest term that it has voted in or followed, while it takes part. That shows here before it is acted on.
+    fn term(&self) -> Option<Term> {
+        self.member().filter(|_| *self.phase.borrow() == Phase::Running)?;
+        Some(types::term(self.storage.contents().vote?.leader_id))
     }
 
     fn has_parted(&self) -> bool {
@@ -349,6 +361,10 @@ impl Shared {
                     voter.call_leader(&leader, request, patience).await?
                 }
             }
+        });
+        self.serve(|voter, AskTerm| async move { voter.term() });
+        self.serve(|voter, request: ReadIndex| async move {
+            voter.leadership().filter(|_| voter.term() == Some(request.term))?.read_index(request)
         });
         self.serve(|voter, request: Confirm| async move {
             match timeout(HOLD, voter.find_leader()).await {

@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_net::{Address, Endpoint, Request};
 
 use super::Shared;
+use super::followers::{Followers, Sent};
 use super::storage::Storage;
 use super::types::{Checkpoint, LogId, Snapshot, Types, Vote};
 use crate::freshness::Moment;
@@ -142,6 +143,7 @@ impl Shared {
 pub struct Peers {
     endpoint: Endpoint,
     storage: Storage,
+    followers: Arc<Followers>,
     candidacy: Arc<Candidacy>,
 }
 
@@ -164,8 +166,8 @@ impl Candidacy {
 pub const CANDIDACY_LIFETIME: Duration = Duration::from_secs(3);
 
 impl Peers {
-    pub fn new(endpoint: Endpoint, storage: Storage) -> Self {
-        Self { endpoint, storage, candidacy: Arc::default() }
+    pub fn new(endpoint: Endpoint, storage: Storage, followers: Arc<Followers>) -> Self {
+        Self { endpoint, storage, followers, candidacy: Arc::default() }
     }
 }
 
@@ -175,13 +177,15 @@ impl RaftNetworkFactory<Types> for Peers {
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Peer {
         let (endpoint, storage) = (self.endpoint.clone(), self.storage.clone());
         let (seat, candidacy) = (target as usize, self.candidacy.clone());
-        Peer { endpoint, storage, seat, candidacy, has_missed_large: AtomicBool::new(false) }
+        let (followers, has_missed_large) = (self.followers.clone(), AtomicBool::new(false));
+        Peer { endpoint, storage, followers, seat, candidacy, has_missed_large }
     }
 }
 
 pub struct Peer {
     endpoint: Endpoint,
     storage: Storage,
+    followers: Arc<Followers>,
     seat: usize,
     candidacy: Arc<Candidacy>,
     /// Whether a large entry failed to reach it, and it has not answered since.
@@ -218,6 +222,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.followers.will_tell(request.leader_commit);
         Ok(self.call(Heartbeat(request), CONTROL_TIMEOUT).await?.map_err(Into::into))
     }
 
@@ -233,13 +238,20 @@ impl RaftNetworkV2<Types> for Peer {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let peer = &*self;
-        let state = (requests, watch::Sender::new(0));
-        let requests = stream::unfold(state, |(mut requests, in_flight)| async move {
-            let _ = in_flight.subscribe().wait_for(|&bytes| bytes < BYTES_IN_FLIGHT).await.is_ok();
-            let request = requests.next().await?;
-            in_flight.send_modify(|bytes| *bytes += bytes_of(&request));
-            Some(((request, in_flight.clone()), (requests, in_flight)))
-        });
+        let state = (requests, watch::Sender::new(0), Sent::default());
+        let requests =
+            stream::unfold(state, move |(mut requests, in_flight, mut sent)| async move {
+                let _ =
+                    in_flight.subscribe().wait_for(|&bytes| bytes < BYTES_IN_FLIGHT).await.is_ok();
+                peer.followers.until_due(peer.seat, sent).await;
+                let request = requests.next().await?;
+                request
+                    .entries
+                    .last()
+                    .inspect(|last| peer.followers.note_sent(&mut sent, last.log_id));
+                in_flight.send_modify(|bytes| *bytes += bytes_of(&request));
+                Some(((request, in_flight.clone()), (requests, in_flight, sent)))
+            });
         // Raft follows each commit with a request that only tells of it, which would double the messages of every
         // entry. A follower can wait for the next entry or heartbeat, and Raft needs no reply to each request.
         let requests = requests.enumerate().filter(|(earlier, (request, _))| {
@@ -247,10 +259,14 @@ impl RaftNetworkV2<Types> for Peer {
         });
         let calls = requests.map(move |(earlier, (request, in_flight))| async move {
             let (pipelined, size) = (earlier > 0, bytes_of(&request));
+            let began = Instant::now();
+            peer.followers.will_tell(request.leader_commit);
             let appended = if request.entries.is_empty() {
                 peer.call(Heartbeat(request), CONTROL_TIMEOUT).await
             } else {
-                peer.call(Append { request, pipelined }, TRANSFER_TIMEOUT).await
+                let appended = peer.call(Append { request, pipelined }, TRANSFER_TIMEOUT).await;
+                peer.followers.observe(peer.seat, appended.is_ok().then(|| began.elapsed()));
+                appended
             };
             in_flight.send_modify(|bytes| *bytes -= size);
             peer.has_missed_large.fetch_or(appended.is_err() && size > BATCH_BYTES, Relaxed);

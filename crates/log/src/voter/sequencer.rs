@@ -5,7 +5,7 @@
 //! in, and a proposal is void anywhere but at the position that it was checked for. After any
 //! surprise the sequencer drops its tickets, which their workers send again, and starts afresh.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use openraft::impls::ProgressResponder;
@@ -80,10 +80,14 @@ impl<'a> Sequencer<'a> {
         self.in_flight.next().await??;
         // Writes that wait for the disks. Other entries go on, since they may be what makes room.
         let mut held = Vec::new();
-        let mut last_paced = Instant::now();
+        // The first write of the next entry. No timer runs until there is one.
+        let mut first: Option<Ticket> = None;
+        let (mut last_paced, mut is_awaited) = (Instant::now(), false);
         loop {
             let policy = self.leadership.policy();
-            let interval = policy.interval.max(MIN_INTERVAL);
+            // A contested row takes one transaction for each entry.
+            let interval =
+                if is_awaited { MIN_INTERVAL } else { policy.interval.max(MIN_INTERVAL) };
             let next_due = self.last_proposed + interval;
             // A timer cannot wait less than the least interval, which would slow a lone client.
             let is_idle = self.in_flight.is_empty() && interval == MIN_INTERVAL;
@@ -96,15 +100,21 @@ impl<'a> Sequencer<'a> {
             let is_admitted = held.is_empty()
                 && !policy.slow_writers
                 && self.leadership.admission.lock().has_room(Instant::now());
+            let is_waiting = first.is_some() && has_room;
             let tickets = tokio::select! {
                 biased;
                 Some(settled) = self.in_flight.next() => { settled?; continue }
                 ticket = queues.commands.recv(), if has_room => vec![ticket?],
-                ticket = queues.writes.recv(), if has_room && is_due && is_admitted => {
-                    held = ticket?.gather(&mut queues.writes);
+                ticket = queues.writes.recv(), if first.is_none() => { first = Some(ticket?); continue }
+                () = ready(()), if is_waiting && is_due && is_admitted => {
+                    (held, is_awaited) = (first.take()?.gather(&mut queues.writes), false);
                     continue;
                 }
-                () = sleep_until(next_due), if has_room && !is_due => continue,
+                () = sleep_until(next_due), if is_waiting && !is_due => continue,
+                () = self.leadership.holder_queued.notified(), if is_waiting && !is_due => {
+                    is_awaited |= self.checker.lock().has_lock_waiters();
+                    continue;
+                }
                 () = sleep_until(self.last_proposed + IDLE_INTERVAL), if has_room => Vec::new(),
                 () = sleep_until(last_paced + PACE_INTERVAL), if !is_admitted => {
                     last_paced = Instant::now();

@@ -81,3 +81,45 @@ fn a_log_that_has_filled_its_disks_is_cut_once_the_workers_are_back() {
         cluster.converge();
     }
 }
+
+#[test]
+fn a_worker_that_is_cut_off_with_a_deposed_leader_reads_nothing_stale() {
+    for voters in [3, 5] {
+        let mut cluster = Cluster::running(36, voters, 3);
+        cluster.record().reads_strictly_often = true;
+        cluster.run_for(5 * SECOND);
+        let mut minority = followers(&mut cluster)[..voters / 2 - 1].to_vec();
+        minority.extend([cluster.leader(), "w0".into()]);
+        for far in cluster.nodes().iter().filter(|node| !minority.contains(node)) {
+            minority.iter().for_each(|near| cluster.cut(near, far, false));
+        }
+        cluster.run_for(SECOND);
+        let (written, read) = {
+            let record = cluster.record();
+            (record.acknowledged, record.strict_reads)
+        };
+        cluster.run_until("the majority to write and read", |cluster| {
+            let record = cluster.record();
+            record.acknowledged > written + 50 && record.strict_reads > read + 50
+        });
+        cluster.converge();
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_hardly_delays_a_write_whichever_voter_has_it() {
+    let mut cluster = Cluster::running(37, 3, 4);
+    let longest_write = |cluster: &mut Cluster| {
+        cluster.record().start_measuring();
+        cluster.run_for(2 * SECOND);
+        cluster.record().longest_write
+    };
+    for voter in cluster.voters() {
+        let usual = longest_write(&mut cluster);
+        cluster.disk(&voter).set_hung(true);
+        let longest = longest_write(&mut cluster);
+        cluster.disk(&voter).set_hung(false);
+        assert!(!longest.is_zero() && longest < 3 * usual, "{longest:?} against {usual:?}");
+    }
+    cluster.converge();
+}

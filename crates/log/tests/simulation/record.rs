@@ -28,6 +28,9 @@ pub struct Record {
     pub padding: Option<Value>,
     /// The position that no worker's views get beyond.
     pub views_stuck_at: Option<Position>,
+    /// Whether strict reads follow each other closely.
+    pub reads_strictly_often: bool,
+    pub strict_reads: usize,
     pub acknowledged: usize,
     pub conflicts: usize,
     pub in_doubt: usize,
