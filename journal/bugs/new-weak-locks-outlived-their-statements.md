@@ -9,8 +9,9 @@
 
 **Cause.** No rollback released a weak lock. The `COPY` did give up its writer's lock, so that the index could be published. But its workspace still listed the table as written, so that publication failed it.
 
-**Fix.** `ROLLBACK TO`, and an error after a savepoint, release the locks on relations that were taken since. A serializable transaction keeps `ACCESS SHARE`, because its reads still count.
-Each such release gives a `Downgrade`, which must be applied to the workspace.
+**Fix.** At `READ COMMITTED`, `ROLLBACK TO`, and an error after a savepoint, release the locks on relations that were taken since. A serializable transaction keeps them.
+Leaving it only `ACCESS SHARE` was tried, and `migrations/order.rs` refuted it: a write that was rolled back may have shown that a constraint exists. For the same reason a `COPY` now keeps the lock of
+an earlier write, and the migration steps back.
 
 **A message that blamed the wrong thing.** An audit had seen three blocks get `40001` "due to a concurrent schema change", and could not reproduce that. This sequence gives it: a block reads a row, another
 transaction changes the row, a migration changes a table that the block has yet to use, and the block reads that table and then writes. The row is what keeps it from following the migration, and would

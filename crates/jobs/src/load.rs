@@ -133,7 +133,11 @@ impl Load {
 
     /// Has a `COPY` into `table` wait before it begins, if a migration is about to change the columns that its rows would
     /// be read by, or is waiting for the table's loads to end. Says whether it has waited, and so should look again.
-    pub async fn queue(table: TableId, worker: &Gateway, locks: &RelationLocks) -> Result<bool> {
+    pub async fn queue(
+        table: TableId,
+        worker: &Gateway,
+        locks: &mut RelationLocks,
+    ) -> Result<bool> {
         let step = worker.stream().head();
         let in_mode = |mode| Relations::from_iter([(ObjectId::Table(table), mode)]);
         for (&id, running) in &step.state.migrations {
@@ -152,13 +156,12 @@ impl Load {
             }
         }
         // The load would fail an open transaction that has altered the table.
-        let altering = in_mode(LockMode::ShareUpdateExclusive);
-        let is_free = |step: &Step| {
-            !step.state.locks.others(locks.id()).any(|it| it.held.conflicts_with(&altering))
-        };
-        if is_free(&step) || locks.weak().names(ObjectId::Table(table)) {
+        let altering = RelationLocks::of_copy(table);
+        if locks.try_share(&altering) || locks.weak().names(ObjectId::Table(table)) {
             return Ok(false);
         }
+        let is_free =
+            |step: &Step| !step.state.locks.others(locks.id()).any(|it| it.excludes(&altering));
         let free = follow::until(worker.stream(), is_free);
         locks.wait(Awaited::Weak(altering.clone()), free).await.map(|_| true).map_err(harmless)
     }

@@ -11,6 +11,7 @@ use weir_log::{SubmissionSize, check_decoded_row_size};
 use weir_plan::CopyIn;
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::{Outcome, Tag};
+use weir_txn::relation_locks::RelationLocks;
 use weir_txn::statement::{Binding, Prepared};
 use weir_types::{Error, Result, SqlState};
 
@@ -54,10 +55,14 @@ impl Session {
                 }
             };
             self.check_still_allowed(&copying.0)?;
+            let table = copying.plan().table;
             let waiting = self.guard.activity.waiting(LockWait::Relation);
-            let queue = Load::queue(copying.plan().table, &worker, &self.relation_locks);
+            let queue = Load::queue(table, &worker, &mut self.relation_locks);
             let has_queued = self.guard.wait(since, queue).await?;
             drop(waiting);
+            if self.is_restoring() {
+                self.relation_locks.end_copy(table);
+            }
             if !has_queued && self.secure(&copying.0).await? {
                 return Ok(copying);
             }
@@ -71,6 +76,7 @@ impl Session {
         input: &Input,
     ) -> Result<Arc<Binding>> {
         let Input::Rows(begun, _) = input else { return self.current_binding(statement).await };
+        self.relation_locks.end_copy(begun.plan().table);
         // It may have let go of its locks to be run again, and a batch then makes its tables anew, under other ids.
         let anew = Copying(self.bind_source(&begun.1, &self.catalog()).await?, begun.1.clone());
         self.confirm_allowed(&anew.0).await?;
@@ -117,10 +123,15 @@ impl Session {
             // some meanwhile, as long as the columns stay.
             let step = self.guard.run(self.worker.latest()).await?;
             if let Some(id) = Load::blocker(copy.table, &step) {
-                let downgrade = self.relation_locks.stop_writing();
-                self.stop_using(&downgrade);
+                // An earlier write has gone by the constraints as they are, so the migration must step back instead.
+                if !self.has_written() {
+                    self.relation_locks.stop_writing();
+                }
                 self.guard.wait(since, self.relation_locks.outlast(id)).await?;
                 continue;
+            }
+            if !self.is_restoring() {
+                self.relation_locks.try_share(&RelationLocks::of_copy(copy.table));
             }
             let binding = self.bind_source(&copying.1, &self.catalog()).await?;
             if !self.secure(&binding).await? {

@@ -25,7 +25,6 @@ use crate::locks::{LockMark, Locker};
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
 use crate::prefetch::{Prefetched, Prefetcher};
-use crate::relation_locks::Downgrade;
 use crate::schema::footprint::Footprint;
 use crate::schema::phases::{difference, written};
 use crate::statement::Binding;
@@ -147,10 +146,10 @@ impl Workspace {
         self.relations.lock().extend(relations.iter());
     }
 
-    /// Stops relying on the locks of `downgrade`, whose statements have left no write.
-    pub fn stop_using(&mut self, downgrade: &Downgrade) {
+    /// Stops relying on the locks that it has `released`, whose statements have been undone.
+    pub fn stop_using(&mut self, released: &Relations) {
         let used = std::mem::take(self.relations.get_mut());
-        let (left, catalog) = (downgrade.apply(&used), &self.snapshot.step.state.catalog);
+        let (left, catalog) = (used.without(released), &self.snapshot.step.state.catalog);
         self.locked.indexes.retain(|&index| {
             let table = catalog.index(index).map(|index| ObjectId::Table(index.table));
             table.is_none_or(|table| left.names(table) || !used.names(table))

@@ -14,7 +14,7 @@ use weir_plan::Relations;
 use weir_sql::Statement;
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::Outcome;
-use weir_txn::relation_locks::{Downgrade, Patience};
+use weir_txn::relation_locks::Patience;
 use weir_txn::schema::phases::difference;
 use weir_txn::statement::{Binding, Prepared};
 use weir_types::{Error, Result};
@@ -52,10 +52,7 @@ impl Session {
             binding.statement,
             Statement::Query { locking: false, .. } | Statement::CopyOut { .. }
         );
-        // A restore that has stalled must not hold up its next run.
-        let is_restore =
-            || self.settings.current.get(RESTORE_RUN).is_some_and(|run| !run.is_empty());
-        let is_exempt = only_reads && !self.locks_what_it_reads() || is_restore();
+        let is_exempt = only_reads && !self.locks_what_it_reads() || self.is_restoring();
         let is_lock = matches!(binding.statement, Statement::Lock { .. });
         if self.is_read_only() && !is_lock && !self.locks_what_it_reads() {
             return Ok(true);
@@ -78,6 +75,11 @@ impl Session {
             return self.refresh(step).await.map(|()| false);
         }
         self.try_refresh(step).await.map(|has_moved| !has_moved)
+    }
+
+    /// A restore takes no locks, so that one which has stalled does not hold up its next run.
+    pub(crate) fn is_restoring(&self) -> bool {
+        self.settings.current.get(RESTORE_RUN).is_some_and(|run| !run.is_empty())
     }
 
     fn locks_what_it_reads(&self) -> bool {
@@ -129,13 +131,6 @@ impl Session {
             self.start_running("").await?;
         }
         Ok(())
-    }
-
-    /// Has the transaction stop relying on the locks that it has given up.
-    pub(crate) fn stop_using(&mut self, downgrade: &Downgrade) {
-        if let Some(data) = self.transaction.as_mut().and_then(|open| open.data.as_mut()) {
-            data.workspace.stop_using(downgrade);
-        }
     }
 
     /// `LOCK`. It takes no snapshot, so a transaction that begins with it sees all that the last holder wrote.

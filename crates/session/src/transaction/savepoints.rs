@@ -1,5 +1,5 @@
 //! Savepoints. A rollback to one undoes writes, DDL, settings, notifications and locks. What a serializable transaction
-//! has read stays read, so it keeps a reader's lock on those relations.
+//! has learned of rows and constraints must stay true, so it keeps its weak locks.
 
 use weir_txn::locks::LockMark;
 use weir_txn::relation_locks::Holdings;
@@ -91,9 +91,13 @@ impl Session {
     pub(crate) fn release_since_savepoint(&mut self) {
         let last = self.transaction.as_ref().and_then(|open| open.savepoints.last());
         self.locks.locker.roll_back_to(last.map(|it| it.row_locks).unwrap_or_default());
-        if let Some(Savepoint { locks, .. }) = last {
-            let downgrade = self.relation_locks.roll_back(locks, !self.is_read_committed());
-            self.stop_using(&downgrade);
+        let Some(Savepoint { locks, .. }) = last else { return };
+        self.relation_locks.roll_back(locks);
+        if self.is_read_committed() {
+            let released = self.relation_locks.roll_back_weak(locks);
+            if self.executor().is_some() {
+                self.data().workspace.stop_using(&released);
+            }
         }
     }
 }

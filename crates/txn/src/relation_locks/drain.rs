@@ -127,7 +127,8 @@ impl Drain<'_> {
                 self.queue().await?;
                 let Some(closed) = self.post(&round).await? else { return Ok(Some(round)) };
                 let mut busy = Vec::new();
-                if self.wanted.iter().any(|(_, mode)| mode > LockMode::ShareUpdateExclusive) {
+                // The weakest has only an open `COPY` to wait for, and only if it is for DDL.
+                if self.is_exclusive() || !self.is_explicit {
                     let head = self.locks.gateway.stream().head();
                     let workers = Vec::from_iter(head.state.placement.workers.keys().copied());
                     let times = match self.patience {
@@ -187,6 +188,11 @@ impl Drain<'_> {
             self.locks.keep_strong(&StrongHoldings::default());
         }
         can_yield
+    }
+
+    /// Whether it keeps out readers or writers.
+    fn is_exclusive(&self) -> bool {
+        self.wanted.iter().any(|(_, mode)| mode > LockMode::ShareUpdateExclusive)
     }
 
     fn all(&self) -> Relations {
@@ -260,7 +266,9 @@ impl Drain<'_> {
                 Some(_) => _ = self.silent_since.remove(&worker),
                 None => _ = self.silent_since.entry(worker).or_insert(asked),
             }
-            busy.extend((!is_drained.unwrap_or(has_expired)).then_some(worker));
+            busy.extend(
+                (!is_drained.unwrap_or(has_expired || !self.is_exclusive())).then_some(worker),
+            );
         }
         busy
     }

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, SubmissionId};
-use weir_plan::{LockMode, Relations};
-use weir_types::{Error, Result, SqlState};
+use weir_plan::{LockMode, ObjectId, Relations};
+use weir_types::{Error, Result, SqlState, TableId};
 
 pub(crate) use self::deadlock::until_session_is_victim;
 pub use self::drain::Patience;
@@ -201,11 +201,16 @@ impl RelationLocks {
         Holdings { weak: self.weak.clone(), strong: self.strong.clone() }
     }
 
-    /// Gives up the locks that it has taken since `savepoint`. If its transaction `keeps_reads`, it keeps a reader's
-    /// lock on each relation.
-    pub fn roll_back(&mut self, savepoint: &Holdings, keeps_reads: bool) -> Downgrade {
+    /// Gives up the strong locks that it has taken since `savepoint`.
+    pub fn roll_back(&mut self, savepoint: &Holdings) {
         self.keep_strong(&savepoint.strong);
-        self.keep_weak(&savepoint.weak, keeps_reads)
+    }
+
+    /// Likewise for the weak ones, which it gives. Its workspace must stop relying on them.
+    pub fn roll_back_weak(&mut self, savepoint: &Holdings) -> Relations {
+        let released = self.weak.without(&savepoint.weak);
+        self.keep_weak(self.weak.without(&released));
+        released
     }
 
     fn keep_strong(&mut self, savepoint: &StrongHoldings) {
@@ -217,17 +222,26 @@ impl RelationLocks {
     }
 
     /// Keeps only a reader's lock on each of its relations. The transaction must have written no rows.
-    pub fn stop_writing(&mut self) -> Downgrade {
-        self.keep_weak(&Relations::default(), true)
+    pub fn stop_writing(&mut self) {
+        self.keep_weak(self.weak.ids().map(|id| (id, LockMode::AccessShare)).collect());
     }
 
-    fn keep_weak(&mut self, kept: &Relations, keeps_reads: bool) -> Downgrade {
-        let downgrade = Downgrade { released: self.weak.without(kept), keeps_reads };
-        if !downgrade.released.is_empty() {
-            self.weak = downgrade.apply(&self.weak);
-            self.table().set_weak(self.id, &self.weak);
+    /// What a `COPY` into `table` takes among its weak locks, for as long as it may come to be staged. Others can share
+    /// that, but a transaction's DDL waits for it, since a load would fail that transaction.
+    pub fn of_copy(table: TableId) -> Relations {
+        Relations::from_iter([(ObjectId::Table(table), LockMode::ShareUpdateExclusive)])
+    }
+
+    /// Gives that up.
+    pub fn end_copy(&mut self, table: TableId) {
+        self.keep_weak(self.weak.without(&RelationLocks::of_copy(table)));
+    }
+
+    fn keep_weak(&mut self, kept: Relations) {
+        if kept != self.weak {
+            self.table().set_weak(self.id, &kept);
+            self.weak = kept;
         }
-        downgrade
     }
 
     /// Releases every lock. Other workers learn a moment later that the strong ones are free.
@@ -255,23 +269,6 @@ impl RelationLocks {
 
     fn table(&self) -> &LockTable {
         self.gateway.lock_table()
-    }
-}
-
-/// Weak locks that a transaction has given up.
-#[must_use = "its workspace must stop relying on them, or a migration that then goes ahead would fail it"]
-pub struct Downgrade {
-    released: Relations,
-    keeps_reads: bool,
-}
-
-impl Downgrade {
-    /// What is left of `relations`.
-    pub(crate) fn apply(&self, relations: &Relations) -> Relations {
-        let (mut left, lost) =
-            (relations.without(&self.released), relations.intersection(&self.released));
-        left.extend(lost.ids().filter(|_| self.keeps_reads).map(|id| (id, LockMode::AccessShare)));
-        left
     }
 }
 

@@ -18,6 +18,7 @@ fn a_load_queues_behind_a_running_migration_unless_that_must_wait_for_it() -> Re
     let narrower = "ALTER TABLE u DROP n; ALTER TABLE u ADD n smallint; CREATE INDEX i ON t (a)";
     let added = "ALTER TABLE u ADD c int DEFAULT 7; CREATE INDEX i ON t (a)";
     let checked = "ALTER TABLE u ADD CHECK (n > 2); CREATE INDEX i ON t (a)";
+    let loosely_checked = "ALTER TABLE u ADD CHECK (n > 1); CREATE INDEX i ON t (a)";
     let rival = "SELECT count(*) FROM u; CREATE OR REPLACE VIEW v AS SELECT 2 AS n; DROP INDEX old;
         CREATE INDEX i ON t (a)";
     let block = "BEGIN; ALTER TABLE u ADD c int DEFAULT 7; CREATE INDEX i ON t (a); COMMIT";
@@ -29,10 +30,10 @@ fn a_load_queues_behind_a_running_migration_unless_that_must_wait_for_it() -> Re
         ("", added, "ok", "1,2,7"),
         ("", checked, "23514", ""),
         ("BEGIN; TABLE v", checked, "23514", ""),
-        ("BEGIN; UPDATE u SET n = 0", checked, "23514", ""),
         // These have used what the migration changes, which therefore steps back and is run again.
         ("BEGIN; TABLE u", added, "ok", "1,2,7"),
         ("BEGIN; TABLE v", rival, "ok", "1,2"),
+        ("BEGIN; UPDATE u SET n = 0", loosely_checked, "ok", "1,2"),
         ("BEGIN; TABLE u", block, "ok", "1,2,7"),
         ("BEGIN; TABLE u", writing_block, "ok", "1,2,7"),
     ] {
@@ -79,7 +80,7 @@ fn blocks_of_ddl_and_loads_of_one_table_all_succeed() -> Result<()> {
     let loaded = thread::scope(|scope| {
         let mut first = loader.copy_in("COPY u (id) FROM STDIN")?;
         let migrators = [0, 1].map(|worker| scope.spawn(move || migrate(worker)));
-        // It has been told its columns, and begins to stage rows only once a migration of them is running.
+        // It has been told its columns, and begins to stage rows only once a change of them is under way.
         let mut observer = connect(cluster, 2)?;
         wait_for("a migration", || {
             ensure!(rows(&mut observer, "SELECT count(*) FROM weir_migrations")? != "0");

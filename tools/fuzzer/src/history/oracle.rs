@@ -273,7 +273,8 @@ pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
         || (has_several(sql) && ours.starts_with("42"))
         || (sql.split(BATCH).any(has_several) && (ours, theirs) == ("42710", "23505"));
     // Weir runs a statement before it locks, so it can meet an error where PostgreSQL would wait first.
-    let precedes_wait = theirs == WOULD_WAIT && (is_about_rows(ours) || ours.starts_with("42"));
+    let is_unbound = ours.starts_with("42") || (ours == "0A000" && sql.starts_with("TRUNCATE"));
+    let precedes_wait = theirs == WOULD_WAIT && (is_about_rows(ours) || is_unbound);
     ours == theirs
         || has_two_faults
         || precedes_wait

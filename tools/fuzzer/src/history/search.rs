@@ -20,7 +20,7 @@ use super::catalog;
 use super::oracle::{
     Mismatch, Oracle, WOULD_WAIT, agree, extra_rows, is_left_to_commit, same_error,
 };
-use super::record::{Transaction, is_refused};
+use super::record::{Transaction, is_refused, overlap};
 use super::reply::Reply;
 use super::script::{Kind, is_load};
 use super::session::Exchange;
@@ -341,6 +341,19 @@ impl Search<'_> {
         if theirs.code() == Some(WOULD_WAIT) && skips_a_row(ours) {
             let why = "DO NOTHING skipped a row where PostgreSQL waits";
             *tally.undecided.entry(why.into()).or_default() += 1;
+            return;
+        }
+        // Such a block is one item, so PostgreSQL never has its locks while another statement runs.
+        let holds_unseen_locks = |other: &Transaction| {
+            other.session != transaction.session
+                && other.is_block()
+                && !other.is_read_committed
+                && !other.is_audit()
+                && overlap(&other.life(), &(ours.sent..ours.answered))
+        };
+        if ours.reply.code() == Some(WOULD_WAIT) && self.transactions.iter().any(holds_unseen_locks)
+        {
+            *tally.undecided.entry("NOWAIT met a serializable block".into()).or_default() += 1;
             return;
         }
         // One that has waited read its rows before the holder ended, and got its locks after. No one place has both.

@@ -160,8 +160,9 @@ fn a_level_is_chosen_by_the_transaction_the_session_or_the_cluster() {
 }
 
 #[test]
-fn a_rollback_to_a_savepoint_or_an_error_after_it_frees_the_tables_written_since() {
-    at_both_levels(
+fn at_read_committed_a_rollback_to_a_savepoint_or_an_error_frees_the_tables_used_since() {
+    like_postgresql(
+        &[READ_COMMITTED],
         "a: BEGIN; SAVEPOINT s; INSERT INTO t VALUES (4, 0)
          b: ALTER TABLE t ADD CHECK (n = 0)  => waits
          a: ROLLBACK TO s
